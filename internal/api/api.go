@@ -1,0 +1,143 @@
+// Package api defines what a node offers to its gateway, and the JSON documents that the gateway serves.
+package api
+
+import (
+	"errors"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// Errors of a Node. Every returned error wraps one of them and names the cause.
+var (
+	// ErrNotFound is the authoritative answer that a record is not stored.
+	ErrNotFound = errors.New("record not found")
+	// ErrUnavailable reports that too few members answered to decide. The caller may retry.
+	ErrUnavailable = errors.New("close group unavailable")
+	// ErrGroupFull reports that too many members of the close group have no space.
+	ErrGroupFull = errors.New("close group is full")
+	// ErrRefused reports an administrative request that the node's state or the request's content rules out.
+	ErrRefused = errors.New("request refused")
+)
+
+// MaxCheckCount is the most keys that one call of Node.CheckCopies accepts.
+const MaxCheckCount = 1024
+
+// Node is a running node. Its methods are safe for concurrent use, and each returns within 30 seconds.
+type Node interface {
+	// WriteRecord returns once WriteQuorum members have durably stored item, whose key the caller has verified.
+	// The caller never modifies item.Data afterwards.
+	WriteRecord(item record.Record) (WriteResult, error)
+	// ReadRecord returns hash-verified bytes, which the caller must not modify.
+	ReadRecord(key record.Key) ([]byte, error)
+	// CheckCopies challenges the close group of each key and returns one result per key, in order.
+	CheckCopies(keys []record.Key) []CopyCheck
+	GetStatus() Status
+	// ListMembers returns the member table in ascending order of position, departed members included.
+	ListMembers() []Member
+	// ListEntries returns the first limit locally stored records within bounds, in ascending order.
+	ListEntries(bounds record.Range, limit int) []record.Entry
+	// StartLeave starts a graceful leave, which ends in StateDeparted.
+	StartLeave() error
+	// ApplyRevocations verifies authority-signed revocations and spreads them.
+	ApplyRevocations(revocations []identity.Member) error
+}
+
+// WriteResult acknowledges a write.
+type WriteResult struct {
+	Key      record.Key           `json:"key"`
+	Size     int                  `json:"size"`
+	Replicas []placement.Position `json:"replicas"`
+}
+
+// CopyCheck lists the members that proved possession of a record against a fresh challenge.
+type CopyCheck struct {
+	Key     record.Key           `json:"key"`
+	Provers []placement.Position `json:"provers"`
+	// NotFound is the authoritative answer that the record is not stored.
+	NotFound bool `json:"not_found,omitempty"`
+	// Error is set if the record could not be read, which the proofs are verified against.
+	Error string `json:"error,omitempty"`
+}
+
+// Member is one row of the member table.
+type Member struct {
+	Position    placement.Position `json:"position"`
+	State       identity.State     `json:"state"`
+	PublicKey   identity.PublicKey `json:"public_key"`
+	Addresses   []string           `json:"addresses"`
+	Incarnation uint64             `json:"incarnation"`
+	// Reach is the keys for which a joining member already counts in close groups.
+	Reach record.RangeSet `json:"reach,omitempty"`
+}
+
+// Status describes a node. Counters start at zero with the process, except PrunedCount.
+type Status struct {
+	Position placement.Position `json:"position"`
+	State    identity.State     `json:"state"`
+	// Voting is true if the node is active, holds a lease, has caught up and has a working disk.
+	Voting bool `json:"voting"`
+	// NotVotingReason is set whenever Voting is false.
+	NotVotingReason string `json:"not_voting_reason,omitempty"`
+	// Synchronized is true if the node has reconciled every key that it is responsible for.
+	Synchronized      bool            `json:"synchronized"`
+	Responsibility    record.RangeSet `json:"responsibility"`
+	ActiveMemberCount int             `json:"active_member_count"`
+
+	RecordCount  int64 `json:"record_count"`
+	RecordBytes  int64 `json:"record_bytes"`
+	SurplusCount int64 `json:"surplus_count"`
+	SurplusBytes int64 `json:"surplus_bytes"`
+	// PrunedCount is the number of confirmed deletions in the node's prune log, across restarts.
+	PrunedCount int64 `json:"pruned_count"`
+	// UnreclaimedBytes is the space of deleted records that the filesystem does not have back yet.
+	UnreclaimedBytes int64 `json:"unreclaimed_bytes"`
+	UsedBytes        int64 `json:"used_bytes"`
+	CapacityBytes    int64 `json:"capacity_bytes"`
+	// DamagedCount and WantedCount are the records that are awaiting a good copy: stored but damaged, and not stored.
+	DamagedCount int64 `json:"damaged_count"`
+	WantedCount  int64 `json:"wanted_count"`
+	// PendingRewriteBytes is the data that the store still has to sort or compact in the background.
+	PendingRewriteBytes int64 `json:"pending_rewrite_bytes"`
+
+	Counters     Counters      `json:"counters"`
+	BlockedCells []BlockedCell `json:"blocked_cells"`
+	// Alarms are conditions that need an operator, such as a failed disk or possible data loss.
+	Alarms []string `json:"alarms"`
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	// PrunedBytes is the record bytes deleted.
+	PrunedBytes int64 `json:"pruned_bytes"`
+	// FetchedBytes and PushedBytes are the record bytes received by hand-off or repair, and sent to provers that lacked them.
+	FetchedBytes int64 `json:"fetched_bytes"`
+	PushedBytes  int64 `json:"pushed_bytes"`
+	// ReconciliationBytes is the size of the fingerprint and key list messages of the reconciliations that this node started.
+	ReconciliationBytes int64 `json:"reconciliation_bytes"`
+	// ProvedBytes is the record bytes read to answer challenges.
+	ProvedBytes      int64 `json:"proved_bytes"`
+	AuditCount       int64 `json:"audit_count"`
+	FailedAuditCount int64 `json:"failed_audit_count"`
+	// SentBytes and ReceivedBytes are the sizes of all peer messages.
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	// DiskWrittenBytes is what the store has written, rewrites included.
+	DiskWrittenBytes int64 `json:"disk_written_bytes"`
+}
+
+// BlockedCell is surplus that the last attempt could not prune.
+type BlockedCell struct {
+	Range       record.Range `json:"range"`
+	RecordCount int64        `json:"record_count"`
+	Reason      string       `json:"reason"`
+	// Members are the members of the close group that gave no complete proof.
+	Members []BlockingMember `json:"members"`
+}
+
+// BlockingMember is a member that gave no complete proof.
+type BlockingMember struct {
+	Position placement.Position `json:"position"`
+	Reason   string             `json:"reason"`
+}

@@ -1,0 +1,111 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Range is the keys from First to Last, both included. It never wraps: First <= Last.
+type Range struct {
+	_     struct{} `cbor:",toarray"`
+	First Key      `json:"first"`
+	Last  Key      `json:"last"`
+}
+
+// FullRange contains every key.
+var FullRange = Range{Last: Key(bytes.Repeat([]byte{0xff}, KeySize))}
+
+// IsValid reports whether First <= Last.
+func (r Range) IsValid() bool { return r.First.Compare(r.Last) <= 0 }
+
+// Contains reports whether key is in r.
+func (r Range) Contains(key Key) bool { return r.First.Compare(key) <= 0 && key.Compare(r.Last) <= 0 }
+
+// Intersect returns the keys in both r and other, and false if there are none.
+func (r Range) Intersect(other Range) (Range, bool) {
+	if other.First.Compare(r.First) > 0 {
+		r.First = other.First
+	}
+	if other.Last.Compare(r.Last) < 0 {
+		r.Last = other.Last
+	}
+	return r, r.IsValid()
+}
+
+// After returns the keys of r that are greater than key, and false if there are none.
+func (r Range) After(key Key) (Range, bool) {
+	next, ok := key.Next()
+	if !ok {
+		return Range{}, false
+	}
+	return r.Intersect(Range{First: next, Last: r.Last})
+}
+
+// RangeSet is a set of keys as ascending ranges that neither overlap nor touch. Its methods never modify the receiver.
+type RangeSet []Range
+
+// IsValid reports whether s has the canonical form that its methods assume.
+func (s RangeSet) IsValid() bool {
+	for index, current := range s {
+		if !current.IsValid() || index > 0 && !isSeparated(s[index-1], current) {
+			return false
+		}
+	}
+	return true
+}
+
+// isSeparated reports whether at least one key lies between the end of lower and the start of upper.
+func isSeparated(lower, upper Range) bool {
+	next, ok := lower.Last.Next()
+	return ok && next.Compare(upper.First) < 0
+}
+
+// Contains reports whether key is in s.
+func (s RangeSet) Contains(key Key) bool { return s.Covers(Range{First: key, Last: key}) }
+
+// Covers reports whether every key of r is in s.
+func (s RangeSet) Covers(r Range) bool {
+	for index := range s {
+		if s[index].Last.Compare(r.Last) >= 0 {
+			return s[index].First.Compare(r.First) <= 0
+		}
+	}
+	return false
+}
+
+// Add returns the union of s and ranges.
+func (s RangeSet) Add(ranges ...Range) RangeSet {
+	sorted := slices.Concat(s, RangeSet(ranges))
+	slices.SortFunc(sorted, func(a, b Range) int { return a.First.Compare(b.First) })
+	union := sorted[:0]
+	for _, current := range sorted {
+		if len(union) == 0 || isSeparated(union[len(union)-1], current) {
+			union = append(union, current)
+		} else if last := &union[len(union)-1]; current.Last.Compare(last.Last) > 0 {
+			last.Last = current.Last
+		}
+	}
+	return union
+}
+
+// Complement returns the keys that are not in s.
+func (s RangeSet) Complement() RangeSet {
+	var complement RangeSet
+	remainder, ok := FullRange, true
+	for _, current := range s {
+		if previous, exists := current.First.Previous(); exists {
+			complement = append(complement, Range{First: remainder.First, Last: previous})
+		}
+		remainder, ok = FullRange.After(current.Last)
+	}
+	if ok {
+		complement = append(complement, remainder)
+	}
+	return complement
+}
+
+// Subtract returns the keys of s that are not in other.
+func (s RangeSet) Subtract(other RangeSet) RangeSet { return s.Complement().Add(other...).Complement() }
+
+// Intersect returns the keys in both s and other.
+func (s RangeSet) Intersect(other RangeSet) RangeSet { return s.Subtract(other.Complement()) }

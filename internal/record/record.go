@@ -1,0 +1,93 @@
+// Package record defines immutable records, their content-derived keys, and ranges of keys.
+package record
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+)
+
+const (
+	// KeySize is the length of a key in bytes.
+	KeySize = sha256.Size
+	// MaxSize is the largest record in bytes.
+	MaxSize = 4 << 20
+)
+
+// ErrMalformedHex is wrapped by every error of DecodeHex.
+var ErrMalformedHex = errors.New("malformed hexadecimal value")
+
+// Key is the SHA-256 of a record's bytes. Keys order as big-endian integers.
+type Key [KeySize]byte
+
+// Record is a key with the bytes that hash to it.
+type Record struct {
+	Key  Key
+	Data []byte
+}
+
+// Entry describes a stored record without its bytes.
+type Entry struct {
+	Key  Key
+	Size uint32
+	// Damaged reports that the stored bytes failed a checksum or could not be read.
+	Damaged bool
+}
+
+// ComputeKey returns the key of data.
+func ComputeKey(data []byte) Key { return sha256.Sum256(data) }
+
+// New returns the record that holds data, without copying it.
+func New(data []byte) Record { return Record{Key: ComputeKey(data), Data: data} }
+
+// ParseKey parses 64 hexadecimal digits in either case.
+func ParseKey(text string) (Key, error) {
+	var key Key
+	err := key.UnmarshalText([]byte(text))
+	return key, err
+}
+
+// DecodeHex fills destination from exactly 2*len(destination) hexadecimal digits. name labels the value in errors.
+func DecodeHex(name string, destination, text []byte) error {
+	if len(text) != 2*len(destination) {
+		return fmt.Errorf("%w: %s has %d characters, expected %d", ErrMalformedHex, name, len(text), 2*len(destination))
+	}
+	if _, err := hex.Decode(destination, text); err != nil {
+		return fmt.Errorf("%w: %s %q: %w", ErrMalformedHex, name, text, err)
+	}
+	return nil
+}
+
+// String returns the key in lower-case hexadecimal.
+func (k Key) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) error { return DecodeHex("key", k[:], text) }
+
+// Compare returns -1, 0 or 1 as k is less than, equal to or greater than other.
+func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
+
+// Next returns k+1, and false if that wraps around to zero.
+func (k Key) Next() (Key, bool) {
+	for index := KeySize - 1; index >= 0; index-- {
+		if k[index]++; k[index] != 0 {
+			return k, true
+		}
+	}
+	return k, false
+}
+
+// Previous returns k-1, and false if that wraps around to the largest key.
+func (k Key) Previous() (Key, bool) {
+	for index := KeySize - 1; index >= 0; index-- {
+		if k[index]--; k[index] != 0xff {
+			return k, true
+		}
+	}
+	return k, false
+}

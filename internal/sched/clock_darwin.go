@@ -1,0 +1,6 @@
+package sched
+
+import "golang.org/x/sys/unix"
+
+// On macOS, CLOCK_MONOTONIC continues while the system is suspended.
+const suspendAwareClock = unix.CLOCK_MONOTONIC

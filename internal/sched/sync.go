@@ -1,0 +1,128 @@
+package sched
+
+import (
+	"sync"
+	"time"
+)
+
+// Queue is an unbounded FIFO queue with any number of producers and one consumer.
+type Queue[T any] struct {
+	runtime Runtime
+	signal  Signal
+	mutex   sync.Mutex // protects items
+	items   []T
+}
+
+// NewQueue returns an empty queue.
+func NewQueue[T any](runtime Runtime) *Queue[T] {
+	return &Queue[T]{runtime: runtime, signal: runtime.NewSignal()}
+}
+
+// Push appends item. It never blocks.
+func (q *Queue[T]) Push(item T) {
+	q.mutex.Lock()
+	q.items = append(q.items, item)
+	q.mutex.Unlock()
+	q.signal.Notify()
+}
+
+// Pop removes the oldest item, waiting up to timeout for one. It returns false on timeout.
+func (q *Queue[T]) Pop(timeout time.Duration) (T, bool) {
+	var zero T
+	for {
+		q.signal.Wait(0) // A notification for an item that was already popped must not restart the timeout.
+		q.mutex.Lock()
+		if len(q.items) > 0 {
+			item := q.items[0]
+			q.items[0], q.items = zero, q.items[1:]
+			q.mutex.Unlock()
+			return item, true
+		}
+		q.mutex.Unlock()
+		if !q.signal.Wait(timeout) {
+			return zero, false
+		}
+	}
+}
+
+// Semaphore is a FIFO counting semaphore that may be held across blocking calls.
+type Semaphore struct {
+	runtime   Runtime
+	mutex     sync.Mutex // protects available and waiters
+	available int
+	waiters   []Signal
+}
+
+// NewSemaphore returns a semaphore with capacity permits.
+func NewSemaphore(runtime Runtime, capacity int) *Semaphore {
+	return &Semaphore{runtime: runtime, available: capacity}
+}
+
+// Acquire blocks until it has taken a permit.
+func (s *Semaphore) Acquire() {
+	s.mutex.Lock()
+	if s.available > 0 {
+		s.available--
+		s.mutex.Unlock()
+		return
+	}
+	signal := s.runtime.NewSignal()
+	s.waiters = append(s.waiters, signal)
+	s.mutex.Unlock()
+	signal.Wait(Forever)
+}
+
+// Release returns a permit.
+func (s *Semaphore) Release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.waiters) == 0 {
+		s.available++
+		return
+	}
+	s.waiters[0].Notify()
+	s.waiters = s.waiters[1:]
+}
+
+// Mutex is a lock that may be held across blocking calls.
+type Mutex struct{ semaphore *Semaphore }
+
+// NewMutex returns an unlocked mutex.
+func NewMutex(runtime Runtime) Mutex { return Mutex{NewSemaphore(runtime, 1)} }
+
+// Lock blocks until the caller holds the mutex.
+func (m Mutex) Lock() { m.semaphore.Acquire() }
+
+// Unlock releases the mutex.
+func (m Mutex) Unlock() { m.semaphore.Release() }
+
+// TaskGroup runs a bounded number of tasks at a time. Only its owner calls its methods.
+type TaskGroup struct {
+	runtime Runtime
+	permits *Semaphore
+	limit   int
+}
+
+// NewTaskGroup returns a group that runs at most limit tasks at a time.
+func NewTaskGroup(runtime Runtime, limit int) *TaskGroup {
+	return &TaskGroup{runtime: runtime, permits: NewSemaphore(runtime, limit), limit: limit}
+}
+
+// Go starts task, after blocking while limit tasks are running.
+func (g *TaskGroup) Go(task func()) {
+	g.permits.Acquire()
+	g.runtime.Go(func() {
+		task()
+		g.permits.Release()
+	})
+}
+
+// Wait blocks until every started task has returned.
+func (g *TaskGroup) Wait() {
+	for range g.limit {
+		g.permits.Acquire()
+	}
+	for range g.limit {
+		g.permits.Release()
+	}
+}

@@ -1,0 +1,67 @@
+package sched
+
+import (
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// System is the Runtime of a real process.
+type System struct{}
+
+// Now implements Runtime.
+func (System) Now() Instant {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(suspendAwareClock, &reading); err != nil {
+		panic(fmt.Errorf("read clock %d: %w", suspendAwareClock, err))
+	}
+	return Instant(reading.Nano())
+}
+
+// WallTime implements Runtime.
+func (System) WallTime() time.Time { return time.Now() }
+
+// Go implements Runtime.
+func (System) Go(task func()) { go task() }
+
+// NewSignal implements Runtime.
+func (System) NewSignal() Signal { return make(channelSignal, 1) }
+
+// FillRandom implements Runtime.
+func (System) FillRandom(buffer []byte) {
+	_, _ = rand.Read(buffer) // crypto/rand.Read never returns an error.
+}
+
+type channelSignal chan struct{}
+
+func (s channelSignal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s channelSignal) Wait(timeout time.Duration) bool {
+	if timeout == Forever {
+		<-s
+		return true
+	}
+	select {
+	case <-s:
+		return true
+	default:
+	}
+	if timeout <= 0 {
+		return false
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-s:
+		return true
+	case <-timer.C:
+		return false
+	}
+}

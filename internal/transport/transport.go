@@ -1,0 +1,71 @@
+// Package transport is the interface through which nodes exchange authenticated requests and replies.
+// Package p2p implements it on go-libp2p, and the simulator implements it in memory.
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// Limits of one message, in bytes.
+const (
+	MaxHeaderSize = 2 << 20
+	MaxBodySize   = record.MaxSize
+)
+
+// Errors that end a call without a reply. The peer may or may not have handled the request.
+var (
+	ErrTimeout     = errors.New("request timed out")
+	ErrUnreachable = errors.New("peer is unreachable")
+	// ErrOverloaded reports that a bounded queue of the sender or of the receiver was full.
+	ErrOverloaded = errors.New("request queue is full")
+)
+
+// Class is a traffic class. Lower values have priority.
+type Class uint8
+
+// The traffic classes. A reply travels in the class of its request.
+const (
+	ClassControl Class = iota
+	ClassRead
+	ClassWrite
+	ClassRepair
+	ClassHandoff
+	ClassAudit
+	ClassCount
+)
+
+// Peer is a node to dial. The connection is authenticated against PublicKey.
+type Peer struct {
+	PublicKey identity.PublicKey
+	// Addresses are multiaddresses without a /p2p component.
+	Addresses []string
+}
+
+// Message is a request or a reply. Neither side modifies its slices after it has been handed over,
+// and a receiver may retain them.
+type Message struct {
+	// Kind is the method of a request or the status of a reply.
+	Kind uint8
+	// Header holds the encoded fields, and Body holds record bytes.
+	Header []byte
+	Body   []byte
+}
+
+// Handler answers one request. Each request runs in its own task, so a handler may block.
+// sender is authenticated, but need not be an admitted member.
+type Handler func(sender identity.PublicKey, class Class, request Message) Message
+
+// Transport sends and receives requests. Requests are pipelined and may be reordered.
+type Transport interface {
+	// Serve sets the handler. Requests fail until it has been called.
+	Serve(handler Handler)
+	// Call sends request, dialing if necessary, and never blocks. It calls done exactly once, at the latest after timeout,
+	// possibly before it returns. done must not block. peer is never the local node.
+	Call(peer Peer, class Class, request Message, timeout time.Duration, done func(reply Message, err error))
+	// IsConnected reports whether a call to publicKey needs no handshake.
+	IsConnected(publicKey identity.PublicKey) bool
+}

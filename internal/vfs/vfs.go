@@ -1,0 +1,81 @@
+// Package vfs is the interface through which a node reaches its disk, so that tests can crash and fail it.
+// Every call may block. Errors match io/fs and syscall errors through errors.Is.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"path"
+)
+
+// FS is a filesystem rooted at a node's data directory. Names are relative and slash-separated.
+// A creation, rename or removal is durable only after SyncDirectory of the parent.
+type FS interface {
+	// Create creates or truncates name and opens it for reading and writing.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing, or only for reading on a read-only FS.
+	Open(name string) (File, error)
+	Remove(name string) error
+	Rename(oldName, newName string) error
+	// MakeDirectory creates name unless it exists. Its parent must exist.
+	MakeDirectory(name string) error
+	// List returns the names of the entries of directory in ascending order.
+	List(directory string) ([]string, error)
+	SyncDirectory(directory string) error
+}
+
+// File is an open file. Its methods are safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's content and size durable. After a failure the unsynced content is undefined.
+	Sync() error
+	Truncate(size int64) error
+	// PunchHole deallocates length bytes at offset, which then read as zeros. The size is unchanged.
+	PunchHole(offset, length int64) error
+	Stat() (FileInfo, error)
+}
+
+// FileInfo describes a file.
+type FileInfo struct {
+	Size int64
+	// AllocatedBytes is the space that the file occupies on disk.
+	AllocatedBytes int64
+}
+
+// ReadFile returns the content of name.
+func ReadFile(fs FS, name string) (content []byte, err error) {
+	file, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content = make([]byte, info.Size)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size), content)
+	return content, err
+}
+
+// ReplaceFile durably sets the content of name. After a failure or a crash, name has its old or its new content.
+// Calls for one name must not overlap.
+func ReplaceFile(fs FS, name string, content []byte) error {
+	temporaryName := name + ".tmp"
+	file, err := fs.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(content, 0); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, fs.Remove(temporaryName))
+	}
+	if err := fs.Rename(temporaryName, name); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(path.Dir(name))
+}
