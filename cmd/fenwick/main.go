@@ -1,0 +1,38 @@
+// Command fenwick runs and operates nodes of a Fenwick archive.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commandConstructors lists the top-level commands. Each command's file appends to it in init.
+var commandConstructors []func() *cobra.Command
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "fenwick",
+		Short:         "A peer-to-peer archive that deletes a copy only after its peers prove that they hold it",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	for _, newCommand := range commandConstructors {
+		root.AddCommand(newCommand())
+	}
+	return root
+}
+
+func main() {
+	// The first signal cancels the command's context so that it can clean up. The second one ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "fenwick:", err)
+		os.Exit(1)
+	}
+}
