@@ -6,7 +6,22 @@ import (
 	"errors"
 	"io"
 	"path"
+	"syscall"
 )
+
+// BlockSize is the unit in which filesystems are assumed to allocate space.
+const BlockSize = 4096
+
+// RoundUp returns the least multiple of BlockSize that is at least bytes.
+func RoundUp(bytes int64) int64 { return RoundDown(bytes + BlockSize - 1) }
+
+// RoundDown returns the greatest multiple of BlockSize that is at most bytes.
+func RoundDown(bytes int64) int64 { return bytes &^ (BlockSize - 1) }
+
+// IsNoSpace reports whether err means that the filesystem, or the user's quota on it, is full.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // FS is a filesystem rooted at a node's data directory. Names are relative and slash-separated.
 // A creation, rename or removal is durable only after SyncDirectory of the parent.
@@ -33,7 +48,10 @@ type File interface {
 	Sync() error
 	Truncate(size int64) error
 	// PunchHole deallocates length bytes at offset, which then read as zeros. The size is unchanged.
+	// Both values must be multiples of BlockSize. A filesystem without holes returns errors.ErrUnsupported.
 	PunchHole(offset, length int64) error
+	// Allocate reserves disk space for the first size bytes, and extends a shorter file with zeros.
+	Allocate(size int64) error
 	Stat() (FileInfo, error)
 }
 

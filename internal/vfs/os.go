@@ -1,0 +1,141 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+)
+
+// statBlockSize is the unit of st_blocks.
+const statBlockSize = 512
+
+// OS is the FS of a real directory. It holds the directory open, so that it never writes below an empty mount point.
+type OS struct {
+	root     *os.Root
+	readOnly bool
+}
+
+// NewOS returns the FS at the existing directory root.
+func NewOS(root string) (*OS, error) { return openOS(root, false) }
+
+// NewReadOnlyOS returns an FS at the existing directory root that refuses every modification.
+func NewReadOnlyOS(root string) (*OS, error) { return openOS(root, true) }
+
+func openOS(directory string, readOnly bool) (*OS, error) {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &OS{root: root, readOnly: readOnly}, nil
+}
+
+// Close releases the root directory. Open files stay usable.
+func (o *OS) Close() error { return o.root.Close() }
+
+// Create implements FS.
+func (o *OS) Create(name string) (File, error) {
+	if o.readOnly {
+		return nil, newReadOnlyError("create", name)
+	}
+	return o.openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+// Open implements FS.
+func (o *OS) Open(name string) (File, error) {
+	if o.readOnly {
+		return o.openFile(name, os.O_RDONLY)
+	}
+	return o.openFile(name, os.O_RDWR)
+}
+
+func (o *OS) openFile(name string, flags int) (File, error) {
+	file, err := o.root.OpenFile(name, flags|accessTimeFlag, 0o644)
+	if errors.Is(err, syscall.EPERM) { // Only the owner of a file may suppress its access time.
+		file, err = o.root.OpenFile(name, flags, 0o644)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Remove implements FS.
+func (o *OS) Remove(name string) error {
+	if o.readOnly {
+		return newReadOnlyError("remove", name)
+	}
+	return o.root.Remove(name)
+}
+
+// Rename implements FS.
+func (o *OS) Rename(oldName, newName string) error {
+	if o.readOnly {
+		return newReadOnlyError("rename", oldName)
+	}
+	return o.root.Rename(oldName, newName)
+}
+
+// MakeDirectory implements FS.
+func (o *OS) MakeDirectory(name string) error {
+	if o.readOnly {
+		return newReadOnlyError("mkdir", name)
+	}
+	if err := o.root.Mkdir(name, 0o755); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// List implements FS.
+func (o *OS) List(directory string) ([]string, error) {
+	file, err := o.root.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	names, err := file.Readdirnames(0)
+	slices.Sort(names)
+	return names, errors.Join(err, file.Close())
+}
+
+// SyncDirectory implements FS.
+func (o *OS) SyncDirectory(directory string) error {
+	file, err := o.root.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func newReadOnlyError(operation, name string) error {
+	return &fs.PathError{Op: operation, Path: name, Err: syscall.EROFS}
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Stat() (FileInfo, error) {
+	info, err := f.File.Stat()
+	if err != nil {
+		return FileInfo{}, err
+	}
+	return FileInfo{Size: info.Size(), AllocatedBytes: info.Sys().(*syscall.Stat_t).Blocks * statBlockSize}, nil
+}
+
+// runSystemCall runs call on the file's descriptor, again after EINTR, and labels an error with operation.
+func (f osFile) runSystemCall(operation string, call func(descriptor int) error) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error = syscall.EINTR
+	err = connection.Control(func(descriptor uintptr) {
+		for errors.Is(callErr, syscall.EINTR) {
+			callErr = call(int(descriptor))
+		}
+	})
+	if err == nil && callErr != nil {
+		return &fs.PathError{Op: operation, Path: f.Name(), Err: callErr}
+	}
+	return err
+}

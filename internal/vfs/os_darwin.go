@@ -1,0 +1,27 @@
+package vfs
+
+import "golang.org/x/sys/unix"
+
+const accessTimeFlag = 0
+
+func (f osFile) PunchHole(offset, length int64) error {
+	return f.runSystemCall("punch hole", func(descriptor int) error {
+		// The layout of fpunchhole_t is a prefix of that of fstore_t.
+		return unix.FcntlFstore(uintptr(descriptor), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: offset, Length: length})
+	})
+}
+
+func (f osFile) Allocate(size int64) error {
+	info, err := f.Stat()
+	if err != nil || info.Size >= size {
+		return err
+	}
+	err = f.runSystemCall("allocate", func(descriptor int) error {
+		request := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size - info.Size}
+		return unix.FcntlFstore(uintptr(descriptor), unix.F_PREALLOCATE, &request)
+	})
+	if err != nil {
+		return err
+	}
+	return f.Truncate(size)
+}
