@@ -1,0 +1,189 @@
+// Package client stores and reads records through a Fenwick node's HTTP gateway.
+//
+// The client computes every key itself and verifies every record that it reads, so a faulty gateway cannot make it
+// return wrong bytes. Acknowledgements, proof counts and status documents are the gateway's word.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	// maxIdleConnections equals the number of reads that a gateway serves at once.
+	maxIdleConnections = 4096
+	// transportBufferSize lets a small record and its header pass in one system call.
+	transportBufferSize = 16 << 10
+	dialTimeout         = 10 * time.Second
+	// responseHeaderTimeout exceeds the 30 s within which a node answers.
+	responseHeaderTimeout = 45 * time.Second
+	// idleTimeout is below the gateway's, so that the client closes an idle connection first.
+	idleTimeout = 90 * time.Second
+	// transferTimeout bounds one attempt to send or receive a record. It exceeds the gateway's own limit.
+	transferTimeout = 4 * time.Minute
+
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+	// maxRetryAfter is the longest Retry-After that the client waits for. A longer one ends the retries.
+	maxRetryAfter = 5 * time.Minute
+)
+
+// Client calls one gateway. It is safe for concurrent use and reuses its connections.
+type Client struct {
+	baseURL       string
+	httpClient    *http.Client
+	authorization string
+	retryCount    int
+}
+
+// Option configures a Client.
+type Option func(*Client)
+
+// WithToken sends token with writes and administrative requests. An empty token sends none.
+func WithToken(token string) Option {
+	return func(c *Client) {
+		if c.authorization = ""; token != "" {
+			c.authorization = "Bearer " + token
+		}
+	}
+}
+
+// WithRetries repeats a request up to retryCount times after a network error, a corrupt transfer or a status of 408,
+// 429, 502, 503 or 504. It waits for the Retry-After time plus an exponential backoff. The default is no retries.
+func WithRetries(retryCount int) Option { return func(c *Client) { c.retryCount = retryCount } }
+
+// WithHTTPClient replaces the default HTTP client.
+func WithHTTPClient(httpClient *http.Client) Option {
+	return func(c *Client) { c.httpClient = httpClient }
+}
+
+// New returns a client of the gateway at gatewayURL, such as "http://127.0.0.1:8080". The scheme defaults to http.
+func New(gatewayURL string, options ...Option) (*Client, error) {
+	gatewayURL = strings.TrimSpace(gatewayURL)
+	if !strings.Contains(gatewayURL, "://") {
+		gatewayURL = "http://" + gatewayURL
+	}
+	parsed, err := url.Parse(gatewayURL)
+	if err != nil {
+		return nil, fmt.Errorf("invalid gateway URL: %w", err)
+	}
+	if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.RawQuery != "" || parsed.Fragment != "" {
+		return nil, fmt.Errorf("invalid gateway URL %q: expected http://HOST:PORT or https://HOST:PORT", parsed.Redacted())
+	}
+	c := &Client{
+		baseURL: strings.TrimRight(parsed.String(), "/"),
+		httpClient: &http.Client{Transport: &http.Transport{
+			Proxy:                 http.ProxyFromEnvironment,
+			DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSHandshakeTimeout:   dialTimeout,
+			ResponseHeaderTimeout: responseHeaderTimeout,
+			IdleConnTimeout:       idleTimeout,
+			MaxIdleConnsPerHost:   maxIdleConnections,
+			ReadBufferSize:        transportBufferSize,
+			WriteBufferSize:       transportBufferSize,
+			DisableCompression:    true,
+		}},
+	}
+	for _, option := range options {
+		option(c)
+	}
+	return c, nil
+}
+
+// Close closes the idle connections. The client stays usable.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// request is one call of the gateway.
+type request struct {
+	method, path string
+	body         []byte
+	// isStream lifts transferTimeout for a response of unbounded length. It is not retried once consume has started.
+	isStream bool
+	// consume, if set, reads a successful response.
+	consume func(*http.Response) error
+}
+
+// send performs call, with retries.
+func (c *Client) send(ctx context.Context, call request) error {
+	backoff := minRetryDelay
+	for attempt := 0; ; attempt++ {
+		isRetryable, err := c.sendOnce(ctx, call)
+		if err == nil || !isRetryable || attempt >= c.retryCount || ctx.Err() != nil {
+			return err
+		}
+		delay := backoff/2 + rand.N(backoff/2)
+		if statusErr, ok := errors.AsType[*StatusError](err); ok {
+			delay += statusErr.RetryAfter
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return fmt.Errorf("%w while waiting to retry after: %w", ctx.Err(), err)
+		}
+		backoff = min(2*backoff, maxRetryDelay)
+	}
+}
+
+func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, err error) {
+	if !call.isStream {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, transferTimeout)
+		defer cancel()
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, call.method, c.baseURL+call.path, bytes.NewReader(call.body))
+	if err != nil {
+		return false, err
+	}
+	if call.method != http.MethodGet {
+		// Every request is idempotent. This entry is not sent; it lets net/http resend on a stale pooled connection.
+		httpRequest.Header["Idempotency-Key"] = nil
+		if c.authorization != "" {
+			httpRequest.Header.Set("Authorization", c.authorization)
+		}
+	}
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return true, err
+	}
+	defer func() {
+		// Only a connection whose response was read to the end is reused.
+		_, _ = io.CopyN(io.Discard, response.Body, maxErrorBytes)
+		response.Body.Close()
+	}()
+	if response.StatusCode/100 != 2 {
+		statusErr := parseStatusError(response)
+		return statusErr.isRetryable(), statusErr
+	}
+	if call.consume != nil {
+		if err := call.consume(response); err != nil {
+			return !call.isStream, fmt.Errorf("%s %s: %w", call.method, httpRequest.URL.Redacted(), err)
+		}
+	}
+	return false, nil
+}
+
+// maxDocumentBytes bounds a JSON response. A table of 40,000 members takes about 12 MiB.
+const maxDocumentBytes = 256 << 20
+
+// sendForJSON performs a request whose response is a Document.
+func sendForJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (document Document, err error) {
+	err = c.send(ctx, request{method: method, path: path, body: body, consume: func(response *http.Response) error {
+		var decoded Document
+		if err := json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(&decoded); err != nil {
+			return fmt.Errorf("parse JSON response: %w", err)
+		}
+		document = decoded
+		return nil
+	}})
+	return document, err
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+)
+
+// GetStatus returns the node's status.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return sendForJSON[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// CheckReady returns nil if the node can vote, and otherwise an error that gives the reason.
+func (c *Client) CheckReady(ctx context.Context) error {
+	return c.send(ctx, request{method: http.MethodGet, path: "/readyz"})
+}
+
+// ListMembers returns the node's member table in ascending order of position, departed members included.
+func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
+	list, err := sendForJSON[schema.MemberList](ctx, c, http.MethodGet, "/v1/members", nil)
+	return list.Members, err
+}
+
+// ListLocalKeys returns the keys stored on the node, in ascending order.
+func (c *Client) ListLocalKeys(ctx context.Context) ([]Key, error) {
+	var keys []Key
+	if err := c.VisitLocalKeys(ctx, func(key Key) error { keys = append(keys, key); return nil }); err != nil {
+		return nil, err
+	}
+	return keys, nil
+}
+
+// VisitLocalKeys calls visit with each key stored on the node, in ascending order, until visit returns an error.
+func (c *Client) VisitLocalKeys(ctx context.Context, visit func(Key) error) error {
+	return c.send(ctx, request{method: http.MethodGet, path: "/v1/local/keys", isStream: true, consume: func(response *http.Response) error {
+		lines := bufio.NewScanner(response.Body)
+		for lines.Scan() {
+			var key Key
+			if err := key.UnmarshalText(lines.Bytes()); err != nil {
+				return cmp.Or(lines.Err(), err)
+			}
+			if err := visit(key); err != nil {
+				return err
+			}
+		}
+		return lines.Err()
+	}})
+}
+
+// Leave starts the node's graceful leave. The node exits once it has handed off and pruned every record.
+func (c *Client) Leave(ctx context.Context) error {
+	return c.send(ctx, request{method: http.MethodPost, path: "/v1/leave"})
+}
+
+// ApplyRevocations has the node verify revocations and spread them through the network.
+func (c *Client) ApplyRevocations(ctx context.Context, revocations []Revocation) error {
+	body, err := json.Marshal(revocations)
+	if err != nil {
+		return err
+	}
+	return c.send(ctx, request{method: http.MethodPost, path: "/v1/revocations", body: body})
+}
+
+// ListPruneLogFiles returns the files of the node's prune log. The node chooses the names: check them before using them as paths.
+func (c *Client) ListPruneLogFiles(ctx context.Context) ([]PruneLogFile, error) {
+	listing, err := sendForJSON[schema.PruneLogListing](ctx, c, http.MethodGet, "/v1/prune-log", nil)
+	return listing.Files, err
+}
+
+// DownloadPruneLogFile copies the prune log file with name to destination.
+func (c *Client) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) error {
+	return c.send(ctx, request{method: http.MethodGet, path: "/v1/prune-log/" + url.PathEscape(name), isStream: true, consume: func(response *http.Response) error {
+		_, err := io.Copy(destination, response.Body)
+		return err
+	}})
+}

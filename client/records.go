@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+)
+
+// Put stores data as one record, and returns once WriteQuorum members have it on disk. Repeating it is harmless.
+func (c *Client) Put(ctx context.Context, data []byte) (WriteResult, error) {
+	if len(data) > MaxRecordSize {
+		return WriteResult{}, fmt.Errorf("%w: record has %d bytes, the limit is %d bytes", ErrTooLarge, len(data), MaxRecordSize)
+	}
+	key := ComputeKey(data)
+	result, err := sendForJSON[WriteResult](ctx, c, http.MethodPut, "/v1/records/"+key.String(), data)
+	if err == nil && result.Key != key {
+		return WriteResult{}, fmt.Errorf("%w: gateway acknowledged key %s, expected %s", ErrHashMismatch, result.Key, key)
+	}
+	return result, err
+}
+
+// Get returns the bytes of the record with key, after verifying their hash.
+func (c *Client) Get(ctx context.Context, key Key) ([]byte, error) {
+	var data []byte
+	err := c.send(ctx, request{method: http.MethodGet, path: "/v1/records/" + key.String(), consume: func(response *http.Response) (err error) {
+		if size := response.ContentLength; size >= 0 && size <= MaxRecordSize {
+			data = make([]byte, size)
+			_, err = io.ReadFull(response.Body, data)
+		} else {
+			data, err = io.ReadAll(io.LimitReader(response.Body, MaxRecordSize))
+		}
+		if err != nil {
+			return err
+		}
+		if actual := ComputeKey(data); actual != key {
+			return fmt.Errorf("%w: received %d bytes with SHA-256 %s", ErrHashMismatch, len(data), actual)
+		}
+		return nil
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// CheckCopies has the gateway challenge the close group of each key, and returns one result per key, in order.
+func (c *Client) CheckCopies(ctx context.Context, keys []Key) ([]CopyCheck, error) {
+	results := make([]CopyCheck, 0, len(keys))
+	for batch := range slices.Chunk(keys, api.MaxCheckCount) {
+		body, err := json.Marshal(schema.CheckRequest{Keys: batch})
+		if err != nil {
+			return nil, err
+		}
+		response, err := sendForJSON[schema.CheckResponse](ctx, c, http.MethodPost, "/v1/check", body)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.EqualFunc(response.Results, batch, func(result CopyCheck, key Key) bool { return result.Key == key }) {
+			return nil, fmt.Errorf("the gateway's %d check results do not match the %d requested keys", len(response.Results), len(batch))
+		}
+		results = append(results, response.Results...)
+	}
+	return results, nil
+}

@@ -1,0 +1,143 @@
+// Package gateway serves a node's HTTP interface: records, imported trees, status, metrics and the dashboard.
+//
+// Invariants:
+//   - The node receives a record only after its whole body has arrived and has been hashed.
+//   - Stored bytes are never served with a media type that a browser executes.
+//   - Every request other than GET and HEAD passes the checks of accessPolicy.authorizeWrite.
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+)
+
+const (
+	// headerTimeout bounds the arrival of a request's header. readBody extends the deadline for a body.
+	headerTimeout = 30 * time.Second
+	// responseTimeout covers the slowest permitted upload and the node's 30 s. streamWriter extends it for a stream.
+	responseTimeout = 3 * time.Minute
+	idleTimeout     = 2 * time.Minute
+	maxHeaderBytes  = 16 << 10
+
+	// budgetBytes bounds the memory of all request bodies and, separately, of all reads.
+	budgetBytes = 256 << 20
+	// minRequestBytes is the least that a request takes from a budget, which bounds concurrency at 4,096.
+	minRequestBytes     = 64 << 10
+	maxConcurrentChecks = 16
+)
+
+// Config configures a Gateway.
+type Config struct {
+	Node api.Node
+	// PruneLogDirectory is the node's prune-log directory, which the gateway only reads.
+	PruneLogDirectory string
+	// Token, if set, is required for every write and administrative request, on loopback too.
+	// If it is empty, only loopback clients can make such requests.
+	Token string
+	// ListenAddress is the host:port that the listener is bound to. Empty means loopback.
+	ListenAddress string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Gateway is the HTTP interface of one node.
+type Gateway struct {
+	node              api.Node
+	pruneLogDirectory string
+	logger            *slog.Logger
+	access            accessPolicy
+	uploadBudget      *semaphore.Weighted
+	readBudget        *semaphore.Weighted
+	checkBudget       *semaphore.Weighted
+	stallTimeout      time.Duration
+	metrics           *metrics
+	routes            *http.ServeMux
+	server            *http.Server
+}
+
+// handler serves a request. It returns an error only if it has not started the response.
+type handler func(http.ResponseWriter, *http.Request) error
+
+// New returns a gateway that does not listen yet.
+func New(config Config) *Gateway {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	g := &Gateway{
+		node:              config.Node,
+		pruneLogDirectory: config.PruneLogDirectory,
+		logger:            config.Logger,
+		access:            newAccessPolicy(config.ListenAddress, config.Token),
+		uploadBudget:      semaphore.NewWeighted(budgetBytes),
+		readBudget:        semaphore.NewWeighted(budgetBytes),
+		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
+		stallTimeout:      defaultStallTimeout,
+		metrics:           newMetrics(config.Node),
+		routes:            http.NewServeMux(),
+	}
+	for pattern, serve := range g.listRoutes() {
+		g.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { g.writeError(w, r, serve(w, r)) })
+	}
+	g.server = &http.Server{
+		Handler:        g,
+		ReadTimeout:    headerTimeout,
+		WriteTimeout:   responseTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	return g
+}
+
+func (g *Gateway) listRoutes() map[string]handler {
+	return map[string]handler{
+		"POST /v1/records":         g.writeRecord,
+		"PUT /v1/records/{key}":    g.writeRecord,
+		"GET /v1/records/{key}":    g.readRecord,
+		"POST /v1/check":           g.checkCopies,
+		"GET /v1/status":           g.serveStatus,
+		"GET /v1/members":          g.serveMembers,
+		"GET /v1/local/keys":       g.serveLocalKeys,
+		"POST /v1/leave":           g.startLeave,
+		"POST /v1/revocations":     g.applyRevocations,
+		"GET /v1/prune-log":        g.listPruneLog,
+		"GET /v1/prune-log/{name}": g.servePruneLogFile,
+		"GET /metrics":             g.metrics.serve,
+		"GET /healthz":             serveLiveness,
+		"GET /readyz":              g.serveReadiness,
+	}
+}
+
+// Serve accepts connections on listener until it fails, or until Close is called, after which it returns nil.
+func (g *Gateway) Serve(listener net.Listener) error {
+	if err := g.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve gateway on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// Close closes the listener and every connection.
+func (g *Gateway) Close() error { return g.server.Close() }
+
+// ServeHTTP implements http.Handler.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header()["X-Content-Type-Options"] = noSniff
+	if err := g.access.authorize(r); err != nil {
+		discardBody(w, r)
+		g.writeError(w, r, err)
+	} else if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, recordPathPrefix) {
+		// The hottest route skips the ServeMux, which cleans the path and allocates for wildcards.
+		g.writeError(w, r, g.readRecord(w, r))
+	} else {
+		g.routes.ServeHTTP(w, r)
+	}
+}

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"net/http"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+const (
+	keyPageSize = 2048
+	// maxRevocationBytes holds 40,000 revocations in indented JSON.
+	maxRevocationBytes = 32 << 20
+)
+
+func (g *Gateway) getStatus() api.Status {
+	status := g.node.GetStatus()
+	status.Responsibility, status.BlockedCells, status.Alarms = replaceNil(status.Responsibility), replaceNil(status.BlockedCells), replaceNil(status.Alarms)
+	return status
+}
+
+func (g *Gateway) serveStatus(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, g.getStatus())
+}
+
+func (g *Gateway) serveMembers(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, schema.MemberList{Members: replaceNil(g.node.ListMembers())})
+}
+
+// serveLocalKeys streams the keys page by page, so its memory does not depend on their number.
+func (g *Gateway) serveLocalKeys(w http.ResponseWriter, _ *http.Request) error {
+	writeBody(w, http.StatusOK, textType, nil)
+	var lines []byte
+	for bounds, ok := record.FullRange, true; ok; {
+		entries := g.node.ListEntries(bounds, keyPageSize)
+		lines = lines[:0]
+		for index := range entries {
+			lines = append(hex.AppendEncode(lines, entries[index].Key[:]), '\n')
+		}
+		if _, err := (streamWriter{w}).Write(lines); err != nil || len(entries) < keyPageSize {
+			break
+		}
+		bounds, ok = bounds.After(entries[len(entries)-1].Key)
+	}
+	return nil
+}
+
+func serveLiveness(w http.ResponseWriter, _ *http.Request) error {
+	writeBody(w, http.StatusOK, textType, []byte("ok\n"))
+	return nil
+}
+
+func (g *Gateway) serveReadiness(w http.ResponseWriter, r *http.Request) error {
+	if status := g.node.GetStatus(); !status.Voting {
+		return newError(schema.CodeUnavailable, "node is not voting: %s", status.NotVotingReason)
+	}
+	return serveLiveness(w, r)
+}
+
+func (g *Gateway) startLeave(w http.ResponseWriter, _ *http.Request) error {
+	if err := g.node.StartLeave(); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusAccepted, g.getStatus())
+}
+
+func (g *Gateway) applyRevocations(w http.ResponseWriter, r *http.Request) error {
+	return g.consumeBody(w, r, maxRevocationBytes, func(body []byte) error {
+		var revocations []identity.Member
+		if err := decodeJSON(body, &revocations); err != nil {
+			return err
+		}
+		if err := g.node.ApplyRevocations(revocations); err != nil {
+			return err
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	})
+}

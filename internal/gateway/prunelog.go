@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+)
+
+// listPruneLogFiles returns the regular files of the prune log in ascending order of name.
+func (g *Gateway) listPruneLogFiles() ([]schema.PruneLogFile, error) {
+	entries, err := os.ReadDir(g.pruneLogDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list prune log: %w", err)
+	}
+	files := []schema.PruneLogFile{}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // It expired after the listing.
+		} else if err != nil {
+			return nil, fmt.Errorf("list prune log: %w", err)
+		}
+		if info.Mode().IsRegular() {
+			files = append(files, schema.PruneLogFile{Name: entry.Name(), Size: info.Size()})
+		}
+	}
+	return files, nil
+}
+
+func (g *Gateway) listPruneLog(w http.ResponseWriter, _ *http.Request) error {
+	files, err := g.listPruneLogFiles()
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, schema.PruneLogListing{Files: files})
+}
+
+func (g *Gateway) servePruneLogFile(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("name")
+	files, err := g.listPruneLogFiles()
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(files, func(file schema.PruneLogFile) bool { return file.Name == name }) {
+		return newError(schema.CodeNotFound, "prune log has no file %q", name)
+	}
+	file, err := os.OpenInRoot(g.pruneLogDirectory, name)
+	if err != nil {
+		return fmt.Errorf("open prune log file: %w", err)
+	}
+	defer file.Close()
+	header := w.Header()
+	header["Content-Type"], header["Cache-Control"] = binaryType, noStore
+	http.ServeContent(streamWriter{w}, r, "", time.Time{}, file)
+	return nil
+}
