@@ -1,0 +1,75 @@
+package devnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+)
+
+const (
+	portsPerNode = 3
+	// Local clusters take ports from firstLocalPort up to the start of Linux's ephemeral range, the lowest in common use.
+	// Distributed clusters take ports below firstLocalPort.
+	firstLocalPort     = 16384
+	firstEphemeralPort = 32768
+	// DefaultBasePort is the first port of a distributed cluster.
+	DefaultBasePort = 10000
+)
+
+// portRange is the ports that a cluster has yet to assign: from Next up to, but excluding, End.
+// A port is never assigned twice, so a stopped node finds its ports free when it restarts.
+type portRange struct {
+	Next int `json:"next"`
+	End  int `json:"end"`
+}
+
+// chooseLocalAddresses returns the loopback address and ports of a new local cluster. On Linux, where all of 127.0.0.0/8
+// is loopback, each cluster has its own address, so clusters cannot take each other's ports, even those of stopped nodes.
+// Elsewhere they are only kept apart by a random first port.
+func chooseLocalAddresses(nodeCount int) (host string, ports portRange) {
+	ports = portRange{Next: firstLocalPort, End: firstEphemeralPort}
+	if runtime.GOOS == "linux" {
+		return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), ports
+	}
+	ports.Next += rand.IntN(1 + max(0, ports.End-ports.Next-portsPerNode*nodeCount)/2)
+	return "127.0.0.1", ports
+}
+
+// allocatePort returns the next port. In a local cluster it skips ports on which another program listens.
+func (m *manifest) allocatePort() (int, error) {
+	for m.Ports.Next < m.Ports.End {
+		port := m.Ports.Next
+		m.Ports.Next++
+		if m.IsDistributed {
+			return port, nil
+		}
+		if listener, err := net.Listen("tcp", joinHostPort(m.LocalHost, port)); err == nil {
+			return port, listener.Close()
+		}
+	}
+	return 0, fmt.Errorf("%w: TCP ports: none is left below %d, and each node needs %d", ErrMachineLimit, m.Ports.End, portsPerNode)
+}
+
+func (m *manifest) getListenHost() string {
+	if m.IsDistributed {
+		return "0.0.0.0"
+	}
+	return m.LocalHost
+}
+
+func (m *manifest) formatProfilerAddress(node *entry) string {
+	if m.IsDistributed {
+		return joinHostPort("127.0.0.1", node.ProfilerPort)
+	}
+	return joinHostPort(node.Host, node.ProfilerPort)
+}
+
+// formatMultiaddress takes an IPv4 address or a DNS name as host.
+func formatMultiaddress(host string, port int) string {
+	if _, err := netip.ParseAddr(host); err == nil {
+		return fmt.Sprintf("/ip4/%s/tcp/%d", host, port)
+	}
+	return fmt.Sprintf("/dns4/%s/tcp/%d", host, port)
+}

@@ -1,0 +1,79 @@
+// Package textfile reads and writes the small files that operators edit and exchange.
+package textfile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxSize is the largest file that Read accepts, in bytes.
+const MaxSize = 64 << 20
+
+// Read returns the file at path as UTF-8. A byte order mark selects the encoding and is removed.
+func Read(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxSize+1))
+	if err == nil && len(content) > MaxSize {
+		return nil, fmt.Errorf("read %s: size exceeds the limit of %d bytes", path, MaxSize)
+	}
+	return content, err
+}
+
+// ReadLines returns the trimmed lines of the file at path, except blank lines and those that start with "#".
+func ReadLines(path string) ([]string, error) {
+	content, err := Read(path)
+	var lines []string
+	for line := range strings.Lines(string(content)) {
+		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+			lines = append(lines, line)
+		}
+	}
+	return lines, err
+}
+
+// ReadJSON decodes the file at path into destination.
+func ReadJSON[T any](path string, destination *T) error {
+	content, err := Read(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, destination); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	return nil
+}
+
+// Write replaces the file at path atomically. The new content is durable on return.
+func Write(path string, content []byte, mode os.FileMode) error {
+	parentPath := filepath.Dir(path)
+	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(parentPath)); err != nil {
+		return err
+	}
+	parent, err := os.Open(parentPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// WriteJSON is Write for the indented JSON form of value.
+func WriteJSON[T any](path string, value T, mode os.FileMode) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return Write(path, append(content, '\n'), mode)
+}
