@@ -1,0 +1,56 @@
+package prunelog
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// retentionPeriod is measured on the uptime clock, which never runs ahead of real time, and not on the wall clock.
+const retentionPeriod = 90 * 24 * time.Hour
+
+// removeExpiredFiles removes, oldest first, each file of chain that precedes a header older than retentionPeriod.
+func (l *Log) removeExpiredFiles(chain chainID) error {
+	ids, err := listFileIDs(l.fs)
+	if err != nil {
+		return err
+	}
+	var predecessors []fileID
+	for _, id := range ids {
+		if id.chain != chain {
+			continue
+		}
+		// A file with a damaged header says nothing about the age of its predecessors; a later header does.
+		if first, _, err := newFSSource(l.fs, id).readHeader(); err == nil {
+			if l.getUptime()-first.uptime < retentionPeriod {
+				return nil
+			}
+			for _, expired := range predecessors {
+				if err := l.removeFile(expired); err != nil {
+					return err
+				}
+			}
+			predecessors = nil
+		}
+		predecessors = append(predecessors, id)
+	}
+	return nil
+}
+
+// removeFile syncs the directory after each removal, so that a crash cannot leave a gap in the chain.
+func (l *Log) removeFile(id fileID) error {
+	file, err := l.fs.Open(id.formatPath())
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := l.fs.Remove(id.formatPath()); err != nil {
+		return err
+	}
+	l.account.Release(vfs.RoundUp(info.Size))
+	return l.fs.SyncDirectory(Directory)
+}
