@@ -1,0 +1,72 @@
+package p2p
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+// ParsePeer parses a multiaddress that ends in a peer ID, such as /ip4/192.0.2.1/tcp/4001/p2p/12D3KooW...
+func ParsePeer(text string) (transport.Peer, error) {
+	address, err := multiaddr.NewMultiaddr(strings.TrimSpace(text))
+	if err != nil {
+		return transport.Peer{}, fmt.Errorf("parse peer address %q: %w", text, err)
+	}
+	address, id := peer.SplitAddr(address)
+	if id == "" || len(address) == 0 {
+		return transport.Peer{}, fmt.Errorf("parse peer address %q: expected the form /ip4/HOST/tcp/PORT/p2p/ID", text)
+	}
+	key, err := extractPublicKey(id)
+	if err != nil {
+		return transport.Peer{}, fmt.Errorf("parse peer address %q: %w", text, err)
+	}
+	return transport.Peer{PublicKey: key, Addresses: []string{address.String()}}, nil
+}
+
+// FormatPeer returns each address of target in the form that ParsePeer accepts.
+func FormatPeer(target transport.Peer) []string {
+	texts := make([]string, len(target.Addresses))
+	for index, address := range target.Addresses {
+		texts[index] = address + "/p2p/" + derivePeerID(target.PublicKey).String()
+	}
+	return texts
+}
+
+func derivePeerID(key identity.PublicKey) peer.ID {
+	// Both calls fail only for a key of the wrong length.
+	publicKey, _ := crypto.UnmarshalEd25519PublicKey(key[:])
+	id, _ := peer.IDFromPublicKey(publicKey)
+	return id
+}
+
+func extractPublicKey(id peer.ID) (identity.PublicKey, error) {
+	publicKey, err := id.ExtractPublicKey()
+	if err != nil || publicKey.Type() != crypto.Ed25519 {
+		return identity.PublicKey{}, fmt.Errorf("peer ID %s does not contain an Ed25519 key", id)
+	}
+	raw, err := publicKey.Raw()
+	return identity.PublicKey(raw), err
+}
+
+// parseAddresses returns the valid multiaddresses among texts, and the error of the last invalid one.
+func parseAddresses(texts []string) (addresses []multiaddr.Multiaddr, err error) {
+	for _, text := range texts {
+		if address, parseErr := multiaddr.NewMultiaddr(text); parseErr != nil {
+			err = parseErr
+		} else {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses, err
+}
+
+func isRelayAddress(address multiaddr.Multiaddr) bool {
+	_, err := address.ValueForProtocol(multiaddr.P_CIRCUIT)
+	return err == nil
+}

@@ -1,0 +1,73 @@
+package p2p
+
+import (
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+// Limits for one peer and class. They apply separately to the calls to the peer and to the requests from it.
+const (
+	maxPeerRequestCount = 2048
+	maxPeerBytes        = 128 << 20
+)
+
+const (
+	// maxClassRequestCount bounds the requests of one class, from all peers, that are being received or handled.
+	maxClassRequestCount = 8192
+	// smallMessageHeadroom extends each byte limit for small messages, so that large ones cannot exclude them.
+	smallMessageHeadroom = 16 << 20
+)
+
+// maxTotalBytes is, for each class, the total of buffered bytes of all peers and classes up to which its messages are admitted.
+var maxTotalBytes = [transport.ClassCount]int{
+	transport.ClassControl: 544 << 20,
+	transport.ClassRead:    512 << 20,
+	transport.ClassWrite:   448 << 20,
+	transport.ClassRepair:  320 << 20,
+	transport.ClassHandoff: 256 << 20,
+	transport.ClassAudit:   352 << 20,
+}
+
+func fitsLimit(usedBytes, size, limit int) bool {
+	if size <= maxSmallSize {
+		limit += smallMessageHeadroom
+	}
+	return usedBytes+size <= limit
+}
+
+// usage counts the messages of one peer, class and direction.
+type usage struct{ count, bytes int }
+
+func (u *usage) hasRoom(size int) bool {
+	return u.count < maxPeerRequestCount && fitsLimit(u.bytes, size, maxPeerBytes)
+}
+
+func (u *usage) add(size int)    { u.count++; u.bytes += size }
+func (u *usage) remove(size int) { u.count--; u.bytes -= size }
+
+// inboundBudget counts the requests of all peers and the replies that are queued for them.
+type inboundBudget struct {
+	mutex         sync.Mutex
+	bytes         int
+	requestCounts [transport.ClassCount]int
+}
+
+// reserve adds size bytes and requestCount requests, unless that exceeds a limit.
+func (b *inboundBudget) reserve(class transport.Class, requestCount, size int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.requestCounts[class]+requestCount > maxClassRequestCount || !fitsLimit(b.bytes, size, maxTotalBytes[class]) {
+		return false
+	}
+	b.requestCounts[class] += requestCount
+	b.bytes += size
+	return true
+}
+
+func (b *inboundBudget) release(class transport.Class, requestCount, size int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.requestCounts[class] -= requestCount
+	b.bytes -= size
+}

@@ -1,0 +1,122 @@
+package p2p
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	sweepInterval = 15 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// drainTimeout closes a retired connection whose peer sends no frameGoAway.
+	drainTimeout = 30 * time.Second
+	// While the total budget is exhausted, a connection that holds a part of it is closed after stallTimeout
+	// without progress, or when one request has been incomplete for assemblyTimeout.
+	stallTimeout    = 2 * time.Second
+	assemblyTimeout = 30 * time.Second
+	reclaimInterval = 250 * time.Millisecond
+)
+
+func (t *Transport) listRemotes() []*remote {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Values(t.remotes))
+}
+
+// listConnections returns the connections for which isSelected, which runs under the remote's mutex, returns true.
+func (t *Transport) listConnections(isSelected func(*connection) bool) []*connection {
+	var selected []*connection
+	for _, r := range t.listRemotes() {
+		r.mutex.Lock()
+		for _, c := range r.connections {
+			if isSelected(c) {
+				selected = append(selected, c)
+			}
+		}
+		r.mutex.Unlock()
+	}
+	return selected
+}
+
+func (c *connection) isIdleLocked() bool {
+	return c.callCount == 0 && c.requestCount == 0 && !c.hasStreamsLocked()
+}
+
+// evictConnections retires the idle connections that were last used before idleCutoff,
+// and then the least recently used idle ones above MaxConnections.
+func (t *Transport) evictConnections(idleCutoff instant) {
+	t.evictionMutex.Lock()
+	defer t.evictionMutex.Unlock()
+	type candidate struct {
+		connection *connection
+		lastUsedAt instant
+	}
+	var candidates []candidate
+	open := t.listConnections(func(c *connection) bool {
+		if c.isRetired.Load() {
+			return false
+		}
+		if c.isAdopted && c.isIdleLocked() {
+			candidates = append(candidates, candidate{c, c.lastUsedAt})
+		}
+		return true
+	})
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastUsedAt, b.lastUsedAt) })
+	excessCount := len(open) - t.config.MaxConnections
+	for _, candidate := range candidates {
+		if excessCount <= 0 && candidate.lastUsedAt >= idleCutoff {
+			return
+		}
+		if !t.isProtected(candidate.connection) {
+			candidate.connection.retire()
+			excessCount--
+		}
+	}
+}
+
+// sweep ends idle and undrained connections, and forgets unused peers.
+func (t *Transport) sweep(now instant) {
+	for _, c := range t.listConnections(func(c *connection) bool {
+		return c.isRetired.Load() && c.isIdleLocked() && now-c.lastUsedAt > drainTimeout
+	}) {
+		c.closeWithCause(errRetired)
+	}
+	t.evictConnections(now - idleTimeout)
+	for _, r := range t.listRemotes() {
+		t.removeIfUnused(r)
+	}
+}
+
+func (t *Transport) runSweeper() {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			t.sweep(readClock())
+		case <-t.closed:
+			return
+		}
+	}
+}
+
+// startReclaim runs closeStalledConnections in the background, at most once per reclaimInterval.
+func (t *Transport) startReclaim() {
+	now, last := readClock(), t.lastReclaimAt.Load()
+	if now-instant(last) > reclaimInterval && t.lastReclaimAt.CompareAndSwap(last, int64(now)) {
+		go t.closeStalledConnections(now)
+	}
+}
+
+func (t *Transport) closeStalledConnections(now instant) {
+	for _, c := range t.listConnections(func(c *connection) bool {
+		blockedSince, incompleteSince := instant(c.blockedSince.Load()), instant(c.incompleteSince.Load())
+		isSilent := now-instant(c.lastReceivedAt.Load()) > stallTimeout
+		return c.replyCount > 0 && blockedSince != 0 && now-blockedSince > stallTimeout ||
+			incompleteSince != 0 && (isSilent || now-incompleteSince > assemblyTimeout)
+	}) {
+		c.closeWithCause(errStalled)
+	}
+}

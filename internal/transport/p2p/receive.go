@@ -1,0 +1,243 @@
+package p2p
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+// assembly is a message whose chunks are arriving.
+type assembly struct {
+	header frameHeader
+	// buffer is nil for a message that is being discarded.
+	buffer         []byte
+	remainingBytes int
+	startedAt      instant
+}
+
+func (a *assembly) isAdmittedRequest() bool {
+	return a.buffer != nil && a.header.frameType == frameRequest
+}
+
+// receiver is the state of the goroutine that reads a connection.
+type receiver struct {
+	*connection
+	encodedHeader [frameHeaderSize]byte
+	// assemblies holds the incomplete message of each lane.
+	assemblies [messageLaneCount]*assembly
+}
+
+// runReader processes frames until the connection fails.
+func (c *connection) runReader() {
+	r := receiver{connection: c}
+	var err error
+	for err == nil {
+		err = r.readFrame()
+	}
+	c.closeWithCause(err)
+	for index := range r.assemblies {
+		r.abortAssembly(lane(index))
+	}
+}
+
+func (r *receiver) readFrame() error {
+	if _, err := io.ReadFull(r.secured, r.encodedHeader[:]); err != nil {
+		return err
+	}
+	header, err := parseFrameHeader(&r.encodedHeader)
+	if err != nil {
+		return err
+	}
+	now := readClock()
+	r.lastReceivedAt.Store(int64(now))
+	switch header.frameType {
+	case frameRequest, frameReply:
+		return r.startMessage(header, now)
+	case frameContinuation:
+		return r.continueMessage(header)
+	case frameAbort:
+		r.abortAssembly(header.lane)
+	case frameRefusal:
+		r.receiveRefusal(header)
+	case framePing:
+		r.sendSignal(frameHeader{frameType: framePong})
+	case frameGoAway:
+		r.receiveGoAway()
+	case frameTunnel:
+		return r.receiveTunnelFrame(int(header.payloadSize))
+	}
+	return nil
+}
+
+func (r *receiver) startMessage(header frameHeader, now instant) error {
+	if r.assemblies[header.lane] != nil {
+		return fmt.Errorf("%w: message starts in lane %d, which has an incomplete message", errMalformedFrame, header.lane)
+	}
+	message := assembly{header: header, remainingBytes: header.getMessageSize(), startedAt: now}
+	if isDropped, _ := r.transport.applyFilter(r.remote.key); !isDropped && r.admitMessage(header, now) {
+		message.buffer = make([]byte, message.remainingBytes)
+	}
+	if int(header.payloadSize) < message.remainingBytes {
+		incomplete := message
+		r.setAssembly(header.lane, &incomplete)
+		return r.readChunk(&incomplete, int(header.payloadSize))
+	}
+	if err := r.readChunk(&message, int(header.payloadSize)); err != nil {
+		r.discardMessage(&message)
+		return err
+	}
+	r.deliverMessage(&message)
+	return nil
+}
+
+func (r *receiver) continueMessage(header frameHeader) error {
+	message := r.assemblies[header.lane]
+	if message == nil || int(header.payloadSize) > message.remainingBytes {
+		return fmt.Errorf("%w: continuation of %d bytes exceeds the message in lane %d", errMalformedFrame, header.payloadSize, header.lane)
+	}
+	err := r.readChunk(message, int(header.payloadSize))
+	if err == nil && message.remainingBytes == 0 {
+		r.setAssembly(header.lane, nil)
+		r.deliverMessage(message)
+	}
+	return err
+}
+
+func (r *receiver) readChunk(message *assembly, size int) (err error) {
+	if message.buffer == nil {
+		_, err = io.CopyN(io.Discard, r.secured, int64(size))
+	} else {
+		_, err = io.ReadFull(r.secured, message.buffer[len(message.buffer)-message.remainingBytes:][:size])
+	}
+	message.remainingBytes -= size
+	return err
+}
+
+func (r *receiver) setAssembly(l lane, message *assembly) {
+	r.assemblies[l] = message
+	var oldest instant
+	for _, message := range r.assemblies {
+		if message != nil && message.isAdmittedRequest() && (oldest == 0 || message.startedAt < oldest) {
+			oldest = message.startedAt
+		}
+	}
+	r.incompleteSince.Store(int64(oldest))
+}
+
+func (r *receiver) abortAssembly(l lane) {
+	if message := r.assemblies[l]; message != nil {
+		r.setAssembly(l, nil)
+		r.discardMessage(message)
+	}
+}
+
+func (r *receiver) discardMessage(message *assembly) {
+	if message.isAdmittedRequest() {
+		r.remote.mutex.Lock()
+		r.releaseRequestLocked(message.header)
+		r.remote.mutex.Unlock()
+	}
+}
+
+// admitMessage reports whether to buffer the message that header starts. It refuses a request that exceeds a limit.
+func (r *receiver) admitMessage(header frameHeader, now instant) bool {
+	r.remote.mutex.Lock()
+	defer r.remote.mutex.Unlock()
+	r.lastUsedAt = now
+	if header.frameType == frameReply {
+		return r.findCallLocked(header.callID) != nil
+	}
+	switch {
+	case r.transport.handler.Load() == nil:
+		r.refuseLocked(header.callID, refusalNotServing)
+	case !r.reserveLocked(header.lane.getClass(), 1, header.getMessageSize()):
+		r.refuseLocked(header.callID, refusalOverloaded)
+	default:
+		return true
+	}
+	return false
+}
+
+// reserveLocked charges a request (requestCount 1) or a reply (requestCount 0) to the peer's and to the total budget.
+func (c *connection) reserveLocked(class transport.Class, requestCount, size int) bool {
+	usage := &c.remote.inbound[class]
+	if !usage.hasRoom(size) {
+		return false
+	}
+	if !c.transport.budget.reserve(class, requestCount, size) {
+		c.transport.startReclaim()
+		return false
+	}
+	usage.add(size)
+	c.requestCount++
+	return true
+}
+
+func (c *connection) releaseRequestLocked(header frameHeader) {
+	class, size := header.lane.getClass(), header.getMessageSize()
+	c.remote.inbound[class].remove(size)
+	c.transport.budget.release(class, 1, size)
+	c.requestCount--
+}
+
+func (c *connection) refuseLocked(callID uint32, reason uint8) {
+	if _, isDropped := c.transport.applyFilter(c.remote.key); !isDropped {
+		c.queueSignalLocked(frameHeader{frameType: frameRefusal, kind: reason, callID: callID})
+	}
+}
+
+func (r *receiver) receiveRefusal(header frameHeader) {
+	if isDropped, _ := r.transport.applyFilter(r.remote.key); isDropped {
+		return
+	}
+	err := fmt.Errorf("%w: refused by peer %s", transport.ErrOverloaded, r.remote.key)
+	if header.kind == refusalNotServing {
+		err = fmt.Errorf("%w: peer %s is still starting", transport.ErrUnreachable, r.remote.key)
+	}
+	r.completeCall(header.callID, transport.Message{}, err)
+}
+
+func (r *receiver) deliverMessage(assembled *assembly) {
+	if assembled.buffer == nil {
+		return
+	}
+	header := assembled.header
+	message := transport.Message{Kind: header.kind}
+	if header.headerSize > 0 {
+		message.Header = assembled.buffer[:header.headerSize:header.headerSize]
+	}
+	if header.bodySize > 0 {
+		message.Body = assembled.buffer[header.headerSize:]
+	}
+	if header.frameType == frameReply {
+		r.completeCall(header.callID, message, nil)
+		return
+	}
+	go r.handleRequest(header, message, assembled.startedAt+time.Duration(header.timeoutMillis)*time.Millisecond)
+}
+
+// handleRequest runs the handler and queues its reply, which is dropped if it is still queued at deadline.
+func (c *connection) handleRequest(header frameHeader, request transport.Message, deadline instant) {
+	class := header.lane.getClass()
+	reply := (*c.transport.handler.Load())(c.remote.key, class, request)
+	_, isDropped := c.transport.applyFilter(c.remote.key)
+	if err := checkMessageSize(reply); err != nil {
+		c.transport.logger.Error("reply dropped", "request_kind", request.Kind, "error", err)
+		isDropped = true
+	}
+	size := getMessageSize(reply)
+	c.remote.mutex.Lock()
+	c.releaseRequestLocked(header)
+	switch {
+	case isDropped || c.closeCause != nil:
+	case !c.reserveLocked(class, 0, size):
+		c.refuseLocked(header.callID, refusalOverloaded)
+	default:
+		c.replyCount++
+		c.sendAndUnlock(&outgoing{frameType: frameReply, lane: selectLane(class, size), callID: header.callID, deadline: deadline, message: reply}, readClock())
+		return
+	}
+	c.remote.mutex.Unlock()
+}

@@ -1,0 +1,193 @@
+package p2p
+
+import (
+	"container/heap"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+// maxPeerConnectionCount bounds the connections to one peer, which overlap while one replaces another.
+const maxPeerConnectionCount = 8
+
+// call is a request that awaits its reply.
+type call struct {
+	outgoing
+	size      int
+	heapIndex int
+	// connection is nil while the call waits for a dial, and for a call that the filter dropped.
+	connection *connection
+	isDropped  bool
+	done       func(transport.Message, error)
+}
+
+func failCalls(calls []*call, err error) {
+	for _, call := range calls {
+		call.done(transport.Message{}, err)
+	}
+}
+
+// callHeap orders calls by deadline.
+type callHeap []*call
+
+func (h callHeap) Len() int           { return len(h) }
+func (h callHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+
+func (h callHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *callHeap) Push(element any) {
+	element.(*call).heapIndex = len(*h)
+	*h = append(*h, element.(*call))
+}
+
+func (h *callHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	return last
+}
+
+// remote is the state of one peer: its connections, the calls to it and its share of the limits.
+type remote struct {
+	key identity.PublicKey
+
+	// mutex protects the fields below and those of the connections. It is never held during I/O or a call's callback.
+	mutex sync.Mutex
+	// isRemoved is set when the remote has left Transport.remotes.
+	isRemoved bool
+	// connections are in order of age, and current is the one that carries new calls, or nil.
+	connections []*connection
+	current     *connection
+
+	calls      map[uint32]*call
+	lastCallID uint32
+	deadlines  callHeap
+	// timer fires at timerDeadline, which is 0 if it is stopped. It is reset only for an earlier deadline, so most calls never touch it.
+	timer         *time.Timer
+	timerDeadline instant
+
+	outbound, inbound [transport.ClassCount]usage
+
+	// addresses are those of the latest call that had any.
+	addresses []string
+	dialCount int
+	// dialError is returned to calls until redialAt.
+	dialError error
+	redialAt  instant
+}
+
+func (r *remote) addCallLocked(call *call, now instant) {
+	for r.lastCallID++; r.calls[r.lastCallID] != nil; {
+		r.lastCallID++
+	}
+	call.callID = r.lastCallID
+	r.calls[call.callID] = call
+	r.outbound[call.lane.getClass()].add(call.size)
+	heap.Push(&r.deadlines, call)
+	if r.timerDeadline == 0 || call.deadline < r.timerDeadline {
+		r.armTimerLocked(call.deadline, now)
+	}
+}
+
+func (r *remote) armTimerLocked(deadline, now instant) {
+	r.timerDeadline = deadline
+	if r.timer == nil {
+		r.timer = time.AfterFunc(deadline-now, r.expireCalls)
+	} else {
+		r.timer.Reset(deadline - now)
+	}
+}
+
+// removeCallLocked ends call, whose callback the caller must run after it has released the mutex.
+func (r *remote) removeCallLocked(call *call) {
+	delete(r.calls, call.callID)
+	r.outbound[call.lane.getClass()].remove(call.size)
+	heap.Remove(&r.deadlines, call.heapIndex)
+	c := call.connection
+	if c == nil {
+		return
+	}
+	if call.isQueued {
+		if call.sentBytes > 0 {
+			c.queueSignalLocked(frameHeader{frameType: frameAbort, lane: call.lane})
+		}
+		c.dequeueLocked(&call.outgoing)
+	}
+	c.callCount--
+	c.sendGoAwayIfDrainedLocked()
+}
+
+func (r *remote) removeCallsLocked(isSelected func(*call) bool) []*call {
+	selected := slices.DeleteFunc(slices.Clone(r.deadlines), func(call *call) bool { return !isSelected(call) })
+	for _, call := range selected {
+		r.removeCallLocked(call)
+	}
+	return selected
+}
+
+func (r *remote) expireCalls() {
+	var expired []*call
+	r.mutex.Lock()
+	now := readClock()
+	for len(r.deadlines) > 0 && r.deadlines[0].deadline <= now {
+		expired = append(expired, r.deadlines[0])
+		r.removeCallLocked(r.deadlines[0])
+	}
+	r.timerDeadline = 0
+	if len(r.deadlines) > 0 {
+		r.armTimerLocked(r.deadlines[0].deadline, now)
+	}
+	r.mutex.Unlock()
+	if len(expired) > 0 {
+		failCalls(expired, fmt.Errorf("%w: peer %s", transport.ErrTimeout, r.key))
+	}
+}
+
+func (c *call) isWaiting() bool { return c.connection == nil && !c.isDropped }
+
+// selectConnectionLocked makes the newest usable connection current, and prefers direct ones.
+func (r *remote) selectConnectionLocked() {
+	r.current = nil
+	for _, c := range r.connections {
+		if c.isAdopted && !c.isRetired.Load() && (r.current == nil || r.current.isRelayed || !c.isRelayed) {
+			r.current = c
+		}
+	}
+}
+
+// adoptLocked starts to use c. Of the two ends, only the one with the lower key (isArbiter) retires
+// duplicates, so that simultaneous dials leave exactly one connection.
+func (r *remote) adoptLocked(c *connection, isRelayed, isArbiter bool) {
+	c.isAdopted, c.isRelayed = true, isRelayed
+	r.dialError, r.redialAt = nil, 0
+	r.selectConnectionLocked()
+	current := r.current
+	if current == nil {
+		return
+	}
+	for _, other := range r.connections {
+		if other == current || !other.isAdopted {
+			continue
+		}
+		// If the peer has restarted, its kernel answers with a reset, which fails the calls on the stale connection.
+		other.queueSignalLocked(frameHeader{frameType: framePing})
+		if isArbiter && !other.hasStreamsLocked() {
+			other.retireLocked()
+		}
+	}
+	for _, call := range r.deadlines {
+		if call.isWaiting() {
+			call.connection = current
+			current.callCount++
+			current.queue.push(&call.outgoing)
+			current.startWriterLocked()
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package p2p
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-yamux/v5"
+	"github.com/multiformats/go-multiaddr"
+)
+
+// maxExtraSocketCount is the number of inbound sockets above MaxConnections that may be in a handshake or be retiring.
+const maxExtraSocketCount = 1024
+
+// resourceManager bounds inbound sockets and yamux windows. It replaces libp2p's, whose limits scale with the
+// machine's memory and admit only 8 connections from one address.
+type resourceManager struct {
+	network.NullResourceManager
+	sockets, tunnelBytes counter
+}
+
+type counter struct {
+	unit  string
+	limit int64
+	used  atomic.Int64
+}
+
+// span holds a part of a counter until Done.
+type span struct {
+	network.NullScope
+	counter *counter
+	held    atomic.Int64
+}
+
+func (s *span) reserve(amount int64) error {
+	if s.counter.used.Add(amount) > s.counter.limit {
+		s.counter.used.Add(-amount)
+		return fmt.Errorf("%w: limit of %d %s", network.ErrResourceLimitExceeded, s.counter.limit, s.counter.unit)
+	}
+	s.held.Add(amount)
+	return nil
+}
+
+func (s *span) Done() { s.counter.used.Add(-s.held.Swap(0)) }
+
+// windowSpan holds the receive window of one yamux stream, which never shrinks.
+type windowSpan struct{ span }
+
+func (s *windowSpan) ReserveMemory(size int, _ uint8) error { return s.reserve(int64(size)) }
+
+func (m *resourceManager) OpenConnection(direction network.Direction, _ bool, _ multiaddr.Multiaddr) (network.ConnManagementScope, error) {
+	scope := &span{counter: &m.sockets}
+	if direction == network.DirInbound {
+		if err := scope.reserve(1); err != nil {
+			return nil, err
+		}
+	}
+	return scope, nil
+}
+
+func (m *resourceManager) beginTunnelSpan() (yamux.MemoryManager, error) {
+	return &windowSpan{span{counter: &m.tunnelBytes}}, nil
+}

@@ -1,0 +1,252 @@
+package p2p
+
+import (
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// A batch is what one system call writes. Its size adapts so that writing takes about targetBatchTime,
+	// which is how long an urgent message can wait for it.
+	minBatchSize    = 16 << 10
+	maxBatchSize    = 256 << 10
+	targetBatchTime = 2 * time.Millisecond
+	// maxCopiedSize is the largest slice that is copied next to its frame header. Larger ones are encrypted where they are.
+	maxCopiedSize = 8 << 10
+	// maxInlineLoad is the number of requests in flight on a connection up to which the goroutine that queues a small message
+	// writes it too. Above it, a separate goroutine writes, which coalesces messages.
+	maxInlineLoad = 4
+	// maxSignalBytes bounds the queued frames without payload.
+	maxSignalBytes = 1 << 20
+)
+
+var errPeerNotReading = errors.New("peer sends requests but does not read the replies")
+
+// batch is a sequence of frames: copied, with the slices of references inserted at their offsets.
+type batch struct {
+	copied     []byte
+	references []reference
+	size       int
+}
+
+type reference struct {
+	offset int
+	data   []byte
+}
+
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) addHeader(header frameHeader) {
+	b.copied = header.appendTo(b.copied)
+	b.size += frameHeaderSize
+}
+
+func (b *batch) addBytes(data []byte) {
+	if len(data) <= maxCopiedSize {
+		b.copied = append(b.copied, data...)
+	} else {
+		b.references = append(b.references, reference{len(b.copied), data})
+	}
+	b.size += len(data)
+}
+
+// addChunk adds a frame with the next size bytes of item.
+func (b *batch) addChunk(item *outgoing, size int, now instant) {
+	header := frameHeader{frameType: frameContinuation, lane: item.lane, payloadSize: uint32(size)}
+	first, second := item.message.Header, item.message.Body
+	switch {
+	case item.frameType == frameTunnel:
+		header.frameType, header.lane = frameTunnel, 0
+	case item.sentBytes == 0:
+		header.frameType, header.kind, header.callID = item.frameType, item.message.Kind, item.callID
+		header.headerSize, header.bodySize = uint32(len(first)), uint32(len(second))
+		header.timeoutMillis = uint32(min((item.deadline-now).Milliseconds()+1, math.MaxUint32))
+	}
+	b.addHeader(header)
+	start, end := item.sentBytes, item.sentBytes+size
+	b.addBytes(first[min(start, len(first)):min(end, len(first))])
+	b.addBytes(second[max(start-len(first), 0):max(end-len(first), 0)])
+	item.sentBytes = end
+}
+
+func (b *batch) writeTo(writer io.Writer) error {
+	offset := 0
+	for _, reference := range b.references {
+		if _, err := writer.Write(b.copied[offset:reference.offset]); err != nil {
+			return err
+		}
+		if _, err := writer.Write(reference.data); err != nil {
+			return err
+		}
+		offset = reference.offset
+	}
+	if offset == len(b.copied) {
+		return nil
+	}
+	_, err := writer.Write(b.copied[offset:])
+	return err
+}
+
+func (b *batch) recycle() {
+	clear(b.references)
+	*b = batch{copied: b.copied[:0], references: b.references[:0]}
+	batchPool.Put(b)
+}
+
+// queueSignalLocked queues a frame without payload ahead of all messages.
+func (c *connection) queueSignalLocked(header frameHeader) {
+	if len(c.signals) > maxSignalBytes {
+		go c.closeWithCause(errPeerNotReading)
+		return
+	}
+	c.signals = header.appendTo(c.signals)
+	c.startWriterLocked()
+}
+
+func (c *connection) startWriterLocked() {
+	if !c.isWriting && c.closeCause == nil {
+		c.isWriting = true
+		go c.runWriter()
+	}
+}
+
+// sendAndUnlock queues item and releases the remote's mutex. It never blocks.
+func (c *connection) sendAndUnlock(item *outgoing, now instant) {
+	c.queue.push(item)
+	c.lastUsedAt = now
+	if c.isWriting || c.queue.backlogged != 1<<item.lane || item.previous != nil ||
+		c.callCount+c.requestCount > maxInlineLoad || getMessageSize(item.message) > maxSmallSize {
+		c.startWriterLocked()
+		c.remote.mutex.Unlock()
+		return
+	}
+	c.isWriting = true
+	batch := c.collectBatchLocked(now)
+	c.remote.mutex.Unlock()
+	isFlushed := c.encryptBatch(batch) && c.socket.tryFlush()
+	c.remote.mutex.Lock()
+	c.isWriting = false
+	if !isFlushed || c.queue.backlogged != 0 || len(c.signals) > 0 {
+		c.startWriterLocked()
+	}
+	c.remote.mutex.Unlock()
+}
+
+// runWriter writes batches until nothing is ready to send. The caller has set isWriting.
+func (c *connection) runWriter() {
+	for {
+		startedAt := readClock()
+		c.blockedSince.Store(int64(startedAt))
+		err := c.socket.flush()
+		c.blockedSince.Store(0)
+		if err != nil {
+			c.closeWithCause(err)
+			return
+		}
+		now := readClock()
+		c.remote.mutex.Lock()
+		c.adaptBatchSizeLocked(now - startedAt)
+		batch := c.collectBatchLocked(now)
+		if batch.size == 0 {
+			c.isWriting = false
+			isDrained := c.hasSentGoAway && c.hasReceivedGoAway
+			c.remote.mutex.Unlock()
+			batch.recycle()
+			if isDrained {
+				c.closeWithCause(errRetired)
+			}
+			return
+		}
+		c.remote.mutex.Unlock()
+		if !c.encryptBatch(batch) {
+			return
+		}
+	}
+}
+
+func (c *connection) adaptBatchSizeLocked(writeTime time.Duration) {
+	if writeTime > targetBatchTime {
+		c.batchSize = max(c.batchSize/2, minBatchSize)
+	} else if c.wasBatchFull {
+		c.batchSize = min(c.batchSize+minBatchSize, maxBatchSize)
+	}
+}
+
+// encryptBatch moves batch into the socket's buffer. After a failure it starts closing the connection and returns false.
+func (c *connection) encryptBatch(batch *batch) bool {
+	defer batch.recycle()
+	c.socket.reserve(batch.size + batch.size/32 + 64)
+	err := batch.writeTo(c.secured)
+	if err != nil {
+		go c.closeWithCause(err)
+	}
+	return err == nil
+}
+
+// collectBatchLocked takes the next frames from the queue. If the upload limiter holds some back, it schedules another attempt.
+func (c *connection) collectBatchLocked(now instant) *batch {
+	batch, limiter := batchPool.Get().(*batch), c.transport.limiter
+	if len(c.signals) > 0 {
+		size := min(len(c.signals), maxBatchSize/frameHeaderSize*frameHeaderSize)
+		batch.addBytes(c.signals[:size])
+		if c.signals = c.signals[size:]; len(c.signals) > 0 {
+			return batch
+		}
+		c.signals = nil
+	}
+	var throttled laneSet
+	retryDelay := time.Duration(math.MaxInt64)
+	for batch.size < c.batchSize {
+		item := c.queue.peek(throttled)
+		if item == nil {
+			break
+		}
+		if item.deadline <= now {
+			if item.sentBytes > 0 {
+				batch.addHeader(frameHeader{frameType: frameAbort, lane: item.lane})
+			}
+			c.dequeueLocked(item)
+			continue
+		}
+		remainingBytes := getMessageSize(item.message) - item.sentBytes
+		size := min(remainingBytes, maxChunkSize, max(c.batchSize, maxSmallSize))
+		if limiter != nil {
+			size = min(size, limiter.chunkSize)
+			if delay := limiter.acquire(now, item.lane, frameHeaderSize+size); delay > 0 {
+				throttled |= 1 << item.lane
+				retryDelay = min(retryDelay, delay)
+				continue
+			}
+		}
+		batch.addChunk(item, size, now)
+		c.queue.charge(item.lane, frameHeaderSize+size)
+		if size == remainingBytes {
+			c.dequeueLocked(item)
+		}
+	}
+	c.wasBatchFull = batch.size >= c.batchSize
+	if throttled != 0 {
+		// The jitter gives each throttled connection the same chance to be first.
+		c.retryTimer.Reset(retryDelay + rand.N(limiterBurst/2))
+	}
+	return batch
+}
+
+// dequeueLocked removes item from the queue and releases what it held.
+func (c *connection) dequeueLocked(item *outgoing) {
+	c.queue.remove(item)
+	switch size := getMessageSize(item.message); item.frameType {
+	case frameReply:
+		c.remote.inbound[item.lane.getClass()].remove(size)
+		c.transport.budget.release(item.lane.getClass(), 0, size)
+		c.requestCount--
+		c.replyCount--
+	case frameTunnel:
+		c.tunnel.signalSent()
+	}
+	item.message.Header, item.message.Body = nil, nil
+}

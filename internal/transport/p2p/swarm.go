@@ -1,0 +1,99 @@
+package p2p
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/event"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/libp2p/go-libp2p/core/sec"
+	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
+	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+)
+
+// newSwarm assembles libp2p's TCP, TLS and dialer for key, with this package's framing as the stream multiplexer.
+// The multiplexer's name holds the wire version and the network, so the TLS handshake rejects incompatible peers.
+func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions ...tcp.Option) (*swarm.Swarm, libp2ptransport.Upgrader, error) {
+	privateKey, err := crypto.UnmarshalEd25519PrivateKey(key.Ed25519())
+	if err != nil {
+		return nil, nil, err
+	}
+	muxers := []upgrader.StreamMuxer{{ID: protocol.ID(fmt.Sprintf("/fenwick/%d/%s", wireVersion, t.config.Network)), Muxer: multiplexer{t}}}
+	security, err := libp2ptls.New(libp2ptls.ID, privateKey, muxers)
+	if err != nil {
+		return nil, nil, err
+	}
+	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{socketSecurity{security}}, muxers, nil, &t.resources, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	tcpTransport, err := tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil, tcpOptions...)
+	if err != nil {
+		return nil, nil, err
+	}
+	peers, err := pstoremem.NewPeerstore()
+	if err != nil {
+		return nil, nil, err
+	}
+	id := derivePeerID(key.Public())
+	created, err := swarm.NewSwarm(id, peers, bus, swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout),
+		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+	if err != nil {
+		return nil, nil, errors.Join(err, peers.Close())
+	}
+	t.closers = append(t.closers, peers, created)
+	err = errors.Join(peers.AddPrivKey(id, privateKey), peers.AddPubKey(id, privateKey.GetPublic()), created.AddTransport(tcpTransport))
+	return created, connectionUpgrader, err
+}
+
+// multiplexer turns each connection that libp2p has authenticated into a connection of this package.
+type multiplexer struct{ transport *Transport }
+
+func (m multiplexer) NewConn(conn net.Conn, isServer bool, _ network.PeerScope) (network.MuxedConn, error) {
+	secured := conn.(*securedConn)
+	key, err := extractPublicKey(secured.RemotePeer())
+	if err != nil {
+		return nil, err
+	}
+	r := m.transport.lockRemote(key)
+	defer r.mutex.Unlock()
+	if len(r.connections) >= maxPeerConnectionCount {
+		go r.connections[0].closeWithCause(errRetired)
+	}
+	return muxedConn{m.transport.startConnection(r, secured.SecureConn, secured.socket, isServer, secured.handshakeTime)}, nil
+}
+
+// adoptConnection lets conn carry calls. It is idempotent.
+func (t *Transport) adoptConnection(conn network.Conn) {
+	var c *connection
+	if !conn.As(&c) {
+		return
+	}
+	c.remote.mutex.Lock()
+	isNew := !c.isAdopted
+	if isNew {
+		c.remote.adoptLocked(c, isRelayAddress(conn.RemoteMultiaddr()), bytes.Compare(t.publicKey[:], c.remote.key[:]) < 0)
+	}
+	c.remote.mutex.Unlock()
+	if isNew {
+		t.evictConnections(0)
+	}
+}
+
+// forgetPeer removes the keys and protocols that libp2p has stored for a peer without connections.
+func (t *Transport) forgetPeer(id peer.ID) {
+	if len(t.swarm.ConnsToPeer(id)) == 0 {
+		t.swarm.Peerstore().RemovePeer(id)
+	}
+}

@@ -1,0 +1,293 @@
+// Package p2p implements transport.Transport on go-libp2p. docs/networking.md describes the wire format and the limits.
+//
+// libp2p dials, authenticates and traverses NAT. Requests and replies travel in this package's frames directly on the
+// TLS session, and libp2p's own streams in a yamux session inside those frames.
+//
+// Invariants:
+//   - Call never blocks, and runs its callback exactly once, with no mutex held.
+//   - The lock order is Transport.evictionMutex, Transport.mutex, remote.mutex, then the budget or the limiter.
+//   - Only one connection's own reader and writer ever wait for its peer.
+package p2p
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+const (
+	defaultMaxConnections = 256
+	// maxTimeout keeps deadlines from overflowing.
+	maxTimeout = 30 * 24 * time.Hour
+)
+
+// Config configures a Transport.
+type Config struct {
+	Key identity.PrivateKey
+	// Network is the authority's public key. Peers of other networks are rejected in the handshake.
+	Network identity.PublicKey
+	// ListenAddresses are TCP multiaddresses. With none, the transport only dials.
+	ListenAddresses []string
+	// MaxConnections is the number of connections above which idle ones are closed. 0 selects 256.
+	MaxConnections int
+	// UploadBytesPerSecond limits the frames sent to all peers. 0 is unlimited.
+	UploadBytesPerSecond int64
+	// NATTraversal enables port mapping, reachability detection, relaying and hole punching, which make a node behind a home
+	// router reachable. It is off by default because it sends UPnP and NAT-PMP requests to the local network and costs memory
+	// for each connection. Turn it on for every node of a network on the Internet. See journal/transport.md.
+	NATTraversal bool
+	// ListPeers returns the current members. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
+	ListPeers func() []transport.Peer
+	// OnAddressesChanged, with NATTraversal, receives each new result of GetAddresses. Calls do not overlap.
+	OnAddressesChanged func(addresses []string)
+	Logger             *slog.Logger
+}
+
+// Filter decides whether to drop the messages from and to peer. It must not block or call the Transport.
+type Filter = func(peer identity.PublicKey) (dropInbound, dropOutbound bool)
+
+// Transport implements transport.Transport.
+type Transport struct {
+	config    Config
+	publicKey identity.PublicKey
+	logger    *slog.Logger
+	swarm     *swarm.Swarm
+	resources resourceManager
+	budget    inboundBudget
+	// limiter is nil without an upload limit.
+	limiter *uploadLimiter
+	// closers are closed in reverse order.
+	closers   []io.Closer
+	closeOnce sync.Once
+	closed    chan struct{}
+
+	handler       atomic.Pointer[transport.Handler]
+	filter        atomic.Pointer[Filter]
+	lastReclaimAt atomic.Int64
+	// evictionMutex keeps concurrent evictions from retiring more connections than necessary.
+	evictionMutex sync.Mutex
+
+	// mutex protects remotes.
+	mutex   sync.RWMutex
+	remotes map[identity.PublicKey]*remote
+}
+
+var _ transport.Transport = (*Transport)(nil)
+
+// New starts a transport. It fails unless it can listen on every address of config.ListenAddresses.
+func New(config Config) (*Transport, error) {
+	if config.MaxConnections < 0 || config.UploadBytesPerSecond < 0 {
+		return nil, fmt.Errorf("connection limit %d and upload limit %d bytes/s must not be negative", config.MaxConnections, config.UploadBytesPerSecond)
+	}
+	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
+	t := &Transport{
+		config:    config,
+		publicKey: config.Key.Public(),
+		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		resources: resourceManager{
+			sockets:     counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxExtraSocketCount)},
+			tunnelBytes: counter{unit: "bytes of stream windows", limit: maxTunnelBytes},
+		},
+		closed:  make(chan struct{}),
+		remotes: map[identity.PublicKey]*remote{},
+	}
+	if config.UploadBytesPerSecond > 0 {
+		t.limiter = newUploadLimiter(config.UploadBytesPerSecond)
+	}
+	if err := t.start(); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	go t.runSweeper()
+	return t, nil
+}
+
+func (t *Transport) start() error {
+	addresses, err := parseAddresses(t.config.ListenAddresses)
+	if err != nil {
+		return fmt.Errorf("listen address: %w", err)
+	}
+	if t.swarm, _, err = t.newSwarm(t.config.Key, eventbus.NewBus(), tcp.DisableReuseport()); err != nil {
+		return fmt.Errorf("start libp2p: %w", err)
+	}
+	t.swarm.Notify(&network.NotifyBundle{
+		ConnectedF:    func(_ network.Network, conn network.Conn) { t.adoptConnection(conn) },
+		DisconnectedF: func(_ network.Network, conn network.Conn) { t.forgetPeer(conn.RemotePeer()) },
+	})
+	for _, address := range addresses {
+		if err := t.swarm.AddListenAddr(address); err != nil {
+			return fmt.Errorf("listen on %s: %w", address, err)
+		}
+	}
+	return nil
+}
+
+// Serve implements transport.Transport.
+func (t *Transport) Serve(handler transport.Handler) { t.handler.Store(&handler) }
+
+// Call implements transport.Transport.
+func (t *Transport) Call(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) {
+	if err := t.startCall(peer, class, request, timeout, done); err != nil {
+		done(transport.Message{}, err)
+	}
+}
+
+func (t *Transport) startCall(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) error {
+	if err := checkMessageSize(request); err != nil {
+		return err
+	}
+	if class >= transport.ClassCount {
+		return fmt.Errorf("traffic class %d is not below %d", class, transport.ClassCount)
+	}
+	now, size := readClock(), getMessageSize(request)
+	call := &call{size: size, done: done}
+	call.outgoing = outgoing{frameType: frameRequest, lane: selectLane(class, size), deadline: now + min(max(timeout, 0), maxTimeout), message: request}
+	_, call.isDropped = t.applyFilter(peer.PublicKey)
+
+	r := t.lockRemote(peer.PublicKey)
+	hasNewAddresses := r.updateAddressesLocked(peer.Addresses)
+	var err error
+	switch usage := r.outbound[class]; {
+	case t.isClosed():
+		err = errTransportClosed
+	case !usage.hasRoom(size):
+		err = fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
+	case call.isDropped:
+		r.addCallLocked(call, now)
+	case r.current != nil:
+		r.addCallLocked(call, now)
+		call.connection = r.current
+		r.current.callCount++
+		r.current.sendAndUnlock(&call.outgoing, now)
+		return nil
+	case now < r.redialAt:
+		err = r.dialError
+	default:
+		r.addCallLocked(call, now)
+		if r.dialCount == 0 || hasNewAddresses && r.dialCount < maxPeerDialCount {
+			r.dialCount++
+			go t.dial(r, r.addresses)
+		}
+	}
+	r.mutex.Unlock()
+	return err
+}
+
+// IsConnected implements transport.Transport.
+func (t *Transport) IsConnected(publicKey identity.PublicKey) bool {
+	r := t.findRemote(publicKey)
+	if r == nil {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.current != nil
+}
+
+// GetAddresses returns the multiaddresses to advertise, without a peer ID at the end.
+func (t *Transport) GetAddresses() []string {
+	addresses, _ := t.swarm.InterfaceListenAddresses()
+	texts := make([]string, len(addresses))
+	for index, address := range addresses {
+		texts[index] = address.String()
+	}
+	slices.Sort(texts)
+	return texts[:min(len(texts), identity.MaxAddressCount)]
+}
+
+// CheckReachable returns an error if no peer can connect to this node. Without NATTraversal it returns nil.
+func (t *Transport) CheckReachable() error { return nil }
+
+func (t *Transport) isProtected(*connection) bool { return false }
+
+// SetFilter silently drops the requests and replies that filter selects, on open and on new connections. nil removes the filter.
+func (t *Transport) SetFilter(filter Filter) { t.filter.Store(&filter) }
+
+func (t *Transport) applyFilter(peer identity.PublicKey) (dropInbound, dropOutbound bool) {
+	if filter := t.filter.Load(); filter != nil && *filter != nil {
+		return (*filter)(peer)
+	}
+	return false, false
+}
+
+var errTransportClosed = fmt.Errorf("%w: the local transport is closed", transport.ErrUnreachable)
+
+// Close closes the listeners and connections, and fails all calls in flight. It does not wait for handlers.
+func (t *Transport) Close() (err error) {
+	t.closeOnce.Do(func() {
+		close(t.closed)
+		for _, closer := range slices.Backward(t.closers) {
+			err = errors.Join(err, closer.Close())
+		}
+		for _, r := range t.listRemotes() {
+			r.mutex.Lock()
+			failed := r.removeCallsLocked(func(*call) bool { return true })
+			r.mutex.Unlock()
+			failCalls(failed, errTransportClosed)
+		}
+	})
+	return err
+}
+
+func (t *Transport) isClosed() bool {
+	select {
+	case <-t.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (t *Transport) findRemote(key identity.PublicKey) *remote {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.remotes[key]
+}
+
+// lockRemote returns the remote of key, which it creates if necessary, with its mutex held.
+func (t *Transport) lockRemote(key identity.PublicKey) *remote {
+	for {
+		r := t.findRemote(key)
+		if r == nil {
+			t.mutex.Lock()
+			if r = t.remotes[key]; r == nil {
+				r = &remote{key: key, calls: map[uint32]*call{}}
+				t.remotes[key] = r
+			}
+			t.mutex.Unlock()
+		}
+		r.mutex.Lock()
+		if !r.isRemoved {
+			return r
+		}
+		r.mutex.Unlock()
+	}
+}
+
+func (t *Transport) removeIfUnused(r *remote) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRemoved || len(r.connections)+len(r.calls)+r.dialCount > 0 || r.inbound != [transport.ClassCount]usage{} || readClock() < r.redialAt {
+		return
+	}
+	r.isRemoved = true
+	delete(t.remotes, r.key)
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+}

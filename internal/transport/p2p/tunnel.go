@@ -1,0 +1,139 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+	"net"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	libp2pyamux "github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	"github.com/libp2p/go-yamux/v5"
+
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+const (
+	maxTunnelStreamCount = 128
+	maxTunnelWindow      = 2 << 20
+	// maxTunnelBytes bounds the receive windows of all yamux streams.
+	maxTunnelBytes = 256 << 20
+)
+
+// tunnel is the net.Conn of the yamux session on which libp2p's own protocols (identify, AutoNAT, relay and hole punching)
+// run inside a connection. It is created on first use, so a connection without such streams pays nothing for it.
+type tunnel struct {
+	// Conn is one end of a pipe that the connection's reader fills through input.
+	net.Conn
+	input      net.Conn
+	connection *connection
+	session    *yamux.Session
+	sent       chan struct{}
+}
+
+func (t *tunnel) Write(data []byte) (int, error) {
+	c := t.connection
+	item := &outgoing{frameType: frameTunnel, lane: tunnelLane, deadline: math.MaxInt64, message: transport.Message{Body: bytes.Clone(data)}}
+	c.remote.mutex.Lock()
+	if c.closeCause != nil {
+		c.remote.mutex.Unlock()
+		return 0, net.ErrClosed
+	}
+	c.sendAndUnlock(item, readClock())
+	<-t.sent
+	return len(data), nil
+}
+
+// signalSent ends the Write in progress, of which yamux has at most one.
+func (t *tunnel) signalSent() { t.sent <- struct{}{} }
+
+// Close also closes the connection, because yamux closes its net.Conn only after an error.
+func (t *tunnel) Close() error {
+	t.connection.closeWithCause(errClosed)
+	return t.Conn.Close()
+}
+
+func (c *connection) openTunnel() (*tunnel, error) {
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	if c.closeCause != nil {
+		return nil, c.closeCause
+	}
+	if c.tunnel != nil {
+		return c.tunnel, nil
+	}
+	config := *libp2pyamux.DefaultTransport.Config()
+	config.EnableKeepAlive = false // It would disconnect paused peers.
+	config.MeasureRTTInterval = 10 * time.Minute
+	config.MaxMessageSize = 16 << 10
+	config.MaxStreamWindowSize = maxTunnelWindow
+	config.MaxIncomingStreams = 0
+	if c.transport.config.NATTraversal {
+		config.MaxIncomingStreams = maxTunnelStreamCount
+	}
+	t := &tunnel{connection: c, sent: make(chan struct{}, 1)}
+	t.Conn, t.input = net.Pipe()
+	newSession := yamux.Client
+	if c.isServer {
+		newSession = yamux.Server
+	}
+	var err error
+	if t.session, err = newSession(t, &config, c.transport.resources.beginTunnelSpan); err != nil {
+		return nil, err
+	}
+	c.tunnel = t
+	close(c.tunnelOpened)
+	return t, nil
+}
+
+func (c *connection) receiveTunnelFrame(size int) error {
+	t, err := c.openTunnel()
+	if err == nil {
+		_, err = io.CopyN(t.input, c.secured, int64(size))
+	}
+	return err
+}
+
+func (c *connection) hasStreamsLocked() bool {
+	return c.tunnel != nil && c.tunnel.session.NumStreams() > 0
+}
+
+// muxedConn presents a connection to libp2p as a stream multiplexer.
+type muxedConn struct{ connection *connection }
+
+func (m muxedConn) Close() error {
+	m.connection.closeWithCause(errClosed)
+	return nil
+}
+
+func (m muxedConn) CloseWithError(network.ConnErrorCode) error { return m.Close() }
+
+// IsClosed is also true for a retired connection, so that the swarm dials a new one.
+func (m muxedConn) IsClosed() bool { return m.connection.isRetired.Load() }
+
+func (m muxedConn) OpenStream(ctx context.Context) (network.MuxedStream, error) {
+	t, err := m.connection.openTunnel()
+	if err != nil {
+		return nil, err
+	}
+	return libp2pyamux.NewMuxedConn(t.session).OpenStream(ctx)
+}
+
+func (m muxedConn) AcceptStream() (network.MuxedStream, error) {
+	select {
+	case <-m.connection.tunnelOpened:
+		return libp2pyamux.NewMuxedConn(m.connection.tunnel.session).AcceptStream()
+	case <-m.connection.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (m muxedConn) As(target any) bool {
+	destination, isMatch := target.(**connection)
+	if isMatch {
+		*destination = m.connection
+	}
+	return isMatch
+}
