@@ -14,6 +14,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
+var errFileTooLarge = fmt.Errorf("the file exceeds the limit of %d bytes", maxFileSize)
+
 // source is a log file on the operating system's filesystem or on a vfs.FS.
 type source struct {
 	name string
@@ -78,7 +80,7 @@ func (s source) readHeader() (entry, header, error) {
 
 func (s source) parseContent(content []byte) (*parsedFile, error) {
 	if len(content) > maxFileSize {
-		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxFileSize)
+		return nil, errFileTooLarge
 	}
 	return parseFile(s.name, content)
 }
