@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/client"
+)
+
+func init() { commandConstructors = append(commandConstructors, newGetCommand) }
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get --gateway URL KEY [-o FILE]",
+		Short: "Write a record's bytes, after verifying them against the key",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := addGatewayFlags(command)
+	outputPath := command.Flags().StringP("output", "o", "-", "write to `FILE` instead of stdout")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		key, err := client.ParseKey(strings.TrimSpace(arguments[0]))
+		if err != nil {
+			return err
+		}
+		gateway, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		data, err := gateway.Get(command.Context(), key)
+		if err != nil {
+			return fmt.Errorf("get %s: %w", key, err)
+		}
+		if *outputPath != "-" {
+			return os.WriteFile(*outputPath, data, 0o666)
+		}
+		_, err = command.OutOrStdout().Write(data)
+		return err
+	}
+	return command
+}
