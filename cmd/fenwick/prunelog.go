@@ -1,0 +1,131 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+const pruneLogPathHelp = "Each PATH is a node's prune-log directory, a directory of fetched or archived log files, or one file.\nThe node may be running."
+
+func init() { commandConstructors = append(commandConstructors, newPruneLogCommand) }
+
+func newPruneLogCommand() *cobra.Command {
+	command := newGroupCommand("prune-log", "Fetch, read and verify the signed logs of deletions")
+	command.AddCommand(newPruneLogShowCommand(), newPruneLogVerifyCommand(), newPruneLogFetchCommand())
+	return command
+}
+
+func newPruneLogShowCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "show [--key KEY] PATH...",
+		Short: "Print one JSON line per deletion: who deleted which key, when, and on whose proofs",
+		Long:  "Print one JSON line per deletion. It checks no signature; \"prune-log verify\" does.\n\n" + pruneLogPathHelp,
+		Args:  cobra.MinimumNArgs(1),
+	}
+	keyTexts := command.Flags().StringSlice("key", nil, "print only the deletions of `KEY` (repeatable)")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		keys := map[record.Key]bool{}
+		for _, text := range *keyTexts {
+			key, err := record.ParseKey(strings.TrimSpace(text))
+			if err != nil {
+				return fmt.Errorf("--key: %w", err)
+			}
+			keys[key] = true
+		}
+		if command.Flags().Changed("key") && len(keys) == 0 {
+			return errors.New("--key is empty, expected 64 hexadecimal digits")
+		}
+		lineCount, err := prunelog.WriteDeletions(command.Context(), command.OutOrStdout(), paths, func(deletion *prunelog.Deletion) bool {
+			return len(keys) == 0 || keys[deletion.Key]
+		})
+		if err == nil && lineCount == 0 && len(keys) > 0 {
+			command.PrintErrln("These logs have no deletion of the given keys.")
+		}
+		return err
+	}
+	return command
+}
+
+func newPruneLogVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify --network FILE [--gateway URL] PATH...",
+		Short: "Check the chain, signatures, certificates and quorums of logs",
+		Long: "Check the chain, signatures, certificates and quorums of logs. With --gateway, also fetch each deleted record\n" +
+			"and recompute its digest. Exits 0 only if every entry is valid.\n\n" + pruneLogPathHelp,
+		Args: cobra.MinimumNArgs(1),
+	}
+	networkPath := command.Flags().String("network", "", "the trusted network `FILE`")
+	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	gateway := addGatewayFlags(command)
+	command.Flags().Lookup("gateway").Usage = "`URL` of any node's gateway, to fetch the deleted records from"
+	cobra.CheckErr(command.MarkFlagRequired("network"))
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		network, err := datadir.ReadNetwork(*networkPath)
+		if err != nil {
+			return err
+		}
+		options := prunelog.VerifyOptions{Network: network}
+		if command.Flags().Changed("gateway") {
+			gatewayClient, err := gateway.newClient()
+			if err != nil {
+				return err
+			}
+			defer gatewayClient.Close()
+			options.FetchRecord = gatewayClient.Get
+		}
+		report, err := prunelog.Verify(command.Context(), paths, options)
+		if err != nil && (len(report.Problems) == 0 || command.Context().Err() != nil) {
+			return err
+		}
+		if err != nil {
+			err = fmt.Errorf("verification failed:\n%w", err)
+		}
+		if *isJSON {
+			return errors.Join(err, printJSON(command, report))
+		}
+		for _, notice := range report.Notices {
+			command.PrintErrln("notice:", notice)
+		}
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "valid: deletions %d, unconfirmed %d, batches %d, files %d, chains %d, digests recomputed %d\n",
+			report.DeletionCount, report.UnconfirmedCount, report.BatchCount, report.FileCount, report.ChainCount, report.RecomputedCount)
+		return err
+	}
+	return command
+}
+
+func newPruneLogFetchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fetch --gateway URL DIRECTORY",
+		Short: "Copy a node's log into a directory",
+		Long: "Copy a node's log into DIRECTORY, which may hold earlier copies and the logs of other nodes. A rerun downloads\n" +
+			"only the files whose size has changed, and fails if one of them no longer has an entry that was fetched before.",
+		Args: cobra.ExactArgs(1),
+	}
+	gateway := addGatewayFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		gatewayClient, err := gateway.newClient()
+		if err != nil {
+			return err
+		}
+		defer gatewayClient.Close()
+		result, err := prunelog.Fetch(command.Context(), gatewayClient, arguments[0])
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "files downloaded %d (%s), unchanged %d\n",
+			result.DownloadedCount, humanize.IBytes(uint64(result.DownloadedBytes)), result.UnchangedCount)
+		return err
+	}
+	return command
+}
