@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,9 @@ func newRootCommand() *cobra.Command {
 		Short:         "A peer-to-peer archive that deletes a copy only after its peers prove that they hold it",
 		SilenceErrors: true,
 		SilenceUsage:  true,
+	}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		root.Version = build.Main.Version
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

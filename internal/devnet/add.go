@@ -3,17 +3,18 @@ package devnet
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"reflect"
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/transport/p2p"
 )
 
 // bootstrapPeerCount is the number of running members whose addresses a new node is given, as its operator would be.
@@ -91,7 +92,7 @@ func (c *Cluster) createNodes(ctx context.Context, state *manifest, count int, o
 			drafts[index].requestedPosition = &options.Positions[index]
 		}
 		for _, contact := range contacts {
-			drafts[index].Bootstrap = append(drafts[index].Bootstrap, contact.PublicKey.String()+"@"+contact.PeerAddress)
+			drafts[index].Bootstrap = append(drafts[index].Bootstrap, p2p.FormatPeer(transport.Peer{PublicKey: contact.PublicKey, Addresses: []string{contact.PeerAddress}})...)
 		}
 	}
 	return state.Entries[len(state.Entries)-count:], c.admitNodes(state, drafts, fetchMembers(ctx, contacts))
@@ -102,11 +103,10 @@ func fetchMembers(ctx context.Context, nodes []Node) []api.Member {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	for _, node := range nodes {
-		var table struct {
-			Members []api.Member `json:"members"`
-		}
-		if body, err := callGateway(ctx, node, http.MethodGet, "/v1/members"); err == nil && json.Unmarshal(body, &table) == nil {
-			return table.Members
+		if connection, err := node.NewClient(client.WithHTTPClient(httpClient)); err == nil {
+			if members, err := connection.ListMembers(ctx); err == nil {
+				return members
+			}
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"syscall"
@@ -130,8 +129,15 @@ func (c *Cluster) StartLeave(ctx context.Context, names ...string) error {
 		if node.Process != ProcessRunning {
 			return fmt.Errorf("%s is %s, and only a running node can leave", node.Name, node.Process)
 		}
-		_, err := callGateway(ctx, node, http.MethodPost, "/v1/leave")
-		return err
+		connection, err := node.NewClient()
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		if err := connection.Leave(ctx); err != nil {
+			return fmt.Errorf("%s: %w", node.Name, err)
+		}
+		return nil
 	})
 }
 

@@ -2,47 +2,29 @@ package devnet
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/api"
 )
 
 // httpClient keeps no connection, which would cost memory on every idle node, and uses no proxy.
 var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
 
-// callGateway sends a request without a body, and returns the body of a successful response.
-func callGateway(ctx context.Context, node Node, method, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, node.Gateway+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	if node.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+node.Token)
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
-		err = fmt.Errorf("%s %s on %s: %s: %s", method, path, node.Name, response.Status, strings.TrimSpace(string(body)))
-	}
-	return body, err
+// NewClient returns a client of the node's gateway, with its token. The caller closes it.
+func (n Node) NewClient(options ...client.Option) (*client.Client, error) {
+	return client.New(n.Gateway, append(options, client.WithToken(n.Token))...)
 }
 
 // FetchStatus returns the status that the node's gateway reports.
-func (n Node) FetchStatus(ctx context.Context) (status api.Status, err error) {
-	body, err := callGateway(ctx, n, http.MethodGet, "/v1/status")
-	if err == nil {
-		err = json.Unmarshal(body, &status)
+func (n Node) FetchStatus(ctx context.Context) (api.Status, error) {
+	connection, err := n.NewClient(client.WithHTTPClient(httpClient))
+	if err != nil {
+		return api.Status{}, err
 	}
-	return status, err
+	return connection.GetStatus(ctx)
 }
 
 // waitForNodes polls until check has returned an empty pendingReason once for each of nodes, or an error for any.

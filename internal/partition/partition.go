@@ -123,9 +123,9 @@ func buildSet(keys []identity.PublicKey) map[identity.PublicKey]bool {
 	return set
 }
 
-// CheckLink reports whether to drop what the node sends to peer, and what it receives from peer.
+// CheckLink reports whether to drop what the node receives from peer, and what it sends to peer.
 // It drops both if the file has become unreadable.
-func (f *Filter) CheckLink(peer identity.PublicKey) (dropsOutbound, dropsInbound bool) {
+func (f *Filter) CheckLink(peer identity.PublicKey) (dropsInbound, dropsOutbound bool) {
 	current := f.current.Load()
 	if current.generation != f.generation.Load() {
 		var err error
@@ -138,5 +138,5 @@ func (f *Filter) CheckLink(peer identity.PublicKey) (dropsOutbound, dropsInbound
 			dropsOutbound, dropsInbound = dropsOutbound || rule.dropsOutbound, dropsInbound || rule.dropsInbound
 		}
 	}
-	return dropsOutbound, dropsInbound
+	return dropsInbound, dropsOutbound
 }

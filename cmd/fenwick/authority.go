@@ -1,0 +1,182 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/authority"
+	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/textfile"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+func init() {
+	commandConstructors = append(commandConstructors, newNetworkCommand, newAdmitCommand, newRevokeCommand)
+}
+
+// authorityFlags are the flags of every command that uses the authority's key.
+type authorityFlags struct{ directory, argumentFile string }
+
+func addAuthorityFlags(command *cobra.Command) *authorityFlags {
+	flags := &authorityFlags{}
+	command.Flags().StringVar(&flags.directory, "authority-dir", "authority", "directory of the authority's key, ledger and network file")
+	command.Flags().StringVar(&flags.argumentFile, "file", "", "`path` of a file with further arguments, one per line")
+	return flags
+}
+
+// collectArguments returns arguments followed by the lines of --file. name describes one of them in the error.
+func (f *authorityFlags) collectArguments(name string, arguments []string) ([]string, error) {
+	if f.argumentFile != "" {
+		lines, err := textfile.ReadLines(f.argumentFile)
+		if err != nil {
+			return nil, err
+		}
+		arguments = append(arguments, lines...)
+	}
+	if len(arguments) == 0 {
+		return nil, fmt.Errorf("no %s given as an argument or in --file", name)
+	}
+	return arguments, nil
+}
+
+func newNetworkCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init PUBLIC_KEY@ADDRESS[,ADDRESS]...",
+		Short: "Create a network with at least 7 founders, and print the path of its network file",
+		Long: "Create a network with at least 7 founders, and print the path of its network file.\n" +
+			"A founder is the public key from \"fenwick init\" and the multiaddresses at which its node will listen,\n" +
+			"such as KEY@/dns4/node.example.org/tcp/7420. \"fenwick admit KEY\" then prints its certificate.",
+	}
+	flags := addAuthorityFlags(command)
+	hour := command.Flags().Duration("hour", time.Hour, "length of the network's hour, which scales its policy timers; shorten it only for tests")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		arguments, err := flags.collectArguments("founder", arguments)
+		if err != nil {
+			return err
+		}
+		founders := make([]transport.Peer, len(arguments))
+		for index, argument := range arguments {
+			key, addresses, ok := strings.Cut(argument, "@")
+			if !ok {
+				return fmt.Errorf("founder %q: expected PUBLIC_KEY@ADDRESS", argument)
+			}
+			if err := founders[index].PublicKey.UnmarshalText([]byte(key)); err != nil {
+				return fmt.Errorf("founder %q: %w", argument, err)
+			}
+			founders[index].Addresses = strings.Split(addresses, ",")
+		}
+		if _, err := authority.Create(flags.directory, *hour, founders); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(flags.directory, datadir.NetworkFile))
+		return err
+	}
+	group := newGroupCommand("network", "Create a network")
+	group.AddCommand(command)
+	return group
+}
+
+func newAdmitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "admit PUBLIC_KEY...",
+		Short: "Sign certificates at balanced positions, and print one JSON line for each",
+		Long: "Sign certificates at balanced positions, and print one JSON line for each.\n" +
+			"A key that is already admitted gets its existing certificate. With a gateway, members that have left do not count for balance.",
+	}
+	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
+	var position *placement.Position
+	command.Flags().Func("position", "position in `hex`, instead of a balanced one", func(text string) error {
+		position = &placement.Position{}
+		return position.UnmarshalText([]byte(text))
+	})
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		arguments, err := flags.collectArguments("public key", arguments)
+		if err != nil {
+			return err
+		}
+		if position != nil && len(arguments) > 1 {
+			return fmt.Errorf("--position applies to one public key, got %d", len(arguments))
+		}
+		applicants := make([]authority.Applicant, len(arguments))
+		for index, argument := range arguments {
+			applicants[index].Position = position
+			if err := applicants[index].PublicKey.UnmarshalText([]byte(argument)); err != nil {
+				return err
+			}
+		}
+		var members []api.Member
+		if gateway.isSet() {
+			connection, err := gateway.newClient()
+			if err == nil {
+				members, err = connection.ListMembers(command.Context())
+			}
+			if err != nil {
+				return err
+			}
+		}
+		issuer, err := authority.Open(flags.directory)
+		if err != nil {
+			return err
+		}
+		defer issuer.Close()
+		certificates, err := issuer.Admit(applicants, members)
+		for _, certificate := range certificates {
+			err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(certificate))
+		}
+		return err
+	}
+	return command
+}
+
+func newRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke POSITION_OR_PUBLIC_KEY...",
+		Short: "Revoke certificates permanently, and print their positions",
+		Long: "Revoke certificates permanently, and print their positions.\n" +
+			"The revocations are added to the network file and, with a gateway, spread through the running network. Repeating the command is harmless.",
+	}
+	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		arguments, err := flags.collectArguments("position or public key", arguments)
+		if err != nil {
+			return err
+		}
+		issuer, err := authority.Open(flags.directory)
+		if err != nil {
+			return err
+		}
+		defer issuer.Close()
+		revocations, err := issuer.Revoke(arguments)
+		if err != nil {
+			return err
+		}
+		for _, revocation := range revocations {
+			fmt.Fprintln(command.OutOrStdout(), revocation.Position())
+		}
+		if !gateway.isSet() {
+			command.PrintErrln("The revocations are only in the network file. Repeat the command with --gateway to tell the running network.")
+			return nil
+		}
+		connection, err := gateway.newClient()
+		if err == nil {
+			err = connection.ApplyRevocations(command.Context(), revocations)
+		}
+		if err != nil {
+			return fmt.Errorf("the revocations are in the network file, but were not delivered; repeat the command: %w", err)
+		}
+		return nil
+	}
+	return command
+}
+
+// isSet reports whether the user named a gateway, for the commands that also work without one.
+func (f *gatewayFlags) isSet() bool { return f.url != "" || os.Getenv("FENWICK_GATEWAY") != "" }

@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+)
+
+const (
+	// pollInterval is well below the time for which a departed node's gateway stays up.
+	pollInterval = 200 * time.Millisecond
+	// reportInterval is the shortest time between two progress reports.
+	reportInterval = 2 * time.Second
+)
+
+// statusSource is the subset of the client that FollowLeave calls.
+type statusSource interface {
+	GetStatus(ctx context.Context) (api.Status, error)
+}
+
+// FollowLeave writes the progress of a leave that has started, and returns nil only after the node has reported its departure.
+func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) error {
+	var initialCount int64
+	var lastReport string
+	var lastReportTime time.Time
+	for {
+		status, err := source.GetStatus(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return fmt.Errorf("stopped following the leave, which continues on the node: %w", context.Cause(ctx))
+		case err != nil:
+			return fmt.Errorf("the node did not report the end of its leave; see its log: %w", err)
+		case status.State == identity.StateDeparted && status.RecordCount == 0:
+			return nil
+		case status.State != identity.StateLeaving:
+			return fmt.Errorf("the node is %s with %d records, expected it to be leaving", escapeText(string(status.State)), status.RecordCount)
+		}
+		initialCount = max(initialCount, status.RecordCount, 1)
+		lines := []string{fmt.Sprintf("Leaving: %d%% done, records left: %s", 100*(initialCount-status.RecordCount)/initialCount, formatRecords(status.RecordCount, status.RecordBytes))}
+		if report := strings.Join(append(lines, describeBlockedCells(status.BlockedCells)...), "\n  "); report != lastReport && time.Since(lastReportTime) >= reportInterval {
+			fmt.Fprintln(progress, report)
+			lastReport, lastReportTime = report, time.Now()
+		}
+		time.Sleep(pollInterval)
+	}
+}
