@@ -1,0 +1,110 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/archive"
+)
+
+func init() {
+	commandConstructors = append(commandConstructors, newPutCommand, newCheckCommand, newImportCommand, newExportCommand)
+}
+
+// bindArchiveCommand adds the gateway flags to command and makes run its action.
+func bindArchiveCommand(command *cobra.Command, run func(gateway *client.Client, console archive.Console, arguments []string) error) *cobra.Command {
+	flags := addGatewayFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		gateway, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		defer gateway.Close()
+		return run(gateway, archive.Console{Stdout: command.OutOrStdout(), Stderr: command.ErrOrStderr()}, arguments)
+	}
+	return command
+}
+
+func addUploadFlags(command *cobra.Command, options *archive.UploadOptions) {
+	command.Flags().IntVar(&options.Parallelism, "parallel", archive.DefaultParallelism, "number of concurrent uploads")
+	command.Flags().BoolVar(&options.Force, "force", false, "upload every record, without checking whether it is already saved")
+}
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put --gateway URL PATH...",
+		Short: "Store files of up to 4 MiB and print their keys in sha256sum format",
+		Long: `Store each file, and each regular file under a directory, as one record. "-" is stdin.
+A line is printed once 5 members have the record on disk. A rerun skips what is saved.
+Use "fenwick import" for larger files, and to keep names and directories.
+
+Exit status: 0 if every file is saved, 1 otherwise.`,
+		Example: "  fenwick put --gateway URL photos > photos.sha256",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	var options archive.UploadOptions
+	addUploadFlags(command, &options)
+	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, paths []string) error {
+		return archive.Put(command.Context(), gateway, console, paths, options)
+	})
+}
+
+func newCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check --gateway URL MANIFEST",
+		Short: "Count the freshly proved copies of each record in a manifest",
+		Long: `Challenge the close group of each record in MANIFEST, and print a verdict (ok, low, missing or unknown)
+with the number of members that proved possession. MANIFEST is a sha256sum or BagIt manifest, a bag's directory, or "-".
+
+Exit status: 0 if every record has --min-copies, 1 otherwise.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var options archive.CheckOptions
+	command.Flags().IntVar(&options.MinCopies, "min-copies", client.WriteQuorum, "fewest proved copies that pass")
+	command.Flags().BoolVar(&options.JSON, "json", false, "print one JSON object per record, with its provers")
+	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
+		return archive.Check(command.Context(), gateway, console, arguments[0], options)
+	})
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import --gateway URL PATH",
+		Short: "Store a directory or a file of any size and print its CID",
+		Long: `Store PATH as UnixFS blocks, with the same CID as "ipfs add -r --cid-version=1".
+The CID is printed once every block is saved. A rerun skips the saved blocks.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var options archive.ImportOptions
+	addUploadFlags(command, &options.UploadOptions)
+	command.Flags().BoolVarP(&options.IncludeHidden, "hidden", "H", false, `include entries whose name starts with "."`)
+	manifestPath := command.Flags().String("manifest", "", "write the blocks' keys to `FILE`, outside PATH, for \"fenwick check\"")
+	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) (err error) {
+		if *manifestPath != "" {
+			file, createErr := os.Create(*manifestPath)
+			if createErr != nil {
+				return createErr
+			}
+			defer func() { err = errors.Join(err, file.Close()) }()
+			options.Manifest = file
+		}
+		return archive.Import(command.Context(), gateway, console, arguments[0], options)
+	})
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export --gateway URL CID[/PATH] [-o OUTPUT]",
+		Short: "Write an imported directory or file, verifying every block",
+		Long:  "Write an imported directory or file, verifying every block. Existing files are never replaced.",
+		Args:  cobra.ExactArgs(1),
+	}
+	outputPath := command.Flags().StringP("output", "o", "", "`OUTPUT` path, or \"-\" for stdout (default: the argument's last component)")
+	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
+		return archive.Export(command.Context(), gateway, console, strings.TrimSpace(arguments[0]), *outputPath)
+	})
+}

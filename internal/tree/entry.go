@@ -1,0 +1,121 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/ipfs/boxo/ipld/merkledag"
+	"github.com/ipfs/boxo/ipld/unixfs"
+	unixfsio "github.com/ipfs/boxo/ipld/unixfs/io"
+	"github.com/ipfs/go-cid"
+	ipld "github.com/ipfs/go-ipld-format"
+)
+
+// maxBufferedBytes bounds the blocks of one lookup, and those that a File has fetched but not returned.
+const maxBufferedBytes = 32 << 20
+
+// Kind is the type of an Entry.
+type Kind int
+
+// The kinds of entry.
+const (
+	KindFile Kind = iota
+	KindDirectory
+	KindSymlink
+)
+
+// Entry is a file, directory or symbolic link whose root block has been read.
+type Entry struct {
+	CID  cid.Cid
+	Kind Kind
+	// Size is the length in bytes that a file declares.
+	Size int64
+	// Target is the content of a symbolic link.
+	Target string
+
+	node  ipld.Node
+	fetch Fetch
+}
+
+// Link is one name in a directory.
+type Link struct {
+	Name string
+	CID  cid.Cid
+}
+
+// Resolve returns the entry that names lead to from root. It does not follow symbolic links.
+func Resolve(ctx context.Context, fetch Fetch, root cid.Cid, names ...string) (Entry, error) {
+	if len(names) > maxDepth {
+		return Entry{}, fmt.Errorf("%w: path has %d names, the limit is %d", ErrInvalid, len(names), maxDepth)
+	}
+	node, err := newBlockReader(fetch, maxBufferedBytes).Get(ctx, root)
+	if err != nil {
+		return Entry{}, err
+	}
+	for _, name := range names {
+		parent := node.Cid()
+		directory, err := unixfsio.NewDirectoryFromNode(newBlockReader(fetch, maxBufferedBytes), node)
+		if err == nil {
+			node, err = directory.Find(ctx, name)
+		}
+		if errors.Is(err, os.ErrNotExist) || errors.Is(err, unixfsio.ErrNotADir) {
+			return Entry{}, fmt.Errorf("%w: %q in %s", ErrNoEntry, name, parent)
+		} else if err != nil {
+			return Entry{}, err
+		}
+	}
+	return newEntry(fetch, node)
+}
+
+func newEntry(fetch Fetch, node ipld.Node) (Entry, error) {
+	entry := Entry{CID: node.Cid(), node: node, fetch: fetch}
+	if raw, isRaw := node.(*merkledag.RawNode); isRaw {
+		entry.Size = int64(len(raw.RawData()))
+		return entry, nil
+	}
+	metadata, err := unixfs.ExtractFSNode(node)
+	if err != nil {
+		return Entry{}, fmt.Errorf("%w: block %s is not UnixFS: %w", ErrInvalid, entry.CID, err)
+	}
+	switch metadata.Type() {
+	case unixfs.TFile, unixfs.TRaw:
+		if entry.Size = int64(metadata.FileSize()); entry.Size < 0 {
+			return Entry{}, fmt.Errorf("%w: file %s declares %d bytes", ErrInvalid, entry.CID, metadata.FileSize())
+		}
+	case unixfs.TDirectory, unixfs.THAMTShard:
+		entry.Kind = KindDirectory
+	case unixfs.TSymlink:
+		entry.Kind, entry.Target = KindSymlink, string(metadata.Data())
+	default:
+		return Entry{}, fmt.Errorf("%w: block %s has the unsupported UnixFS type %v", ErrInvalid, entry.CID, metadata.Type())
+	}
+	return entry, nil
+}
+
+// ListLinks returns a directory's links in ascending order of name. It fails if the directory's blocks exceed
+// maxBytes, or if a name is repeated or is not a single path component.
+func (e Entry) ListLinks(ctx context.Context, maxBytes int64) ([]Link, error) {
+	directory, err := unixfsio.NewDirectoryFromNode(newBlockReader(e.fetch, maxBytes), e.node)
+	if err != nil {
+		return nil, fmt.Errorf("%w: directory %s: %w", ErrInvalid, e.CID, err)
+	}
+	stored, err := directory.Links(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list directory %s: %w", e.CID, err)
+	}
+	links := make([]Link, len(stored))
+	for index, link := range stored {
+		links[index] = Link{Name: link.Name, CID: link.Cid}
+	}
+	slices.SortFunc(links, func(a, b Link) int { return strings.Compare(a.Name, b.Name) })
+	for index, link := range links {
+		if link.Name == "" || link.Name == "." || link.Name == ".." || strings.ContainsAny(link.Name, "/\x00") || index > 0 && link.Name == links[index-1].Name {
+			return nil, fmt.Errorf("%w: directory %s has the invalid or repeated name %.300q", ErrInvalid, e.CID, link.Name)
+		}
+	}
+	return links, nil
+}
