@@ -60,6 +60,7 @@ type Gateway struct {
 	checkBudget       *semaphore.Weighted
 	stallTimeout      time.Duration
 	metrics           *metrics
+	dashboard         *dashboard
 	routes            *http.ServeMux
 	server            *http.Server
 }
@@ -82,6 +83,7 @@ func New(config Config) *Gateway {
 		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
 		stallTimeout:      defaultStallTimeout,
 		metrics:           newMetrics(config.Node),
+		dashboard:         &dashboard{node: config.Node, pruneLogDirectory: config.PruneLogDirectory},
 		routes:            http.NewServeMux(),
 	}
 	for pattern, serve := range g.listRoutes() {
@@ -111,6 +113,12 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"POST /v1/revocations":     g.applyRevocations,
 		"GET /v1/prune-log":        g.listPruneLog,
 		"GET /v1/prune-log/{name}": g.servePruneLogFile,
+		"GET /ipfs/{path...}":      g.serveTree,
+		"GET /v1/dashboard":        g.dashboard.serve,
+		"GET /{$}":                 newAssetHandler("dashboard.html", "text/html; charset=utf-8"),
+		"GET /dashboard.js":        newAssetHandler("dashboard.js", "text/javascript; charset=utf-8"),
+		"GET /dashboard.css":       newAssetHandler("dashboard.css", "text/css; charset=utf-8"),
+		"GET /openapi.yaml":        newAssetHandler("openapi.yaml", "application/yaml"),
 		"GET /metrics":             g.metrics.serve,
 		"GET /healthz":             serveLiveness,
 		"GET /readyz":              g.serveReadiness,
@@ -119,6 +127,9 @@ func (g *Gateway) listRoutes() map[string]handler {
 
 // Serve accepts connections on listener until it fails, or until Close is called, after which it returns nil.
 func (g *Gateway) Serve(listener net.Listener) error {
+	stop := make(chan struct{})
+	defer close(stop)
+	go g.dashboard.sampleUntil(stop)
 	if err := g.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve gateway on %s: %w", listener.Addr(), err)
 	}

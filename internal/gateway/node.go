@@ -16,14 +16,14 @@ const (
 	maxRevocationBytes = 32 << 20
 )
 
-func (g *Gateway) getStatus() api.Status {
-	status := g.node.GetStatus()
+func getStatus(node api.Node) api.Status {
+	status := node.GetStatus()
 	status.Responsibility, status.BlockedCells, status.Alarms = replaceNil(status.Responsibility), replaceNil(status.BlockedCells), replaceNil(status.Alarms)
 	return status
 }
 
 func (g *Gateway) serveStatus(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, g.getStatus())
+	return writeJSON(w, http.StatusOK, getStatus(g.node))
 }
 
 func (g *Gateway) serveMembers(w http.ResponseWriter, _ *http.Request) error {
@@ -64,7 +64,7 @@ func (g *Gateway) startLeave(w http.ResponseWriter, _ *http.Request) error {
 	if err := g.node.StartLeave(); err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusAccepted, g.getStatus())
+	return writeJSON(w, http.StatusAccepted, getStatus(g.node))
 }
 
 func (g *Gateway) applyRevocations(w http.ResponseWriter, r *http.Request) error {

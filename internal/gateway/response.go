@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+	"github.com/fenwick-commons/fenwick/internal/tree"
 )
 
 // Header values that all responses share, so that setting one allocates nothing.
@@ -19,6 +21,7 @@ var (
 	sandboxPolicy    = []string{"sandbox"}
 	byteRanges       = []string{"bytes"}
 	binaryType       = []string{"application/octet-stream"}
+	htmlType         = []string{"text/html; charset=utf-8"}
 	jsonType         = []string{"application/json"}
 	textType         = []string{"text/plain; charset=utf-8"}
 )
@@ -52,10 +55,12 @@ func classifyError(err error) schema.Code {
 		return classified.Code
 	}
 	switch {
-	case errors.Is(err, api.ErrUnavailable):
+	case errors.Is(err, api.ErrUnavailable), errors.Is(err, context.Canceled):
 		return schema.CodeUnavailable
-	case errors.Is(err, api.ErrNotFound):
+	case errors.Is(err, api.ErrNotFound), errors.Is(err, tree.ErrNoEntry):
 		return schema.CodeNotFound
+	case errors.Is(err, tree.ErrInvalid):
+		return schema.CodeBadRequest
 	case errors.Is(err, api.ErrGroupFull):
 		return schema.CodeGroupFull
 	case errors.Is(err, api.ErrRefused):

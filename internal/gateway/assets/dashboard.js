@@ -1,0 +1,166 @@
+// Renders GET /v1/dashboard. Peers choose some of its strings, so every value enters the page as a text node.
+
+const refreshPeriodMs = 2000;
+const requestTimeoutMs = 10000;
+const ringSize = 1n << 256n;
+const ringRadius = 135;
+// minLabelSpacing is the least distance between two labels on the ring, as a fraction of a turn.
+const minLabelSpacing = 0.042;
+
+function populate(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat());
+  return element;
+}
+const createHtml = (tag, attributes, ...children) => populate(document.createElement(tag), attributes, children);
+const createSvg = (tag, attributes, ...children) => populate(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children.flat());
+
+function setTable(id, headings, rows) {
+  const createRow = (tag, cells) => createHtml("tr", {}, cells.map((cell) => createHtml(tag, {}, cell)));
+  setContent(id, rows.length && headings.length ? createRow("th", headings) : [], rows.map((cells) => createRow("td", cells)));
+}
+
+const formatCount = (count) => count.toLocaleString("en");
+const formatPercent = (fraction) => fraction.toLocaleString("en", { style: "percent", maximumSignificantDigits: 3 });
+const formatTime = (unixSeconds) => new Date(unixSeconds * 1000).toLocaleTimeString();
+
+function formatBytes(byteCount) {
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(byteCount, 1)) / 10));
+  return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
+}
+
+const createId = (hex, className = "") => createHtml("code", { title: hex, class: className }, hex.slice(0, 8));
+const createRange = (range) => [createId(range.first), "\u2060–\u2060", createId(range.last)];
+const parseHex = (hex) => BigInt(`0x${hex}`);
+const divide = (numerator, denominator) => Number(numerator) / Number(denominator);
+
+function renderHeader({ status, prune_log_error }) {
+  setContent("position", createId(status.position));
+  setContent("state", `${status.state}, ${status.voting ? "voting" : "not voting"}`);
+  document.getElementById("state").className = `badge ${status.voting ? "active" : "joining"}`;
+  renderAlerts([
+    ...status.alarms,
+    !status.voting && `Not voting: ${status.not_voting_reason}`,
+    status.damaged_count > 0 && `Damaged records awaiting a good copy: ${formatCount(status.damaged_count)}`,
+    status.wanted_count > 0 && `Records of this range not fetched yet: ${formatCount(status.wanted_count)}`,
+    prune_log_error,
+  ]);
+}
+
+function renderAlerts(messages) {
+  setContent("alerts", messages.filter(Boolean).map((message) => createHtml("li", {}, message)));
+}
+
+function renderDisk({ status }) {
+  const parts = [
+    ["kept", "Records in range", status.record_bytes - status.surplus_bytes, formatCount(status.record_count - status.surplus_count)],
+    ["surplus", "Surplus records", status.surplus_bytes, formatCount(status.surplus_count)],
+    ["blocking", "Deleted, not yet freed", status.unreclaimed_bytes, ""],
+    ["muted", "Index, logs and reserve", Math.max(0, status.used_bytes - status.record_bytes - status.unreclaimed_bytes), ""],
+  ];
+  setContent("disk-summary", `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)} (${formatPercent(status.used_bytes / status.capacity_bytes)})`);
+  setContent("disk-bar", parts.map(([className, , byteCount]) => {
+    const segment = createHtml("span", { class: className });
+    segment.style.width = `${(100 * byteCount) / status.capacity_bytes}%`;
+    return segment;
+  }));
+  setTable("disk-table", ["Use", "Size", "Records"], parts.map(([className, label, byteCount, count]) =>
+    [[createHtml("span", { class: className }, "■ "), label], formatBytes(byteCount), count]));
+}
+
+function renderSurplus({ status, surplus_history: samples }) {
+  const [left, right, top, bottom] = [64, 536, 10, 168];
+  const [firstTime, lastTime] = [samples[0].unix_seconds, samples.at(-1).unix_seconds];
+  const maxCount = Math.max(1, ...samples.map((sample) => sample.surplus_count));
+  const points = samples.map((sample) => [
+    left + ((right - left) * (sample.unix_seconds - firstTime)) / Math.max(1, lastTime - firstTime),
+    bottom - ((bottom - top) * sample.surplus_count) / maxCount,
+  ]);
+  const createLabel = (x, y, anchor, text) => createSvg("text", { x, y, "text-anchor": anchor, class: "muted" }, text);
+  setContent("surplus-summary", `${formatCount(status.surplus_count)} records, ${formatBytes(status.surplus_bytes)}`);
+  setContent("surplus-chart",
+    createSvg("path", { class: "axis", d: `M${right} ${top}H${left}V${bottom}H${right}` }),
+    createSvg("polygon", { class: "series", points: [[left, bottom], ...points, [points.at(-1)[0], bottom]].join(" ") }),
+    createLabel(left - 6, top + 4, "end", formatCount(maxCount)), createLabel(left - 6, bottom + 4, "end", "0"),
+    createLabel(left, bottom + 18, "start", formatTime(firstTime)), createLabel(right, bottom + 18, "end", formatTime(lastTime)));
+}
+
+function renderPruning({ status }) {
+  let summary = "Nothing to prune: every stored record is in this node's range.";
+  if (status.blocked_cells.length) summary = "Pruning is blocked for the keys below. They are kept until 6 of their 7 holders prove possession.";
+  else if (status.surplus_count) summary = `${formatCount(status.surplus_count)} surplus records are queued for proofs. No attempt has failed.`;
+  setContent("pruning-summary", summary);
+  setTable("blocked-table", ["Keys", "Records", "Reason", "Members without a complete proof"], status.blocked_cells.map((cell) => [
+    createRange(cell.range), formatCount(cell.record_count), cell.reason,
+    (cell.members ?? []).map((member) => createHtml("div", {}, createId(member.position, "blocking"), ` ${member.reason}`)),
+  ]));
+}
+
+function renderRing({ status, neighbors }) {
+  const origin = parseHex(status.position);
+  const computeOffset = (hex) => ((parseHex(hex) - origin + ringSize + ringSize / 2n) % ringSize) - ringSize / 2n;
+  // The node is at the top. In a large network the neighbours span a small arc, which is magnified to the whole circle.
+  const maxTurn = Math.max(...neighbors.map((member) => Math.abs(divide(computeOffset(member.position), ringSize))));
+  const zoom = maxTurn > 0 && maxTurn < 0.35 && status.active_member_count >= neighbors.length ? 0.44 / maxTurn : 1;
+  const computeTurn = (hex) => zoom * divide(computeOffset(hex), ringSize);
+  const computePoint = (turn, radius) => [radius * Math.sin(2 * Math.PI * turn), -radius * Math.cos(2 * Math.PI * turn)];
+  const computeShare = (range) => divide(parseHex(range.last) - parseHex(range.first) + 1n, ringSize);
+  const createArc = (className, startTurn, endTurn) => {
+    const [start, end] = zoom > 1 ? [Math.max(startTurn, -0.47), Math.min(endTurn, 0.47)] : [startTurn, endTurn];
+    const points = Array.from({ length: 129 }, (_, index) => computePoint(start + (Math.max(end - start, 0) * index) / 128, ringRadius));
+    return createSvg("polyline", { class: className, points: points.join(" ") });
+  };
+  const blockingPositions = new Set(status.blocked_cells.flatMap((cell) => cell.members ?? []).map((member) => member.position));
+  const selectClass = ({ position, state }) => (position === status.position ? "self" : blockingPositions.has(position) ? "blocking" : state);
+
+  const labelTurns = [0];
+  const markers = neighbors.map((member) => {
+    const [turn, isSelf] = [computeTurn(member.position), member.position === status.position];
+    const [cx, cy] = computePoint(turn, ringRadius);
+    const marker = createSvg("g", { class: selectClass(member) }, createSvg("circle", { class: "member", cx, cy, r: isSelf ? 8 : 5 }, createSvg("title", {}, member.position)));
+    if (isSelf || labelTurns.every((other) => Math.abs(other - turn) > minLabelSpacing)) {
+      const [x, y] = computePoint(turn, ringRadius + 28);
+      marker.append(createSvg("text", { x: x * 1.15, y }, member.position.slice(0, 6)));
+      labelTurns.push(turn);
+    }
+    return marker;
+  });
+  const share = status.responsibility.reduce((sum, range) => sum + computeShare(range), 0);
+  setContent("ring", createArc("axis", -0.5, 0.5),
+    status.responsibility.map((range) => createArc("arc", computeTurn(range.first), computeTurn(range.first) + zoom * computeShare(range))), markers,
+    createSvg("text", { y: -18 }, `${formatPercent(share)} of all keys`),
+    createSvg("text", { class: "muted" }, `${formatCount(status.active_member_count)} active members`),
+    zoom > 1 ? createSvg("text", { class: "muted", y: 18 }, `magnified ${zoom.toLocaleString("en", { maximumSignificantDigits: 2 })}×`) : []);
+  setContent("range-summary", status.responsibility.length ? "Range (shaded): " : "This node is in no close group.",
+    status.responsibility.flatMap((range, index) => [index ? ", " : "", ...createRange(range)]));
+  setTable("neighbor-table", ["Position", "State", "Address"], neighbors.map((member) => [
+    createId(member.position, selectClass(member)),
+    member.state + ({ self: ", this node", blocking: ", blocks pruning" }[selectClass(member)] ?? ""),
+    createHtml("code", { class: "muted" }, member.addresses?.[0] ?? ""),
+  ]));
+}
+
+function renderDeletions({ status, recent_batches: batches }) {
+  setContent("deletion-summary", `${formatCount(status.pruned_count)} records pruned in all; ${formatBytes(status.counters.pruned_bytes)} since the node started.`);
+  setTable("deletion-table", ["Time", "Records", "Keys", "Provers"], batches.map((batch) => [
+    new Date(batch.decided_at).toLocaleString() + (batch.confirmed ? "" : " (unconfirmed)"), formatCount(batch.deletion_count),
+    createRange(batch.range), batch.provers.flatMap((prover) => [createId(prover), " "]),
+  ]));
+}
+
+async function refresh() {
+  try {
+    const response = await fetch("v1/dashboard", { signal: AbortSignal.timeout(requestTimeoutMs) });
+    if (!response.ok) throw new Error(`HTTP ${response.status}`);
+    const data = await response.json();
+    for (const render of [renderHeader, renderDisk, renderSurplus, renderPruning, renderRing, renderDeletions]) render(data);
+    document.querySelector("main").className = "";
+  } catch (error) {
+    renderAlerts([`Cannot read the node's status (${error.message}). The figures below are out of date.`]);
+    document.querySelector("main").className = "stale";
+  }
+  setTimeout(refresh, refreshPeriodMs);
+}
+
+refresh();

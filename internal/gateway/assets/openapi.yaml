@@ -1,0 +1,275 @@
+openapi: 3.0.3
+info:
+  title: Fenwick gateway
+  version: "1"
+  description: >-
+    The HTTP interface of a Fenwick node. Every GET also answers HEAD. If the gateway has a token, every other method
+    needs it; if it has none, only loopback clients may use those methods.
+paths:
+  /v1/records:
+    post:
+      operationId: createRecord
+      summary: Save the body as a record, on 5 of its 7 holders before the response
+      security: &writeSecurity [{token: []}, {}]
+      requestBody: {$ref: "#/components/requestBodies/Record"}
+      responses:
+        "201": {$ref: "#/components/responses/Saved"}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/records/{key}:
+    parameters:
+      - {name: key, in: path, required: true, schema: &hex {$ref: "#/components/schemas/Hex256"}}
+    put:
+      operationId: putRecord
+      summary: Save the body as a record if its SHA-256 is the key
+      security: *writeSecurity
+      requestBody: {$ref: "#/components/requestBodies/Record"}
+      responses:
+        "201": {$ref: "#/components/responses/Saved"}
+        default: *error
+    get:
+      operationId: getRecord
+      summary: Read a record, verified against its key
+      parameters: &conditions
+        - {name: Range, in: header, schema: {type: string}}
+        - {name: If-None-Match, in: header, schema: {type: string}}
+      responses: &contentResponses
+        "200": {$ref: "#/components/responses/Content"}
+        "206": {$ref: "#/components/responses/Content"}
+        "304": {description: The ETag matches.}
+        "416": {description: The range is not satisfiable.}
+        default: *error
+  /ipfs/{path}:
+    parameters:
+      - {name: path, in: path, required: true, description: "A CID, optionally followed by names that are separated by unescaped slashes.", schema: {type: string}}
+      - {name: format, in: query, description: "raw selects the block, as Accept: application/vnd.ipld.raw does.", schema: {type: string, enum: [raw]}}
+    get:
+      operationId: getTreeEntry
+      summary: Read a block, a file or a directory index of an imported tree
+      description: A directory's URL without a final slash is redirected with status 301.
+      parameters: *conditions
+      responses: *contentResponses
+  /v1/check:
+    post:
+      operationId: checkCopies
+      summary: Challenge the close group of each key
+      security: *writeSecurity
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys]
+              properties:
+                keys: {type: array, minItems: 1, maxItems: 1024, items: *hex}
+      responses:
+        "200":
+          description: One result per key, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, provers]
+                      properties:
+                        key: *hex
+                        provers: {type: array, items: *hex}
+                        not_found: {type: boolean, description: The record is not stored.}
+                        error: {type: string, description: The record could not be read.}
+        default: *error
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe the node
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+  /v1/members:
+    get:
+      operationId: listMembers
+      summary: List the member table in ascending order of position
+      responses:
+        "200":
+          description: All members, departed ones included.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [members]
+                properties:
+                  members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+  /v1/local/keys:
+    get:
+      operationId: listLocalKeys
+      summary: List the keys stored on this node
+      responses:
+        "200": {description: "One key per line, in ascending order.", content: &text {text/plain: {schema: {type: string}}}}
+  /v1/leave:
+    post:
+      operationId: startLeave
+      summary: Start a graceful leave
+      security: *writeSecurity
+      responses:
+        "202": {$ref: "#/components/responses/Status"}
+        default: *error
+  /v1/revocations:
+    post:
+      operationId: applyRevocations
+      summary: Verify and spread authority-signed revocations
+      security: *writeSecurity
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              items: {type: object, description: An element of the network file's revocations array., required: [certificate, state, signature]}
+      responses:
+        "204": {description: The node has applied them.}
+        default: *error
+  /v1/prune-log:
+    get:
+      operationId: listPruneLog
+      summary: List the files of the prune log
+      responses:
+        "200":
+          description: The files in ascending order of name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [files]
+                properties:
+                  files:
+                    type: array
+                    items: {type: object, required: [name, size], properties: {name: {type: string}, size: &count {type: integer, format: int64}}}
+        default: *error
+  /v1/prune-log/{name}:
+    get:
+      operationId: getPruneLogFile
+      summary: Read one file of the prune log
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: Range, in: header, schema: {type: string}}
+      responses:
+        "200": {description: The file., content: &binary {"*/*": {schema: {type: string, format: binary}}}}
+        "206": {description: The requested range., content: *binary}
+        default: *error
+  /v1/dashboard:
+    get:
+      operationId: getDashboardData
+      summary: Read the data of the dashboard page, whose form may change with the page
+      responses:
+        "200": {description: "Status, neighbours, surplus history and recent deletions.", content: {application/json: {schema: {type: object}}}}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read the metrics
+      responses:
+        "200": {description: The Prometheus text format., content: *text}
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Check that the process responds
+      responses:
+        "200": {description: The process responds., content: *text}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the node can vote
+      responses:
+        "200": {description: The node can vote., content: *text}
+        default: *error
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  requestBodies:
+    Record:
+      description: Up to 4,194,304 bytes. The Content-Type is ignored.
+      content: *binary
+  responses:
+    Saved:
+      description: At least 5 members have the record on disk.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [key, size, replicas]
+            properties:
+              key: *hex
+              size: *count
+              replicas: {type: array, items: *hex}
+    Content:
+      description: Immutable stored bytes.
+      headers:
+        ETag: {required: true, schema: {type: string}}
+        Repr-Digest: {description: The SHA-256 of a record or raw block (RFC 9530)., schema: {type: string}}
+      content: *binary
+    Status:
+      description: The node's status.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+    Error:
+      description: >-
+        400 bad_request or hash_mismatch; 401 unauthorized; 403 forbidden; 404 not_found; 408 upload_timeout;
+        409 refused; 413 too_large; 429 busy; 500 internal; 503 unavailable; 507 group_full.
+      headers:
+        Retry-After: {description: "Seconds to wait, with 429 and 503.", schema: {type: integer}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [code, error]
+            properties:
+              code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, too_large, busy, internal, unavailable, group_full]}
+              error: {type: string}
+  schemas:
+    Hex256: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A key or a position.}
+    State: {type: string, enum: [joining, active, leaving, departed, revoked]}
+    Range: {type: object, required: [first, last], properties: {first: *hex, last: *hex}}
+    Member:
+      type: object
+      required: [position, state]
+      properties:
+        position: *hex
+        state: {$ref: "#/components/schemas/State"}
+        public_key: *hex
+        addresses: {type: array, nullable: true, items: {type: string}}
+        incarnation: *count
+        reach: &ranges {type: array, items: {$ref: "#/components/schemas/Range"}}
+    Status:
+      type: object
+      required: [position, state, voting, record_count, surplus_count, pruned_count, used_bytes, capacity_bytes]
+      properties:
+        position: *hex
+        state: {$ref: "#/components/schemas/State"}
+        voting: {type: boolean}
+        not_voting_reason: {type: string}
+        synchronized: {type: boolean}
+        responsibility: *ranges
+        active_member_count: *count
+        record_count: *count
+        record_bytes: *count
+        surplus_count: *count
+        surplus_bytes: *count
+        pruned_count: *count
+        unreclaimed_bytes: *count
+        used_bytes: *count
+        capacity_bytes: *count
+        damaged_count: *count
+        wanted_count: *count
+        pending_rewrite_bytes: *count
+        counters: {type: object, description: Totals since the process started., additionalProperties: *count}
+        alarms: {type: array, items: {type: string}}
+        blocked_cells:
+          type: array
+          items:
+            type: object
+            properties:
+              range: {$ref: "#/components/schemas/Range"}
+              record_count: *count
+              reason: {type: string}
+              members: {type: array, nullable: true, items: {type: object, properties: {position: *hex, reason: {type: string}}}}

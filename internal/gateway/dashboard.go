@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"embed"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
+)
+
+const (
+	// The surplus history covers one hour.
+	samplePeriod   = 5 * time.Second
+	maxSampleCount = 720
+	// neighborCount is the number of members shown on each side of the node. Six can share a close group with it.
+	neighborCount    = 8
+	recentBatchCount = 10
+
+	// dashboardPolicy may allow 'self', because stored content never has a script or stylesheet type and nosniff is set.
+	dashboardPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+)
+
+//go:embed assets
+var assets embed.FS
+
+func newAssetHandler(name, contentType string) handler {
+	return func(w http.ResponseWriter, _ *http.Request) error {
+		content, err := assets.ReadFile("assets/" + name)
+		if err != nil {
+			return err
+		}
+		w.Header().Set("Content-Security-Policy", dashboardPolicy)
+		writeBody(w, http.StatusOK, []string{contentType}, content)
+		return nil
+	}
+}
+
+type surplusSample struct {
+	UnixSeconds  int64 `json:"unix_seconds"`
+	SurplusCount int64 `json:"surplus_count"`
+	SurplusBytes int64 `json:"surplus_bytes"`
+}
+
+func newSurplusSample(now time.Time, status api.Status) surplusSample {
+	return surplusSample{now.Unix(), status.SurplusCount, status.SurplusBytes}
+}
+
+// dashboardDocument is the response of GET /v1/dashboard. Its size does not depend on the size of the network.
+type dashboardDocument struct {
+	Status api.Status `json:"status"`
+	// Neighbors are in ring order, and include the node itself.
+	Neighbors      []api.Member            `json:"neighbors"`
+	SurplusHistory []surplusSample         `json:"surplus_history"`
+	RecentBatches  []prunelog.BatchSummary `json:"recent_batches"`
+	// PruneLogError is set if RecentBatches could not be read.
+	PruneLogError string `json:"prune_log_error,omitempty"`
+}
+
+type dashboard struct {
+	node              api.Node
+	pruneLogDirectory string
+
+	historyMutex sync.Mutex
+	history      []surplusSample
+
+	// recentMutex protects the cached batches, which were read when the node had pruned recentPrunedCount records.
+	recentMutex       sync.Mutex
+	recentBatches     []prunelog.BatchSummary
+	recentPrunedCount int64
+}
+
+func (d *dashboard) sampleUntil(stop <-chan struct{}) {
+	ticker := time.NewTicker(samplePeriod)
+	defer ticker.Stop()
+	for now := time.Now(); ; {
+		d.addSample(now)
+		select {
+		case now = <-ticker.C:
+		case <-stop:
+			return
+		}
+	}
+}
+
+func (d *dashboard) addSample(now time.Time) {
+	sample := newSurplusSample(now, d.node.GetStatus())
+	d.historyMutex.Lock()
+	defer d.historyMutex.Unlock()
+	if len(d.history) == maxSampleCount {
+		d.history = slices.Delete(d.history, 0, 1)
+	}
+	d.history = append(d.history, sample)
+}
+
+func (d *dashboard) listRecentBatches(prunedCount int64) (_ []prunelog.BatchSummary, err error) {
+	d.recentMutex.Lock()
+	defer d.recentMutex.Unlock()
+	if d.recentBatches == nil || d.recentPrunedCount != prunedCount {
+		d.recentBatches, err = prunelog.ListRecent(d.pruneLogDirectory, recentBatchCount)
+		d.recentPrunedCount = prunedCount
+	}
+	return replaceNil(d.recentBatches), err
+}
+
+func (d *dashboard) serve(w http.ResponseWriter, _ *http.Request) (err error) {
+	status := getStatus(d.node)
+	document := dashboardDocument{Status: status, Neighbors: selectNeighbors(d.node.ListMembers(), status.Position)}
+	if document.RecentBatches, err = d.listRecentBatches(status.PrunedCount); err != nil {
+		document.PruneLogError = err.Error()
+	}
+	d.historyMutex.Lock()
+	document.SurplusHistory = append(slices.Clone(d.history), newSurplusSample(time.Now(), status))
+	d.historyMutex.Unlock()
+	return writeJSON(w, http.StatusOK, document)
+}
+
+// selectNeighbors returns up to neighborCount present members on each side of position, from members in ascending order.
+func selectNeighbors(members []api.Member, position placement.Position) []api.Member {
+	members = slices.DeleteFunc(slices.Clone(members), func(member api.Member) bool {
+		return member.Position != position && (member.State == identity.StateDeparted || member.State == identity.StateRevoked)
+	})
+	center, _ := slices.BinarySearchFunc(members, position, func(member api.Member, target placement.Position) int { return member.Position.Compare(target) })
+	neighbors := make([]api.Member, min(len(members), 2*neighborCount+1))
+	for index := range neighbors {
+		neighbors[index] = members[(center+len(members)-len(neighbors)/2+index)%len(members)]
+	}
+	return neighbors
+}
