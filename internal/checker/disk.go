@@ -1,0 +1,137 @@
+package checker
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// The parts of a data directory that the checker reads.
+const (
+	storeDirectoryName = "store"
+	logDirectoryName   = "prune-log"
+)
+
+// DiskScan is what the checker itself finds in the files of a store.
+type DiskScan struct {
+	// Keys are the corpus records whose bytes are intact in some file, deleted or not.
+	Keys []Hash `json:"keys"`
+	// RecordBytes is the size of those records, each counted once.
+	RecordBytes int64 `json:"record_bytes"`
+	// AllocatedBytes is the size of the filesystem blocks of all files.
+	AllocatedBytes int64 `json:"allocated_bytes"`
+}
+
+// findUnreclaimed describes space that node should have returned to the filesystem, if there is any.
+func (s *DiskScan) findUnreclaimed(members ring, node Hash) string {
+	if surplus := listSurplus(members, node, s.Keys); len(surplus) > 0 {
+		return fmt.Sprintf("the store's files still hold the bytes of %d surplus records, such as %s", len(surplus), surplus[0].Hex())
+	}
+	if limit := s.RecordBytes + int64(len(s.Keys))*recordOverheadBytes + storeOverheadBytes; s.AllocatedBytes > limit {
+		return fmt.Sprintf("the store allocates %d bytes for %d records of %d bytes, expected at most %d", s.AllocatedBytes, len(s.Keys), s.RecordBytes, limit)
+	}
+	return ""
+}
+
+// walkFiles calls visit for each regular file under root. It skips files that a running node removes meanwhile.
+func walkFiles(root string, visit func(path string, info fs.FileInfo) error) error {
+	return filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			err = visit(path, info)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// storedCopy locates the bytes of a record in a file.
+type storedCopy struct {
+	key          Hash
+	path         string
+	offset, size int
+}
+
+// locateRecords returns the intact corpus records in the store of dataDirectory, and the bytes that the store's files allocate.
+func locateRecords(dataDirectory string, records corpus) (copies []storedCopy, allocatedBytes int64, err error) {
+	err = walkFiles(filepath.Join(dataDirectory, storeDirectoryName), func(path string, info fs.FileInfo) error {
+		content, err := os.ReadFile(path)
+		allocatedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+		records.findRecords(content, func(offset int, data []byte) {
+			copies = append(copies, storedCopy{sha256.Sum256(data), path, offset, len(data)})
+		})
+		return err
+	})
+	return copies, allocatedBytes, err
+}
+
+func scanDisk(dataDirectory string, records corpus) (*DiskScan, error) {
+	copies, allocatedBytes, err := locateRecords(dataDirectory, records)
+	scan, seen := &DiskScan{AllocatedBytes: allocatedBytes}, map[Hash]bool{}
+	for _, stored := range copies {
+		if !seen[stored.key] {
+			seen[stored.key] = true
+			scan.Keys = append(scan.Keys, stored.key)
+			scan.RecordBytes += int64(stored.size)
+		}
+	}
+	return scan, err
+}
+
+// corruptRecords alters one byte in each of up to count random records, and returns their keys.
+func corruptRecords(dataDirectory string, records corpus, count int, random *rand.Rand) (keys []Hash, err error) {
+	copies, _, err := locateRecords(dataDirectory, records)
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range random.Perm(len(copies))[:min(count, len(copies))] {
+		stored := copies[index]
+		if err := invertByte(stored.path, int64(stored.offset+random.IntN(stored.size))); err == nil {
+			keys = append(keys, stored.key)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return keys, err
+		}
+	}
+	return keys, nil
+}
+
+func invertByte(path string, offset int64) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var value [1]byte
+	if _, err := file.ReadAt(value[:], offset); err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{^value[0]}, offset)
+	return err
+}
+
+// removeSegments removes a random half, rounded up, of the store's files that hold records.
+func removeSegments(dataDirectory string, records corpus, random *rand.Rand) error {
+	copies, _, err := locateRecords(dataDirectory, records)
+	var paths []string
+	for _, stored := range copies {
+		if len(paths) == 0 || paths[len(paths)-1] != stored.path {
+			paths = append(paths, stored.path)
+		}
+	}
+	for _, index := range random.Perm(len(paths))[:(len(paths)+1)/2] {
+		err = errors.Join(err, os.Remove(paths[index]))
+	}
+	return err
+}
+
+// measureFiles returns the total length of the files under root.
+func measureFiles(root string) (totalBytes int64, err error) {
+	err = walkFiles(root, func(_ string, info fs.FileInfo) error { totalBytes += info.Size(); return nil })
+	return totalBytes, err
+}

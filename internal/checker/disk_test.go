@@ -1,0 +1,34 @@
+package checker
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestScanAndDamageDisk(t *testing.T) {
+	directory, records, random := t.TempDir(), newCorpus(7), rand.New(rand.NewPCG(1, 1))
+	first, second, third := records.generateRecord(0), records.generateRecord(1), records.generateRecord(2)
+	writeTestFile(t, filepath.Join(directory, storeDirectoryName, "a"), slices.Concat([]byte("header"), first, records.marker, second, third[:len(third)-1]))
+	writeTestFile(t, filepath.Join(directory, storeDirectoryName, "b"), slices.Concat(first, newCorpus(8).generateRecord(3)))
+	expectKeys := func(expected ...Hash) {
+		t.Helper()
+		if scan, err := scanDisk(directory, records); err != nil || !slices.Equal(scan.Keys, expected) {
+			t.Fatalf("scanDisk = %+v, %v, expected keys %v", scan, err, expected)
+		}
+	}
+	expectKeys(sha256.Sum256(first), sha256.Sum256(second))
+	if keys, err := corruptRecords(directory, records, 10, random); err != nil || len(keys) != 3 {
+		t.Fatalf("corruptRecords = %v, %v, expected 3 keys", keys, err)
+	}
+	expectKeys()
+}
+
+func TestVolumeRefusesUnmountedDirectory(t *testing.T) {
+	if root, err := (&volume{mountPoint: t.TempDir()}).openRoot(); err == nil {
+		root.Close()
+		t.Error("openRoot accepted a directory that is not a mount point")
+	}
+}

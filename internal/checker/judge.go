@@ -1,0 +1,47 @@
+package checker
+
+import "time"
+
+// judge holds the indexes that the checks share.
+type judge struct {
+	*timeline
+	history *History
+	report  *Report
+	corpus  corpus
+	// clockSkew is the most that a time in a prune log may differ from the checker's clock.
+	clockSkew time.Duration
+	// savedAt is when each record's first acknowledgement arrived.
+	savedAt map[Hash]time.Time
+	// indexes maps the key of each record that a client sent to its corpus index.
+	indexes map[Hash]uint64
+	// holdings lists, by node, the evidence that it held records.
+	holdings map[Hash][]holding
+	// deletions lists, by copy, the audits whose outcome deleted it.
+	deletions map[replica][]*Audit
+}
+
+// replica is one node's copy of one record.
+type replica struct{ node, key Hash }
+
+// Judge returns a verdict on each promise. clockSkew bounds the difference between the nodes' clocks and the recorder's.
+func Judge(history *History, logs []PruneLog, clockSkew time.Duration) *Report {
+	j := &judge{
+		timeline: newTimeline(history), history: history, report: newReport(history), corpus: newCorpus(history.Header.Seed), clockSkew: clockSkew,
+		savedAt: map[Hash]time.Time{}, indexes: map[Hash]uint64{}, holdings: map[Hash][]holding{}, deletions: map[replica][]*Audit{},
+	}
+	j.checkWrites()
+	j.checkReads()
+	j.checkLogs(logs)
+	j.checkExclusion()
+	j.checkDisks()
+	j.checkReturns()
+	j.checkFinalDisks()
+	kindCounts := map[string]int{}
+	for _, fault := range history.Faults {
+		if fault.Effect != EffectDataLost || len(fault.Keys) > 0 {
+			kindCounts[fault.Kind]++
+		}
+	}
+	j.report.addNote("nodes: %d; faults by kind: %v", len(j.nodes), kindCounts)
+	return j.report
+}

@@ -1,0 +1,152 @@
+package checker
+
+import (
+	"slices"
+	"time"
+)
+
+// Allowances for what a store may allocate beyond its records' bytes once surplus is reclaimed.
+const (
+	recordOverheadBytes = 256
+	storeOverheadBytes  = 1 << 20
+)
+
+// holding is evidence that a node held a record at some time in an interval.
+type holding struct {
+	Interval
+	key Hash
+	// promise is the one that is violated if the copy is gone without a logged deletion.
+	promise promise
+}
+
+var evidenceNames = map[promise]string{promiseDurableWrite: "a receipt", promiseProvedDeletion: "a proof", promiseLoggedDeletion: "an inventory entry"}
+
+// checkDisks judges that each copy that a receipt (P1), a proof (P4) or an inventory (P5) attests is on every later
+// inventory of that disk, unless the node logged its deletion in between or an injected fault destroyed it.
+func (j *judge) checkDisks() {
+	for _, inventory := range j.history.Inventories {
+		for _, key := range inventory.Keys {
+			if !j.wasCorrupted(inventory.Node, key) {
+				j.holdings[inventory.Node] = append(j.holdings[inventory.Node], holding{inventory.Interval, key, promiseLoggedDeletion})
+			}
+		}
+	}
+	type finding struct {
+		replica
+		promise promise
+	}
+	reported, diskCount := map[finding]bool{}, 0
+	for _, disk := range j.history.Inventories {
+		if disk.Source != SourceDisk {
+			continue
+		}
+		diskCount++
+		stored := makeSet(disk.Keys)
+		for _, held := range j.holdings[disk.Node] {
+			since, found := Interval{held.Start, disk.End}, finding{replica{disk.Node, held.key}, held.promise}
+			if !held.End.Before(disk.End) || reported[found] || j.mayHaveLost(disk.Node, held.key, since) {
+				continue
+			}
+			if j.report.countCheck(held.promise, !stored[held.key] && !j.isDeletionLogged(found.replica, since)) {
+				reported[found] = true
+				j.report.addViolation(held.promise, "%s gave %s for %s at %s; at %s the record is neither on its disk nor deleted in its log",
+					j.getName(disk.Node), evidenceNames[held.promise], held.key.Hex(), held.Interval, formatTime(disk.End))
+			}
+		}
+		j.checkListing(disk)
+	}
+	j.report.addNote("disk inventories: %d", diskCount)
+}
+
+func (j *judge) isDeletionLogged(deleted replica, window Interval) bool {
+	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool {
+		return audit.getInterval().widen(j.clockSkew, j.clockSkew).overlaps(window)
+	})
+}
+
+// checkListing judges that the files hold the bytes of each record that `store list` printed (P1).
+func (j *judge) checkListing(disk Inventory) {
+	if disk.Scan == nil {
+		return
+	}
+	found := makeSet(disk.Scan.Keys)
+	for _, key := range disk.Keys {
+		if _, isKnown := j.indexes[key]; isKnown && j.report.countCheck(promiseDurableWrite, !found[key]) {
+			j.report.addViolation(promiseDurableWrite, "store list prints %s for %s, but no file of the store holds its bytes", key.Hex(), j.getName(disk.Node))
+		}
+	}
+}
+
+// checkFinalDisks judges the last inventories: by placement if the network had settled, and otherwise by the number of copies.
+func (j *judge) checkFinalDisks() {
+	disks := map[Hash]Inventory{}
+	for _, inventory := range j.history.Inventories {
+		if inventory.Final {
+			disks[inventory.Node] = inventory
+		}
+	}
+	if settlement := j.history.Settlement; settlement != nil {
+		j.checkSettlement(settlement, disks)
+		j.report.addNote("final inventories began %v after the last fault; P6 allows %v", settlement.End.Sub(settlement.Start).Round(10*time.Millisecond), j.header.getReclaimTimeout())
+		return
+	}
+	copyCounts := map[Hash]int{}
+	for _, node := range j.ring {
+		disk, isCollected := disks[node]
+		if !isCollected {
+			j.report.addNote("copies were not counted: there is no final inventory of %s", j.getName(node))
+			return
+		}
+		for _, key := range disk.Keys {
+			copyCounts[key]++
+		}
+	}
+	for key := range j.savedAt {
+		if j.report.countCheck(promiseDurableWrite, copyCounts[key] < writeQuorum) {
+			j.report.addViolation(promiseDurableWrite, "saved record %s is on %d disks, expected at least %d", key.Hex(), copyCounts[key], writeQuorum)
+		}
+	}
+}
+
+// checkSettlement judges that surplus is gone and its blocks are freed (P6), and that every member votes and holds its
+// records (P7 for a node that had a fault, P2 for the others).
+func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory) {
+	members, stored := newRing(settlement.Members), map[replica]bool{}
+	for node, disk := range disks {
+		for _, key := range disk.Keys {
+			stored[replica{node, key}] = true
+		}
+		surplus := listSurplus(members, node, disk.Keys)
+		if j.report.countCheck(promiseReclaimed, len(surplus) > 0) {
+			j.report.addViolation(promiseReclaimed, "%s still stores %d surplus records, such as %s", j.getName(node), len(surplus), surplus[0].Hex())
+		} else if disk.Scan != nil {
+			if defect := disk.Scan.findUnreclaimed(members, node); j.report.countCheck(promiseReclaimed, defect != "") {
+				j.report.addViolation(promiseReclaimed, "%s: %s", j.getName(node), defect)
+			}
+		}
+	}
+	for _, node := range members {
+		if j.report.countCheck(promiseCatchUp, slices.Contains(settlement.NotVoting, node)) {
+			j.report.addViolation(promiseCatchUp, "%s does not vote %v after the last fault", j.getName(node), settlement.End.Sub(settlement.Start))
+		}
+	}
+	for key := range j.savedAt {
+		for _, node := range members.findNearest(key, groupSize, nil) {
+			if _, isCollected := disks[node]; !isCollected {
+				continue
+			}
+			violated := promiseReadable
+			if len(j.faults[node]) > 0 {
+				violated = promiseCatchUp
+			}
+			if j.report.countCheck(violated, !stored[replica{node, key}] && !j.wasCorrupted(node, key)) {
+				j.report.addViolation(violated, "%s is in the close group of %s, saved at %s, but ends without it", j.getName(node), key.Hex(), formatTime(j.savedAt[key]))
+			}
+		}
+	}
+}
+
+// listSurplus returns those of keys whose close group among members does not include node.
+func listSurplus(members ring, node Hash, keys []Hash) []Hash {
+	return slices.DeleteFunc(slices.Clone(keys), func(key Hash) bool { return slices.Contains(members.findNearest(key, groupSize, nil), node) })
+}

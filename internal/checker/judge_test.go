@@ -1,0 +1,216 @@
+package checker
+
+import (
+	"crypto/sha256"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func getTestTime(second float64) time.Time {
+	return time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(second * float64(time.Second)))
+}
+
+func getTestInterval(start, end float64) Interval {
+	return Interval{getTestTime(start), getTestTime(end)}
+}
+
+// testRun is a correct run of one record on 10 nodes. nodes is in order of distance from the key.
+// The record is written at second 5; nodes[0] joins at 20; nodes[7] prunes at 40; the record is read at 60;
+// nodes[1] restarts from 75 to 77; and the final inventories are taken at 100.
+type testRun struct {
+	*History
+	logs  []PruneLog
+	nodes []Hash
+	key   Hash
+}
+
+func (r *testRun) getWrite() *Operation             { return &r.Operations[0] }
+func (r *testRun) getRead() *Operation              { return &r.Operations[1] }
+func (r *testRun) getAudit() *Audit                 { return &r.logs[0].Audits[0] }
+func (r *testRun) getFinalDisk(rank int) *Inventory { return &r.Inventories[rank] }
+func (r *testRun) getReturn() *Inventory            { return &r.Inventories[10] }
+
+func (r *testRun) addFault(effect Effect, start, end float64, nodes ...Hash) {
+	r.Faults = append(r.Faults, Fault{Interval: getTestInterval(start, end), Certain: getTestInterval(start, end), Effect: effect, Nodes: nodes})
+}
+
+func newTestRun() *testRun {
+	data := newCorpus(1).generateRecord(0)
+	r := &testRun{History: &History{Header: Header{Seed: 1, Hour: time.Minute}}, key: sha256.Sum256(data)}
+	for index := range byte(10) {
+		r.nodes = append(r.nodes, Hash{25 * index})
+	}
+	r.nodes = ring(r.nodes).findNearest(r.key, 10, nil)
+	audit := Audit{
+		Pruner: r.nodes[7], Group: slices.Clone(r.nodes[:7]), Keys: []Hash{r.key}, Digests: []Hash{computeDigest(Hash{}, data)},
+		Proofs: map[Hash]bitmap{}, ChallengedAt: getTestTime(40), Deleted: bitmap{1}, DecidedAt: getTestTime(41),
+	}
+	for rank, position := range r.nodes {
+		node, disk := Node{Position: position}, Inventory{Interval: getTestInterval(100, 101), Node: position, Source: SourceDisk, Final: true, Scan: &DiskScan{}}
+		if rank == 0 {
+			node.JoinedAt = getTestTime(20)
+		}
+		if rank < 6 {
+			audit.Proofs[position] = bitmap{1}
+		}
+		if rank < 7 {
+			disk.Keys, disk.Scan.Keys = []Hash{r.key}, []Hash{r.key}
+		}
+		r.Nodes, r.Inventories = append(r.Nodes, node), append(r.Inventories, disk)
+		for second := range 100 {
+			r.Samples = append(r.Samples, Sample{getTestTime(float64(second)), position, rank > 0 || second > 22})
+		}
+	}
+	r.logs = []PruneLog{{Audits: []Audit{audit}}}
+	r.Operations = []Operation{
+		{Interval: getTestInterval(5, 6), Method: "PUT", Gateway: r.nodes[9], Key: r.key, Status: 201, Replicas: slices.Clone(r.nodes[1:6])},
+		{Interval: getTestInterval(60, 61), Method: "GET", Gateway: r.nodes[9], Key: r.key, Status: 200, BodyHash: r.key},
+	}
+	r.addFault(EffectStopped, 75, 77, r.nodes[1])
+	r.Inventories = append(r.Inventories,
+		Inventory{Interval: getTestInterval(78, 79), Node: r.nodes[1], Source: SourceReturn, ReturnedAt: getTestTime(77), Keys: []Hash{r.key}},
+		Inventory{Interval: getTestInterval(10, 11), Node: r.nodes[7], Source: SourceGateway, Keys: []Hash{r.key}})
+	r.Settlement = &Settlement{Interval: getTestInterval(77, 100), Members: r.nodes}
+	return r
+}
+
+func TestJudgeExercisesEveryPromise(t *testing.T) {
+	run := newTestRun()
+	for _, verdict := range Judge(run.History, run.logs, 0).Verdicts {
+		if verdict.CheckCount == 0 {
+			t.Errorf("%s has no checks", verdict.Promise)
+		}
+	}
+}
+
+func TestJudge(t *testing.T) {
+	for _, testCase := range []struct {
+		name     string
+		alter    func(*testRun)
+		expected string // the violated promises
+	}{
+		{"correct run", func(*testRun) {}, ""},
+
+		{"4 replicas", func(r *testRun) { r.getWrite().Replicas = r.nodes[1:5] }, "P1"},
+		{"duplicate replica", func(r *testRun) { r.getWrite().Replicas[0] = r.nodes[2] }, "P1"},
+		{"unknown replica", func(r *testRun) { r.getWrite().Replicas[0] = r.key }, "P1"},
+		{"replica that was in the group before the join", func(r *testRun) { r.getWrite().Replicas[0] = r.nodes[7] }, ""},
+		{"replica outside the group", func(r *testRun) {
+			r.getWrite().Interval, r.getWrite().Replicas[0] = getTestInterval(35, 36), r.nodes[7]
+		}, "P1"},
+		{"receipt from a paused node", func(r *testRun) { r.addFault(EffectPaused, 4, 7, r.nodes[2]) }, "P1"},
+		{"receipt across a partition", func(r *testRun) { r.addFault(EffectPartitioned, 4, 7, r.nodes[9]) }, "P1"},
+		{"receipt that a crash loses", func(r *testRun) {
+			r.Inventories = append(r.Inventories, Inventory{Interval: getTestInterval(8, 9), Node: r.nodes[2], Source: SourceDisk})
+		}, "P1"},
+		{"receipt that a wipe loses", func(r *testRun) {
+			r.Inventories = append(r.Inventories, Inventory{Interval: getTestInterval(8, 9), Node: r.nodes[2], Source: SourceDisk})
+			r.addFault(EffectDataLost, 7, 7.5, r.nodes[2])
+		}, ""},
+		{"listed record that no file holds", func(r *testRun) { r.getFinalDisk(6).Scan.Keys = nil }, "P1"},
+		{"4 copies in a collected deployment", func(r *testRun) {
+			r.Settlement = nil
+			r.addFault(EffectDataLost, 90, 91, r.nodes[:3]...)
+			r.getFinalDisk(0).Keys, r.getFinalDisk(1).Keys, r.getFinalDisk(2).Keys = nil, nil, nil
+		}, "P1"},
+
+		{"unavailable with 2 down", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectStopped, 59, 62, r.nodes[2:4]...) }, "P2"},
+		{"unavailable with 3 down", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectStopped, 59, 62, r.nodes[2:5]...) }, ""},
+		{"unavailable with the third down outside the group", func(r *testRun) {
+			r.getRead().Status = 503
+			r.addFault(EffectStopped, 59, 62, r.nodes[5:8]...)
+		}, "P2"},
+		{"unavailable with 3 full", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectFull, 50, 62, r.nodes[2:5]...) }, "P2"},
+		{"unavailable at a gateway that is cut off", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectPartitioned, 59, 62, r.nodes[9]) }, ""},
+		{"no reply from a killed gateway", func(r *testRun) { r.getRead().Status = 0; r.addFault(EffectStopped, 60.5, 62, r.nodes[9]) }, ""},
+		{"unavailable in a deployment whose nodes all vote", func(r *testRun) { r.getRead().Status, r.Header.External = 503, true }, "P2"},
+		{"missing seventh copy", func(r *testRun) { r.getFinalDisk(6).Keys = nil }, "P2"},
+
+		{"wrong bytes", func(r *testRun) { r.getRead().BodyHash[0]++ }, "P3"},
+		{"whole record for a range", func(r *testRun) { r.getRead().Status, r.getRead().Offset = 206, 10 }, "P3"},
+		{"success for an unwritten record", func(r *testRun) { r.getRead().Method, r.getRead().Index = "HEAD", unwrittenIndex }, "P3"},
+		{"not found with all down", func(r *testRun) { r.getRead().Status = 404; r.addFault(EffectStopped, 59, 62, r.nodes[:7]...) }, "P3"},
+		{"not found during the write", func(r *testRun) { r.getRead().Status, r.getRead().Interval = 404, getTestInterval(5.5, 7) }, ""},
+
+		{"5 proofs", func(r *testRun) { r.getAudit().Proofs[r.nodes[5]] = bitmap{0} }, "P4"},
+		{"expired proofs", func(r *testRun) { r.getAudit().DecidedAt = getTestTime(42.1) }, "P4"},
+		{"digest of other bytes", func(r *testRun) { r.getAudit().Digests[0][0]++ }, "P4"},
+		{"pruner in its group", func(r *testRun) { r.getAudit().Group[6] = r.nodes[7] }, "P4"},
+		{"outdated group", func(r *testRun) { r.getAudit().Group[6] = r.nodes[8] }, "P4"},
+		{"proof from a stopped node", func(r *testRun) { r.addFault(EffectStopped, 39, 42, r.nodes[3]) }, "P4"},
+		{"reused nonce", func(r *testRun) {
+			second := *r.getAudit()
+			second.EntryHash[0]++
+			r.logs[0].Audits = append(r.logs[0].Audits, second)
+		}, "P4"},
+		{"two copies of one log", func(r *testRun) { r.logs = append(r.logs, r.logs[0]) }, ""},
+		{"proof of a record that is not stored", func(r *testRun) {
+			r.Inventories = append(r.Inventories, Inventory{Interval: getTestInterval(45, 46), Node: r.nodes[0], Source: SourceDisk})
+		}, "P4"},
+		{"proof given during the prover's own audit", func(r *testRun) {
+			second := *r.getAudit()
+			second.Nonce[0], second.Pruner, second.Deleted, second.ChallengedAt, second.DecidedAt = 1, r.nodes[8], bitmap{0}, getTestTime(40.2), getTestTime(40.4)
+			second.Group, second.Proofs = r.nodes[1:8], map[Hash]bitmap{r.nodes[7]: {1}}
+			r.logs[0].Audits = append(r.logs[0].Audits, second)
+		}, "P4"},
+
+		{"deletion without a log entry", func(r *testRun) { r.logs = nil }, "P5"},
+		{"deletion without an outcome", func(r *testRun) { r.getAudit().Deleted = nil }, "P5"},
+		{"second deletion of a record stored again", func(r *testRun) { r.Inventories[11].Interval = getTestInterval(50, 51) }, "P5"},
+		{"invalid log", func(r *testRun) { r.logs[0].Err = errors.New("broken chain") }, "P5"},
+
+		{"surplus remains", func(r *testRun) { r.getFinalDisk(7).Keys, r.getFinalDisk(7).Scan.Keys = []Hash{r.key}, []Hash{r.key} }, "P6"},
+		{"deleted bytes remain", func(r *testRun) { r.getFinalDisk(7).Scan.Keys = []Hash{r.key} }, "P6"},
+		{"blocks remain allocated", func(r *testRun) { r.getFinalDisk(7).Scan.AllocatedBytes = storeOverheadBytes + 1 }, "P6"},
+
+		{"vote before catch-up", func(r *testRun) { r.getReturn().Keys = nil }, "P7"},
+		{"vote without an unfetchable record", func(r *testRun) { r.getReturn().Keys = nil; r.addFault(EffectPaused, 76, 80, r.nodes[2:5]...) }, ""},
+		{"member that never votes", func(r *testRun) { r.Settlement.NotVoting = r.nodes[1:2] }, "P7"},
+		{"wiped member that never catches up", func(r *testRun) { r.getFinalDisk(2).Keys = nil; r.addFault(EffectDataLost, 85, 86, r.nodes[2]) }, "P7"},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			run := newTestRun()
+			testCase.alter(run)
+			report := Judge(run.History, run.logs, 0)
+			var violated []string
+			for _, verdict := range report.Verdicts {
+				if verdict.ViolationCount > 0 {
+					violated = append(violated, verdict.Promise)
+				}
+			}
+			if actual := strings.Join(violated, " "); actual != testCase.expected || report.IsPassed() != (actual == "") {
+				t.Errorf("violated promises = %q, expected %q:\n%s", actual, testCase.expected, report)
+			}
+		})
+	}
+}
+
+// TestVerifyCollectedListings covers the files of a test on other machines: a history, and a listing that lacks an acknowledged record.
+func TestVerifyCollectedListings(t *testing.T) {
+	run, directory := newTestRun(), t.TempDir()
+	historyPath, disks := filepath.Join(directory, HistoryFileName), filepath.Join(directory, DisksDirectoryName)
+	recorder, err := createRecorder(historyPath, Header{Seed: 1, Hour: time.Minute, External: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range run.Nodes {
+		recorder.appendEvent(event{Node: &node})
+	}
+	recorder.appendEvent(event{Operation: run.getWrite()})
+	if _, err := recorder.file.WriteString(`{"operation":{"sta`); errors.Join(err, recorder.Close()) != nil {
+		t.Fatal("cannot write the history")
+	}
+	for _, node := range run.getWrite().Replicas {
+		writeTestFile(t, filepath.Join(disks, node.Hex(), keyListFileName), []byte(run.key.Hex()+"\n"))
+	}
+	for _, expected := range []bool{true, false} {
+		if report, err := Verify(historyPath, createNetworkFile(t), disks, 0); err != nil || report.IsPassed() != expected {
+			t.Errorf("Verify = %v, %v, expected passed %t", report, err, expected)
+		}
+		writeTestFile(t, filepath.Join(disks, run.nodes[1].Hex(), keyListFileName), nil)
+	}
+}

@@ -1,0 +1,112 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	sampleInterval     = time.Second
+	inventoryInterval  = 5 * time.Second
+	returnPollInterval = 20 * time.Millisecond
+)
+
+// observer records what running nodes report: whether they vote and which keys they hold.
+type observer struct {
+	client   gatewayClient
+	roster   *roster
+	recorder *recorder
+	// detectReturns treats a refused connection as a restart. It is for histories that have no fault timeline.
+	detectReturns bool
+}
+
+// observation is the observer's state for one node. Its mutex is held for the length of a poll.
+type observation struct {
+	mutex       sync.Mutex
+	keys        map[Hash]bool
+	inventoryAt time.Time
+	refusedAt   time.Time
+}
+
+// pollNodes samples every gateway of the roster until stop is closed.
+func (o *observer) pollNodes(ctx context.Context, stop <-chan struct{}) {
+	observations := map[Hash]*observation{}
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	for {
+		for _, target := range o.roster.listGateways() {
+			if observations[target.position] == nil {
+				observations[target.position] = &observation{}
+			}
+			if state := observations[target.position]; state.mutex.TryLock() {
+				polls.Go(func() {
+					defer state.mutex.Unlock()
+					o.pollNode(ctx, target, state)
+				})
+			}
+		}
+		select {
+		case <-stop:
+			return
+		case <-time.After(sampleInterval):
+		}
+	}
+}
+
+func (o *observer) pollNode(ctx context.Context, target gateway, state *observation) {
+	start := time.Now()
+	status, err := o.client.fetchStatus(ctx, target.url)
+	if o.detectReturns && errors.Is(err, syscall.ECONNREFUSED) {
+		state.refusedAt = start
+	}
+	isVoting := err == nil && status.Position == target.position && status.Voting
+	o.recorder.appendEvent(event{Sample: &Sample{Time: start, Node: target.position, Voting: isVoting}})
+	if isVoting && !state.refusedAt.IsZero() && o.recordReturn(ctx, target, state.refusedAt) {
+		state.refusedAt = time.Time{}
+	}
+	if err != nil || time.Since(state.inventoryAt) < inventoryInterval {
+		return
+	}
+	if inventory, err := o.client.fetchInventory(ctx, target, SourceGateway); err == nil {
+		previous := state.keys
+		state.keys, state.inventoryAt = makeSet(inventory.Keys), inventory.End
+		if inventory.Keys = slices.DeleteFunc(inventory.Keys, func(key Hash) bool { return previous[key] }); len(inventory.Keys) > 0 {
+			o.recorder.appendEvent(event{Inventory: &inventory})
+		}
+	}
+}
+
+// recordReturn records the keys of a node that has just reported that it votes, and reports whether it could.
+func (o *observer) recordReturn(ctx context.Context, target gateway, returnedAt time.Time) bool {
+	inventory, err := o.client.fetchInventory(ctx, target, SourceReturn)
+	if err == nil {
+		inventory.ReturnedAt = returnedAt
+		o.recorder.appendEvent(event{Inventory: &inventory})
+	}
+	return err == nil
+}
+
+// waitUntilVoting reports whether target voted before ctx ended.
+func (o *observer) waitUntilVoting(ctx context.Context, target gateway) bool {
+	for {
+		if status, err := o.client.fetchStatus(ctx, target.url); err == nil && status.Voting {
+			return true
+		}
+		if sleepContext(ctx, returnPollInterval) != nil {
+			return false
+		}
+	}
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

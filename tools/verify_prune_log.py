@@ -1,0 +1,268 @@
+#!/usr/bin/env python3
+"""Verifies Fenwick prune logs. Written from docs/prune-log.md alone, with the standard library only.
+
+Exits 0 if every entry is valid, 1 at the first problem, and 2 if the arguments cannot be read.
+"""
+
+import argparse
+import collections
+import functools
+import hashlib
+import hmac
+import io
+import json
+import pathlib
+import sys
+import urllib.request
+import zlib
+
+PREAMBLE = b"fenwick-prunelog\0\0\0\1"
+MARKER = b"--fenwick-commit"
+MAX_FILE_BYTES = 64 << 20
+GROUP_SIZE, PROOF_QUORUM = 7, 6
+
+
+class InvalidLog(Exception):
+    """The log fails a check of docs/prune-log.md."""
+
+
+def require(condition, reason):
+    if not condition:
+        raise InvalidLog(reason)
+
+
+# Ed25519 verification (RFC 8032, section 5.1), on points in extended coordinates.
+PRIME = 2**255 - 19
+ORDER = 2**252 + 27742317777372353535851937790883648493
+CURVE_D = -121665 * pow(121666, -1, PRIME) % PRIME
+
+
+def add_points(p, q):
+    a, b = (p[1] - p[0]) * (q[1] - q[0]) % PRIME, (p[1] + p[0]) * (q[1] + q[0]) % PRIME
+    c, d = 2 * p[3] * q[3] * CURVE_D % PRIME, 2 * p[2] * q[2] % PRIME
+    e, f, g, h = b - a, d - c, d + c, b + a
+    return e * f % PRIME, g * h % PRIME, f * g % PRIME, e * h % PRIME
+
+
+def multiply_point(scalar, point):
+    product = (0, 1, 1, 0)
+    for bit in bin(scalar)[2:]:
+        product = add_points(product, product)
+        if bit == "1":
+            product = add_points(product, point)
+    return product
+
+
+def decode_point(encoded):
+    """Returns None if the 32 bytes are not the canonical encoding of a point."""
+    sign, y = divmod(int.from_bytes(encoded, "little"), 2**255)
+    x_squared = (y * y - 1) * pow(CURVE_D * y * y + 1, -1, PRIME) % PRIME
+    x = pow(x_squared, (PRIME + 3) // 8, PRIME)
+    if x * x % PRIME != x_squared:
+        x = x * pow(2, (PRIME - 1) // 4, PRIME) % PRIME
+    if y >= PRIME or x * x % PRIME != x_squared or (x == 0 and sign):
+        return None
+    if x & 1 != sign:
+        x = PRIME - x
+    return x, y, 1, x * y % PRIME
+
+
+BASE_POINT = decode_point((4 * pow(5, -1, PRIME) % PRIME).to_bytes(32, "little"))
+
+
+@functools.lru_cache(maxsize=65536)  # Certificates repeat in every intent.
+def verify_signature(public_key, message, signature):
+    a, r, s = decode_point(public_key), decode_point(signature[:32]), int.from_bytes(signature[32:], "little")
+    if a is None or r is None or s >= ORDER:
+        return False
+    k = int.from_bytes(hashlib.sha512(signature[:32] + public_key + message).digest(), "little") % ORDER
+    left, right = multiply_point(s, BASE_POINT), add_points(r, multiply_point(k, a))
+    return all((left[axis] * right[2] - right[axis] * left[2]) % PRIME == 0 for axis in (0, 1))
+
+
+class Fields(io.BytesIO):
+    """Reads the fields of an entry in order."""
+
+    def read_bytes(self, size):
+        field = self.read(size)
+        require(len(field) == size, "the body is too short")
+        return field
+
+    def read_integer(self, size):
+        return int.from_bytes(self.read_bytes(size), "big")
+
+    def read_bitmap(self, bit_count):
+        """Returns the indexes of the set bits in ascending order."""
+        bitmap = self.read_bytes((bit_count + 7) // 8)
+        indexes = [index for index in range(8 * len(bitmap)) if bitmap[index // 8] >> index % 8 & 1]
+        require(not indexes or indexes[-1] < bit_count, "a bitmap has an unused bit set")
+        return indexes
+
+    def read_certificate(self, authority):
+        """Returns the public key and the position."""
+        public_key, position, signature = self.read_bytes(32), self.read_bytes(32), self.read_bytes(64)
+        message = b"fenwick certificate v1\0" + authority + public_key + position
+        require(verify_signature(authority, message, signature), f"the certificate of {position.hex()} is invalid")
+        return public_key, position
+
+
+def has_valid_checksum(data):
+    return zlib.crc32(data[:-4]) == int.from_bytes(data[-4:], "big")
+
+
+def is_ascending(values):
+    return all(a < b for a, b in zip(values, values[1:]))
+
+
+def split_entries(content):
+    """Returns the entries of a file, and whether it has a torn tail."""
+    require(len(content) <= MAX_FILE_BYTES, "the file is larger than 64 MiB")
+    require(content[:20] == PREAMBLE and has_valid_checksum(content[:24]), "no preamble of format version 1")
+    entries, offset = [], 24
+    while True:
+        while entries and content.startswith(MARKER, offset):
+            offset += len(MARKER)
+        length = int.from_bytes(content[offset : offset + 4], "big")
+        if not 125 <= length <= min(1 << 20, len(content) - offset) or not has_valid_checksum(content[offset : offset + length]):
+            break
+        entries.append(content[offset : offset + length])
+        offset += length
+    tail = content[offset:]
+    require(entries and MARKER not in tail and (len(tail) != 16 or 0 in tail), f"entry {len(entries)}: damaged bytes")
+    return entries, bool(tail)
+
+
+class LogFile:
+    """One file that has passed the checks of a file, an intent and an outcome."""
+
+    def __init__(self, path, authority):
+        self.path, self.authority = path, authority
+        self.is_sealed, self.nonces = False, []
+        self.open_intents = {}  # entry number: (nonce, key and digest pairs, indexes of the proved keys)
+        self.deletions = []  # (nonce, key and digest) of the confirmed deletions
+        location = str(path)
+        try:
+            with open(path, "rb") as file:
+                self.entries, self.has_torn_tail = split_entries(file.read(MAX_FILE_BYTES + 1))
+            for number, entry in enumerate(self.entries):
+                location = f"{path}: entry {number}"
+                self.verify_entry(number, entry)
+        except InvalidLog as error:
+            raise InvalidLog(f"{location}: {error}") from None
+
+    def verify_entry(self, number, entry):
+        fields = Fields(entry[4:-68])
+        entry_type = fields.read_bytes(1)
+        require(fields.read_integer(4) == number, "the entry has another number")
+        fields.read_bytes(16)
+        previous_hash = fields.read_bytes(32)
+        require(entry_type in (b"IOS" if number else b"H"), f"unexpected type {entry_type!r}")
+        require(not self.is_sealed, "the entry follows a seal")
+        require(number == 0 or previous_hash == self.last_hash, "previous_hash is not the hash of the preceding entry")
+        if entry_type == b"H":
+            require(fields.read_bytes(32) == self.authority, "the log belongs to another network")
+            self.pruner, self.previous_hash = fields.read_certificate(self.authority), previous_hash
+            self.chain, self.index, self.deletion_count = fields.read_integer(8), fields.read_integer(4), fields.read_integer(8)
+        elif entry_type == b"I":
+            self.open_intents[number] = self.verify_intent(fields)
+        elif entry_type == b"O":
+            self.verify_outcome(fields)
+        require(not fields.read(), "the body is too long")
+        self.last_hash, self.is_sealed = hashlib.sha256(entry[:-68]).digest(), entry_type == b"S"
+        message = b"fenwick prune log entry v1\0" + self.last_hash
+        require(verify_signature(self.pruner[0], message, entry[-68:-4]), "the pruner's signature is invalid")
+
+    def verify_intent(self, fields):
+        nonce, _, key_count, proof_count = fields.read_bytes(32), fields.read_bytes(8), fields.read_integer(4), fields.read_integer(1)
+        require(1 <= key_count <= 8192, f"{key_count} keys, expected 1 to 8192")
+        public_keys, positions = zip(*(fields.read_certificate(self.authority) for _ in range(GROUP_SIZE)))
+        require(is_ascending(positions) and len(set(public_keys)) == GROUP_SIZE, "the group is not 7 distinct members in order")
+        require(self.pruner[0] not in public_keys and self.pruner[1] not in positions, "the pruner is in the group")
+        pairs = [fields.read_bytes(64) for _ in range(key_count)]
+        require(is_ascending([pair[:32] for pair in pairs]), "the keys are not strictly ascending")
+        provers, proof_counts = set(), collections.Counter()
+        for _ in range(proof_count):
+            prover, signature, held = fields.read_integer(1), fields.read_bytes(64), fields.read_bitmap(key_count)
+            require(prover < GROUP_SIZE and prover not in provers, f"prover index {prover} is out of range or repeated")
+            held_hash = hashlib.sha256(b"".join(pairs[index] for index in held)).digest()
+            message = b"".join([b"fenwick proof v1\0", self.authority, self.pruner[1], positions[prover], nonce, held_hash, *positions])
+            require(verify_signature(public_keys[prover], message, signature), f"the proof of {positions[prover].hex()} is invalid")
+            provers.add(prover)
+            proof_counts.update(held)
+        self.nonces.append(nonce)
+        return nonce, pairs, {index for index, count in proof_counts.items() if count >= PROOF_QUORUM}
+
+    def verify_outcome(self, fields):
+        number, _ = fields.read_integer(4), fields.read_bytes(8)
+        require(number in self.open_intents, f"entry {number} is not an intent without an outcome")
+        nonce, pairs, proved = self.open_intents.pop(number)
+        deleted = fields.read_bitmap(len(pairs))
+        require(proved.issuperset(deleted), f"a deleted key has fewer than {PROOF_QUORUM} proofs")
+        self.deletions += [(nonce, pairs[index]) for index in deleted]
+
+    def list_unconfirmed(self):
+        return [(nonce, pairs[index]) for nonce, pairs, proved in self.open_intents.values() for index in proved]
+
+
+def verify_chains(files):
+    """Applies the checks that span files, and returns the files without duplicates."""
+    longest = {}
+    for file in sorted(files, key=lambda file: -len(file.entries)):
+        kept = longest.setdefault((file.chain, file.index), file)
+        require(kept.entries[: len(file.entries)] == file.entries, f"{file.path} contradicts {kept.path}")
+    previous, nonces = None, set()
+    for _, file in sorted(longest.items()):
+        if previous and previous.chain == file.chain:
+            require(previous.is_sealed and not previous.has_torn_tail, f"{previous.path} does not end with a seal")
+            expected = (previous.index + 1, previous.pruner, previous.last_hash, previous.deletion_count + len(previous.deletions))
+            require((file.index, file.pruner, file.previous_hash, file.deletion_count) == expected, f"{file.path} does not continue {previous.path}")
+        require(file.index > 0 or (file.previous_hash == bytes(32) and file.deletion_count == 0), f"{file.path} has index 0 but a predecessor")
+        for nonce in file.nonces:
+            require(nonce not in nonces, f"{file.path}: nonce {nonce.hex()} is used twice")
+            nonces.add(nonce)
+        previous = file
+    return longest.values()
+
+
+def verify_digest(gateway, nonce, pair):
+    key, digest = pair[:32], pair[32:]
+    try:
+        with urllib.request.urlopen(f"{gateway.rstrip('/')}/v1/records/{key.hex()}", timeout=60) as response:
+            data = response.read((4 << 20) + 1)
+    except OSError as error:
+        raise InvalidLog(f"record {key.hex()} cannot be fetched: {error}") from None
+    require(hashlib.sha256(data).digest() == key, f"the gateway returned other bytes for {key.hex()}")
+    require(hmac.digest(nonce, data, "sha256") == digest, f"the digest of {key.hex()} is not that of its bytes")
+
+
+def list_files(path):
+    if not path.is_dir():
+        return [path]
+    return sorted(file for file in path.iterdir() if file.suffix == ".log" and not file.name.startswith("."))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--network", required=True, type=pathlib.Path, help="the network file")
+    parser.add_argument("--gateway", help="also fetch the records from this URL and recompute the digests")
+    parser.add_argument("paths", nargs="+", type=pathlib.Path, metavar="PATH", help="a log file or a directory of them")
+    arguments = parser.parse_args()
+    try:
+        authority = bytes.fromhex(json.loads(arguments.network.read_bytes())["authority"])
+        if len(authority) != 32:
+            raise ValueError(f"authority has {len(authority)} bytes, expected 32")
+        files = verify_chains([LogFile(file, authority) for path in arguments.paths for file in list_files(path)])
+        confirmed = [deletion for file in files for deletion in file.deletions]
+        unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]
+        if arguments.gateway:
+            for nonce, pair in confirmed + unconfirmed:
+                verify_digest(arguments.gateway, nonce, pair)
+    except InvalidLog as error:
+        sys.exit(f"invalid: {error}")
+    except (OSError, ValueError, KeyError, TypeError) as error:
+        parser.error(f"cannot read the network file or a log: {error!r}")
+    print(f"valid: {len(files)} files, {len(confirmed)} confirmed and {len(unconfirmed)} unconfirmed deletions")
+
+
+if __name__ == "__main__":
+    main()
