@@ -129,9 +129,3 @@ func removeSegments(dataDirectory string, records corpus, random *rand.Rand) err
 	}
 	return err
 }
-
-// measureFiles returns the total length of the files under root.
-func measureFiles(root string) (totalBytes int64, err error) {
-	err = walkFiles(root, func(_ string, info fs.FileInfo) error { totalBytes += info.Size(); return nil })
-	return totalBytes, err
-}

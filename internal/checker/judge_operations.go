@@ -125,7 +125,7 @@ func (j *judge) checkReturns() {
 				absence.Start = fault.Start
 			}
 		}
-		members := ring(slices.DeleteFunc(slices.Clone(j.ring), func(node Hash) bool { return !j.isPossibleMember(node, absence) }))
+		members := slices.DeleteFunc(slices.Clone(j.ring), func(node Hash) bool { return !j.isPossibleMember(node, absence) })
 		for key, savedAt := range j.savedAt {
 			if !savedAt.Before(inventory.ReturnedAt) || !slices.Contains(members.findNearest(key, groupSize, nil), inventory.Node) {
 				continue
