@@ -1,0 +1,163 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
+
+type laneID int
+
+// Each lane has its own file and fsync, so that no class of writes waits for another.
+const (
+	laneClientSmall laneID = iota
+	laneClientLarge        // client batches with a large record
+	laneRepair             // repair batches that are small or scattered among stored keys
+	laneBulk               // dense batches, which are never sorted again
+	laneCount
+)
+
+// maxGroupBytes is the size at which a group commit takes no further request.
+const maxGroupBytes = 16 << 20
+
+// laneRequest appends records or, if there are none, seals the open segment.
+type laneRequest struct {
+	records     []record.Record
+	storedBytes int64 // reserved by the caller, and charged to the segment on success
+
+	signal sched.Signal
+	isDone bool
+	err    error
+}
+
+// lane appends to one segment at a time by group commit: the request at the head of the queue writes for those behind it.
+type lane struct {
+	store *Store
+	kind  segmentKind
+	// writer is nil without an open segment. It belongs to the request at the head of the queue.
+	writer *segmentWriter
+
+	mutex sync.Mutex // protects queue
+	queue []*laneRequest
+}
+
+func (l *lane) seal() { _ = l.submit(&laneRequest{}) } // A segment without a footer is scanned at the next Open.
+
+func (l *lane) submit(request *laneRequest) error {
+	l.mutex.Lock()
+	if l.queue = append(l.queue, request); len(l.queue) > 1 {
+		request.signal = l.store.runtime.NewSignal()
+		l.mutex.Unlock()
+		if request.signal.Wait(sched.Forever); request.isDone {
+			return request.err
+		}
+		l.mutex.Lock()
+	}
+	count := 0
+	for bytes := int64(0); count < len(l.queue) && bytes < maxGroupBytes; count++ {
+		bytes += l.queue[count].storedBytes
+	}
+	group := slices.Clone(l.queue[:count])
+	l.mutex.Unlock()
+
+	err := l.commitGroup(group)
+
+	l.mutex.Lock()
+	if l.queue = slices.Delete(l.queue, 0, count); len(l.queue) > 0 {
+		l.queue[0].signal.Notify()
+	}
+	l.mutex.Unlock()
+	for _, follower := range group[1:] {
+		follower.isDone, follower.err = true, err
+		follower.signal.Notify()
+	}
+	return err
+}
+
+func (l *lane) commitGroup(group []*laneRequest) (err error) {
+	var records []record.Record
+	var storedBytes int64
+	shouldSeal := false
+	for _, request := range group {
+		records, storedBytes = append(records, request.records...), storedBytes+request.storedBytes
+		shouldSeal = shouldSeal || len(request.records) == 0
+	}
+	if len(records) > 0 {
+		var isFull bool
+		isFull, err = l.appendRecords(records, storedBytes)
+		shouldSeal = shouldSeal || isFull
+	}
+	if shouldSeal && l.writer != nil {
+		l.sealSegment()
+	}
+	return err
+}
+
+func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull bool, err error) {
+	s := l.store
+	if err = s.checkWritable(); err == nil && l.writer == nil {
+		err = l.openSegment()
+	}
+	if err == nil {
+		err = l.writer.writeRecords(records)
+	}
+	if err != nil {
+		return false, err
+	}
+	target, entries, now := l.writer.segment, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
+	s.mutex.Lock()
+	target.dataEnd, target.lastWriteAt = l.writer.getEnd(), now
+	target.chargedBytes += storedBytes
+	wasSealable := s.isSealableWhenIdle(target)
+	s.mutex.Unlock()
+	s.updateInBatches(len(entries), func(index int) {
+		if replaced, isReplacement := s.indexCopy(entries[index]); isReplacement {
+			s.discardCopy(replaced.location)
+		}
+	})
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isFull = target.smallBytes >= s.options.getSmallBytesLimit(l.kind) || int64(target.dataEnd) >= s.options.getFileBytesLimit()
+	if isFull || l.kind == kindBulk {
+		s.lastBurstAt = now
+	}
+	if !wasSealable && s.isSealableWhenIdle(target) {
+		s.reclaimSignal.Notify()
+	}
+	return isFull, nil
+}
+
+func (l *lane) openSegment() error {
+	s := l.store
+	created := s.drawSegment(l.kind)
+	file, err := s.disk.create(created.name)
+	if err != nil {
+		return err
+	}
+	if err := s.disk.syncDirectory(); err != nil {
+		_ = file.Close() // The next Open removes the empty file.
+		return err
+	}
+	// The data and the footer are each rounded up to a block.
+	created.state, created.lane, created.chargedBytes = stateAppending, l, edgeBytes
+	s.account.Release(-edgeBytes)
+	s.mutex.Lock()
+	s.addSegment(created)
+	s.mutex.Unlock()
+	l.writer = &segmentWriter{disk: s.disk, file: file, segment: created}
+	return nil
+}
+
+func (l *lane) sealSegment() {
+	s, sealed := l.store, l.writer.segment
+	spans, _ := l.writer.writeFooter() // A failure other than a full disk is sticky, and the entries are durable anyway.
+	_ = l.writer.file.Close()
+	l.writer = nil
+	s.mutex.Lock()
+	sealed.state, sealed.lane, sealed.footerSpans = stateSealed, nil, spans
+	s.mutex.Unlock()
+	s.notifyTasks()
+}

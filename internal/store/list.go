@@ -1,0 +1,62 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// listBatchCount is the number of records that ListIntactKeys verifies at a time.
+const listBatchCount = 8192
+
+// ListIntactKeys calls visit, in ascending order, with each key in the store of filesystem whose bytes have that SHA-256.
+// It modifies nothing, and stops at the first error of visit. A data directory without a store has no keys.
+func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) (err error) {
+	names, err := listDirectory(filesystem)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s := newStore(sched.System{}, filesystem, nil, Options{MaxOpenFiles: defaultMaxOpenFiles})
+	defer func() { err = errors.Join(err, s.closeFiles()) }()
+	loader := segmentLoader{Store: s}
+	if slices.Contains(names, tombstoneLogName) {
+		if s.log.file, err = filesystem.Open(tombstoneLogName); err != nil {
+			return err
+		}
+		if loader.tombstones, _, err = readTombstones(s.log.file); err != nil {
+			return err
+		}
+	}
+	for _, current := range s.addSegments(names) {
+		if err := loader.loadSegment(current); err != nil {
+			return err
+		}
+	}
+	loader.resolveDuplicates()
+	for bounds, hasMore := record.FullRange, true; hasMore; {
+		var keys []record.Key
+		for _, entry := range s.AppendEntries(nil, bounds, listBatchCount) {
+			keys = append(keys, entry.Key)
+		}
+		if len(keys) == 0 {
+			break
+		}
+		isIntact := make([]bool, len(keys))
+		s.ReadBatch(keys, func(index int, data []byte) { isIntact[index] = record.ComputeKey(data) == keys[index] })
+		for index, key := range keys {
+			if isIntact[index] {
+				if err := visit(key); err != nil {
+					return err
+				}
+			}
+		}
+		bounds, hasMore = bounds.After(keys[len(keys)-1])
+	}
+	return nil
+}

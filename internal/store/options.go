@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+)
+
+const (
+	defaultSegmentBytes = 8 << 20
+	minSegmentBytes     = 16 << 10
+	maxSegmentBytes     = 64 << 20
+	defaultMaxOpenFiles = 256
+)
+
+// Options tunes a Store. The zero value is the default.
+type Options struct {
+	// ArrivalOrder leaves small records in the order of their arrival and frees them by compaction. It saves the
+	// background rewrites, so a node that never prunes writes each byte once. It is off because pruning then reads at
+	// random and copies the surviving records each time. Turn it on only for comparisons: see journal/storage-layout.md.
+	ArrivalOrder bool `toml:"arrival_order"`
+	// SegmentBytes is the amount of small records at which an arrival segment is sealed, 8 MiB by default.
+	// The other segment sizes scale with it.
+	SegmentBytes int64 `toml:"segment_bytes"`
+	// MaxOpenFiles is the most idle segment files kept open for reading, 256 by default.
+	MaxOpenFiles int `toml:"max_open_files"`
+}
+
+func (o Options) applyDefaults() (Options, error) {
+	o.SegmentBytes, o.MaxOpenFiles = cmp.Or(o.SegmentBytes, defaultSegmentBytes), cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles)
+	if o.SegmentBytes < minSegmentBytes || o.SegmentBytes > maxSegmentBytes {
+		return o, fmt.Errorf("store option segment_bytes is %d, expected %d to %d", o.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+	}
+	if o.MaxOpenFiles < 0 {
+		return o, fmt.Errorf("store option max_open_files is %d, expected a positive value", o.MaxOpenFiles)
+	}
+	return o, nil
+}
+
+// getSmallBytesLimit returns the amount of small records that fills a segment of the given kind.
+func (o Options) getSmallBytesLimit(kind segmentKind) int64 {
+	if kind == kindArrival && !o.ArrivalOrder {
+		return o.SegmentBytes
+	}
+	return 4 * o.SegmentBytes
+}
+
+// getFileBytesLimit returns the size that fills any segment. It bounds the scan of an unsealed segment after a crash.
+func (o Options) getFileBytesLimit() int64 { return 32 * o.SegmentBytes }
+
+// getMinBulkBytes returns the smallest batch that is written to a bulk segment.
+func (o Options) getMinBulkBytes() int64 { return o.SegmentBytes / 128 }
+
+// getMinSortBytes returns the least amount of small records that is worth sorting.
+func (o Options) getMinSortBytes() int64 { return o.SegmentBytes / 8 }
+
+// getMaxUnsortedBytes returns the amount of unsorted small records at which sorting no longer waits for a pause.
+func (o Options) getMaxUnsortedBytes() int64 { return 32 * o.SegmentBytes }

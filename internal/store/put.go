@@ -1,0 +1,90 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+const (
+	// maxRequestBytes is the size at which a Put is split into several writes.
+	maxRequestBytes = 16 << 20
+	// A batch is dense if its key range holds at most maxSparseness stored records for each new one.
+	maxSparseness = 4
+	// minClientBulkCount is the fewest records in a client batch that is treated as a bulk load.
+	minClientBulkCount = 16
+)
+
+// Put stores records, whose keys the caller has verified, and returns once all are durable and indexed. For a key
+// that is already stored it verifies the copy, and replaces it if damaged. It does not keep or modify records.
+// An error wraps quota.ErrFull or ErrFailed if that is the cause; some of the records may then be stored.
+func (s *Store) Put(priority quota.Priority, records []record.Record) error {
+	for _, stored := range records {
+		if len(stored.Data) > record.MaxSize {
+			return fmt.Errorf("put record %s: size is %d bytes, limit %d bytes", stored.Key, len(stored.Data), record.MaxSize)
+		}
+	}
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	for missing := s.selectMissing(records); len(missing) > 0; {
+		count, bytes := 0, int64(0)
+		for ; count < len(missing) && bytes < maxRequestBytes; count++ {
+			bytes += getStoredBytes(len(missing[count].Data))
+		}
+		if err := s.writeBatch(priority, missing[:count], bytes); err != nil {
+			return fmt.Errorf("put %d records from key %s: %w", count, missing[0].Key, err)
+		}
+		missing = missing[count:]
+	}
+	return nil
+}
+
+// selectMissing returns the distinct records that have no intact copy, in key order.
+func (s *Store) selectMissing(records []record.Record) []record.Record {
+	keys := make([]record.Key, len(records))
+	for index := range records {
+		keys[index] = records[index].Key
+	}
+	isIntact := make([]bool, len(records))
+	s.ReadBatch(keys, func(index int, _ []byte) { isIntact[index] = true })
+	missing := make([]record.Record, 0, len(records))
+	for index, stored := range records {
+		if !isIntact[index] {
+			missing = append(missing, stored)
+		}
+	}
+	slices.SortFunc(missing, func(a, b record.Record) int { return a.Key.Compare(b.Key) })
+	return slices.CompactFunc(missing, func(a, b record.Record) bool { return a.Key == b.Key })
+}
+
+func (s *Store) writeBatch(priority quota.Priority, records []record.Record, storedBytes int64) error {
+	if err := s.account.Reserve(priority, storedBytes); err != nil {
+		return err
+	}
+	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes})
+	if err != nil {
+		s.account.Release(storedBytes)
+	}
+	return err
+}
+
+func (s *Store) chooseLane(priority quota.Priority, records []record.Record, storedBytes int64) laneID {
+	isClient := priority == quota.PriorityClient
+	if !s.options.ArrivalOrder && storedBytes >= s.options.getMinBulkBytes() && (!isClient || len(records) >= minClientBulkCount) {
+		storedCount, _ := s.CountRange(record.Range{First: records[0].Key, Last: records[len(records)-1].Key})
+		if storedCount <= maxSparseness*int64(len(records)) {
+			return laneBulk
+		}
+	}
+	switch {
+	case !isClient:
+		return laneRepair
+	case slices.ContainsFunc(records, func(stored record.Record) bool { return len(stored.Data) >= largeRecordSize }):
+		return laneClientLarge
+	default:
+		return laneClientSmall
+	}
+}

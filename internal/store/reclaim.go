@@ -1,0 +1,150 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+const (
+	// idleTimeout is the pause in writes after which an open segment is sealed, and sorting and merging start.
+	idleTimeout = 2 * time.Second
+	// minUrgentHoleBytes is the smallest hole that is punched in a segment that is going to be compacted.
+	minUrgentHoleBytes = 32 << 10
+
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
+)
+
+// runTask calls pass, which returns how long it can wait, on every notification until the store closes or fails.
+func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error)) {
+	retryDelay := minRetryDelay
+	for s.checkWritable() == nil {
+		timeout, err := pass()
+		if err != nil {
+			timeout, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
+		} else {
+			retryDelay = minRetryDelay
+		}
+		signal.Wait(timeout)
+	}
+}
+
+// runReclaimer returns dead space to the filesystem by unlinks and holes, which need no free space.
+func (s *Store) runReclaimer() {
+	s.runTask(s.reclaimSignal, func() (time.Duration, error) {
+		err := s.flushTombstones()
+		timeout := s.sealSegments()
+		return timeout, errors.Join(err, s.freeSegments(), s.checkpointLog())
+	})
+}
+
+// isSealableWhenIdle reports whether the open segment g is large enough to be sealed early. The caller holds the mutex.
+func (s *Store) isSealableWhenIdle(g *segment) bool {
+	return g.smallBytes >= s.options.getMinSortBytes()
+}
+
+// sealSegments seals the open segments that are dead or idle, and returns the time until the next one is idle.
+func (s *Store) sealSegments() time.Duration {
+	var due []*lane
+	timeout, now := sched.Forever, s.runtime.Now()
+	s.mutex.RLock()
+	for _, current := range s.segments {
+		if current.state != stateAppending || !current.isDead() && !s.isSealableWhenIdle(current) {
+			continue
+		}
+		if remaining := current.lastWriteAt.Add(idleTimeout).Sub(now); remaining > 0 && !current.isDead() {
+			timeout = min(timeout, remaining)
+		} else {
+			due = append(due, current.lane)
+		}
+	}
+	s.mutex.RUnlock()
+	for _, current := range due {
+		current.seal()
+	}
+	return timeout
+}
+
+func (s *Store) freeSegments() (err error) {
+	var dead, sparse []*segment
+	s.mutex.RLock()
+	for _, current := range s.segments {
+		if current.state == stateSealed && current.isDead() {
+			dead = append(dead, current)
+		} else if current.state != stateInstalling && current.dead.holeBytes > current.punchedBytes && !s.isPunchUnsupported {
+			sparse = append(sparse, current)
+		}
+	}
+	s.mutex.RUnlock()
+	for _, current := range dead {
+		err = errors.Join(err, s.unlinkSegment(current))
+	}
+	for _, current := range sparse {
+		err = errors.Join(err, s.punchHoles(current))
+	}
+	return err
+}
+
+func (s *Store) unlinkSegment(dead *segment) error {
+	if err := s.disk.remove(dead.name); err != nil {
+		return err
+	}
+	s.files.evict(dead)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments = slices.DeleteFunc(s.segments, func(current *segment) bool { return current == dead })
+	s.setCharge(dead, 0)
+	return nil
+}
+
+// setCharge updates the quota account to the space that g now takes. The caller holds the mutex.
+func (s *Store) setCharge(g *segment, chargedBytes int64) {
+	s.account.Release(g.chargedBytes - chargedBytes)
+	g.chargedBytes = chargedBytes
+}
+
+func (s *Store) punchHoles(target *segment) error {
+	s.mutex.RLock()
+	holes, isSealed := target.dead.holes, target.state == stateSealed
+	awaitsCompaction := s.needsCompaction(target) && !s.isCompactionBlocked
+	s.mutex.RUnlock()
+	holes = slices.DeleteFunc(holes.subtract(target.punched), func(hole extent) bool {
+		return awaitsCompaction && hole.getLength() < minUrgentHoleBytes
+	})
+	if len(holes) == 0 {
+		return nil
+	}
+	var info vfs.FileInfo
+	err := s.files.useFile(target, func(file vfs.File) (err error) {
+		for _, hole := range holes {
+			punch := func() error { return file.PunchHole(int64(hole.start), hole.getLength()) }
+			if err := s.account.RetryWithReserve(func() error { return s.disk.modify(punch) }); err != nil {
+				return err
+			}
+		}
+		info, err = file.Stat()
+		return err
+	})
+	punched := target.punched.add(holes...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case errors.Is(err, errors.ErrUnsupported):
+		s.isPunchUnsupported = true
+		s.rewriteSignal.Notify()
+		return nil
+	case err != nil && !errors.Is(err, fs.ErrNotExist): // A missing file takes no space.
+		return err
+	case isSealed:
+		s.setCharge(target, info.AllocatedBytes)
+	default:
+		s.setCharge(target, target.chargedBytes-holes.getLength())
+	}
+	target.punched, target.punchedBytes = punched, target.punchedBytes+holes.getLength()
+	return nil
+}

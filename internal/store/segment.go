@@ -1,0 +1,166 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// A segment may keep dead bytes that no hole can return, up to 1/wasteDivisor of its live bytes plus
+// edgeBytes for the segment and for each pinned record. They count as overhead. Beyond that it is compacted.
+const (
+	wasteDivisor = 32
+	edgeBytes    = 2 * vfs.BlockSize
+)
+
+// segmentID identifies a segment in memory. It is never reused within a process.
+type segmentID uint32
+
+type segmentState uint8
+
+const (
+	stateSealed     segmentState = iota
+	stateAppending               // a lane writes to it
+	stateInstalling              // a rewrite is about to give it its final name
+)
+
+// segment describes one file. Store.mutex protects state and every field after it.
+type segment struct {
+	id   segmentID
+	salt salt
+	kind segmentKind
+	name string
+
+	// fileCache.mutex protects handle and isUncacheable.
+	handle        *fileHandle
+	isUncacheable bool
+
+	state segmentState
+	lane  *lane // set in stateAppending
+	// dataEnd is the end of the durable entries.
+	dataEnd uint32
+	// footerSpans holds, for each footer block, the data that the block lists.
+	footerSpans []extent
+	// chargedBytes is the segment's share of the quota account.
+	chargedBytes int64
+
+	// smallBytes and largeBytes cover the intact indexed entries. pinnedCount counts those that no rewrite moves: large or damaged.
+	smallBytes, largeBytes, pinnedCount int64
+	// bounds contains every key that was indexed here, if hasBounds.
+	bounds    record.Range
+	hasBounds bool
+	// tier ranks a sorted segment by its bytes per unit of key space.
+	tier int
+
+	// dead is the data under durable tombstones. Writing it also takes tombstoneLog.mutex.
+	dead deadSpace
+	// punched is the part of dead.holes that has been deallocated. Only the reclaimer writes it.
+	punched      extentSet
+	punchedBytes int64
+
+	lastWriteAt sched.Instant
+	// Removals have followed each other without a pause from firstRemovalAt to lastRemovalAt.
+	firstRemovalAt, lastRemovalAt sched.Instant
+}
+
+// deadSpace is a segment's dead extents with the values derived from them. It is immutable.
+type deadSpace struct {
+	extents extentSet
+	bytes   int64
+	// holes is the blocks, of data and of the footer, that hold nothing live.
+	holes     extentSet
+	holeBytes int64
+	// remainderBytes is the dead data that shares a block with something else.
+	remainderBytes int64
+}
+
+func computeDeadSpace(extents extentSet, dataEnd uint32, footerSpans []extent) deadSpace {
+	dead := deadSpace{extents: extents, bytes: extents.getLength()}
+	for _, current := range extents {
+		dead.holes = dead.holes.append(current.getWholeBlocks())
+	}
+	dead.remainderBytes = dead.bytes - dead.holes.getLength()
+	offset := uint32(vfs.RoundUp(int64(dataEnd)))
+	for _, span := range footerSpans[:max(0, len(footerSpans)-1)] { // The last block locates the footer, so it stays.
+		if span.getLength() == 0 || extents.covers(span) {
+			dead.holes = dead.holes.append(extent{offset, offset + vfs.BlockSize})
+		}
+		offset += vfs.BlockSize
+	}
+	dead.holeBytes = dead.holes.getLength()
+	return dead
+}
+
+func (g *segment) includeKey(key record.Key) {
+	if !g.hasBounds || key.Compare(g.bounds.First) < 0 {
+		g.bounds.First = key
+	}
+	if !g.hasBounds || key.Compare(g.bounds.Last) > 0 {
+		g.bounds.Last = key
+	}
+	g.hasBounds = true
+}
+
+// isDead reports whether the segment holds nothing live and is not waiting for its first entry.
+func (g *segment) isDead() bool {
+	return g.dead.bytes == int64(g.dataEnd) && (g.state == stateSealed || g.state == stateAppending && g.dataEnd > 0)
+}
+
+// drawSegment returns a segment with a new random name.
+func (s *Store) drawSegment(kind segmentKind) *segment {
+	var random [8]byte
+	s.runtime.FillRandom(random[:])
+	drawn := salt(byteOrder.Uint64(random[:]))
+	return &segment{salt: drawn, kind: kind, name: formatSegmentName(drawn, kind)}
+}
+
+// addSegment gives added its id. The caller holds the mutex, as for every function below.
+func (s *Store) addSegment(added *segment) {
+	s.lastSegmentID++
+	added.id = s.lastSegmentID
+	s.segments = append(s.segments, added)
+}
+
+// getSegment returns the segment of an indexed copy, or of one that awaits its tombstone.
+func (s *Store) getSegment(id segmentID) *segment {
+	index, _ := slices.BinarySearchFunc(s.segments, id, func(g *segment, id segmentID) int { return cmp.Compare(g.id, id) })
+	return s.segments[index]
+}
+
+// getMovableBytes returns the bytes that a rewrite of g would copy.
+func (s *Store) getMovableBytes(g *segment) int64 {
+	if s.isPunchUnsupported {
+		return g.smallBytes + g.largeBytes
+	}
+	return g.smallBytes
+}
+
+// getExcessWaste returns the dead bytes of g that only a compaction can return, or 0 if they count as overhead.
+func (s *Store) getExcessWaste(g *segment) int64 {
+	wasteBytes := g.dead.remainderBytes
+	if s.isPunchUnsupported {
+		wasteBytes = g.dead.bytes
+	}
+	if wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) {
+		return 0
+	}
+	return wasteBytes
+}
+
+func (s *Store) needsCompaction(g *segment) bool {
+	return s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
+}
+
+func (s *Store) getUnreclaimedBytes(g *segment) int64 {
+	switch {
+	case g.isDead():
+		return g.chargedBytes
+	case s.isPunchUnsupported:
+		return s.getExcessWaste(g)
+	default:
+		return s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes
+	}
+}

@@ -1,0 +1,272 @@
+// Package store keeps records in append-only segment files, with a sorted index in memory. docs/storage.md gives the format.
+//
+// Invariants:
+//   - The index holds only durable copies, so a Put that finds an intact copy has nothing to wait for.
+//   - Every data byte of a segment belongs to an indexed entry, to a pending removal, or to a tombstone.
+//   - Space is freed only under a durable tombstone. A tombstone names a segment and offsets, never a key.
+//   - A copy that another replaces gets its tombstone only once the other is durable.
+//   - A footer is written only after the entries that it lists are durable.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+var (
+	// ErrNotFound reports a key that is not in the index.
+	ErrNotFound = errors.New("record is not stored")
+	// ErrDamaged reports a stored copy that is unreadable or fails its checksum.
+	ErrDamaged = errors.New("stored record is damaged")
+	// ErrFailed reports that a write or fsync failed. The store then only reads, until it is opened again.
+	ErrFailed = errors.New("store has failed")
+
+	errClosed = errors.New("store is closed")
+)
+
+const (
+	// lockBatchCount is the most index lookups or updates made in one hold of the mutex.
+	lockBatchCount = 128
+	// scanBatchCount is the most consecutive index entries visited in one hold of the mutex.
+	scanBatchCount = 4096
+)
+
+// Stats is a snapshot of a store's counters.
+type Stats struct {
+	// RecordCount and RecordBytes cover the indexed records, DamagedCount of which are damaged.
+	RecordCount, RecordBytes, DamagedCount int64
+	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
+	UnreclaimedBytes int64
+	// PendingRewriteBytes is the data that waits to be sorted or merged.
+	PendingRewriteBytes int64
+	// WrittenBytes is every byte written since Open.
+	WrittenBytes int64
+	// Failure wraps ErrFailed. It is sticky after a failed write or fsync, and is also set while one is hung.
+	Failure error
+}
+
+// Store is a crash-safe set of records. It is safe for concurrent use.
+type Store struct {
+	runtime  sched.Runtime
+	account  *quota.Account
+	options  Options
+	disk     *disk
+	files    *fileCache
+	lanes    [laneCount]lane
+	log      tombstoneLog
+	throttle atomic.Pointer[func(bytes int)]
+
+	isClosed                     atomic.Bool
+	tasks                        *sched.TaskGroup
+	reclaimSignal, rewriteSignal sched.Signal
+
+	mutex         sync.RWMutex // protects the fields below and the mutable fields of every segment
+	index         index
+	damagedKeys   map[record.Key]struct{}
+	segments      []*segment // ascending by id
+	lastSegmentID segmentID
+	// queuedTombstones are not yet durable. pendingDeadBytes counts them and the uncommitted removals.
+	queuedTombstones []location
+	pendingDeadBytes int64
+	// lastBurstAt is the latest bulk write, removal or filled segment. Sorting and merging wait for a pause in those.
+	lastBurstAt         sched.Instant
+	plannedRewriteBytes int64
+	isPunchUnsupported  bool
+	isCompactionBlocked bool
+}
+
+func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) *Store {
+	s := &Store{
+		runtime: runtime, account: account, options: options,
+		disk:          newDisk(runtime, fs),
+		files:         &fileCache{fs: fs, capacity: options.MaxOpenFiles},
+		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
+		tasks:         sched.NewTaskGroup(runtime, 2),
+		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(),
+		damagedKeys: map[record.Key]struct{}{},
+	}
+	for id := range s.lanes {
+		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
+	}
+	s.lanes[laneBulk].kind = kindBulk
+	return s
+}
+
+// Open recovers or creates the store in the directory "store" of fs, and starts its background tasks.
+// Everything that it finds is durable when it returns. An existing store opens on a full disk.
+func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) (*Store, error) {
+	options, err := options.applyDefaults()
+	if err != nil {
+		return nil, err
+	}
+	s := newStore(runtime, fs, account, options)
+	if err := s.recoverDirectory(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store: %w", quota.WrapNoSpace(err)), s.closeFiles())
+	}
+	s.tasks.Go(s.runReclaimer)
+	s.tasks.Go(s.runRewriter)
+	return s, nil
+}
+
+// Close stops the background tasks and writes the footers of the open segments, which shortens the next Open.
+// A store that is never closed loses nothing.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	s.notifyTasks()
+	s.tasks.Wait()
+	for id := range s.lanes {
+		s.lanes[id].seal()
+	}
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() error {
+	s.files.closeAll()
+	if s.log.file == nil {
+		return nil
+	}
+	return s.log.file.Close()
+}
+
+func (s *Store) notifyTasks() {
+	s.reclaimSignal.Notify()
+	s.rewriteSignal.Notify()
+}
+
+// checkWritable returns an error if the store has failed or is closed.
+func (s *Store) checkWritable() error {
+	if s.isClosed.Load() {
+		return errClosed
+	}
+	return s.disk.getFailure()
+}
+
+// SetThrottle installs a function that background rewrites call before each chunk of I/O. It may block.
+func (s *Store) SetThrottle(throttle func(bytes int)) { s.throttle.Store(&throttle) }
+
+// Has reports whether key is indexed, even if damaged. It never blocks.
+func (s *Store) Has(key record.Key) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.find(key) != nil
+}
+
+// AppendEntries appends at most limit entries of bounds to destination, in ascending order. It never blocks.
+// It is not a snapshot: a key that is stored or removed during the call may or may not appear.
+func (s *Store) AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry {
+	if limit > 0 {
+		s.scanIndex(bounds, func(entry *indexEntry) bool {
+			destination = append(destination, record.Entry{Key: entry.key, Size: entry.getSize(), Damaged: entry.isDamaged()})
+			limit--
+			return limit > 0
+		})
+	}
+	return destination
+}
+
+// scanIndex calls visit, with the mutex held for reading, for the entries of bounds in ascending order until it returns false.
+func (s *Store) scanIndex(bounds record.Range, visit func(*indexEntry) bool) {
+	for hasMore := bounds.IsValid(); hasMore; {
+		hasMore = false
+		visitedCount := 0
+		s.mutex.RLock()
+		s.index.visitRange(bounds, func(entry *indexEntry) bool {
+			if visitedCount++; visitedCount > scanBatchCount {
+				bounds.First, hasMore = entry.key, true
+				return false
+			}
+			return visit(entry)
+		})
+		s.mutex.RUnlock()
+	}
+}
+
+// CountRange returns the number and total size of the indexed records in bounds. It never blocks.
+func (s *Store) CountRange(bounds record.Range) (count, bytes int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.countRange(bounds)
+}
+
+// ListDamaged returns the lowest keys, at most limit, whose copies a read has found damaged since Open.
+func (s *Store) ListDamaged(limit int) []record.Key {
+	s.mutex.RLock()
+	keys := slices.Collect(maps.Keys(s.damagedKeys))
+	s.mutex.RUnlock()
+	slices.SortFunc(keys, record.Key.Compare)
+	return keys[:max(0, min(limit, len(keys)))]
+}
+
+// GetStats returns the current counters. It never blocks.
+func (s *Store) GetStats() Stats {
+	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), Failure: cmp.Or(s.disk.getFailure(), s.disk.checkHung())}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
+	stats.UnreclaimedBytes = s.pendingDeadBytes
+	for _, current := range s.segments {
+		stats.UnreclaimedBytes += s.getUnreclaimedBytes(current)
+	}
+	_, unsortedBytes := s.findUnsorted()
+	stats.PendingRewriteBytes = max(s.plannedRewriteBytes, unsortedBytes)
+	return stats
+}
+
+// updateInBatches calls update for each index below count, with the mutex held, and lets readers in between batches.
+func (s *Store) updateInBatches(count int, update func(index int)) {
+	runInBatches(&s.mutex, count, update)
+}
+
+func runInBatches(lock sync.Locker, count int, visit func(index int)) {
+	for start := 0; start < count; start += lockBatchCount {
+		lock.Lock()
+		for index := start; index < min(count, start+lockBatchCount); index++ {
+			visit(index)
+		}
+		lock.Unlock()
+	}
+}
+
+// indexCopy makes entry the indexed copy of its key, and returns any copy that it replaces. The caller holds the mutex.
+func (s *Store) indexCopy(entry indexEntry) (replaced indexEntry, isReplacement bool) {
+	if replaced, isReplacement = s.index.put(entry); isReplacement {
+		s.countCopy(replaced, -1)
+	}
+	s.countCopy(entry, 1)
+	return replaced, isReplacement
+}
+
+// countCopy updates the counters for a copy that enters the index (sign 1) or leaves it (sign -1). The caller holds the mutex.
+func (s *Store) countCopy(entry indexEntry, sign int64) {
+	owner := s.getSegment(entry.segment)
+	switch bytes := sign * entry.getExtent().getLength(); {
+	case entry.isDamaged() && sign > 0:
+		owner.pinnedCount++
+		s.damagedKeys[entry.key] = struct{}{}
+	case entry.isDamaged():
+		owner.pinnedCount--
+		delete(s.damagedKeys, entry.key)
+	case entry.isLarge():
+		owner.pinnedCount += sign
+		owner.largeBytes += bytes
+	default:
+		owner.smallBytes += bytes
+	}
+	if sign > 0 {
+		owner.includeKey(entry.key)
+	}
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// minCheckpointBytes is the least amount of obsolete tombstones for which the log is rewritten.
+const minCheckpointBytes = 32 << 10
+
+// tombstoneLog is the file that lists the dead extents of all segments, so that a removal costs one fsync.
+type tombstoneLog struct {
+	mutex sched.Mutex // protects the other fields; taken before Store.mutex
+	file  vfs.File
+	// size is a multiple of tombstoneSize.
+	size         int64
+	chargedBytes int64
+}
+
+// setLogSize records the size of the log. Its space is charged whatever the quota, since writing it frees more.
+func (s *Store) setLogSize(size int64) {
+	s.account.Release(s.log.chargedBytes - vfs.RoundUp(size))
+	s.log.size, s.log.chargedBytes = size, vfs.RoundUp(size)
+}
+
+// flushTombstones returns once every tombstone queued before the call is durable.
+func (s *Store) flushTombstones() error {
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	return s.writeQueuedTombstones()
+}
+
+// writeQueuedTombstones is flushTombstones for a caller that holds the log's mutex.
+func (s *Store) writeQueuedTombstones() error {
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	queued := s.queuedTombstones
+	s.queuedTombstones = nil
+	s.mutex.Unlock()
+	if len(queued) == 0 {
+		return nil
+	}
+	changes := s.groupBySegment(queued)
+	var encoded []byte
+	for _, change := range changes {
+		encoded = appendTombstones(encoded, change.owner.salt, change.extents)
+	}
+	err := s.account.RetryWithReserve(func() error { return s.disk.write(s.log.file, encoded, s.log.size) })
+	if err == nil {
+		err = s.disk.sync(s.log.file)
+	}
+	if err != nil {
+		s.mutex.Lock()
+		s.queuedTombstones = append(s.queuedTombstones, queued...)
+		s.mutex.Unlock()
+		return err
+	}
+	s.setLogSize(s.log.size + int64(len(encoded)))
+	for _, change := range changes {
+		s.mutex.RLock()
+		dataEnd, footerSpans := change.owner.dataEnd, change.owner.footerSpans
+		s.mutex.RUnlock()
+		dead := computeDeadSpace(change.owner.dead.extents.add(change.extents...), dataEnd, footerSpans)
+		s.mutex.Lock()
+		change.owner.dead = dead
+		s.pendingDeadBytes -= change.extents.getLength()
+		s.mutex.Unlock()
+	}
+	s.notifyTasks()
+	return nil
+}
+
+type segmentExtents struct {
+	owner   *segment
+	extents extentSet
+}
+
+// groupBySegment sorts copies and coalesces the adjacent ones.
+func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
+	slices.SortFunc(copies, func(a, b location) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
+	for index, current := range copies {
+		if index == 0 || current.segment != copies[index-1].segment {
+			s.mutex.RLock()
+			groups = append(groups, segmentExtents{owner: s.getSegment(current.segment)})
+			s.mutex.RUnlock()
+		}
+		group := &groups[len(groups)-1]
+		group.extents = group.extents.append(current.getExtent())
+	}
+	return groups
+}
+
+// checkpointLog replaces the log by the dead extents of the existing segments, if those are less than half of it.
+func (s *Store) checkpointLog() error {
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	if s.log.size < minCheckpointBytes {
+		return nil
+	}
+	s.mutex.RLock()
+	segments := slices.Clone(s.segments)
+	s.mutex.RUnlock()
+	var neededBytes int64
+	for _, current := range segments {
+		neededBytes += tombstoneSize * int64(len(current.dead.extents))
+	}
+	if s.log.size < 2*neededBytes+minCheckpointBytes || s.account.Reserve(quota.PriorityReserve, neededBytes) != nil {
+		return nil
+	}
+	defer s.account.Release(neededBytes)
+	encoded := make([]byte, 0, neededBytes)
+	for _, current := range segments {
+		encoded = appendTombstones(encoded, current.salt, current.dead.extents)
+	}
+	if err := s.disk.syncDirectory(); err != nil { // The unlinks must be durable before their tombstones are dropped.
+		return err
+	}
+	file, err := s.disk.create(tombstoneLogName + temporarySuffix)
+	if err != nil {
+		return err
+	}
+	if err = s.disk.write(file, encoded, 0); err == nil {
+		err = s.disk.sync(file)
+	}
+	if err == nil {
+		err = s.disk.publish(tombstoneLogName)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close(), s.disk.removeTemporary(tombstoneLogName))
+	}
+	file, s.log.file = s.log.file, file
+	s.setLogSize(neededBytes)
+	return file.Close()
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// bufferSize is the most bytes in one coalesced read or write. It fits the second-level cache.
+const bufferSize = 512 << 10
+
+var (
+	buffers      = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	largeBuffers = sync.Pool{New: func() any { return new([maxEntrySize]byte) }}
+)
+
+// segmentWriter appends entries to a file.
+type segmentWriter struct {
+	disk    *disk
+	file    vfs.File
+	segment *segment
+	// entries lists everything written, for the footer.
+	entries []indexEntry
+}
+
+// getStoredBytes returns the space that a record of size bytes takes in a sealed segment.
+func getStoredBytes(size int) int64 { return entryHeaderSize + int64(size) + footerItemSize + 1 }
+
+// writeRecords appends records and makes them durable. After an error, the writer is as it was before the call.
+func (w *segmentWriter) writeRecords(records []record.Record) error {
+	oldCount := len(w.entries)
+	err := w.writeEntries(records)
+	if err == nil {
+		err = w.disk.sync(w.file)
+	}
+	if err != nil {
+		// Remove the partial write for good: it must not bring back a key that is stored elsewhere and removed later.
+		if w.entries = w.entries[:oldCount]; w.disk.truncate(w.file, int64(w.getEnd())) == nil {
+			_ = w.disk.sync(w.file) // A failure is sticky.
+		}
+	}
+	return err
+}
+
+func (w *segmentWriter) getEnd() uint32 { return getSpan(w.entries).end }
+
+func (w *segmentWriter) writeEntries(records []record.Record) error {
+	storage := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(storage)
+	buffer, bufferOffset := storage[:0], int64(w.getEnd())
+	for index, stored := range records {
+		entry := indexEntry{stored.Key, location{w.segment.id, w.getEnd(), uint32(len(stored.Data))}}
+		w.entries = append(w.entries, entry)
+		buffer = w.segment.salt.appendEntryHeader(buffer, entry.offset, stored)
+		isBuffered := len(buffer)+len(stored.Data)+entryHeaderSize <= bufferSize
+		if isBuffered {
+			if buffer = append(buffer, stored.Data...); index < len(records)-1 {
+				continue
+			}
+		}
+		err := w.disk.write(w.file, buffer, bufferOffset)
+		if err == nil && !isBuffered {
+			err = w.disk.write(w.file, stored.Data, bufferOffset+int64(len(buffer)))
+		}
+		if err != nil {
+			return err
+		}
+		buffer, bufferOffset = buffer[:0], int64(w.getEnd())
+	}
+	return nil
+}
+
+// writeFooter lists the entries after the data, and returns the span of each footer block. It does not fsync:
+// recovery scans whatever data a missing or torn footer fails to list.
+func (w *segmentWriter) writeFooter() ([]extent, error) {
+	footer, spans := w.segment.salt.encodeFooter(w.entries, w.getEnd())
+	if err := w.disk.write(w.file, footer, vfs.RoundUp(int64(w.getEnd()))); err != nil {
+		return nil, err
+	}
+	return spans, nil
+}
