@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"math/big"
 	"slices"
 )
 
@@ -109,3 +110,14 @@ func (s RangeSet) Subtract(other RangeSet) RangeSet { return s.Complement().Add(
 
 // Intersect returns the keys in both s and other.
 func (s RangeSet) Intersect(other RangeSet) RangeSet { return s.Subtract(other.Complement()) }
+
+// Interpolate returns the key that lies numerator/denominator of the way from First to Last, rounded down.
+func (r Range) Interpolate(numerator, denominator int) (key Key) {
+	first, offset := new(big.Int).SetBytes(r.First[:]), new(big.Int).SetBytes(r.Last[:])
+	offset.Sub(offset, first).Mul(offset, big.NewInt(int64(numerator))).Div(offset, big.NewInt(int64(denominator)))
+	offset.Add(offset, first).FillBytes(key[:])
+	return key
+}
+
+// Span returns the smallest range that contains keys, which must be ascending and not empty.
+func Span(keys ...Key) Range { return Range{First: keys[0], Last: keys[len(keys)-1]} }

@@ -91,3 +91,15 @@ func (k Key) Previous() (Key, bool) {
 	}
 	return k, false
 }
+
+// TakeBatch returns the keys and total size of the longest prefix of entries that has at most byteLimit bytes.
+// The prefix has at least one entry, unless entries is empty.
+func TakeBatch(entries []Entry, byteLimit int) (keys []Key, byteCount int) {
+	for _, entry := range entries {
+		if len(keys) > 0 && byteCount+int(entry.Size) > byteLimit {
+			break
+		}
+		keys, byteCount = append(keys, entry.Key), byteCount+int(entry.Size)
+	}
+	return keys, byteCount
+}

@@ -1,0 +1,167 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const maxDisputedCount = 64
+
+func isEvictionQuorum(voteCount, panelSize int) bool {
+	return voteCount > 0 && 3*voteCount >= 2*panelSize
+}
+
+// evictionMonitor decides when to ask for the eviction of members that do not answer this node's heartbeats.
+// Their panels decide whether to evict them.
+type evictionMonitor struct {
+	service *Service
+	// dueAt has the time of the next attempt for each silent member.
+	dueAt map[placement.Position]sched.Instant
+}
+
+func (m *evictionMonitor) update(silent []*identity.Member) {
+	s := m.service
+	now, timeout := s.runtime.Now(), s.network.DepartureTimeout()
+	s.mutex.Lock()
+	due, isReaching := s.disputed, now < s.reachingUntil
+	s.disputed = nil
+	s.mutex.Unlock()
+	dueAt := map[placement.Position]sched.Instant{}
+	for _, member := range silent {
+		at, found := m.dueAt[member.Position()]
+		if !found {
+			at = now.Add(timeout)
+		} else if now >= at {
+			due, at = append(due, member.Position()), now.Add(timeout/4)
+		} else {
+			dueAt[member.Position()] = at
+			continue
+		}
+		// About 18 nodes monitor each member. The random delay lets one of them finish before the others start.
+		dueAt[member.Position()] = at.Add(timeout / 4000 * time.Duration(sched.DrawInt(s.runtime, 1000)))
+	}
+	m.dueAt = dueAt
+	for _, position := range due {
+		if isReaching {
+			s.runtime.Go(func() { s.collectEviction(position) })
+		}
+	}
+}
+
+// collectEviction asks the panel of the member at position for votes, and publishes the eviction if it gets enough.
+func (s *Service) collectEviction(position placement.Position) {
+	view := s.GetStanding().View
+	subject := view.GetMember(position)
+	if subject == nil {
+		return
+	}
+	panel, evicted := view.findPanel(position, 1), *subject
+	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+	for _, member := range panel {
+		fanout.Send(member, wire.Encode(wire.MethodEvict, &wire.Evict{Position: position, Incarnation: subject.Incarnation}))
+	}
+	message := subject.BuildEvictionMessage(s.network.Authority)
+	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
+		if vote, _ := rpc.Decode[wire.SignatureReply](reply); vote != nil && reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature) {
+			evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
+		}
+	}
+	if isEvictionQuorum(len(evicted.Evictions), len(panel)) {
+		s.logger.Info("evicted a member", "position", position, "vote_count", len(evicted.Evictions))
+		s.storeMembers([]*identity.Member{&evicted}, originLocal)
+	}
+}
+
+// HandleEvict answers wire.MethodEvict.
+func (s *Service) HandleEvict(request *wire.Evict) transport.Message {
+	subject := s.decideEviction(request)
+	if subject == nil {
+		return wire.StatusRefused.NewReply()
+	}
+	if subject.IsPresent() {
+		if err := s.saveVotes(); err != nil {
+			s.logger.Warn("cannot save an eviction vote", "error", err)
+			return wire.StatusDiskFailed.NewReply()
+		}
+	}
+	return wire.Encode(wire.StatusOK, &wire.SignatureReply{Signature: s.key.Sign(subject.BuildEvictionMessage(s.network.Authority))})
+}
+
+// decideEviction returns the member to sign for, or nil. From then on that incarnation gets no lease from this node.
+func (s *Service) decideEviction(request *wire.Evict) *identity.Member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	known, now := s.entries[request.Position], s.runtime.Now()
+	switch {
+	case known == nil || known.member.Incarnation != request.Incarnation || request.Position == s.position:
+		return nil
+	case !known.member.IsPresent():
+		return known.member
+	case now >= s.reachingUntil || now.Sub(max(known.lastHeardAt, s.reachingSince)) < s.network.DepartureTimeout():
+		return nil
+	case s.hasSignedEviction(known.member):
+		return known.member
+	}
+	view := s.GetStanding().View
+	s.signedEvictions = slices.DeleteFunc(s.signedEvictions, func(signed wire.Evict) bool {
+		member := view.GetMember(signed.Position)
+		return member == nil || member.Incarnation > signed.Incarnation
+	})
+	remainingCount := view.ActiveCount - 1
+	for _, signed := range s.signedEvictions {
+		if view.GetMember(signed.Position).State == identity.StateActive {
+			remainingCount--
+		}
+	}
+	if known.member.State == identity.StateActive && remainingCount < placement.GroupSize {
+		return nil
+	}
+	s.signedEvictions = append(s.signedEvictions, *request)
+	return known.member
+}
+
+// hasSignedEviction requires mutex.
+func (s *Service) hasSignedEviction(member *identity.Member) bool {
+	return slices.ContainsFunc(s.signedEvictions, func(signed wire.Evict) bool {
+		return signed.Position == member.Position() && signed.Incarnation >= member.Incarnation
+	})
+}
+
+// checkEviction returns an error unless the votes of evicted, which supersedes known, are acceptable.
+func (s *Service) checkEviction(evicted, known *identity.Member, from origin) error {
+	standing := s.GetStanding()
+	if known != nil && known.Incarnation == evicted.Incarnation && !known.IsPresent() {
+		return nil
+	}
+	// A node without a lease may have a table too old to identify the panel. It does not vote, so it adopts its peers' table.
+	if from == originPulled && (!standing.HasLease(s.runtime.Now()) || evicted.Position() == s.position) {
+		return nil
+	}
+	signers, voteCount := standing.findPanel(evicted.Position(), panelSlack), 0
+	message := evicted.BuildEvictionMessage(s.network.Authority)
+	for _, vote := range evicted.Evictions {
+		index := slices.IndexFunc(signers, func(signer *identity.Member) bool { return signer.Position() == vote.Signer })
+		if index >= 0 && signers[index].Certificate.PublicKey.Verify(message, vote.Signature) {
+			signers, voteCount = slices.Delete(signers, index, index+1), voteCount+1
+		}
+	}
+	size := len(standing.findPanel(evicted.Position(), 1))
+	if isEvictionQuorum(voteCount, size) {
+		return nil
+	}
+	// The panel may have changed since the votes. Members that accepted the eviction vote again when this node asks them.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known != nil && len(s.disputed) < maxDisputedCount && !slices.Contains(s.disputed, evicted.Position()) {
+		s.disputed = append(s.disputed, evicted.Position())
+	}
+	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)
+}

@@ -1,0 +1,215 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// gossipFanout reaches about 98% of the members; digest comparison reaches the rest.
+	gossipFanout = 4
+	// gossipInterval is the time during which further records accumulate for the next message.
+	gossipInterval = 20 * time.Millisecond
+	// gossipPageSize keeps typical records far below the header limit, and the largest possible ones below it too.
+	gossipPageSize = 192
+	controlTimeout = 5 * time.Second
+)
+
+func (s *Service) runGossip() {
+	for {
+		s.gossipSignal.Wait(sched.Forever)
+		s.mutex.Lock()
+		outbox, announcements := s.outbox, s.announcements
+		s.outbox, s.announcements = nil, nil
+		s.mutex.Unlock()
+		if len(outbox)+len(announcements) == 0 {
+			continue
+		}
+		view := s.GetStanding().View
+		targets := view.findPanel(s.position, 1)
+		if len(announcements) == 0 {
+			targets = s.drawResponsive(targets, gossipFanout)
+		}
+		for _, member := range announcements[:min(len(announcements), gossipFanout)] {
+			targets = appendDistinct(targets, view.listNeighbors(member.Position(), placement.GroupSize+1)...)
+		}
+		s.push(targets, append(announcements, outbox...))
+		sched.Sleep(s.runtime, gossipInterval)
+	}
+}
+
+// drawResponsive returns up to count random members of candidates that have not stalled.
+func (s *Service) drawResponsive(candidates []*identity.Member, count int) (drawn []*identity.Member) {
+	for candidates = slices.Clone(candidates); len(candidates) > 0 && len(drawn) < count; {
+		index := sched.DrawInt(s.runtime, len(candidates))
+		if !s.client.GetHealth(candidates[index]).IsStalled {
+			drawn = append(drawn, candidates[index])
+		}
+		candidates = slices.Delete(candidates, index, index+1)
+	}
+	return drawn
+}
+
+func (s *Service) push(targets, members []*identity.Member) {
+	for page := range slices.Chunk(members, gossipPageSize) {
+		request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: copyMembers(page)})
+		for _, target := range targets {
+			if target.Position() != s.position {
+				s.client.Send(target, transport.ClassControl, request, controlTimeout, func(rpc.Reply) {})
+			}
+		}
+	}
+}
+
+func copyMembers(members []*identity.Member) []identity.Member {
+	copies := make([]identity.Member, len(members))
+	for index, member := range members {
+		copies[index] = *member
+	}
+	return copies
+}
+
+// AnnounceSelf pushes the node's record to its panel, and returns once they have answered or stalled.
+func (s *Service) AnnounceSelf() {
+	view := s.GetStanding().View
+	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+	for _, member := range view.findPanel(s.position, 1) {
+		fanout.Send(member, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*view.Self}}))
+	}
+	for ok := true; ok; {
+		_, ok = fanout.ReceiveUnlessStalled(controlTimeout)
+	}
+}
+
+// HandleGossip answers wire.MethodGossip.
+func (s *Service) HandleGossip(request *wire.Gossip) transport.Message {
+	if len(request.Members) > gossipPageSize || len(request.Requested) > gossipPageSize {
+		return wire.StatusMalformed.NewReply()
+	}
+	members, _ := s.merge(request.Members, originPushed)
+	if len(request.Requested) > 0 {
+		requested := slices.Sorted(slices.Values(request.Requested))
+		members = append(members, copyMembers(s.selectMembers(func(known *entry) bool {
+			_, found := slices.BinarySearch(requested, known.version)
+			return found
+		}))...)
+	}
+	return wire.Encode(wire.StatusOK, &wire.Gossip{Members: members})
+}
+
+// selectEntries returns the entries, other than tombstones, for which isSelected is true, in ascending order of version.
+func (s *Service) selectEntries(isSelected func(*entry) bool) (selected []*entry) {
+	s.mutex.RLock()
+	for _, known := range s.entries {
+		if known.version != 0 && isSelected(known) {
+			selected = append(selected, known)
+		}
+	}
+	s.mutex.RUnlock()
+	slices.SortFunc(selected, func(a, b *entry) int { return cmp.Compare(a.version, b.version) })
+	return selected
+}
+
+func (s *Service) selectMembers(isSelected func(*entry) bool) (members []*identity.Member) {
+	for _, known := range s.selectEntries(isSelected) {
+		members = append(members, known.member)
+	}
+	return members
+}
+
+func (s *Service) getDigests() [wire.BucketCount]wire.Version {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.digests
+}
+
+func (s *Service) computeTableDigest() (digest wire.Version) {
+	for _, bucketDigest := range s.getDigests() {
+		digest ^= bucketDigest
+	}
+	return digest
+}
+
+// HandleCompareMembers answers wire.MethodCompareMembers.
+func (s *Service) HandleCompareMembers(request *wire.CompareMembers) transport.Message {
+	var reply wire.CompareMembersReply
+	for bucket, digest := range s.getDigests() {
+		if digest != request.Digests[bucket] {
+			reply.Buckets = append(reply.Buckets, uint8(bucket))
+		}
+	}
+	for _, known := range s.selectEntries(func(known *entry) bool { return slices.Contains(reply.Buckets, known.getBucket()) }) {
+		reply.Versions = append(reply.Versions, known.version)
+	}
+	return wire.Encode(wire.StatusOK, &reply)
+}
+
+// SyncTable exchanges member records with peer in both directions, or joins an exchange that is in progress.
+// The returned signal is notified when the exchange has ended. SyncTable never blocks.
+func (s *Service) SyncTable(peer *identity.Member) sched.Signal {
+	done, publicKey := s.runtime.NewSignal(), peer.Certificate.PublicKey
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.syncs[publicKey] = append(s.syncs[publicKey], done); len(s.syncs[publicKey]) == 1 {
+		s.runtime.Go(func() {
+			s.exchangeTables(peer)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			for _, waiter := range s.syncs[publicKey] {
+				waiter.Notify()
+			}
+			delete(s.syncs, publicKey)
+		})
+	}
+	return done
+}
+
+// SyncTableOnMismatch calls SyncTable if reply shows that the peer's table differs, and returns nil otherwise.
+func (s *Service) SyncTableOnMismatch(reply rpc.Reply) sched.Signal {
+	if status := reply.GetStatus(); status != wire.StatusViewMismatch && status != wire.StatusUnknownPeer {
+		return nil
+	}
+	return s.SyncTable(reply.Peer)
+}
+
+func (s *Service) exchangeTables(peer *identity.Member) {
+	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: s.getDigests()})
+	difference, _ := rpc.Decode[wire.CompareMembersReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
+	if difference == nil || len(difference.Buckets) > wire.BucketCount {
+		return
+	}
+	unmatched := make(map[wire.Version]bool, len(difference.Versions))
+	for _, version := range difference.Versions {
+		unmatched[version] = true
+	}
+	offered := copyMembers(s.selectMembers(func(known *entry) bool {
+		isMatched := unmatched[known.version]
+		delete(unmatched, known.version)
+		return !isMatched && slices.Contains(difference.Buckets, known.getBucket())
+	}))
+	requested := slices.Sorted(maps.Keys(unmatched))
+	// The second pass sends the tombstones that supersede records received in the first.
+	for range 2 {
+		var corrections []identity.Member
+		for len(offered)+len(requested) > 0 {
+			page := wire.Gossip{Members: offered[:min(len(offered), gossipPageSize)], Requested: requested[:min(len(requested), gossipPageSize)]}
+			offered, requested = offered[len(page.Members):], requested[len(page.Requested):]
+			reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &page), controlTimeout))
+			if reply == nil {
+				return
+			}
+			newer, _ := s.merge(reply.Members, originPulled)
+			corrections = append(corrections, newer...)
+		}
+		offered = corrections
+	}
+}

@@ -1,0 +1,166 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// maxHeartbeatInterval bounds how long a missed gossip message stays unrepaired.
+	maxHeartbeatInterval = 10 * time.Second
+	// firstRetryInterval doubles with each round that ends without a lease.
+	firstRetryInterval = 100 * time.Millisecond
+	// maxRetryInterval is how long a node that was cut off may take to notice that it is connected again.
+	maxRetryInterval = 3 * time.Second
+)
+
+func (s *Service) getHeartbeatInterval() time.Duration {
+	return min(s.network.LeaseDuration()/4, maxHeartbeatInterval)
+}
+
+func (s *Service) runHeartbeats() {
+	monitor := evictionMonitor{service: s}
+	for retryInterval := firstRetryInterval; ; {
+		if !s.GetStanding().HasLease(s.runtime.Now()) {
+			s.syncWithAnyMember()
+		}
+		startedAt, interval := s.runtime.Now(), s.getHeartbeatInterval()
+		monitor.update(s.runHeartbeatRound())
+		if s.GetStanding().HasLease(s.runtime.Now()) {
+			retryInterval = firstRetryInterval
+		} else {
+			interval, retryInterval = min(interval, retryInterval), min(2*retryInterval, maxRetryInterval)
+		}
+		s.heartbeatSignal.Wait(sched.AddJitter(s.runtime, interval) - s.runtime.Now().Sub(startedAt))
+	}
+}
+
+// syncWithAnyMember updates a table that may be too old to name a live panel. It returns after the first exchange.
+func (s *Service) syncWithAnyMember() {
+	view := s.GetStanding().View
+	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+	for _, candidates := range [][]*identity.Member{s.bootstrap, view.members} {
+		for range min(len(candidates), gossipFanout) {
+			if peer := candidates[sched.DrawInt(s.runtime, len(candidates))]; peer.Certificate.PublicKey != s.key.Public() {
+				fanout.Send(peer, wire.MethodPing.NewRequest())
+			}
+		}
+	}
+	for reply, ok := fanout.ReceiveUnlessStalled(time.Second); ok; reply, ok = fanout.ReceiveUnlessStalled(time.Second) {
+		if reply.GetStatus() == wire.StatusOK {
+			s.SyncTable(reply.Peer).Wait(s.getHeartbeatInterval())
+			return
+		}
+	}
+}
+
+// heartbeatTally counts the panel's replies to one round of heartbeats.
+type heartbeatTally struct {
+	panelSize, replyCount, grantCount, leasedGrantCount int
+}
+
+// isLeaseGranted holds for more than a third of the panel with leases of their own, or more than two thirds in any state.
+// Either set intersects the two thirds that an eviction needs.
+func (t heartbeatTally) isLeaseGranted() bool {
+	return 3*t.leasedGrantCount > t.panelSize || 3*t.grantCount > 2*t.panelSize
+}
+
+// runHeartbeatRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.
+func (s *Service) runHeartbeatRound() (silent []*identity.Member) {
+	standing, sentAt := s.GetStanding(), s.runtime.Now()
+	panel := standing.findPanel(s.position, 1)
+	silent = appendDistinct(slices.Clone(panel), standing.listNeighbors(s.position, 1)...)
+	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
+	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed()})
+	for _, member := range silent {
+		fanout.Send(member, request)
+	}
+	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())
+	isEvictionSigned, isTableCompared := false, false
+	for {
+		receive := fanout.Receive
+		if !s.GetStanding().HasLease(s.runtime.Now()) {
+			receive = fanout.ReceiveUnlessStalled // The next round may find members that have a lease by now.
+		}
+		message, ok := receive(deadline.Sub(s.runtime.Now()))
+		if !ok {
+			break
+		}
+		reply, _ := rpc.Decode[wire.HeartbeatReply](message)
+		if reply == nil {
+			continue
+		}
+		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled) // An invalid record is ignored.
+		if !reply.DiskFailed {
+			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
+		}
+		if !isTableCompared && reply.TableDigest != s.computeTableDigest() {
+			isTableCompared = true
+			s.SyncTable(message.Peer)
+		}
+		if !slices.Contains(panel, message.Peer) {
+			continue
+		}
+		isEvictionSigned = isEvictionSigned || reply.EvictionSigned
+		if tally.replyCount++; reply.Granted {
+			tally.grantCount++
+			if reply.Leased {
+				tally.leasedGrantCount++
+			}
+		}
+		if tally.isLeaseGranted() && s.GetStanding().Self.Incarnation == standing.Self.Incarnation {
+			s.extendLease(sentAt)
+		}
+	}
+	s.finishHeartbeatRound(standing.Self, sentAt, 2*tally.replyCount > len(panel), isEvictionSigned)
+	return silent
+}
+
+func (s *Service) finishHeartbeatRound(self *identity.Member, sentAt sched.Instant, isPanelReached, isEvictionSigned bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isPanelReached {
+		return
+	}
+	if now := s.runtime.Now(); now >= s.reachingUntil {
+		s.reachingSince = now
+	}
+	s.reachingUntil = sentAt.Add(s.network.LeaseDuration())
+	// No reply carried a departure, so the eviction failed. Its signers grant leases only to a later incarnation.
+	if isEvictionSigned && self.IsPresent() && s.entries[s.position].member == self && !s.isDiskFailed() {
+		next := *self
+		next.Incarnation++
+		s.signSelf(next)
+		s.publishView()
+		s.heartbeatSignal.Notify()
+	}
+}
+
+// HandleHeartbeat answers wire.MethodHeartbeat from the peer with senderKey.
+func (s *Service) HandleHeartbeat(senderKey identity.PublicKey, request *wire.Heartbeat) transport.Message {
+	if request.Sender.Certificate.PublicKey != senderKey {
+		return wire.StatusMalformed.NewReply()
+	}
+	newer, err := s.merge([]identity.Member{request.Sender}, originPushed)
+	if err != nil {
+		return wire.StatusRefused.NewReply()
+	}
+	reply := wire.HeartbeatReply{Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
+	s.mutex.Lock()
+	now := s.runtime.Now()
+	reply.Leased = s.GetStanding().HasLease(now)
+	if known := s.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey &&
+		known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
+		known.lastHeardAt = now
+		reply.EvictionSigned = s.hasSignedEviction(known.member)
+		reply.Granted = !reply.EvictionSigned
+	}
+	s.mutex.Unlock()
+	return wire.Encode(wire.StatusOK, &reply)
+}

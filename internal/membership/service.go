@@ -1,0 +1,220 @@
+// Package membership maintains the member table, the local node's lease and its right to vote, and evicts silent members.
+//
+// Invariants:
+//   - Merging member records is commutative, so every order of gossip gives the same table.
+//   - A signer of an eviction has granted that incarnation no lease for a departure timeout, and never grants it one again.
+//   - Standing.Complete contains only keys that the node has been responsible for, with an unbroken lease, since it reconciled them.
+package membership
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// Config holds a Service's identity and dependencies.
+type Config struct {
+	Runtime     sched.Runtime
+	FS          vfs.FS
+	Account     *quota.Account
+	Client      *rpc.Client
+	Logger      *slog.Logger
+	Network     *identity.Network
+	Key         identity.PrivateKey
+	Certificate identity.Certificate
+	Addresses   []string
+	Bootstrap   []transport.Peer
+	// IsDiskFailed must not block.
+	IsDiskFailed func() bool
+}
+
+// Service is one node's membership state.
+type Service struct {
+	runtime      sched.Runtime
+	client       *rpc.Client
+	logger       *slog.Logger
+	network      *identity.Network
+	key          identity.PrivateKey
+	position     placement.Position
+	bootstrap    []*identity.Member
+	isDiskFailed func() bool
+
+	tableFile, votesFile     *stateFile
+	saveSignal, gossipSignal sched.Signal
+	heartbeatSignal          sched.Signal
+
+	standing atomic.Pointer[Standing] // stored under mutex
+
+	mutex     sync.RWMutex // protects the fields below, and the entries
+	addresses []string
+	entries   map[placement.Position]*entry
+	positions map[identity.PublicKey]placement.Position
+	// present is ascending by position.
+	present         []*identity.Member
+	digests         [wire.BucketCount]wire.Version
+	subscribers     []sched.Signal
+	reconciliations []*Reconciliation
+	// outbox has the records to gossip to a few members, and announcements those to push to every member that they concern.
+	outbox, announcements []*identity.Member
+	// syncs has, for each table comparison in progress, the tasks that wait for it.
+	syncs map[identity.PublicKey][]sched.Signal
+	// disputed has the members with an eviction that did not verify in this view.
+	disputed []placement.Position
+	// signedEvictions has the latest incarnation of each member that this node voted to evict.
+	signedEvictions []wire.Evict
+	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.
+	reachingSince, reachingUntil sched.Instant
+	isTableDirty                 bool
+}
+
+// New loads the saved table. The service sends nothing until Start.
+func New(config Config) (*Service, error) {
+	if err := config.Certificate.Verify(config.Network.Authority); err != nil {
+		return nil, err
+	}
+	if config.Certificate.PublicKey != config.Key.Public() {
+		return nil, fmt.Errorf("certificate is for public key %s, but the node's key is %s", config.Certificate.PublicKey, config.Key.Public())
+	}
+	runtime := config.Runtime
+	s := &Service{
+		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
+		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
+		tableFile: newStateFile(config, "table"), votesFile: newStateFile(config, "votes"),
+		saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(),
+		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, syncs: map[identity.PublicKey][]sched.Signal{},
+	}
+	for _, peer := range config.Bootstrap {
+		s.bootstrap = append(s.bootstrap, &identity.Member{Certificate: identity.Certificate{PublicKey: peer.PublicKey}, Addresses: peer.Addresses})
+	}
+	established, err := s.load(config.FS)
+	if err != nil {
+		return nil, err
+	}
+	if own := s.entries[s.position]; own == nil {
+		s.signSelf(identity.Member{Certificate: config.Certificate, Incarnation: 1, State: identity.StateJoining})
+	} else if own.member.Certificate != config.Certificate {
+		return nil, fmt.Errorf("position %s belongs to public key %s, not to this node", s.position, own.member.Certificate.PublicKey)
+	}
+	s.repairSelf()
+	s.standing.Store(&Standing{CatchingUp: true, Established: established})
+	s.publishView()
+	return s, nil
+}
+
+// Start starts the background tasks.
+func (s *Service) Start() {
+	s.runtime.Go(s.runHeartbeats)
+	s.runtime.Go(s.runGossip)
+	s.runtime.Go(s.runSaves)
+}
+
+// FindSender returns the record, in any state but revoked, of the member with publicKey, or nil.
+func (s *Service) FindSender(publicKey identity.PublicKey) *identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if position, found := s.positions[publicKey]; found && s.entries[position].member.State != identity.StateRevoked {
+		return s.entries[position].member
+	}
+	return nil
+}
+
+// FindMember returns the record, in any state, of the member at position, or nil.
+func (s *Service) FindMember(position placement.Position) *identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if known := s.entries[position]; known != nil {
+		return known.member
+	}
+	return nil
+}
+
+// ListMembers returns every known record in ascending order of position.
+func (s *Service) ListMembers() []*identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	members := make([]*identity.Member, 0, len(s.entries))
+	for _, known := range s.listEntries() {
+		members = append(members, known.member)
+	}
+	return members
+}
+
+// SetAddresses publishes the node's addresses if they have changed.
+func (s *Service) SetAddresses(addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addresses = addresses
+	if s.entries[s.position].member.IsPresent() && s.repairSelf() {
+		s.publishView()
+	}
+}
+
+// ChangeState publishes state and reach, and returns true, if the node's record is still expected.
+func (s *Service) ChangeState(expected *identity.Member, state identity.State, reach record.RangeSet) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.entries[s.position].member != expected || !expected.IsPresent() {
+		return false
+	}
+	if state != expected.State {
+		s.logger.Info("changed state", "from", expected.State, "to", state)
+	}
+	next := *expected
+	next.State, next.Reach = state, reach
+	s.signSelf(next)
+	s.publishView()
+	return true
+}
+
+// signSelf stores and announces next as the node's record. The caller holds mutex and then calls publishView.
+func (s *Service) signSelf(next identity.Member) {
+	next.Incarnation, next.Sequence, next.Addresses = max(next.Incarnation, 1), next.Sequence+1, s.addresses
+	signed := next.Sign(s.network.Authority, s.key)
+	s.storeMember(&signed)
+	s.announcements = append(slices.DeleteFunc(s.announcements, func(member *identity.Member) bool { return member.Position() == s.position }), &signed)
+	s.gossipSignal.Notify()
+	s.requestSave()
+}
+
+// repairSelf supersedes a record of the running node that says it has departed, or that has other addresses.
+// The caller holds mutex, and calls publishView if the result is true.
+func (s *Service) repairSelf() bool {
+	next := *s.entries[s.position].member
+	switch {
+	case next.State == identity.StateRevoked:
+		return false
+	case !next.IsPresent():
+		s.logger.Info("returning after a departure", "incarnation", next.Incarnation)
+		next.Incarnation, next.Reach = next.Incarnation+1, nil
+		if next.State != identity.StateLeaving {
+			next.State = identity.StateJoining
+		}
+	case slices.Equal(next.Addresses, s.addresses):
+		return false
+	}
+	s.signSelf(next)
+	return true
+}
+
+// publishView publishes the table. The caller holds mutex.
+func (s *Service) publishView() {
+	view := newView(s.entries[s.position].member, slices.Clone(s.present))
+	s.updateStanding(func(standing *Standing) {
+		standing.View = view
+		if !view.Self.IsPresent() {
+			standing.LeaseExpiry = 0
+		}
+	})
+}

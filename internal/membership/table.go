@@ -1,0 +1,159 @@
+package membership
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// entry is the table's row for one position.
+type entry struct {
+	member *identity.Member
+	// version is zero for a tombstone. Digests leave tombstones out, so that nodes may expire them at different times.
+	// A tombstone is sent in reply to any record that it supersedes.
+	version wire.Version
+	// lastHeardAt is when this node last had a heartbeat from the member, or learned this record.
+	lastHeardAt sched.Instant
+	storedAt    time.Time
+}
+
+func (e *entry) getBucket() uint8 { return uint8(e.version % wire.BucketCount) }
+
+// origin tells merge how far to trust records and whether to spread them.
+type origin int
+
+const (
+	originPushed origin = iota // gossip from a peer
+	originPulled               // the reply to a request of this node
+	originLocal                // an eviction that this node collected, or an operator's revocation
+)
+
+// compareMembers orders two records of one position. The greater one supersedes the other.
+func compareMembers(a, b *identity.Member) int {
+	return cmp.Or(
+		cmp.Compare(a.Incarnation, b.Incarnation),
+		cmp.Compare(min(len(a.Evictions), 1), min(len(b.Evictions), 1)),
+		cmp.Compare(a.Sequence, b.Sequence),
+		bytes.Compare(a.Signature[:], b.Signature[:]),
+	)
+}
+
+// storeMember stores member if it supersedes the known record, and reports whether it did. The caller holds mutex.
+func (s *Service) storeMember(member *identity.Member) bool {
+	position := member.Position()
+	if known := s.entries[position]; known != nil {
+		if compareMembers(member, known.member) <= 0 {
+			return false
+		}
+		s.digests[known.getBucket()] ^= known.version
+		delete(s.positions, known.member.Certificate.PublicKey)
+	}
+	stored := &entry{member: member, lastHeardAt: s.runtime.Now(), storedAt: s.runtime.WallTime()}
+	if member.GetState() != identity.StateDeparted {
+		digest := sha256.Sum256(member.Signature[:])
+		stored.version = wire.Version(binary.BigEndian.Uint64(digest[:]))
+	}
+	s.digests[stored.getBucket()] ^= stored.version
+	s.entries[position], s.positions[member.Certificate.PublicKey] = stored, position
+	switch index, found := searchMembers(s.present, position); {
+	case found && member.IsPresent():
+		s.present[index] = member
+	case found:
+		s.present = slices.Delete(s.present, index, index+1)
+	case member.IsPresent():
+		s.present = slices.Insert(s.present, index, member)
+	}
+	s.isTableDirty = true
+	return true
+}
+
+// listEntries returns the entries in ascending order of position. The caller holds mutex.
+func (s *Service) listEntries() []*entry {
+	return slices.SortedFunc(maps.Values(s.entries), func(a, b *entry) int { return a.member.Position().Compare(b.member.Position()) })
+}
+
+// merge stores the valid records that supersede known ones. It returns the known records that supersede any of members,
+// and the first reason for a rejection.
+func (s *Service) merge(members []identity.Member, from origin) (newer []identity.Member, firstErr error) {
+	var accepted []*identity.Member
+	for _, member := range members {
+		known, order := s.FindMember(member.Position()), 1
+		if known != nil {
+			order = compareMembers(&member, known)
+		}
+		if order < 0 {
+			newer = append(newer, *known)
+		}
+		if order <= 0 {
+			continue
+		}
+		err := member.Verify(s.network.Authority)
+		if err == nil && member.Position() == s.position && member.Certificate.PublicKey != s.key.Public() {
+			err = fmt.Errorf("position %s was also issued to public key %s", s.position, member.Certificate.PublicKey)
+		}
+		if err == nil && len(member.Evictions) > 0 {
+			err = s.checkEviction(&member, known, from)
+		}
+		if err == nil {
+			accepted = append(accepted, &member)
+		} else if firstErr == nil {
+			firstErr = err
+			s.logger.Debug("rejected a member record", "error", err)
+		}
+	}
+	if len(accepted) > 0 {
+		s.storeMembers(accepted, from)
+	}
+	return newer, firstErr
+}
+
+func (s *Service) storeMembers(members []*identity.Member, from origin) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isChanged := false
+	for _, member := range members {
+		if !s.storeMember(member) {
+			continue
+		}
+		isChanged = true
+		switch {
+		case member.Position() == s.position:
+			// The node was evicted or has an old disk. Neither its lease nor its reconciliations apply to the adopted record.
+			s.repairSelf()
+			s.updateStanding(func(standing *Standing) {
+				standing.LeaseExpiry, standing.Established = 0, nil
+				s.restartCatchUp(standing)
+			})
+			s.heartbeatSignal.Notify()
+		case from == originLocal:
+			s.announcements = append(s.announcements, member)
+		case from == originPushed:
+			s.outbox = append(s.outbox, member)
+		}
+	}
+	if isChanged {
+		s.publishView()
+		s.gossipSignal.Notify()
+	}
+}
+
+// ApplyRevocations verifies, stores and spreads revocations.
+func (s *Service) ApplyRevocations(revocations []identity.Member) error {
+	for index := range revocations {
+		if state := revocations[index].State; state != identity.StateRevoked {
+			return fmt.Errorf("record at index %d has state %.32q, expected %q", index, state, identity.StateRevoked)
+		}
+	}
+	_, err := s.merge(revocations, originLocal)
+	s.requestSave()
+	return err
+}

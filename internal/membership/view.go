@@ -1,0 +1,175 @@
+package membership
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+const (
+	panelSize = 16
+	// panelSlack is how many ranks from a panel point a signer may be, because views differ.
+	panelSlack = 3
+)
+
+// View is an immutable snapshot of the present members.
+type View struct {
+	// Self is the local node's record, in any state.
+	Self *identity.Member
+	// Ring defines the close groups: the active members, and the joining members within their reach.
+	Ring *placement.Ring
+	// Responsibility is the keys whose close group contains the local node.
+	Responsibility record.RangeSet
+	// Retained is the keys that the local node must not prune: its responsibility if it were active.
+	Retained     record.RangeSet
+	ActiveCount  int
+	JoiningCount int
+	// GetFutureRing returns the ring after every joining member has become active.
+	GetFutureRing func() *placement.Ring
+
+	members                       []*identity.Member // ascending by position
+	getActiveRing, getPresentRing func() *placement.Ring
+}
+
+func newView(self *identity.Member, members []*identity.Member) *View {
+	view := &View{Self: self, members: members}
+	holders := make([]placement.Holder, 0, len(members))
+	for _, member := range members {
+		switch member.State {
+		case identity.StateActive:
+			view.ActiveCount++
+		case identity.StateJoining:
+			view.JoiningCount++
+		}
+		if member.State == identity.StateActive || len(member.Reach) > 0 {
+			holders = append(holders, placement.Holder{Position: member.Position(), Reach: member.Reach})
+		}
+	}
+	view.Ring = placement.NewRing(holders)
+	view.getActiveRing = view.deferRing(identity.StateActive)
+	view.GetFutureRing = view.deferRing(identity.StateActive, identity.StateJoining)
+	view.getPresentRing = view.deferRing(identity.StateActive, identity.StateJoining, identity.StateLeaving)
+	view.Responsibility = view.Ring.FindResponsibility(self.Position())
+	switch self.GetState() {
+	case identity.StateActive:
+		view.Retained = view.Responsibility
+	case identity.StateJoining:
+		view.Retained = view.Ring.WithHolder(self.Position()).FindResponsibility(self.Position())
+	case identity.StateDeparted, identity.StateRevoked:
+		view.Retained = record.RangeSet{record.FullRange}
+	}
+	return view
+}
+
+// deferRing returns a function that builds the ring of the members in states once.
+func (v *View) deferRing(states ...identity.State) func() *placement.Ring {
+	return sync.OnceValue(func() *placement.Ring {
+		if v.ActiveCount == len(v.members) {
+			return v.Ring
+		}
+		var positions []placement.Position
+		for _, member := range v.members {
+			if slices.Contains(states, member.State) {
+				positions = append(positions, member.Position())
+			}
+		}
+		return placement.NewRingOf(positions)
+	})
+}
+
+func searchMembers(members []*identity.Member, position placement.Position) (int, bool) {
+	return slices.BinarySearchFunc(members, position, func(member *identity.Member, position placement.Position) int {
+		return member.Certificate.Position.Compare(position)
+	})
+}
+
+// GetMember returns the present member at position, or nil.
+func (v *View) GetMember(position placement.Position) *identity.Member {
+	if index, found := searchMembers(v.members, position); found {
+		return v.members[index]
+	}
+	return nil
+}
+
+// GetMembers returns the present members among positions, in the same order.
+func (v *View) GetMembers(positions []placement.Position) []*identity.Member {
+	members := make([]*identity.Member, 0, len(positions))
+	for _, position := range positions {
+		if member := v.GetMember(position); member != nil {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// MatchGroup returns the close group of keys.First, and whether every key in keys has that group and it is the group id.
+func (v *View) MatchGroup(keys record.Range, id placement.GroupID) (placement.Group, bool) {
+	if keys.First == keys.Last {
+		group := v.Ring.FindGroup(keys.First)
+		return group, group.ComputeID() == id
+	}
+	cell := v.Ring.FindCell(keys)
+	return cell.Group, cell.Range == keys && cell.Group.ComputeID() == id
+}
+
+// ListNearby returns the other present members that may hold copies of key, nearest first: twice the size of a group,
+// and more until the list includes every present member of included.
+func (v *View) ListNearby(key record.Key, included []placement.Position) []*identity.Member {
+	var nearby []*identity.Member
+	missing := v.GetMembers(included)
+	for position := range v.getPresentRing().WalkNearest(key) {
+		member := v.GetMember(position)
+		missing = slices.DeleteFunc(missing, func(other *identity.Member) bool { return other == member })
+		if position != v.Self.Position() {
+			nearby = append(nearby, member)
+		}
+		if len(nearby) >= 2*placement.GroupSize && len(missing) == 0 {
+			break
+		}
+	}
+	return nearby
+}
+
+// listNeighbors returns the count present members on each side of position.
+func (v *View) listNeighbors(position placement.Position, count int) []*identity.Member {
+	successor, found := searchMembers(v.members, position)
+	predecessor := successor - 1 + count*len(v.members)
+	if found {
+		successor++
+	}
+	var neighbors []*identity.Member
+	for offset := range min(count, len(v.members)) {
+		neighbors = appendDistinct(neighbors, v.members[(successor+offset)%len(v.members)], v.members[(predecessor-offset)%len(v.members)])
+	}
+	return slices.DeleteFunc(neighbors, func(member *identity.Member) bool { return member.Position() == position })
+}
+
+func appendDistinct(members []*identity.Member, additions ...*identity.Member) []*identity.Member {
+	for _, member := range additions {
+		if !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// findPanel returns, for each panel point of subject, the rankCount nearest other active members that no earlier point selected.
+// A rankCount of 1 gives the panel.
+func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
+	var panel []placement.Position
+	for index := range byte(panelSize) {
+		limit := len(panel) + rankCount
+		for position := range v.getActiveRing().WalkNearest(sha256.Sum256(append(subject[:], index+1))) {
+			if position != subject && !slices.Contains(panel, position) {
+				if panel = append(panel, position); len(panel) == limit {
+					break
+				}
+			}
+		}
+	}
+	return v.GetMembers(panel)
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
+
+const leavePollInterval = 100 * time.Millisecond
+
+// StartLeave implements api.Node.
+func (n *Node) StartLeave() error {
+	for {
+		standing := n.membership.GetStanding()
+		remainingCount := standing.ActiveCount
+		switch standing.Self.GetState() {
+		case identity.StateLeaving, identity.StateDeparted:
+			return nil
+		case identity.StateRevoked:
+			return fmt.Errorf("%w: the node's certificate is revoked", api.ErrRefused)
+		case identity.StateActive:
+			remainingCount--
+		}
+		if remainingCount < placement.GroupSize {
+			return fmt.Errorf("%w: %d active members would remain, and a network needs %d", api.ErrRefused, remainingCount, placement.GroupSize)
+		}
+		if n.membership.ChangeState(standing.Self, identity.StateLeaving, nil) {
+			n.saveLeaveState()
+			return nil
+		}
+	}
+}
+
+// saveLeaveState only logs a failure: peers return the record to a node that has lost it.
+func (n *Node) saveLeaveState() {
+	if err := n.membership.SaveTable(); err != nil {
+		n.config.Logger.Warn("cannot save the member table", "error", err)
+	}
+}
+
+// runLeave ends a leave once the ordinary pruning has emptied the store.
+func (n *Node) runLeave() {
+	changed := n.membership.Subscribe()
+	for {
+		standing, stats := n.membership.GetStanding(), n.store.GetStats()
+		switch {
+		case standing.Self.GetState() != identity.StateLeaving:
+			changed.Wait(sched.Forever)
+		case standing.ActiveCount < placement.GroupSize && standing.HasLease(n.runtime.Now()):
+			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
+			n.membership.ChangeState(standing.Self, identity.StateJoining, nil)
+		case stats.RecordCount > 0 || stats.UnreclaimedBytes > 0 || n.prune.IsAuditing() || !standing.HasLease(n.runtime.Now()):
+			changed.Wait(leavePollInterval)
+		case n.membership.ChangeState(standing.Self, identity.StateDeparted, nil):
+			n.saveLeaveState()
+			n.membership.AnnounceSelf()
+			n.departed.Notify()
+			return
+		}
+	}
+}
+
+// WaitDeparted returns once a graceful leave has finished. At most one task calls it.
+func (n *Node) WaitDeparted() { n.departed.Wait(sched.Forever) }

@@ -1,0 +1,152 @@
+// Package node assembles a node from its clock, disk and transport. It is the same code in the daemon and in the simulator.
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/prune"
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/replication"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/store"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// Config is a node's identity and settings.
+type Config struct {
+	Network     *identity.Network
+	Key         identity.PrivateKey
+	Certificate identity.Certificate
+	// Addresses are the advertised multiaddresses.
+	Addresses []string
+	// Bootstrap has peers to ask for the member table, in addition to the founders and the saved table.
+	Bootstrap     []transport.Peer
+	CapacityBytes int64
+	Logger        *slog.Logger
+	Tuning        Tuning
+}
+
+// Tuning holds experiment switches. The zero value is the default.
+type Tuning struct {
+	Store       store.Options       `toml:"store"`
+	Replication replication.Options `toml:"replication"`
+	Prune       prune.Options       `toml:"prune"`
+	Background  qos.Options         `toml:"background"`
+}
+
+// Environment is everything through which a node affects the world.
+type Environment struct {
+	Runtime sched.Runtime
+	// FS is rooted at the data directory.
+	FS        vfs.FS
+	Transport transport.Transport
+	// CheckReachable, if not nil, returns an error while no peer can connect to this node. A joining node then takes over nothing.
+	CheckReachable func() error
+}
+
+// Node is a running node. It stops only with its process.
+type Node struct {
+	config      Config
+	runtime     sched.Runtime
+	account     *quota.Account
+	store       *store.Store
+	log         *prunelog.Log
+	client      *rpc.Client
+	membership  *membership.Service
+	replication *replication.Service
+	prune       *prune.Service
+	departed    sched.Signal
+}
+
+var _ api.Node = (*Node)(nil)
+
+// Start recovers the data directory, and starts serving peers. A node that is not a member yet starts to join.
+func Start(config Config, environment Environment) (n *Node, err error) {
+	runtime, fs, logger := environment.Runtime, environment.FS, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if path := config.Tuning.Replication.WritePath; path != "" && path != replication.WritePathFanout && path != replication.WritePathForward {
+		return nil, fmt.Errorf("write_path is %q, expected %q or %q", path, replication.WritePathFanout, replication.WritePathForward)
+	}
+	config.Logger = logger
+	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
+	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
+		return nil, fmt.Errorf("open the disk quota: %w", err)
+	}
+	n.membership, err = membership.New(membership.Config{
+		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
+		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap,
+		IsDiskFailed: func() bool { return n.getDiskFailure() != nil },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load the membership: %w", err)
+	}
+	if n.log, err = prunelog.Open(runtime, fs, n.account, config.Network.Authority, config.Key, config.Certificate); err != nil {
+		return nil, fmt.Errorf("open the prune log: %w", err)
+	}
+	if n.store, err = store.Open(runtime, fs, n.account, config.Tuning.Store); err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	if n.store.GetStats().RecordCount == 0 {
+		n.membership.ForgetEstablished()
+	}
+	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
+	n.store.SetThrottle(func(bytes int) { governor.Pace(qos.ClassMaintenance, bytes) })
+	guard := &prune.Guard{}
+	n.replication = replication.New(replication.Config{
+		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: n.store,
+		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
+	})
+	n.prune = prune.New(prune.Config{
+		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
+		Store: n.store, Log: n.log, Governor: governor, Guard: guard, Options: config.Tuning.Prune,
+	})
+	n.client.Serve(n.handleRequest)
+	n.membership.Start()
+	n.replication.Start()
+	n.prune.Start()
+	runtime.Go(n.runLeave)
+	return n, nil
+}
+
+func (n *Node) getDiskFailure() error { return cmp.Or(n.store.GetStats().Failure, n.log.GetFailure()) }
+
+// WriteRecord implements api.Node.
+func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
+	return n.replication.WriteRecord(item)
+}
+
+// ReadRecord implements api.Node.
+func (n *Node) ReadRecord(key record.Key) ([]byte, error) { return n.replication.ReadRecord(key) }
+
+// CheckCopies implements api.Node.
+func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
+	return n.prune.CheckCopies(keys, n.replication.ReadRecord)
+}
+
+// ListEntries implements api.Node.
+func (n *Node) ListEntries(bounds record.Range, limit int) []record.Entry {
+	return n.store.AppendEntries(nil, bounds, limit)
+}
+
+// ApplyRevocations implements api.Node.
+func (n *Node) ApplyRevocations(revocations []identity.Member) error {
+	if err := n.membership.ApplyRevocations(revocations); err != nil {
+		return fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return nil
+}
+
+// SetAddresses publishes the node's addresses if they have changed.
+func (n *Node) SetAddresses(addresses []string) { n.membership.SetAddresses(addresses) }
+
+// SaveState writes the member table, which shortens the next start. Nothing depends on it for safety.
+func (n *Node) SaveState() error { return n.membership.SaveTable() }

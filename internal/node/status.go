@@ -1,0 +1,70 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// GetStatus implements api.Node.
+func (n *Node) GetStatus() api.Status {
+	standing := n.membership.GetStanding()
+	status := api.Status{
+		Position: standing.Self.Position(), State: standing.Self.GetState(), NotVotingReason: n.findNotVotingReason(standing),
+		Responsibility: append(record.RangeSet{}, standing.Responsibility...), ActiveMemberCount: standing.ActiveCount,
+		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
+	}
+	status.Voting = status.NotVotingReason == ""
+	status.Synchronized = status.Voting && len(standing.Responsibility.Subtract(standing.Complete)) == 0
+	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
+	for _, surplus := range standing.Retained.Complement() {
+		count, bytes := n.store.CountRange(surplus)
+		status.SurplusCount, status.SurplusBytes = status.SurplusCount+count, status.SurplusBytes+bytes
+	}
+	stored, replicated := n.store.GetStats(), n.replication.GetStats()
+	status.RecordCount, status.RecordBytes, status.DamagedCount = stored.RecordCount, stored.RecordBytes, stored.DamagedCount
+	status.UnreclaimedBytes, status.PendingRewriteBytes, status.WantedCount = stored.UnreclaimedBytes, stored.PendingRewriteBytes, replicated.WantedCount
+	status.Counters = api.Counters{DiskWrittenBytes: stored.WrittenBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
+	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
+	n.prune.AddStatus(&status)
+	status.Alarms = append(status.Alarms, replicated.Alarms...)
+	if err := n.getDiskFailure(); err != nil {
+		status.Alarms = append(status.Alarms, fmt.Sprintf("the disk has failed: %v", err))
+	}
+	return status
+}
+
+func (n *Node) findNotVotingReason(standing *membership.Standing) string {
+	switch state := standing.Self.GetState(); {
+	case n.getDiskFailure() != nil:
+		return "the disk has failed"
+	case state != identity.StateActive && state != identity.StateJoining:
+		return fmt.Sprintf("the node's state is %s", state)
+	case !standing.HasLease(n.runtime.Now()):
+		return "the node has no lease: too few members of its panel respond"
+	case state == identity.StateJoining:
+		return "the node is joining: it is copying its range"
+	case standing.CatchingUp:
+		return "the node is catching up with its close groups"
+	}
+	return ""
+}
+
+// ListMembers implements api.Node.
+func (n *Node) ListMembers() []api.Member {
+	known := n.membership.ListMembers()
+	members := make([]api.Member, len(known))
+	for index, member := range known {
+		members[index] = api.Member{
+			Position: member.Position(), State: member.GetState(), PublicKey: member.Certificate.PublicKey,
+			Addresses: append([]string{}, member.Addresses...), Incarnation: member.Incarnation,
+		}
+		if member.IsPresent() {
+			members[index].Reach = member.Reach
+		}
+	}
+	return members
+}

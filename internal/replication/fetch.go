@@ -1,0 +1,147 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	fetchBatchBytes = 1 << 20
+	// fetchWindow batches are in transfer or in a disk write at a time.
+	fetchWindow     = 6
+	transferTimeout = 30 * time.Second
+	// maxUnfetchedCount bounds the keys that one member can make wanted in one reconciliation.
+	maxUnfetchedCount = 1024
+)
+
+// fetcher copies records in batches from several members at once. One task calls add and finishMember.
+type fetcher struct {
+	service *Service
+	class   transport.Class
+	sources []*identity.Member
+	tasks   *sched.TaskGroup
+
+	batch       []record.Entry
+	batchBytes  int
+	sourceIndex int
+
+	mutex sync.Mutex // protects the fields below while tasks run
+	// unfetched has the keys that a member listed, and that neither it nor any source returned.
+	unfetched []record.Key
+	// listerUnfetchedCount and isListerFailed describe the member whose keys are being fetched.
+	listerUnfetchedCount int
+	isListerFailed       bool
+	isFull, isDiskFailed bool
+}
+
+func (s *Service) newFetcher(class transport.Class, sources []*identity.Member) *fetcher {
+	return &fetcher{
+		service: s, class: class, sources: sources, tasks: sched.NewTaskGroup(s.Runtime, fetchWindow),
+		sourceIndex: sched.DrawInt(s.Runtime, len(sources)+1),
+	}
+}
+
+// isStopped reports that the local store takes no more records.
+func (f *fetcher) isStopped() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isFull || f.isDiskFailed
+}
+
+func (f *fetcher) hasFailed() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isListerFailed
+}
+
+// add queues an entry that lister has. Entries of one batch must ascend.
+func (f *fetcher) add(lister *identity.Member, entry record.Entry) {
+	if len(f.batch) > 0 && (f.batchBytes+int(entry.Size) > fetchBatchBytes || len(f.batch) == wire.MaxListCount || entry.Key.Compare(f.batch[len(f.batch)-1].Key) <= 0) {
+		f.flush(lister)
+	}
+	f.batch, f.batchBytes = append(f.batch, entry), f.batchBytes+int(entry.Size)
+}
+
+func (f *fetcher) flush(lister *identity.Member) {
+	batch, batchBytes := f.batch, f.batchBytes
+	if f.batch, f.batchBytes = nil, 0; len(batch) == 0 || f.isStopped() || f.hasFailed() {
+		return
+	}
+	// Large transfers rotate among the sources. A small difference is most likely on the lister alone.
+	var order []*identity.Member
+	for range f.sources {
+		f.sourceIndex = (f.sourceIndex + 1) % len(f.sources)
+		if source := f.sources[f.sourceIndex]; batchBytes > fetchBatchBytes/4 && source != lister && !f.service.Client.GetHealth(source).IsStalled {
+			order = append(order, source)
+			break
+		} else if source == lister {
+			break
+		}
+	}
+	order = append(order, lister)
+	for _, source := range f.sources {
+		if !slices.Contains(order, source) {
+			order = append(order, source)
+		}
+	}
+	f.tasks.Go(func() { f.fetchBatch(lister, order, batch, batchBytes) })
+}
+
+// finishMember waits for the queued entries, and returns false if any is missing because lister failed.
+func (f *fetcher) finishMember(lister *identity.Member) bool {
+	f.flush(lister)
+	f.tasks.Wait()
+	isFetched := !f.isListerFailed
+	f.isListerFailed, f.listerUnfetchedCount = false, 0
+	return isFetched
+}
+
+// fetchBatch asks each source in order for what the earlier ones did not return.
+func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, missing []record.Entry, batchBytes int) {
+	s, hasListerReplied := f.service, false
+	s.Governor.Pace(toJobClass(f.class), batchBytes)
+	for _, source := range order {
+		if missing = slices.DeleteFunc(missing, func(entry record.Entry) bool { return s.Store.Has(entry.Key) }); len(missing) == 0 {
+			return
+		}
+		keys, byteCount := record.TakeBatch(missing, transport.MaxBodySize)
+		reply := s.Client.Call(source, f.class, wire.Encode(wire.MethodFetch, &wire.Fetch{Keys: keys, Bytes: uint32(byteCount)}), transferTimeout)
+		if reply.GetStatus() != wire.StatusOK {
+			continue
+		}
+		records, err := wire.DecodeRecords(reply.Message)
+		hasListerReplied = hasListerReplied || source == lister && err == nil
+		s.fetchedBytes.Add(int64(len(reply.Body)))
+		records = slices.DeleteFunc(records, func(item record.Record) bool {
+			_, isRequested := slices.BinarySearchFunc(keys, item.Key, record.Key.Compare)
+			return !isRequested
+		})
+		if len(records) == 0 {
+			continue
+		}
+		if status := s.storeRecords(quota.PriorityRepair, records); status != wire.StatusOK {
+			f.mutex.Lock()
+			f.isFull, f.isDiskFailed = f.isFull || status == wire.StatusFull, f.isDiskFailed || status != wire.StatusFull
+			f.mutex.Unlock()
+			return
+		}
+	}
+	missing = slices.DeleteFunc(missing, func(entry record.Entry) bool { return s.Store.Has(entry.Key) })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.listerUnfetchedCount += len(missing); len(missing) > 0 && (!hasListerReplied || f.listerUnfetchedCount > maxUnfetchedCount) {
+		f.isListerFailed = true
+		return
+	}
+	for _, entry := range missing {
+		f.unfetched = append(f.unfetched, entry.Key)
+	}
+}

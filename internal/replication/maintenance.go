@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	maintenanceInterval = time.Second
+	maxDamagedPerRound  = 1 << 16
+	// One batch per scrubInterval covers 2 TB in 30 days.
+	scrubBatchBytes = 4 << 20
+	scrubInterval   = 5 * time.Second
+)
+
+// runMaintenance sends repair hints, replaces damaged records and watches the progress of a catch-up.
+func (s *Service) runMaintenance() {
+	var catchUp catchUpProgress
+	var isReplacing atomic.Bool
+	for {
+		sleptAt := s.Runtime.Now()
+		sched.Sleep(s.Runtime, maintenanceInterval)
+		if s.Runtime.Now().Sub(sleptAt) > 2*maintenanceInterval {
+			s.HandleHintRepair() // The process was paused, so it has missed writes.
+		}
+		s.sendRepairHints()
+		s.checkCatchUp(&catchUp)
+		if damaged := s.Store.ListDamaged(maxDamagedPerRound); len(damaged) > 0 && !isReplacing.Swap(true) {
+			s.Runtime.Go(func() {
+				s.replaceDamaged(damaged)
+				isReplacing.Store(false)
+			})
+		}
+	}
+}
+
+// sendRepairHints tells each member that missed a write. A member that stays silent is asked in one round of eight.
+func (s *Service) sendRepairHints() {
+	s.mutex.Lock()
+	positions := s.missedWrites
+	s.missedWrites = nil
+	s.mutex.Unlock()
+	for _, member := range s.Membership.GetStanding().GetMembers(positions) {
+		if !s.Client.IsConnected(member) && sched.DrawInt(s.Runtime, 8) > 0 {
+			s.noteMissedWrite(rpc.Reply{Peer: member})
+			continue
+		}
+		s.Client.Send(member, transport.ClassControl, wire.MethodHintRepair.NewRequest(), 4*maintenanceInterval, s.noteMissedWrite)
+	}
+}
+
+// replaceDamaged reads good copies of keys from the network. The store keeps the damaged bytes until then.
+func (s *Service) replaceDamaged(keys []record.Key) {
+	slices.SortFunc(keys, record.Key.Compare)
+	tasks := sched.NewTaskGroup(s.Runtime, 2*fetchWindow)
+	for _, key := range keys {
+		tasks.Go(func() {
+			if data, err := s.ReadRecord(key); err == nil && s.Store.Has(key) {
+				s.Governor.Pace(qos.ClassRepair, len(data))
+				s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+// catchUpProgress is the time for which an active node has been fetching without finishing its catch-up.
+type catchUpProgress struct {
+	fetchingTime time.Duration
+	fetchedBytes int64
+}
+
+// checkCatchUp steps back to joining if the node lacks more than it can fetch within the departure timeout,
+// so that its groups get a seventh voter in the meantime.
+func (s *Service) checkCatchUp(progress *catchUpProgress) {
+	standing, fetchedBytes := s.Membership.GetStanding(), s.fetchedBytes.Load()
+	if !standing.CatchingUp || standing.Self.GetState() != identity.StateActive {
+		progress.fetchingTime = 0
+	} else if fetchedBytes > progress.fetchedBytes {
+		progress.fetchingTime += maintenanceInterval
+	}
+	progress.fetchedBytes = fetchedBytes
+	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.ActiveCount > placement.GroupSize {
+		s.Membership.ChangeState(standing.Self, identity.StateJoining, nil)
+	}
+}
+
+// runScrub reads every record in turn, so that the store notices damage. A random start makes restarts harmless.
+func (s *Service) runScrub() {
+	var start record.Key
+	if responsibility := s.Membership.GetStanding().Responsibility; len(responsibility) > 0 {
+		start = responsibility[sched.DrawInt(s.Runtime, len(responsibility))].Interpolate(sched.DrawInt(s.Runtime, math.MaxInt32), math.MaxInt32)
+	}
+	for remainder := (record.Range{First: start, Last: record.FullRange.Last}); ; {
+		sched.Sleep(s.Runtime, scrubInterval)
+		keys, byteCount := record.TakeBatch(s.Store.AppendEntries(nil, remainder, wire.MaxListCount), scrubBatchBytes)
+		hasMore := len(keys) > 0
+		if hasMore {
+			s.Governor.Run(qos.Flow{Class: qos.ClassMaintenance}, byteCount, sched.Forever, func() { s.Store.ReadBatch(keys, func(int, []byte) {}) })
+			remainder, hasMore = remainder.After(keys[len(keys)-1])
+		}
+		if !hasMore {
+			remainder = record.FullRange
+			sched.Sleep(s.Runtime, s.Network.Scale(20*time.Minute))
+		}
+	}
+}

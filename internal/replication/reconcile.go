@@ -1,0 +1,262 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// A saved record is missing on at most 2 complete members of its group, so any 3 of them include a holder.
+	completeQuorum = placement.GroupSize - placement.WriteQuorum + 1
+	// One more member covers an established member whose disk was rolled back.
+	establishedQuorum = completeQuorum + 1
+
+	// listThreshold is the record count up to which listing a range is cheaper than splitting it.
+	listThreshold  = 128
+	maxSplitDepth  = 6
+	summaryTimeout = 20 * time.Second
+	// stragglerDelay bounds the wait for members that respond to pings but send no summary, once there is a quorum.
+	stragglerDelay = 500 * time.Millisecond
+)
+
+// syncResult is the outcome of reconciling a cell.
+type syncResult int
+
+const (
+	// syncFailed means that too few members took part.
+	syncFailed syncResult = iota
+	// syncFull means that enough members took part, but the store cannot hold what it lacks.
+	syncFull
+	syncComplete
+)
+
+// sourceTally counts the members whose keys a reconciliation has covered.
+type sourceTally struct {
+	askedCount, coveredCount int
+	// completeCount and establishedCount are of members of the group.
+	completeCount, establishedCount int
+	// wipedCount is of members of the group, this node included, that may have lost their disks.
+	wipedCount int
+}
+
+// hasGroupQuorum reports whether the covered members of the group include a holder of every saved record.
+func (t sourceTally) hasGroupQuorum() bool {
+	return t.completeCount >= completeQuorum || t.establishedCount >= establishedQuorum
+}
+
+// hasNearbyQuorum is the same for all members that may hold copies. A saved record had WriteQuorum holders among them.
+func (t sourceTally) hasNearbyQuorum() bool {
+	silentCount := t.askedCount - t.coveredCount
+	return t.coveredCount >= establishedQuorum && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < placement.WriteQuorum)
+}
+
+// cellSync is one reconciliation of a cell.
+type cellSync struct {
+	service *Service
+	cell    placement.Cell
+	class   transport.Class
+	fetcher *fetcher
+	tally   sourceTally
+	// covered has the fingerprints of the cell that need no further comparison.
+	covered []wire.Fingerprint
+}
+
+// syncCell fetches the records of cell that the local store lacks. It asks the group first, and the members around it
+// only if the group alone gives no quorum.
+func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, class transport.Class) syncResult {
+	self := standing.Self.Position()
+	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member.Position() == self })
+	sync := cellSync{service: s, cell: cell, class: class, fetcher: s.newFetcher(class, members)}
+	sync.covered = append(sync.covered, s.summarize(cell.Range, 1)[0].Fingerprint)
+	if standing.CatchingUp && cell.Group.Contains(self) && !standing.Established.Covers(cell.Range) {
+		sync.tally.wipedCount++
+	}
+	sync.coverMembers(members)
+	hasQuorum := sync.tally.hasGroupQuorum()
+	if !hasQuorum {
+		sync.coverMembers(s.listOutsideSources(standing.View, cell))
+		hasQuorum = sync.tally.hasNearbyQuorum()
+	}
+	s.updateWanted(cell.Range, sync.fetcher.unfetched, hasQuorum && sync.tally.coveredCount == sync.tally.askedCount && !sync.fetcher.isFull)
+	switch {
+	case !hasQuorum || sync.fetcher.isDiskFailed:
+		return syncFailed
+	case sync.fetcher.isFull:
+		s.setAlarm(alarmFull, "the disk is too full to hold every record of this node's range")
+		return syncFull
+	}
+	return syncComplete
+}
+
+// listOutsideSources returns the members outside the group of cell that may hold its records.
+func (s *Service) listOutsideSources(view *membership.View, cell placement.Cell) (sources []*identity.Member) {
+	s.mutex.Lock()
+	included := slices.Concat([]placement.Position(cell.Group), s.formerHolders)
+	s.mutex.Unlock()
+	for _, member := range slices.Concat(view.ListNearby(cell.Range.First, included), view.ListNearby(cell.Range.Last, included)) {
+		if !cell.Group.Contains(member.Position()) && !slices.Contains(sources, member) {
+			sources = append(sources, member)
+		}
+	}
+	return sources
+}
+
+func (c *cellSync) buildSummarize(keys record.Range, partCount int) transport.Message {
+	return wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: keys, Group: c.cell.Group.ComputeID(), PartCount: partCount})
+}
+
+// coverMembers asks all members for a summary at once, and reconciles with each in the order of their replies.
+func (c *cellSync) coverMembers(members []*identity.Member) {
+	s := c.service
+	fanout, request := s.Client.NewFanout(transport.ClassRepair, summaryTimeout), c.buildSummarize(c.cell.Range, 1)
+	for _, member := range members {
+		fanout.Send(member, request)
+	}
+	c.tally.askedCount += len(members)
+	for {
+		timeout := summaryTimeout
+		if c.tally.hasGroupQuorum() {
+			timeout = stragglerDelay
+		}
+		message, ok := fanout.ReceiveUnlessStalled(timeout)
+		if !ok {
+			return
+		}
+		s.reconciliationBytes.Add(int64(len(request.Header) + len(message.Header)))
+		s.Membership.SyncTableOnMismatch(message)
+		reply, _ := rpc.Decode[wire.SummarizeReply](message)
+		if reply == nil || len(reply.Parts) != 1 {
+			continue
+		}
+		if !reply.Agrees {
+			s.Membership.SyncTable(message.Peer)
+		}
+		if c.coverMember(message.Peer, reply.Parts[0]) && reply.Agrees {
+			c.countMember(message.Peer, reply)
+		}
+	}
+}
+
+func (c *cellSync) countMember(member *identity.Member, reply *wire.SummarizeReply) {
+	if c.tally.coveredCount++; !c.cell.Group.Contains(member.Position()) {
+		return
+	}
+	if reply.Complete {
+		c.tally.completeCount++
+	}
+	if reply.Established {
+		c.tally.establishedCount++
+	} else if reply.CatchingUp {
+		c.tally.wipedCount++
+	}
+}
+
+// coverMember returns true once every key that member has in the cell is stored, or is known to be unfetchable.
+func (c *cellSync) coverMember(member *identity.Member, summary wire.Summary) bool {
+	if summary.Count == 0 || slices.Contains(c.covered, summary.Fingerprint) || c.fetcher.isStopped() {
+		return true
+	}
+	summary.Last = c.cell.Range.Last
+	isListed := c.compareParts(member, c.cell.Range, []wire.Summary{summary}, 0)
+	// The member may have stored more since its summary, so only the local fingerprint is known to be covered.
+	isFetched := c.fetcher.finishMember(member)
+	c.covered = append(c.covered, c.service.summarize(c.cell.Range, 1)[0].Fingerprint)
+	return isListed && isFetched
+}
+
+// compareParts descends into those of member's parts of keys that differ from the local store.
+func (c *cellSync) compareParts(member *identity.Member, keys record.Range, parts []wire.Summary, depth int) bool {
+	s := c.service
+	var listed record.RangeSet // Adjacent parts share a request.
+	remainder, hasRemainder := keys, true
+	for _, remote := range parts {
+		if !hasRemainder || !remainder.Contains(remote.Last) {
+			return false
+		}
+		part := record.Range{First: remainder.First, Last: remote.Last}
+		remainder, hasRemainder = remainder.After(remote.Last)
+		local := s.summarize(part, 1)[0]
+		switch {
+		case remote.Count == 0 || remote.Fingerprint == local.Fingerprint:
+		case remote.Count <= listThreshold || remote.Count-local.Count > remote.Count/listThreshold || depth == maxSplitDepth:
+			listed = listed.Add(part)
+		default:
+			reply, _ := rpc.Decode[wire.SummarizeReply](c.call(member, c.buildSummarize(part, splitCount)))
+			if reply == nil || len(reply.Parts) > splitCount || !c.compareParts(member, part, reply.Parts, depth+1) {
+				return false
+			}
+		}
+	}
+	return !hasRemainder && !slices.ContainsFunc(listed, func(part record.Range) bool { return !c.fetchListed(member, part) })
+}
+
+func (c *cellSync) call(member *identity.Member, request transport.Message) rpc.Reply {
+	reply := c.service.Client.Call(member, transport.ClassRepair, request, summaryTimeout)
+	c.service.reconciliationBytes.Add(int64(len(request.Header) + len(reply.Header)))
+	return reply
+}
+
+// fetchListed queues the records that member lists in keys and that the local store lacks.
+func (c *cellSync) fetchListed(member *identity.Member, keys record.Range) bool {
+	for hasMore := true; hasMore && !c.fetcher.isStopped(); {
+		page, _ := rpc.Decode[wire.EntryList](c.call(member, wire.Encode(wire.MethodList, &keys)))
+		if page == nil || c.fetcher.hasFailed() {
+			return false
+		}
+		for _, entry := range *page {
+			if !keys.Contains(entry.Key) {
+				return false
+			}
+			if !c.service.Store.Has(entry.Key) {
+				c.fetcher.add(member, entry)
+			}
+		}
+		if hasMore = len(*page) == wire.MaxListCount; hasMore {
+			keys, hasMore = keys.After((*page)[wire.MaxListCount-1].Key)
+		}
+	}
+	return true
+}
+
+// updateWanted adds unfetched to the wanted keys. If isExhaustive, no other key in keys is wanted any more.
+func (s *Service) updateWanted(keys record.Range, unfetched []record.Key, isExhaustive bool) {
+	retained := s.Membership.GetStanding().Retained
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range unfetched {
+		s.wanted[key] = struct{}{}
+	}
+	slices.SortFunc(unfetched, record.Key.Compare)
+	maps.DeleteFunc(s.wanted, func(key record.Key, _ struct{}) bool {
+		_, isUnfetched := slices.BinarySearchFunc(unfetched, key, record.Key.Compare)
+		return isExhaustive && keys.Contains(key) && !isUnfetched || !retained.Contains(key) || s.Store.Has(key)
+	})
+}
+
+// isWanted also reports a key that has been stored, because a key stops being wanted only after that.
+func (s *Service) isWanted(key record.Key) bool {
+	s.mutex.Lock()
+	_, found := s.wanted[key]
+	s.mutex.Unlock()
+	return found || s.Store.Has(key)
+}
+
+func (s *Service) hasWanted(keys record.Range) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key := range s.wanted {
+		if keys.Contains(key) {
+			return true
+		}
+	}
+	return false
+}

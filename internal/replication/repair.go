@@ -1,0 +1,153 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	concurrentCellCount = 3
+	firstSyncRetryDelay = 20 * time.Millisecond
+	// minComparisonInterval spaces the comparisons of the whole range that hints request.
+	minComparisonInterval = time.Second
+)
+
+// getMaxRetryDelay bounds the backoff of background work that waits for peers or for space.
+func (s *Service) getMaxRetryDelay() time.Duration {
+	return max(s.Network.Scale(5*time.Second), 500*time.Millisecond)
+}
+
+// HandleHintRepair answers wire.MethodHintRepair, by which an entry node reports that this node missed a write.
+func (s *Service) HandleHintRepair() transport.Message {
+	s.isRepairHinted.Store(true)
+	s.repairSignal.Notify()
+	return wire.StatusOK.NewReply()
+}
+
+// runRepair completes the keys that the node has gained, and compares its whole range periodically and on hints.
+func (s *Service) runRepair() {
+	var (
+		previous                            *membership.View
+		comparedAt                          = s.Runtime.Now()
+		nextComparisonAt, earliestHintedAt  sched.Instant
+		retryDelay, comparisonRetryInterval = firstSyncRetryDelay, minComparisonInterval
+	)
+	nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
+	for {
+		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
+		s.checkForLoss(previous, standing.View)
+		previous = standing.View
+		if !standing.HasLease(now) {
+			s.repairSignal.Wait(sched.Forever)
+			continue
+		}
+		timeout := sched.Forever
+		if incomplete := standing.Responsibility.Subtract(standing.Complete); len(incomplete) == 0 {
+			retryDelay = firstSyncRetryDelay
+			s.forgetFormerHolders(standing)
+		} else if s.syncKeys(standing, incomplete) {
+			continue
+		} else {
+			timeout, retryDelay = sched.AddJitter(s.Runtime, retryDelay), min(2*retryDelay, s.getMaxRetryDelay())
+		}
+		if s.isRepairHinted.Swap(false) {
+			nextComparisonAt = min(nextComparisonAt, max(now, earliestHintedAt))
+		}
+		if now = s.Runtime.Now(); now >= nextComparisonAt {
+			interval := s.Network.DepartureTimeout()
+			if standing = s.Membership.GetStanding(); s.syncKeys(standing, standing.Complete) {
+				comparisonRetryInterval = minComparisonInterval
+			} else {
+				interval, comparisonRetryInterval = comparisonRetryInterval, min(2*comparisonRetryInterval, interval)
+			}
+			comparedAt = s.Runtime.Now()
+			earliestHintedAt = comparedAt.Add(max(minComparisonInterval, min(4*comparedAt.Sub(now), s.getMaxRetryDelay())))
+			nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, interval))
+			continue
+		}
+		s.repairSignal.Wait(min(timeout, nextComparisonAt.Sub(now)))
+	}
+}
+
+// syncKeys reconciles the cells of keys, those with the fewest responsive members first. It returns true if all are complete.
+func (s *Service) syncKeys(standing *membership.Standing, keys record.RangeSet) bool {
+	type rankedCell struct {
+		cell            placement.Cell
+		responsiveCount int
+	}
+	var cells []rankedCell
+	for cell := range standing.Ring.SplitCells(keys) {
+		members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return s.Client.GetHealth(member).IsStalled })
+		cells = append(cells, rankedCell{cell, len(members)})
+	}
+	slices.SortStableFunc(cells, func(a, b rankedCell) int { return cmp.Compare(a.responsiveCount, b.responsiveCount) })
+	var hasFailed atomic.Bool
+	tasks := sched.NewTaskGroup(s.Runtime, concurrentCellCount)
+	for _, ranked := range cells {
+		tasks.Go(func() {
+			if !s.repairRange(ranked.cell.Range) {
+				hasFailed.Store(true)
+			}
+		})
+	}
+	tasks.Wait()
+	if !hasFailed.Load() && len(standing.Responsibility.Subtract(s.Membership.GetStanding().Complete)) == 0 {
+		s.setAlarm(alarmFull, "")
+	}
+	return !hasFailed.Load()
+}
+
+// repairRange reconciles the part of keys that the node is still responsible for, in the current view.
+func (s *Service) repairRange(keys record.Range) bool {
+	reconciliation := s.Membership.BeginReconciliation()
+	standing := s.Membership.GetStanding()
+	var reconciled record.RangeSet
+	isComplete := standing.HasLease(s.Runtime.Now())
+	for cell := range standing.Ring.SplitCells(standing.Responsibility.Intersect(record.RangeSet{keys})) {
+		result := s.syncCell(standing, cell, transport.ClassRepair)
+		if isComplete = isComplete && result == syncComplete; result != syncFailed {
+			reconciled = reconciled.Add(cell.Range)
+		}
+	}
+	reconciliation.Finish(reconciled, isComplete)
+	return isComplete
+}
+
+// forgetFormerHolders drops the sources of a finished join.
+func (s *Service) forgetFormerHolders(standing *membership.Standing) {
+	if standing.Self.State == identity.StateActive {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.formerHolders = nil
+	}
+}
+
+// checkForLoss raises an alarm if this node gained keys whose previous group lost a whole write quorum without a graceful leave.
+func (s *Service) checkForLoss(previous, current *membership.View) {
+	if previous == nil || previous == current || previous.Self.Incarnation != current.Self.Incarnation {
+		return
+	}
+	for cell := range previous.Ring.SplitCells(current.Responsibility) {
+		lostCount := 0
+		for _, position := range cell.Group {
+			if member := s.Membership.FindMember(position); member != nil && !member.IsPresent() && member.State != identity.StateDeparted {
+				lostCount++
+			}
+		}
+		if lostCount >= placement.WriteQuorum {
+			s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members of the close group of keys %s to %s were evicted or revoked together",
+				lostCount, cell.Range.First, cell.Range.Last))
+		}
+	}
+}

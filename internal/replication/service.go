@@ -1,0 +1,127 @@
+// Package replication writes and reads records through their close groups, and keeps the local store in step with the node's range.
+//
+// Invariants:
+//   - A receipt follows the cancellation of the node's own audit, a durable write, and a second check of group and lease.
+//   - A read answers "not found" only on AbsentQuorum votes of one group, with no reply that lists the key.
+//   - A range becomes complete only after a comparison with enough members that already have the same group for it.
+package replication
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/store"
+)
+
+// Options are experiment switches. The zero value is the default.
+type Options struct {
+	// WritePath is "fanout" or "forward". By default the entry node fans out when it has connections to the group, and
+	// forwards otherwise. Forwarding always saves the entry node's uplink, but costs signatures and a hop;
+	// choose it for an entry node on a slow link. See journal/write-path.md.
+	WritePath WritePath `toml:"write_path"`
+	// StepBytes is the most data that a joining node copies before it takes the copied keys over.
+	// A value above the node's capacity activates it at one instant. See journal/take-over.md.
+	StepBytes int64 `toml:"step_bytes"`
+	// CacheBytes is the size of the cache of hot records. A negative value disables it.
+	CacheBytes int `toml:"cache_bytes"`
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Runtime    sched.Runtime
+	Logger     *slog.Logger
+	Network    *identity.Network
+	Key        identity.PrivateKey
+	Client     *rpc.Client
+	Membership *membership.Service
+	Store      *store.Store
+	Governor   *qos.Governor
+	Options    Options
+	// CancelAudits applies the exclusion rule to ascending keys. It must not block.
+	CancelAudits func(keys ...record.Key)
+	// CheckReachable, if not nil, returns an error while no peer can connect to this node.
+	CheckReachable func() error
+}
+
+// Service is one node's part in replication.
+type Service struct {
+	Config
+	cache      *recordCache
+	hedgeDelay latencyEstimate
+	// repairSignal wakes the repair task.
+	repairSignal sched.Signal
+
+	fetchedBytes, reconciliationBytes atomic.Int64
+	isRepairHinted                    atomic.Bool
+
+	mutex sync.Mutex // protects the fields below
+	// wanted has the keys that a peer listed but no peer could supply.
+	wanted map[record.Key]struct{}
+	// missedWrites has the members that did not confirm a write and have not been told so.
+	missedWrites []placement.Position
+	// formerHolders has the members of the groups from which this node copied keys that it has not completed yet.
+	formerHolders []placement.Position
+	alarms        map[alarmKind]string
+}
+
+// New returns a service that answers requests, but starts no background task until Start.
+func New(config Config) *Service {
+	return &Service{
+		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
+		wanted: map[record.Key]struct{}{}, alarms: map[alarmKind]string{},
+	}
+}
+
+// Start starts the background tasks.
+func (s *Service) Start() {
+	s.Runtime.Go(s.runRepair)
+	s.Runtime.Go(s.runJoin)
+	s.Runtime.Go(s.runMaintenance)
+	s.Runtime.Go(s.runScrub)
+}
+
+type alarmKind int
+
+const (
+	alarmPossibleLoss alarmKind = iota
+	alarmUnreachable
+	alarmFull
+	alarmKindCount
+)
+
+// setAlarm raises an alarm, or clears it if text is empty.
+func (s *Service) setAlarm(kind alarmKind, text string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if text != "" && s.alarms[kind] == "" {
+		s.Logger.Error(text)
+	}
+	s.alarms[kind] = text
+}
+
+// Stats describes a Service.
+type Stats struct {
+	FetchedBytes, ReconciliationBytes, WantedCount int64
+	Alarms                                         []string
+}
+
+// GetStats returns the current counters and alarms.
+func (s *Service) GetStats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := Stats{FetchedBytes: s.fetchedBytes.Load(), ReconciliationBytes: s.reconciliationBytes.Load(), WantedCount: int64(len(s.wanted))}
+	for kind := range alarmKindCount {
+		if s.alarms[kind] != "" {
+			stats.Alarms = append(stats.Alarms, s.alarms[kind])
+		}
+	}
+	return stats
+}

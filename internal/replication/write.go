@@ -1,0 +1,266 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	receiptDomain = "fenwick receipt v1\x00"
+	// requestTimeout bounds a read or write whose peers are slow but respond.
+	requestTimeout = 25 * time.Second
+	// retryTimeout bounds the retries of a read or write, which outlast view changes and short catch-ups.
+	retryTimeout    = 5 * time.Second
+	firstRetryDelay = 5 * time.Millisecond
+	maxRetryDelay   = 500 * time.Millisecond
+	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
+	forwardingMemberCount = 200
+)
+
+// WritePath selects how an entry node reaches a close group.
+type WritePath string
+
+// The write paths.
+const (
+	WritePathFanout  WritePath = "fanout"
+	WritePathForward WritePath = "forward"
+)
+
+// attempt is the outcome of one round of requests to a group that did not reach a quorum.
+type attempt struct {
+	group    placement.Group
+	statuses [placement.GroupSize]wire.Status // parallel to group; zero without a reply
+	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.
+	tableSync sched.Signal
+}
+
+func (s *Service) recordReply(current *attempt, reply rpc.Reply) {
+	if index := slices.Index(current.group, reply.Peer.Position()); index >= 0 {
+		current.statuses[index] = reply.GetStatus()
+		if tableSync := s.Membership.SyncTableOnMismatch(reply); tableSync != nil {
+			current.tableSync = tableSync
+		}
+	}
+}
+
+func (a *attempt) countStatus(status wire.Status) (count int) {
+	for _, other := range a.statuses {
+		if other == status {
+			count++
+		}
+	}
+	return count
+}
+
+// describe lists the members whose status is not expected.
+func (a *attempt) describe(expected wire.Status) string {
+	var parts []string
+	for index, position := range a.group {
+		if status := a.statuses[index]; status == 0 {
+			parts = append(parts, fmt.Sprintf("%.8s: %s", position, wire.StatusNoReply))
+		} else if status != expected {
+			parts = append(parts, fmt.Sprintf("%.8s: %s", position, status))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// waitToRetry returns false if the request that started at startedAt must give up after its failed attempt.
+func (s *Service) waitToRetry(failed *attempt, startedAt sched.Instant, attemptIndex int) bool {
+	delay := min(firstRetryDelay<<min(attemptIndex, 10), maxRetryDelay)
+	if s.Runtime.Now().Sub(startedAt)+delay > retryTimeout {
+		return false
+	}
+	if failed.tableSync != nil && attemptIndex == 0 {
+		failed.tableSync.Wait(maxRetryDelay)
+	} else {
+		sched.Sleep(s.Runtime, delay)
+	}
+	return true
+}
+
+// WriteRecord implements api.Node.
+func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
+	startedAt := s.Runtime.Now()
+	for attemptIndex := 0; ; attemptIndex++ {
+		view := s.Membership.GetStanding().View
+		current := &attempt{group: view.Ring.FindGroup(item.Key)}
+		header := wire.Write{Key: item.Key, Group: current.group.ComputeID()}
+		var receipts []wire.Receipt
+		if attemptIndex == 0 {
+			receipts = s.forwardWrite(view, current.group, header, item.Data)
+		}
+		if len(receipts) < placement.WriteQuorum {
+			receipts = s.collectReceipts(view, current, header, item.Data, startedAt.Add(requestTimeout))
+		}
+		if len(receipts) >= placement.WriteQuorum {
+			result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
+			for index := range receipts {
+				result.Replicas[index] = receipts[index].Signer
+			}
+			return result, nil
+		}
+		cause := api.ErrUnavailable
+		if current.countStatus(wire.StatusFull) > placement.GroupSize-placement.WriteQuorum {
+			cause = api.ErrGroupFull
+		} else if s.waitToRetry(current, startedAt, attemptIndex) {
+			continue
+		}
+		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
+			item.Key, cause, len(receipts), placement.WriteQuorum, len(current.group), current.describe(wire.StatusOK))
+	}
+}
+
+// collectReceipts sends data to the whole group, and returns on a quorum of receipts or once none can be expected.
+func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte, deadline sched.Instant) []wire.Receipt {
+	request := wire.Encode(wire.MethodWrite, &header)
+	request.Body = data
+	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
+	fanout.Observe = s.noteMissedWrite
+	for _, member := range view.GetMembers(current.group) {
+		fanout.Send(member, request)
+	}
+	s.copyToJoiners(view, current.group, header.Key, data)
+	receipts := make([]wire.Receipt, 0, placement.WriteQuorum)
+	for len(receipts) < placement.WriteQuorum {
+		reply, ok := fanout.ReceiveUnlessStalled(deadline.Sub(s.Runtime.Now()))
+		if !ok && current.tableSync == nil {
+			// A member may only look stalled, and a retry in the same view would queue the same bytes behind these.
+			reply, ok = fanout.Receive(min(time.Second, deadline.Sub(s.Runtime.Now())))
+		}
+		if !ok {
+			break
+		}
+		s.recordReply(current, reply)
+		if reply.GetStatus() != wire.StatusOK {
+			continue
+		}
+		receipt := wire.Receipt{Signer: reply.Peer.Position()}
+		if header.Mode == wire.WriteSigned {
+			signed, _ := rpc.Decode[wire.SignatureReply](reply)
+			if signed == nil {
+				continue
+			}
+			receipt.Signature = signed.Signature
+		}
+		receipts = append(receipts, receipt)
+	}
+	return receipts
+}
+
+// copyToJoiners sends a new record to the joining members that are about to take key over.
+func (s *Service) copyToJoiners(view *membership.View, group placement.Group, key record.Key, data []byte) {
+	if view.JoiningCount == 0 {
+		return
+	}
+	for _, position := range view.GetFutureRing().FindGroup(key) {
+		if !group.Contains(position) {
+			request := wire.Encode(wire.MethodWrite, &wire.Write{Key: key, Mode: wire.WriteCopy})
+			request.Body = data
+			s.Client.Send(view.GetMember(position), transport.ClassWrite, request, requestTimeout, func(rpc.Reply) {})
+		}
+	}
+}
+
+func (s *Service) noteMissedWrite(reply rpc.Reply) {
+	if status := reply.GetStatus(); status == wire.StatusOK || status == wire.StatusFull || status == wire.StatusDiskFailed {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Contains(s.missedWrites, reply.Peer.Position()) {
+		s.missedWrites = append(s.missedWrites, reply.Peer.Position())
+	}
+}
+
+// forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
+func (s *Service) forwardWrite(view *membership.View, group placement.Group, header wire.Write, data []byte) (receipts []wire.Receipt) {
+	path := s.Options.WritePath
+	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount || len(group) == 0 || group.Contains(view.Self.Position()) {
+		return nil
+	}
+	members, connectedCount := s.rankMembers(view.GetMembers(group))
+	if path != WritePathForward && connectedCount == len(members) {
+		return nil
+	}
+	header.Mode, header.Nonce = wire.WriteForward, uint64(sched.DrawInt(s.Runtime, math.MaxInt))
+	request := wire.Encode(wire.MethodWrite, &header)
+	request.Body = data
+	reply, _ := rpc.Decode[wire.ForwardReply](s.Client.Call(members[0], transport.ClassWrite, request, retryTimeout))
+	if reply == nil {
+		return nil
+	}
+	message := s.buildReceiptMessage(&header)
+	for _, member := range members {
+		index := slices.IndexFunc(reply.Receipts, func(receipt wire.Receipt) bool { return receipt.Signer == member.Position() })
+		if index >= 0 && member.Certificate.PublicKey.Verify(message, reply.Receipts[index].Signature) {
+			receipts = append(receipts, reply.Receipts[index])
+		}
+	}
+	return receipts
+}
+
+func (s *Service) buildReceiptMessage(header *wire.Write) []byte {
+	return binary.BigEndian.AppendUint64(slices.Concat([]byte(receiptDomain), s.Network.Authority[:], header.Key[:], header.Group[:]), header.Nonce)
+}
+
+// HandleWrite answers wire.MethodWrite.
+func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data []byte) transport.Message {
+	standing := s.Membership.GetStanding()
+	if header.Mode > wire.WriteCopy || sender.Position() != standing.Self.Position() && record.ComputeKey(data) != header.Key {
+		return wire.StatusMalformed.NewReply()
+	}
+	group, isSameGroup := standing.MatchGroup(record.Span(header.Key), header.Group)
+	switch {
+	case !standing.Retained.Contains(header.Key):
+		return wire.StatusViewMismatch.NewReply()
+	case header.Mode == wire.WriteForward && isSameGroup:
+		header.Mode = wire.WriteSigned
+		receipts := s.collectReceipts(standing.View, &attempt{group: group}, *header, data, s.Runtime.Now().Add(requestTimeout))
+		return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
+	case header.Mode == wire.WriteForward:
+		return wire.StatusViewMismatch.NewReply()
+	}
+	s.CancelAudits(header.Key)
+	if status := s.storeRecords(quota.PriorityClient, []record.Record{{Key: header.Key, Data: data}}); status != wire.StatusOK || header.Mode == wire.WriteCopy {
+		return status.NewReply()
+	}
+	// A member that changed its view before this check has the record in any key list that it gives to a new member.
+	standing = s.Membership.GetStanding()
+	switch _, isSameGroup = standing.MatchGroup(record.Span(header.Key), header.Group); {
+	case !isSameGroup:
+		return wire.StatusViewMismatch.NewReply()
+	case !standing.MayVote(s.Runtime.Now(), record.Span(header.Key)):
+		return wire.StatusNotVoting.NewReply()
+	case header.Mode == wire.WriteSigned:
+		return wire.Encode(wire.StatusOK, &wire.SignatureReply{Signature: s.Key.Sign(s.buildReceiptMessage(header))})
+	}
+	return wire.StatusOK.NewReply()
+}
+
+func (s *Service) storeRecords(priority quota.Priority, records []record.Record) wire.Status {
+	switch err := s.Store.Put(priority, records); {
+	case err == nil:
+		return wire.StatusOK
+	case errors.Is(err, quota.ErrFull):
+		return wire.StatusFull
+	default:
+		return wire.StatusDiskFailed
+	}
+}

@@ -1,0 +1,243 @@
+// Package rpc sends requests to members and tracks which of them respond.
+//
+// A slow reply does not show that a peer has stalled, so the client pings a peer that has been silent for a while, in the
+// control class. A peer whose ping is overdue is stalled. That only steers requests; it never decides safety.
+package rpc
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// probeDelay is the silence, beyond the round-trip time, after which a peer with unanswered requests is pinged.
+	probeDelay = 50 * time.Millisecond
+	// minStallTimeout is the part of a ping's allowed time that does not depend on the round-trip time.
+	minStallTimeout = 150 * time.Millisecond
+	// maxTrackedPeerCount bounds the health table, which is cleared when it is full.
+	maxTrackedPeerCount = 4096
+)
+
+// Reply is the result of a request.
+type Reply struct {
+	Peer *identity.Member
+	transport.Message
+	// Elapsed is the time from the request to the reply.
+	Elapsed time.Duration
+}
+
+// GetStatus returns the peer's status, or wire.StatusNoReply.
+func (r Reply) GetStatus() wire.Status { return wire.Status(r.Kind) }
+
+// Decode returns the header of a successful reply, or nil and the reason.
+func Decode[Header any](reply Reply) (*Header, wire.Status) {
+	if reply.GetStatus() != wire.StatusOK {
+		return nil, reply.GetStatus()
+	}
+	header, err := wire.Decode[Header](reply.Message)
+	if err != nil {
+		return nil, wire.StatusMalformed
+	}
+	return header, wire.StatusOK
+}
+
+type peerHealth struct {
+	lastReplyAt sched.Instant
+	// waitingSince is when the first request after the last reply was sent, or zero.
+	waitingSince sched.Instant
+	// probeSentAt is when the latest ping was sent, and unansweredSince when the first one after the last reply was.
+	probeSentAt, unansweredSince sched.Instant
+	isProbing                    bool
+	// roundTrip is smoothed over control and read requests.
+	roundTrip time.Duration
+}
+
+// Client sends requests. A request to the local node goes directly to its handler.
+type Client struct {
+	runtime   sched.Runtime
+	transport transport.Transport
+	self      identity.PublicKey
+	handler   transport.Handler
+
+	sentBytes, receivedBytes atomic.Int64
+
+	mutex sync.Mutex // protects peers, their fields and roundTrip
+	peers map[identity.PublicKey]*peerHealth
+	// roundTrip is smoothed over all peers, and is assumed for a peer that has never replied.
+	roundTrip time.Duration
+}
+
+// NewClient returns a client for the node with the key self.
+func NewClient(runtime sched.Runtime, network transport.Transport, self identity.PublicKey) *Client {
+	return &Client{runtime: runtime, transport: network, self: self, peers: map[identity.PublicKey]*peerHealth{}}
+}
+
+// Serve starts answering requests. It must precede every request.
+func (c *Client) Serve(handler transport.Handler) {
+	c.handler = handler
+	c.transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
+		reply := handler(sender, class, request)
+		c.receivedBytes.Add(measureMessage(request))
+		c.sentBytes.Add(measureMessage(reply))
+		return reply
+	})
+}
+
+func measureMessage(message transport.Message) int64 {
+	return int64(1 + len(message.Header) + len(message.Body))
+}
+
+// GetTraffic returns the total size of the messages sent and received.
+func (c *Client) GetTraffic() (sentBytes, receivedBytes int64) {
+	return c.sentBytes.Load(), c.receivedBytes.Load()
+}
+
+// IsConnected reports whether a request to peer needs no handshake.
+func (c *Client) IsConnected(peer *identity.Member) bool {
+	return peer.Certificate.PublicKey == c.self || c.transport.IsConnected(peer.Certificate.PublicKey)
+}
+
+// Send never blocks. It calls done, which must not block, exactly once.
+func (c *Client) Send(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration, done func(Reply)) {
+	if peer.Certificate.PublicKey == c.self {
+		c.runtime.Go(func() { done(Reply{Peer: peer, Message: c.handler(c.self, class, request)}) })
+		return
+	}
+	sentAt := c.runtime.Now()
+	c.mutex.Lock()
+	health := c.getHealth(peer)
+	if health.waitingSince == 0 {
+		health.waitingSince = sentAt
+	}
+	needsProbe := c.startProbe(health, sentAt, health.waitingSince)
+	c.mutex.Unlock()
+	if needsProbe {
+		c.sendProbe(peer, health)
+	}
+	c.call(peer, health, class, request, sentAt, timeout, done)
+}
+
+func (c *Client) call(peer *identity.Member, health *peerHealth, class transport.Class, request transport.Message,
+	sentAt sched.Instant, timeout time.Duration, done func(Reply),
+) {
+	c.sentBytes.Add(measureMessage(request))
+	target := transport.Peer{PublicKey: peer.Certificate.PublicKey, Addresses: peer.Addresses}
+	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {
+		now := c.runtime.Now()
+		c.mutex.Lock()
+		switch {
+		case err == nil:
+			c.receivedBytes.Add(measureMessage(message))
+			if class <= transport.ClassRead && health.unansweredSince == 0 || wire.Method(request.Kind) == wire.MethodPing {
+				c.sampleRoundTrip(health, now.Sub(sentAt))
+			}
+			health.lastReplyAt, health.waitingSince, health.unansweredSince = now, 0, 0
+		case errors.Is(err, transport.ErrOverloaded):
+			message = wire.StatusBusy.NewReply()
+		default:
+			message = wire.StatusNoReply.NewReply()
+			if health.lastReplyAt < sentAt {
+				health.unansweredSince = 1 // The earliest instant, so that the peer is stalled at once.
+			}
+		}
+		c.mutex.Unlock()
+		done(Reply{Peer: peer, Message: message, Elapsed: now.Sub(sentAt)})
+	})
+}
+
+// sampleRoundTrip limits each sample, so that one reply from a resumed peer does not inflate the estimates.
+func (c *Client) sampleRoundTrip(health *peerHealth, sample time.Duration) {
+	sample = min(sample, 4*health.roundTrip+probeDelay)
+	health.roundTrip += (sample - health.roundTrip) / 4
+	c.roundTrip += (sample - c.roundTrip) / 16
+}
+
+func (c *Client) getHealth(peer *identity.Member) *peerHealth {
+	health := c.peers[peer.Certificate.PublicKey]
+	if health == nil {
+		if len(c.peers) >= maxTrackedPeerCount {
+			clear(c.peers)
+		}
+		health = &peerHealth{roundTrip: c.roundTrip}
+		c.peers[peer.Certificate.PublicKey] = health
+	}
+	return health
+}
+
+func (h *peerHealth) getStallTimeout() time.Duration {
+	if h.lastReplyAt == 0 {
+		return 2*minStallTimeout + 8*h.roundTrip // The first request also pays for a handshake.
+	}
+	return minStallTimeout + 4*h.roundTrip
+}
+
+// startProbe reports whether the caller, which has waited for a reply since waitingSince, must call sendProbe.
+func (c *Client) startProbe(health *peerHealth, now, waitingSince sched.Instant) bool {
+	if health.isProbing || now.Sub(max(waitingSince, health.lastReplyAt, health.probeSentAt)) < probeDelay+health.roundTrip {
+		return false
+	}
+	health.isProbing, health.probeSentAt = true, now
+	if health.unansweredSince == 0 {
+		health.unansweredSince = now
+	}
+	return true
+}
+
+func (c *Client) sendProbe(peer *identity.Member, health *peerHealth) {
+	c.call(peer, health, transport.ClassControl, wire.MethodPing.NewRequest(), c.runtime.Now(), 2*time.Second, func(Reply) {
+		c.mutex.Lock()
+		health.isProbing = false
+		c.mutex.Unlock()
+	})
+}
+
+// Health is the client's current estimate of a peer.
+type Health struct {
+	// IsStalled reports that the peer is unreachable or that a ping is overdue.
+	IsStalled bool
+	// Delay is the round-trip time, or the age of an unanswered ping if that is longer.
+	Delay time.Duration
+}
+
+// GetHealth returns the health of peer. It pings a stalled peer, to notice its recovery.
+func (c *Client) GetHealth(peer *identity.Member) Health { return c.checkHealth(peer, 0) }
+
+// checkHealth also pings peer if it has been silent for a while since waitingSince, unless that is zero.
+func (c *Client) checkHealth(peer *identity.Member, waitingSince sched.Instant) Health {
+	if peer.Certificate.PublicKey == c.self {
+		return Health{}
+	}
+	c.mutex.Lock()
+	health := c.getHealth(peer)
+	result, needsProbe := Health{Delay: health.roundTrip}, false
+	if waitingSince != 0 || health.unansweredSince != 0 {
+		now := c.runtime.Now()
+		if health.unansweredSince != 0 {
+			result.Delay = max(result.Delay, now.Sub(health.unansweredSince))
+			result.IsStalled = health.unansweredSince == 1 || result.Delay > health.getStallTimeout()
+		}
+		needsProbe = c.startProbe(health, now, waitingSince)
+	}
+	c.mutex.Unlock()
+	if needsProbe {
+		c.sendProbe(peer, health)
+	}
+	return result
+}
+
+// Call sends request and waits for the reply, or until peer has stalled.
+func (c *Client) Call(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration) Reply {
+	fanout := c.NewFanout(class, timeout)
+	fanout.Send(peer, request)
+	if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+		return reply
+	}
+	return Reply{Peer: peer, Message: wire.StatusNoReply.NewReply()}
+}

@@ -1,0 +1,183 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// BucketCount is the number of digests that summarize a member table.
+const BucketCount = 128
+
+// Version is a hash that identifies one version of a member record, or the XOR of several.
+type Version uint64
+
+// Heartbeat asks for a lease grant.
+type Heartbeat struct {
+	_          struct{} `cbor:",toarray"`
+	Sender     identity.Member
+	DiskFailed bool
+}
+
+// HeartbeatReply answers a Heartbeat.
+type HeartbeatReply struct {
+	_       struct{} `cbor:",toarray"`
+	Granted bool
+	// Leased and DiskFailed describe the replier.
+	Leased     bool
+	DiskFailed bool
+	// EvictionSigned reports that the replier has voted to evict the sender's incarnation.
+	EvictionSigned bool
+	// Newer has the replier's record of the sender, if that supersedes the one sent.
+	Newer       []identity.Member
+	TableDigest Version
+}
+
+// Gossip pushes Members and asks for the records with the Requested versions.
+// The reply has those, and the records that supersede any of Members.
+type Gossip struct {
+	_         struct{} `cbor:",toarray"`
+	Members   []identity.Member
+	Requested []Version
+}
+
+// CompareMembers has the sender's digest of each bucket.
+type CompareMembers struct {
+	_       struct{} `cbor:",toarray"`
+	Digests [BucketCount]Version
+}
+
+// CompareMembersReply lists the buckets that differ, and the replier's versions in them.
+type CompareMembersReply struct {
+	_        struct{} `cbor:",toarray"`
+	Buckets  []uint8
+	Versions []Version
+}
+
+// Evict asks for an eviction vote.
+type Evict struct {
+	_           struct{} `cbor:",toarray"`
+	Position    placement.Position
+	Incarnation uint64
+}
+
+// SignatureReply is an eviction vote or a signed receipt.
+type SignatureReply struct {
+	_         struct{} `cbor:",toarray"`
+	Signature identity.Signature
+}
+
+// WriteMode selects what the receiver of a Write returns.
+type WriteMode uint8
+
+// The write modes.
+const (
+	// WriteDirect asks for a receipt, which the connection authenticates.
+	WriteDirect WriteMode = iota
+	// WriteSigned asks for a signed receipt.
+	WriteSigned
+	// WriteForward asks the receiver to collect the group's signed receipts.
+	WriteForward
+	// WriteCopy sends a new record to a joining member, which gives no receipt.
+	WriteCopy
+)
+
+// Write stores the body.
+type Write struct {
+	_     struct{} `cbor:",toarray"`
+	Key   record.Key
+	Group placement.GroupID
+	Mode  WriteMode
+	// Nonce makes signed receipts fresh.
+	Nonce uint64
+}
+
+// Receipt is a member's statement that it has durably stored a record.
+type Receipt struct {
+	_         struct{} `cbor:",toarray"`
+	Signer    placement.Position
+	Signature identity.Signature
+}
+
+// ForwardReply has a write quorum of signed receipts.
+type ForwardReply struct {
+	_        struct{} `cbor:",toarray"`
+	Receipts []Receipt
+}
+
+// Read asks for a record or a vote that it is absent.
+type Read struct {
+	_     struct{} `cbor:",toarray"`
+	Key   record.Key
+	Group placement.GroupID
+	// LastResort asks for the bytes even if the receiver is catching up.
+	LastResort bool
+	// SizeLimit, unless zero, is the size above which the receiver returns StatusTooLarge.
+	SizeLimit uint32
+}
+
+// Summarize asks for summaries of PartCount consecutive ranges that make up Range.
+type Summarize struct {
+	_         struct{} `cbor:",toarray"`
+	Range     record.Range
+	Group     placement.GroupID
+	PartCount int
+}
+
+// Fingerprint is the SHA-256 of ascending keys.
+type Fingerprint [32]byte
+
+// Summary describes the records in a range that ends at Last.
+type Summary struct {
+	_           struct{} `cbor:",toarray"`
+	Last        record.Key
+	Count       int64
+	Bytes       int64
+	Fingerprint Fingerprint
+}
+
+// SummarizeReply has the summaries, and the replier's standing in the range just before it computed them.
+type SummarizeReply struct {
+	_ struct{} `cbor:",toarray"`
+	// Agrees reports that the replier has the requested group for the whole range.
+	Agrees bool
+	// Complete reports that the replier may vote absent in the whole range.
+	Complete bool
+	// Established reports that it was complete at some time, and has kept its disk and the range since.
+	Established bool
+	CatchingUp  bool
+	Parts       []Summary
+}
+
+// Fetch asks for records with a total size of Bytes.
+type Fetch struct {
+	_     struct{} `cbor:",toarray"`
+	Keys  KeyList
+	Bytes uint32
+}
+
+// Challenge asks for a possession proof of ascending keys that all have the close group Group.
+type Challenge struct {
+	_     struct{} `cbor:",toarray"`
+	Group placement.GroupID
+	Nonce proof.Nonce
+	Keys  KeyList
+}
+
+// ChallengeReply is a possession proof.
+type ChallengeReply struct {
+	_         struct{} `cbor:",toarray"`
+	Held      proof.Bitmap
+	Signature identity.Signature
+	// Fetching reports that the prover has not finished reconciling the range, so that a push may duplicate a transfer.
+	Fetching bool
+}
+
+// Busy is the header of StatusBusy.
+type Busy struct {
+	_          struct{} `cbor:",toarray"`
+	RetryAfter time.Duration
+}

@@ -1,0 +1,98 @@
+// Package wire defines the peer protocol's methods, statuses and CBOR-encoded headers.
+// The transport negotiates the protocol version.
+package wire
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+// Method selects the handler of a request.
+type Method uint8
+
+// The methods, with their request and reply headers. Those up to MethodCompareMembers are open to unknown peers,
+// because member records authenticate themselves.
+const (
+	MethodPing           Method = iota + 1 // none, none
+	MethodHeartbeat                        // Heartbeat, HeartbeatReply
+	MethodGossip                           // Gossip, Gossip
+	MethodCompareMembers                   // CompareMembers, CompareMembersReply
+	MethodEvict                            // Evict, SignatureReply
+	MethodWrite                            // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
+	MethodRead                             // Read, a body
+	MethodSummarize                        // Summarize, SummarizeReply
+	MethodList                             // record.Range, EntryList
+	MethodFetch                            // Fetch, a record batch
+	MethodPush                             // a record batch, none
+	MethodChallenge                        // Challenge, ChallengeReply
+	MethodHintRepair                       // none, none
+)
+
+// Status is the outcome of a request.
+type Status uint8
+
+// The statuses. Only StatusOK and StatusBusy have a header.
+const (
+	StatusOK Status = iota + 1
+	// StatusAbsent is a vote that the record is not stored.
+	StatusAbsent
+	// StatusNotHeld reports that the peer lacks the record but cannot vote on it.
+	StatusNotHeld
+	// StatusListed reports that the record exists although the peer does not return it.
+	StatusListed
+	// StatusTooLarge reports that the record exceeds the size limit of the request.
+	StatusTooLarge
+	StatusViewMismatch
+	StatusNotVoting
+	StatusBusy
+	StatusFull
+	StatusDiskFailed
+	StatusRefused
+	StatusMalformed
+	StatusUnknownPeer
+	// StatusNoReply is never sent. It stands for a request that ended in a transport error.
+	StatusNoReply
+)
+
+var statusTexts = [...]string{
+	StatusOK: "ok", StatusAbsent: "record is absent", StatusNotHeld: "lacks the record and cannot vote",
+	StatusListed: "cannot return the record", StatusTooLarge: "record exceeds the requested size",
+	StatusViewMismatch: "has a different member table", StatusNotVoting: "has no lease or is catching up",
+	StatusBusy: "busy", StatusFull: "disk is full", StatusDiskFailed: "disk has failed", StatusRefused: "refused",
+	StatusMalformed: "malformed message", StatusUnknownPeer: "does not know this node", StatusNoReply: "not responding",
+}
+
+// String describes the peer that returned s.
+func (s Status) String() string {
+	if s == 0 || int(s) >= len(statusTexts) {
+		return fmt.Sprintf("unknown status %d", uint8(s))
+	}
+	return statusTexts[s]
+}
+
+// NewReply returns a reply that consists of s alone.
+func (s Status) NewReply() transport.Message { return transport.Message{Kind: uint8(s)} }
+
+// NewRequest returns a request without a header.
+func (m Method) NewRequest() transport.Message { return transport.Message{Kind: uint8(m)} }
+
+// Encode returns the message of the given method or status with header.
+func Encode[Kind Method | Status, Header any](kind Kind, header *Header) transport.Message {
+	encoded, err := cbor.Marshal(header)
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", header, err))
+	}
+	return transport.Message{Kind: uint8(kind), Header: encoded}
+}
+
+// Decode parses the header of message. The decoder checks every declared length against the input before it allocates.
+func Decode[Header any](message transport.Message) (*Header, error) {
+	var header Header
+	if err := cbor.Unmarshal(message.Header, &header); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", header, err)
+	}
+	return &header, nil
+}

@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+// checkStable checks that a header that decodes gives the same value after it is encoded again.
+func checkStable[Header any](t *testing.T, message transport.Message) {
+	t.Helper()
+	header, err := Decode[Header](message)
+	if err != nil {
+		return
+	}
+	encoded := Encode(StatusOK, header)
+	if again, err := Decode[Header](encoded); err != nil || !bytes.Equal(Encode(StatusOK, again).Header, encoded.Header) {
+		t.Errorf("%T changed from %v to %v when it was encoded again: %v", header, header, again, err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	member := identity.Member{Addresses: []string{"/ip4/127.0.0.1/tcp/1"}, State: identity.StateJoining, Reach: record.RangeSet{record.FullRange}}
+	for _, message := range []transport.Message{
+		Encode(MethodHeartbeat, &Heartbeat{Sender: member}), Encode(MethodGossip, &Gossip{Members: []identity.Member{member}, Requested: []Version{1}}),
+		Encode(MethodChallenge, &Challenge{Keys: KeyList{{1}, {2}}}), Encode(StatusOK, &EntryList{{Key: record.Key{1}, Size: 3}}),
+		Encode(MethodWrite, &Write{}), Encode(StatusOK, &SummarizeReply{Parts: []Summary{{}}}), {Header: []byte{0, 0, 0, 1}},
+	} {
+		f.Add(message.Header, []byte("body"))
+	}
+	f.Fuzz(func(t *testing.T, header, body []byte) {
+		message := transport.Message{Header: header, Body: body}
+		for _, check := range []func(*testing.T, transport.Message){
+			checkStable[Heartbeat], checkStable[HeartbeatReply], checkStable[Gossip], checkStable[CompareMembers], checkStable[CompareMembersReply],
+			checkStable[Evict], checkStable[Write], checkStable[ForwardReply], checkStable[Read], checkStable[Summarize], checkStable[SummarizeReply],
+			checkStable[EntryList], checkStable[Fetch], checkStable[Challenge], checkStable[ChallengeReply],
+		} {
+			check(t, message)
+		}
+		records, _ := DecodeRecords(message)
+		for _, item := range records {
+			if item.Key != record.ComputeKey(item.Data) {
+				t.Errorf("record %s has other bytes", item.Key)
+			}
+		}
+	})
+}
+
+func TestDecodeRefusesMalformedLists(t *testing.T) {
+	tooMany := make(KeyList, MaxListCount+1)
+	for index := range tooMany {
+		tooMany[index] = record.Key{byte(index >> 8), byte(index)}
+	}
+	for name, keys := range map[string]KeyList{"descending": {{2}, {1}}, "duplicate": {{1}, {1}}, "too many": tooMany} {
+		if _, err := Decode[Challenge](Encode(MethodChallenge, &Challenge{Keys: keys})); err == nil {
+			t.Errorf("%s keys were accepted", name)
+		}
+	}
+	if _, err := Decode[Challenge](Encode(MethodChallenge, &Challenge{Keys: tooMany[1:]})); err != nil {
+		t.Errorf("%d keys were refused: %v", MaxListCount, err)
+	}
+	hugeArray := transport.Message{Header: []byte{0x82, 0x9b, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}}
+	if _, err := Decode[Gossip](hugeArray); err == nil {
+		t.Error("an array of 2^63 members was accepted")
+	}
+}
+
+func TestRecordBatch(t *testing.T) {
+	var batch transport.Message
+	expected := []record.Record{record.New([]byte("b")), record.New([]byte{})}
+	for _, item := range expected {
+		AppendRecord(&batch, item.Data)
+	}
+	if AppendRecord(&batch, make([]byte, transport.MaxBodySize)) {
+		t.Error("AppendRecord exceeded the body limit")
+	}
+	if actual, err := DecodeRecords(batch); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("DecodeRecords() = %v, %v, expected %v", actual, err, expected)
+	}
+	batch.Body = nil
+	if _, err := DecodeRecords(batch); err == nil {
+		t.Error("a truncated batch was accepted")
+	}
+}
