@@ -80,8 +80,8 @@ func (s *Service) collectEviction(position placement.Position) {
 	}
 }
 
-// HandleEvict answers wire.MethodEvict.
-func (s *Service) HandleEvict(request *wire.Evict) transport.Message {
+// handleEvict answers wire.MethodEvict.
+func (s *Service) handleEvict(request *wire.Evict) transport.Message {
 	subject := s.decideEviction(request)
 	if subject == nil {
 		return wire.StatusRefused.NewReply()

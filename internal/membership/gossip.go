@@ -90,8 +90,8 @@ func (s *Service) AnnounceSelf() {
 	}
 }
 
-// HandleGossip answers wire.MethodGossip.
-func (s *Service) HandleGossip(request *wire.Gossip) transport.Message {
+// handleGossip answers wire.MethodGossip.
+func (s *Service) handleGossip(request *wire.Gossip) transport.Message {
 	if len(request.Members) > gossipPageSize || len(request.Requested) > gossipPageSize {
 		return wire.StatusMalformed.NewReply()
 	}
@@ -139,8 +139,8 @@ func (s *Service) computeTableDigest() (digest wire.Version) {
 	return digest
 }
 
-// HandleCompareMembers answers wire.MethodCompareMembers.
-func (s *Service) HandleCompareMembers(request *wire.CompareMembers) transport.Message {
+// handleCompareMembers answers wire.MethodCompareMembers.
+func (s *Service) handleCompareMembers(request *wire.CompareMembers) transport.Message {
 	var reply wire.CompareMembersReply
 	for bucket, digest := range s.getDigests() {
 		if digest != request.Digests[bucket] {

@@ -142,8 +142,8 @@ func (s *Service) finishHeartbeatRound(self *identity.Member, sentAt sched.Insta
 	}
 }
 
-// HandleHeartbeat answers wire.MethodHeartbeat from the peer with senderKey.
-func (s *Service) HandleHeartbeat(senderKey identity.PublicKey, request *wire.Heartbeat) transport.Message {
+// handleHeartbeat answers wire.MethodHeartbeat from the peer with senderKey.
+func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.Heartbeat) transport.Message {
 	if request.Sender.Certificate.PublicKey != senderKey {
 		return wire.StatusMalformed.NewReply()
 	}

@@ -120,6 +120,23 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runSaves)
 }
 
+// HandleRequest answers the methods up to wire.MethodEvict.
+func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Message) transport.Message {
+	switch wire.Method(request.Kind) {
+	case wire.MethodPing:
+		return wire.StatusOK.NewReply()
+	case wire.MethodHeartbeat:
+		return wire.Handle(request, func(header *wire.Heartbeat) transport.Message { return s.handleHeartbeat(sender, header) })
+	case wire.MethodGossip:
+		return wire.Handle(request, s.handleGossip)
+	case wire.MethodCompareMembers:
+		return wire.Handle(request, s.handleCompareMembers)
+	case wire.MethodEvict:
+		return wire.Handle(request, s.handleEvict)
+	}
+	return wire.StatusMalformed.NewReply()
+}
+
 // FindSender returns the record, in any state but revoked, of the member with publicKey, or nil.
 func (s *Service) FindSender(publicKey identity.PublicKey) *identity.Member {
 	s.mutex.RLock()

@@ -96,3 +96,12 @@ func Decode[Header any](message transport.Message) (*Header, error) {
 	}
 	return &header, nil
 }
+
+// Handle passes the header of request to handle, or returns StatusMalformed.
+func Handle[Header any](request transport.Message, handle func(*Header) transport.Message) transport.Message {
+	header, err := Decode[Header](request)
+	if err != nil {
+		return StatusMalformed.NewReply()
+	}
+	return handle(header)
+}

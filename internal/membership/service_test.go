@@ -1,0 +1,206 @@
+package membership
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// testNetwork runs membership services alone, with a departure timeout of 10 s.
+type testNetwork struct {
+	*testing.T
+	scheduler *simsched.Scheduler
+	links     *simnet.Network
+	authority identity.PrivateKey
+	file      *identity.Network
+	keys      []identity.PublicKey
+	services  []*Service
+	processes []*simsched.Process
+}
+
+func deriveTestKey(index int) identity.PrivateKey {
+	return identity.DeriveKey(identity.Seed{1, byte(index)})
+}
+
+func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
+	n := &testNetwork{T: t, scheduler: simsched.New(1), authority: identity.DeriveKey(identity.Seed{2})}
+	t.Cleanup(n.scheduler.Close)
+	n.links, n.file = simnet.New(n.scheduler), &identity.Network{Authority: n.authority.Public(), Hour: identity.Duration(time.Minute)}
+	for index, position := range placement.SpreadPositions(memberCount) {
+		n.keys = append(n.keys, deriveTestKey(index).Public())
+		n.file.Founders = append(n.file.Founders, identity.NewFounder(n.authority, identity.IssueCertificate(n.authority, n.keys[index], position), nil))
+	}
+	n.services, n.processes = make([]*Service, memberCount), make([]*simsched.Process, memberCount)
+	for index := range memberCount {
+		n.startMember(index)
+	}
+	n.scheduler.RunFor(time.Second)
+	n.expectLeases("after the start", 0, memberCount, true)
+	return n
+}
+
+// startMember starts the member at index with an empty disk.
+func (n *testNetwork) startMember(index int) {
+	process, fs := n.scheduler.NewProcess(fmt.Sprint(index)), memfs.New(1)
+	account, err := quota.Open(fs, 1<<30)
+	if err != nil {
+		n.Fatal(err)
+	}
+	client := rpc.NewClient(process, n.links.Attach(process, n.keys[index], ""), n.keys[index])
+	service, err := New(Config{
+		Runtime: process, FS: fs, Account: account, Client: client, Logger: slog.New(slog.DiscardHandler), Network: n.file,
+		Key: deriveTestKey(index), Certificate: n.file.Founders[index].Certificate, IsDiskFailed: func() bool { return false },
+	})
+	if err != nil {
+		n.Fatal(err)
+	}
+	client.Serve(func(sender identity.PublicKey, _ transport.Class, request transport.Message) transport.Message {
+		return service.HandleRequest(sender, request)
+	})
+	service.Start()
+	n.services[index], n.processes[index] = service, process
+}
+
+func (n *testNetwork) hasLease(index int) bool {
+	return n.services[index].GetStanding().HasLease(n.processes[index].Now())
+}
+
+func (n *testNetwork) expectLeases(moment string, first, end int, expected bool) {
+	n.Helper()
+	for index := first; index < end; index++ {
+		if n.hasLease(index) != expected {
+			n.Errorf("%s, member %d has lease = %v, expected %v", moment, index, !expected, expected)
+		}
+	}
+}
+
+func (n *testNetwork) getState(observer, subject int) identity.State {
+	return n.services[observer].FindMember(n.file.Founders[subject].Position()).GetState()
+}
+
+func TestMinorityLosesItsLeaseBeforeItIsEvicted(t *testing.T) {
+	const memberCount, minorityCount = 30, 4
+	n := startTestNetwork(t, memberCount)
+	heal := n.links.Partition(n.keys[:minorityCount], n.keys[minorityCount:])
+	for range 300 {
+		n.scheduler.RunFor(100 * time.Millisecond)
+		for index := range minorityCount {
+			if n.getState(memberCount-1, index) == identity.StateDeparted && n.hasLease(index) {
+				t.Fatalf("member %d holds a lease after its eviction", index)
+			}
+		}
+	}
+	n.expectLeases("during the partition", minorityCount, memberCount, true)
+	for index, service := range n.services {
+		expected := memberCount - minorityCount
+		if index < minorityCount {
+			expected = memberCount
+		}
+		if actual := service.GetStanding().ActiveCount; actual != expected {
+			t.Errorf("member %d sees %d active members, expected %d", index, actual, expected)
+		}
+	}
+	heal()
+	n.scheduler.RunFor(10 * time.Second)
+	n.expectLeases("after the heal", 0, memberCount, true)
+	for index := range minorityCount {
+		if actual := n.getState(memberCount-1, index); actual != identity.StateJoining || !n.services[index].GetStanding().Self.IsPresent() {
+			t.Errorf("member %d returned as %s, expected joining", index, actual)
+		}
+	}
+}
+
+func TestEvenSplitEvictsNobody(t *testing.T) {
+	n := startTestNetwork(t, 16)
+	heal := n.links.Partition(n.keys[:8], n.keys[8:])
+	n.scheduler.RunFor(time.Minute)
+	heal()
+	n.scheduler.RunFor(time.Minute)
+	for index, service := range n.services {
+		if standing := service.GetStanding(); standing.ActiveCount != 16 || standing.Self.Incarnation != 0 {
+			t.Errorf("member %d sees %d active members and has incarnation %d, expected 16 and 0", index, standing.ActiveCount, standing.Self.Incarnation)
+		}
+	}
+}
+
+func TestEvictionKeepsSevenActiveMembers(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	n.processes[0].Crash()
+	n.scheduler.RunFor(30 * time.Second)
+	n.processes[1].Crash()
+	n.scheduler.RunFor(time.Minute)
+	if first, second := n.getState(7, 0), n.getState(7, 1); first != identity.StateDeparted || second != identity.StateActive {
+		t.Errorf("the crashed members are %s and %s, expected departed and active", first, second)
+	}
+}
+
+func TestEmptyDiskAdoptsEvictionsAndRevocations(t *testing.T) {
+	n := startTestNetwork(t, 24)
+	n.processes[0].Crash()
+	if err := n.services[5].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.file.Founders[1].Certificate)}); err != nil {
+		t.Fatal(err)
+	}
+	n.scheduler.RunFor(30 * time.Second)
+	n.expectLeases("after its revocation", 1, 2, false)
+	n.processes[2].Crash()
+	n.startMember(2)
+	n.scheduler.RunFor(5 * time.Second)
+	if evicted, revoked := n.getState(2, 0), n.getState(2, 1); evicted != identity.StateDeparted || revoked != identity.StateRevoked {
+		t.Errorf("the restarted member sees states %s and %s, expected departed and revoked", evicted, revoked)
+	}
+}
+
+func TestEvictionWithoutQuorumIsRejected(t *testing.T) {
+	n := startTestNetwork(t, 13)
+	forge := func(signers ...int) []identity.Member {
+		evicted := n.file.Founders[0]
+		for _, signer := range signers {
+			signature := deriveTestKey(signer).Sign(evicted.BuildEvictionMessage(n.file.Authority))
+			evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: n.file.Founders[signer].Position(), Signature: signature})
+		}
+		return []identity.Member{evicted}
+	}
+	for _, testCase := range []struct {
+		signers  []int
+		expected identity.State
+	}{
+		{slices.Repeat([]int{1}, 12), identity.StateActive},
+		{[]int{0, 1, 2, 3, 4, 5, 6, 7}, identity.StateActive},
+		{[]int{1, 2, 3, 4, 5, 6, 7, 8}, identity.StateDeparted},
+	} {
+		if n.services[12].HandleRequest(n.keys[1], wire.Encode(wire.MethodGossip, &wire.Gossip{Members: forge(testCase.signers...)})); n.getState(12, 0) != testCase.expected {
+			t.Errorf("signers %v left state %s, expected %s", testCase.signers, n.getState(12, 0), testCase.expected)
+		}
+	}
+}
+
+func TestLapsedLeaseDiscardsReconciliation(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	service := n.services[0]
+	responsibility := service.GetStanding().Responsibility
+	service.BeginReconciliation().Finish(responsibility, true)
+	if standing := service.GetStanding(); standing.CatchingUp || !standing.MayVoteAbsent(n.processes[0].Now(), responsibility[0]) {
+		t.Fatal("the member may not vote after it has reconciled its range")
+	}
+	reconciliation := service.BeginReconciliation()
+	n.processes[0].Pause()
+	n.scheduler.RunFor(6 * time.Second)
+	n.processes[0].Resume()
+	n.scheduler.RunFor(time.Second)
+	reconciliation.Finish(responsibility, true)
+	if standing := service.GetStanding(); !n.hasLease(0) || standing.MayVote(n.processes[0].Now(), responsibility[0]) {
+		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(0), standing.CatchingUp)
+	}
+}

@@ -1,0 +1,89 @@
+package qos
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
+)
+
+const testJobBytes = 1 << 20
+
+type testGovernor struct {
+	*Governor
+	scheduler *simsched.Scheduler
+	process   *simsched.Process
+	// doneCounts and refusedCounts are per flow.
+	doneCounts, refusedCounts map[Flow]int
+}
+
+func newTestGovernor(t *testing.T, diskFill float64) *testGovernor {
+	scheduler := simsched.New(1)
+	t.Cleanup(scheduler.Close)
+	process := scheduler.NewProcess("node")
+	return &testGovernor{NewGovernor(process, Options{}, func() float64 { return diskFill }), scheduler, process, map[Flow]int{}, map[Flow]int{}}
+}
+
+// saturate submits jobs of 10 ms from taskCount tasks without end.
+func (g *testGovernor) saturate(flow Flow, taskCount int) {
+	for range taskCount {
+		g.process.Go(func() {
+			for {
+				if g.Run(flow, testJobBytes, sched.Forever, func() { sched.Sleep(g.process, 10*time.Millisecond) }) {
+					g.doneCounts[flow]++
+				} else {
+					g.refusedCounts[flow]++
+					sched.Sleep(g.process, 10*time.Millisecond)
+				}
+			}
+		})
+	}
+}
+
+func TestPeersShareEqually(t *testing.T) {
+	g := newTestGovernor(t, 0)
+	greedy, modest := Flow{Class: ClassAudit, Peer: placement.Position{1}}, Flow{Class: ClassAudit, Peer: placement.Position{2}}
+	g.saturate(greedy, 100)
+	g.saturate(modest, 4)
+	g.scheduler.RunFor(10 * time.Second)
+	if g.doneCounts[modest] < g.doneCounts[greedy]*9/10 || g.refusedCounts[greedy] == 0 || g.refusedCounts[modest] > 0 {
+		t.Errorf("done %v, refused %v; expected equal shares, and refusals of the first peer only", g.doneCounts, g.refusedCounts)
+	}
+}
+
+func TestAuditShareGrowsWithDiskFill(t *testing.T) {
+	for diskFill, expected := range map[float64]float64{0: 2.0 / 18, 1: 0.5} {
+		g := newTestGovernor(t, diskFill)
+		g.saturate(Flow{Class: ClassRepair}, 8)
+		g.saturate(Flow{Class: ClassAudit}, 8)
+		g.scheduler.RunFor(10 * time.Second)
+		auditCount := float64(g.doneCounts[Flow{Class: ClassAudit}])
+		if share := auditCount / (auditCount + float64(g.doneCounts[Flow{Class: ClassRepair}])); share < 0.9*expected || share > 1.1*expected {
+			t.Errorf("at disk fill %v audits got a share of %.3f, expected %.3f", diskFill, share, expected)
+		}
+	}
+}
+
+func TestBudgetFollowsReadLatency(t *testing.T) {
+	g, flow, latency := newTestGovernor(t, 0), Flow{Class: ClassHandoff}, time.Millisecond
+	g.process.Go(func() {
+		for {
+			sched.Sleep(g.process, 10*time.Millisecond)
+			g.ObserveRead(SourceDisk, g.process.Now(), latency)
+		}
+	})
+	g.scheduler.RunFor(time.Second)
+	g.saturate(flow, 4)
+	countJobs := func(readLatency, settlingTime time.Duration) int {
+		latency = readLatency
+		g.scheduler.RunFor(settlingTime)
+		before := g.doneCounts[flow]
+		g.scheduler.RunFor(time.Second)
+		return g.doneCounts[flow] - before
+	}
+	if idle, slow, recovered := countJobs(time.Millisecond, 0), countJobs(time.Second, 4*time.Second), countJobs(time.Millisecond, 10*time.Second); idle < 190 || slow > 20 || slow == 0 || recovered < 190 {
+		t.Errorf("jobs per second: %d with fast reads, %d with slow reads, %d afterwards; expected 200, a few and 200", idle, slow, recovered)
+	}
+}
