@@ -1,0 +1,26 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/internal/daemon"
+)
+
+func init() { commandConstructors = append(commandConstructors, newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "node --data-dir DIR", Short: "Run one node in the foreground", Args: cobra.NoArgs,
+		Long: "Run one node in the foreground. A new node joins by itself.\n" +
+			"The exit code is 0 after SIGINT, SIGTERM or a finished leave, and 1 after any failure.",
+	}
+	var options daemon.Options
+	path := addDataDirectoryFlag(command)
+	command.Flags().StringVar(&options.NetworkPath, "network", "", "network `file` to copy into the data directory; needed once")
+	command.Flags().StringVar(&options.CertificatePath, "certificate", "", "certificate `file` to copy into the data directory; needed once")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.DataDirectory, options.LogOutput = *path, command.ErrOrStderr()
+		return daemon.Run(command.Context(), options)
+	}
+	return command
+}

@@ -1,0 +1,90 @@
+package daemon
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// The garbage collector's headroom is the bytes that may be allocated between two collections. Go's default makes it
+// equal to the live heap, which is too little for a busy node with a small heap and too much for one with a large index.
+// So it follows the allocation rate instead. journal/daemon-memory.md has the measurements.
+const (
+	collectionInterval = 500 * time.Millisecond
+	minHeadroomBytes   = 2 << 20
+	maxHeadroomBytes   = 64 << 20
+	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
+	liveHeapDivisor = 8
+	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
+	runtimeMinHeapBytes = 4 << 20
+	// idleCheckInterval is how long a node goes without a collection before it returns spare memory to the system.
+	idleCheckInterval = 5 * time.Second
+)
+
+// heapSample is a reading of the runtime's memory metrics, in bytes.
+type heapSample struct {
+	time                             time.Time
+	allocated, live, roots, retained float64
+}
+
+func readHeapSample() heapSample {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	get := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
+	return heapSample{time: time.Now(), allocated: get(0), live: get(1), roots: get(2) + get(3), retained: get(4) + get(5)}
+}
+
+// computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
+func computeHeadroom(previous, current heapSample) (headroom float64, percent int) {
+	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), time.Microsecond).Seconds()
+	headroom = max(min(bytesPerSecond*collectionInterval.Seconds(), maxHeadroomBytes), minHeadroomBytes, current.live/liveHeapDivisor)
+	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
+}
+
+// startCollectorTuning adapts GOGC after every collection for the life of the process, unless the environment sets it.
+func startCollectorTuning() {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	collected := make(chan struct{}, 1)
+	notifyAfterCollections(collected)
+	go func() {
+		previous, appliedPercent := readHeapSample(), 100
+		for {
+			isIdle := false
+			select {
+			case <-collected:
+			case <-time.After(idleCheckInterval):
+				isIdle = true
+			}
+			current := readHeapSample()
+			headroom, percent := computeHeadroom(previous, current)
+			previous = current
+			// SetGCPercent stops the world, so small changes are not applied.
+			if 4*percent > 5*appliedPercent || 5*percent < 4*appliedPercent {
+				debug.SetGCPercent(percent)
+				appliedPercent = percent
+			}
+			if isIdle && current.retained > current.live+2*headroom {
+				debug.FreeOSMemory()
+			}
+		}
+	}()
+}
+
+// notifyAfterCollections sends on collected, without blocking, after each garbage collection.
+func notifyAfterCollections(collected chan<- struct{}) {
+	// The sentinel holds a pointer so that the runtime does not batch it with other small objects.
+	runtime.AddCleanup(new(*byte), func(collected chan<- struct{}) {
+		select {
+		case collected <- struct{}{}:
+		default:
+		}
+		notifyAfterCollections(collected)
+	}, collected)
+}

@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestComputeHeadroom(t *testing.T) {
+	const mebibyte = 1 << 20
+	for _, testCase := range []struct {
+		name                                   string
+		live, bytesPerSecond, expectedHeadroom float64
+		expectedPercent                        int
+	}{
+		{"idle with a small heap", 2 * mebibyte, 1000, 2 * mebibyte, 50},
+		{"busy with a small heap", 8 * mebibyte, 1000 * mebibyte, 64 * mebibyte, 800},
+		{"moderate load", 8 * mebibyte, 16 * mebibyte, 8 * mebibyte, 100},
+		{"idle with a large index", 256 * mebibyte, 0, 32 * mebibyte, 12},
+		{"busy with a large index", 256 * mebibyte, 1000 * mebibyte, 64 * mebibyte, 25},
+	} {
+		current := heapSample{time: time.Time{}.Add(time.Second), allocated: testCase.bytesPerSecond, live: testCase.live}
+		if headroom, percent := computeHeadroom(heapSample{}, current); headroom != testCase.expectedHeadroom || percent != testCase.expectedPercent {
+			t.Errorf("%s: headroom %.0f and GOGC %d, expected %.0f and %d", testCase.name, headroom, percent, testCase.expectedHeadroom, testCase.expectedPercent)
+		}
+	}
+}
+
+func TestNotifyAfterCollectionsRepeats(t *testing.T) {
+	collected := make(chan struct{}, 1)
+	notifyAfterCollections(collected)
+	for notificationCount, collectionCount := 0, 0; notificationCount < 3; collectionCount++ {
+		if collectionCount == 1000 {
+			t.Fatalf("%d notifications after %d collections, expected 3", notificationCount, collectionCount)
+		}
+		runtime.GC()
+		select {
+		case <-collected:
+			notificationCount++
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}

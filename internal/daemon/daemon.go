@@ -1,0 +1,118 @@
+// Package daemon runs a node as an operating system process: it connects a data directory, the transport and the gateway.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/gateway"
+	"github.com/fenwick-commons/fenwick/internal/node"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/transport/p2p"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+const (
+	// departureLinger keeps the gateway up after a leave, so that a polling client can tell it from a crash.
+	departureLinger = 2 * time.Second
+	// saveTimeout keeps a hung disk from blocking an exit. Nothing acknowledged depends on the saved state.
+	saveTimeout = 5 * time.Second
+)
+
+// Options are the arguments of Run.
+type Options struct {
+	DataDirectory string
+	// NetworkPath and CertificatePath, unless empty, name files to install in DataDirectory.
+	NetworkPath, CertificatePath string
+	LogOutput                    io.Writer
+}
+
+// Run runs the node until ctx is done, a graceful leave has finished or the gateway fails. The node's tasks cannot be
+// cancelled, so the process must exit when Run returns; until then the data directory stays locked.
+func Run(ctx context.Context, options Options) error {
+	directory, err := datadir.Open(options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	lockedDirectory = directory
+	config, tuning, err := datadir.ReadConfig[node.Tuning](directory.GetPath(datadir.ConfigFile))
+	if err != nil {
+		return err
+	}
+	credentials, err := directory.LoadCredentials(options.NetworkPath, options.CertificatePath)
+	if err != nil {
+		return err
+	}
+	bootstrap, err := parseBootstrapPeers(config.Peers.Bootstrap)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(options.LogOutput, &slog.HandlerOptions{Level: config.LogLevel}))
+	startCollectorTuning()
+	if err := startProfiler(config.Debug.PprofListen, logger); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.Gateway.Listen)
+	if err != nil {
+		return fmt.Errorf("gateway.listen: %w", err)
+	}
+	filesystem, err := vfs.NewOS(options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	link, err := startLink(directory, config, credentials, logger)
+	if err != nil {
+		return err
+	}
+	running, err := node.Start(node.Config{
+		Network: credentials.Network, Key: credentials.Key, Certificate: credentials.Certificate,
+		Addresses: link.getAddresses(), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
+	}, node.Environment{Runtime: sched.System{}, FS: filesystem, Transport: link.transport, CheckReachable: link.transport.CheckReachable})
+	if err != nil {
+		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)
+	}
+	link.attachNode(running)
+
+	server := gateway.New(gateway.Config{
+		Node: running, PruneLogDirectory: directory.GetPath(datadir.PruneLogDirectory),
+		Token: config.Gateway.Token, ListenAddress: listener.Addr().String(), Logger: logger,
+	})
+	logger.Info("node started", "position", credentials.Certificate.Position, "gateway", "http://"+listener.Addr().String(),
+		"addresses", p2p.FormatPeer(transport.Peer{PublicKey: credentials.Certificate.PublicKey, Addresses: link.getAddresses()}))
+
+	finished := make(chan error, 2)
+	go func() { finished <- server.Serve(listener) }()
+	go func() {
+		running.WaitDeparted()
+		logger.Info("node has left the network")
+		time.Sleep(departureLinger)
+		finished <- nil
+	}()
+	select {
+	case err = <-finished:
+	case <-ctx.Done():
+		logger.Info("node is stopping", "cause", context.Cause(ctx))
+	}
+	return errors.Join(err, server.Close(), saveState(running))
+}
+
+// lockedDirectory keeps the lock's file reachable, because the garbage collector closes an unreachable one.
+var lockedDirectory *datadir.Directory
+
+func saveState(running *node.Node) error {
+	saved := make(chan error, 1)
+	go func() { saved <- running.SaveState() }()
+	select {
+	case err := <-saved:
+		return err
+	case <-time.After(saveTimeout):
+		return fmt.Errorf("save node state: the disk did not finish within %v", saveTimeout)
+	}
+}

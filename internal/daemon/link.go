@@ -1,0 +1,90 @@
+package daemon
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/node"
+	"github.com/fenwick-commons/fenwick/internal/partition"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/transport/p2p"
+)
+
+// link joins the transport to the node that starts after it: members go to the transport, and addresses to the node.
+type link struct {
+	transport *p2p.Transport
+	// advertised is the configured addresses, which replace the detected ones unless empty.
+	advertised []string
+	node       atomic.Pointer[node.Node]
+	// publishMutex keeps older addresses from overwriting newer ones.
+	publishMutex sync.Mutex
+}
+
+func startLink(directory *datadir.Directory, config datadir.Config, credentials datadir.Credentials, logger *slog.Logger) (*link, error) {
+	l := &link{advertised: config.Peers.Advertise}
+	var err error
+	if l.transport, err = p2p.New(p2p.Config{
+		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen,
+		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
+		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, OnAddressesChanged: func([]string) { l.publishAddresses() },
+		Logger: logger,
+	}); err != nil {
+		return nil, fmt.Errorf("peers.listen: %w", err)
+	}
+	if config.Debug.PartitionFile != "" {
+		filter, err := partition.OpenFilter(directory.GetPath(config.Debug.PartitionFile), credentials.Certificate.PublicKey)
+		if err != nil {
+			return nil, fmt.Errorf("debug.partition_file: %w", err)
+		}
+		l.transport.SetFilter(filter.CheckLink)
+	}
+	return l, nil
+}
+
+func (l *link) getAddresses() []string {
+	if len(l.advertised) > 0 {
+		return l.advertised
+	}
+	return l.transport.GetAddresses()
+}
+
+func (l *link) attachNode(running *node.Node) {
+	l.node.Store(running)
+	l.publishAddresses()
+}
+
+func (l *link) publishAddresses() {
+	l.publishMutex.Lock()
+	defer l.publishMutex.Unlock()
+	if running := l.node.Load(); running != nil && len(l.advertised) == 0 {
+		running.SetAddresses(l.getAddresses())
+	}
+}
+
+func (l *link) listPeers() (peers []transport.Peer) {
+	running := l.node.Load()
+	if running == nil {
+		return nil
+	}
+	for _, member := range running.ListMembers() {
+		if member.State != identity.StateDeparted && member.State != identity.StateRevoked {
+			peers = append(peers, transport.Peer{PublicKey: member.PublicKey, Addresses: member.Addresses})
+		}
+	}
+	return peers
+}
+
+func parseBootstrapPeers(texts []string) ([]transport.Peer, error) {
+	peers := make([]transport.Peer, len(texts))
+	for index, text := range texts {
+		var err error
+		if peers[index], err = p2p.ParsePeer(text); err != nil {
+			return nil, fmt.Errorf("peers.bootstrap: %w", err)
+		}
+	}
+	return peers, nil
+}
