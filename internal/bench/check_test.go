@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// requireError fails unless err contains expected, or is nil if expected is empty.
+func requireError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+}
+
+func TestCheckPlacement(t *testing.T) {
+	positions := placement.SpreadPositions(16)
+	// The node at positions[8], 0x88..., is responsible for the keys from 0x50... to 0xc0....
+	before, first, last, after := record.Key{0x4f}, record.Key{0x51}, record.Key{0xbf}, record.Key{0xc1}
+	expected := newLayout(positions, []record.Entry{{Key: after}, {Key: last}, {Key: first}, {Key: before}})
+	for _, testCase := range []struct {
+		name     string
+		heldKeys []record.Key
+		expected string
+	}{
+		{"exact", []record.Key{first, last}, ""},
+		{"unacknowledged record in range", []record.Key{first, {0x80}, last}, ""},
+		{"missing replica", []record.Key{first, {0x80}}, "1 missing replicas, such as bf00"},
+		{"surplus replicas", []record.Key{before, first, last, after}, "2 surplus replicas, such as 4f00"},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			requireError(t, expected.checkPlacement(positions[8], testCase.heldKeys), testCase.expected)
+		})
+	}
+}
+
+func TestCheckDeletionsLogged(t *testing.T) {
+	storedKeys := []record.Key{{3}, {1}, {2}}
+	requireError(t, checkDeletionsLogged(slices.Clone(storedKeys), []record.Key{{2}}, []record.Key{{1}, {3}}), "")
+	requireError(t, checkDeletionsLogged(storedKeys, []record.Key{{2}}, []record.Key{{1}}), "1 copies vanished without a log entry, such as 0300")
+}
+
+func TestSpaceCheckCountsBlocksAndNotLengths(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "segment")
+	for _, testCase := range []struct {
+		writtenBytes int
+		expected     string
+	}{{1 << 20, ""}, {16 << 20, "space not reclaimed"}} {
+		writeError := errors.Join(os.WriteFile(path, bytes.Repeat([]byte{1}, testCase.writtenBytes), 0o600), os.Truncate(path, 64<<20))
+		allocatedBytes, err := measureAllocatedBytes(directory)
+		requireError(t, errors.Join(writeError, err), "")
+		requireError(t, checkAllocatedBytes(allocatedBytes, 256, 1<<20), testCase.expected)
+	}
+}
+
+func TestReportOfVoidRun(t *testing.T) {
+	report := &Report{Benchmark: "reclaim", Seed: 7}
+	report.AddHeadline("time_to_reclaim_seconds", 1.5)
+	report.Add("upload_p99_ms", 50)
+	report.Add("read_p99_ms", math.Inf(1))
+	report.checkLatency("upload_p99_ms", 50)
+	report.checkLatency("read_p99_ms", 50)
+	var output strings.Builder
+	requireError(t, errors.Join(report.WriteText(&output), report.WriteJSON(&output, map[string]string{"nodes": "32"})), "")
+	const expected = `benchmark reclaim
+seed 7
+upload_p99_ms 50
+read_p99_ms +Inf
+violation latency bound exceeded: read_p99_ms is +Inf, expected at most 50
+time_to_reclaim_seconds 1.500
+valid false
+{"benchmark":"reclaim","seed":"7","parameters":{"nodes":"32"},"figures":{"read_p99_ms":null,"time_to_reclaim_seconds":1.5,"upload_p99_ms":50},` +
+		`"violations":["latency bound exceeded: read_p99_ms is +Inf, expected at most 50"],"valid":false}
+`
+	if output.String() != expected {
+		t.Errorf("output is\n%s\nexpected\n%s", &output, expected)
+	}
+}
+
+func TestBlockedRangeHasFiveProversAndSurplus(t *testing.T) {
+	for _, sizes := range [][2]int{{32, 16}, {12, 6}, {8, 4}} {
+		var nodes []*node
+		for _, position := range placement.SpreadPositions(sizes[0]) {
+			nodes = append(nodes, &node{position: position})
+		}
+		blocked, err := planBlockedRange(nodes, sizes[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if blocked.firstRange.First != (record.Key{}) || !blocked.keys.Covers(blocked.firstRange) {
+			t.Errorf("%v: first range %v must start at key zero and lie within the blocked keys %v", sizes, blocked.firstRange, blocked.keys)
+		}
+		oldRing := placement.NewRingOf(listPositions(nodes))
+		for _, ring := range []*placement.Ring{oldRing, blocked.finalRing} {
+			for cell := range ring.SplitCells(blocked.keys) {
+				if !cell.Group.Contains(blocked.paused[0].position) || !cell.Group.Contains(blocked.paused[1].position) {
+					t.Errorf("%v: the group of %v lacks a paused node", sizes, cell.Range)
+				}
+			}
+		}
+		if slices.Equal(oldRing.FindGroup(record.Key{}), blocked.finalRing.FindGroup(record.Key{})) {
+			t.Errorf("%v: the wave displaces no holder of key zero", sizes)
+		}
+	}
+}

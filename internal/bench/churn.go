@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+)
+
+// MaxChurnReadMilliseconds bounds read p99 under churn.
+const MaxChurnReadMilliseconds = 100
+
+// Churn runs a wide cluster under continuous departures, joins and pauses.
+type Churn struct {
+	NodeCount, RecordCount int
+	Rates                  Rates
+	// Hour is the network's time scale, and Duration the real time for which faults go on.
+	Hour, Duration time.Duration
+	// ChurnFraction of the nodes depart in each scaled hour, and as many join or return. PausedFraction are paused at any time.
+	ChurnFraction, PausedFraction float64
+	// IdleDuration, unless zero, is the length of the two idle measurements: before and after the records are uploaded.
+	IdleDuration time.Duration
+}
+
+// Validate implements Benchmark.
+func (b Churn) Validate() error {
+	err := errors.Join(checkAtLeast("nodes", b.NodeCount, placement.GroupSize+2), checkAtLeast("records", b.RecordCount, 1),
+		checkAtLeast("hour", b.Hour, time.Second), checkAtLeast("duration", b.Duration, time.Millisecond))
+	if !(b.ChurnFraction >= 0 && b.PausedFraction >= 0 && b.ChurnFraction+b.PausedFraction <= 0.5) {
+		err = errors.Join(err, fmt.Errorf("--churn is %v and --paused is %v, expected fractions that sum to at most 0.5", b.ChurnFraction, b.PausedFraction))
+	}
+	return err
+}
+
+func (b Churn) run(ctx context.Context, s *session) error {
+	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour}, func(c *cluster) error {
+		s.report.Add("start_seconds", time.Since(s.startedAt).Seconds())
+		if err := b.measureIdle(ctx, c, "idle_empty_"); err != nil {
+			return err
+		}
+		if err := s.preloadMixed(ctx, b.RecordCount); err != nil {
+			return err
+		}
+		if err := c.waitUntilSteady(ctx); err != nil {
+			return err
+		}
+		if err := b.measureIdle(ctx, c, "idle_"); err != nil {
+			return err
+		}
+		foreground := s.newMixedTraffic(b.Rates)
+		var lastFaultAt time.Time
+		_, _, err := s.runTraffic(ctx, "", foreground, func() error {
+			_, err := c.measureUsage(ctx, "", func() error {
+				err := b.runFaults(ctx, c)
+				lastFaultAt = time.Now()
+				return err
+			})
+			return err
+		})
+		s.report.promote("read_p99_ms", "upload_per_second", "upload_p99_ms", "node_cores_used")
+		s.report.checkLatency("read_p99_ms", MaxChurnReadMilliseconds)
+		if err != nil {
+			return err
+		}
+		_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
+			nodes := c.listRunning()
+			_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronized, requireMemberCount(len(nodes)), checkReclaimed))
+			if err == nil {
+				s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
+			}
+			return err
+		})
+		return err
+	})
+}
+
+// runFaults injects faults for Duration, and reports the highest surplus of each scaled hour. It returns with no node paused or due to return.
+func (b Churn) runFaults(ctx context.Context, c *cluster) error {
+	s := c.session
+	injector := startFaults(ctx, c, b)
+	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
+	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
+	for startedAt := time.Now(); time.Since(startedAt) < b.Duration; {
+		hourIndex := min(int(time.Since(startedAt)/b.Hour), len(peakCounts)-1)
+		if sleep(injector.ctx, min(b.Hour/12, b.Duration-time.Since(startedAt))) != nil {
+			break
+		}
+		// A node that is paused or killed meanwhile does not answer, and is left out of the sample.
+		sampleContext, cancel := context.WithTimeout(ctx, time.Second)
+		statuses, _ := getStatuses(sampleContext, c.listRunning())
+		cancel()
+		for _, status := range statuses {
+			prunedCounts[status.Position] = status.PrunedCount
+		}
+		surplusCount := sumActivity(nil, statuses).surplusCount
+		peakCounts[hourIndex] = max(peakCounts[hourIndex], surplusCount)
+		s.printProgress("scaled hour %d: %d nodes running, %.0f surplus records", hourIndex+1, len(statuses), surplusCount)
+	}
+	err := injector.stopFaults()
+	for index, peakCount := range peakCounts {
+		s.report.Add(fmt.Sprintf("hour_%d_peak_surplus_count", index+1), peakCount)
+	}
+	var deletionCount int64
+	for _, count := range prunedCounts {
+		deletionCount += count
+	}
+	s.report.Add("departure_count", float64(injector.departureCount.Load()))
+	s.report.Add("pause_count", float64(injector.pauseCount.Load()))
+	s.report.AddHeadline("deletion_count", float64(deletionCount))
+	return err
+}
+
+// measureIdle reports the mean cost of a node while no client and no fault disturbs the cluster.
+func (b Churn) measureIdle(ctx context.Context, c *cluster, prefix string) error {
+	if b.IdleDuration <= 0 {
+		return nil
+	}
+	s, nodes := c.session, c.listRunning()
+	s.printProgress("measuring idle nodes for %v", b.IdleDuration)
+	startedAt := time.Now()
+	initialStatuses, initialError := getStatuses(ctx, nodes)
+	usage, usageError := c.measureUsage(ctx, prefix, func() error { return sleep(ctx, b.IdleDuration) })
+	finalStatuses, finalError := getStatuses(ctx, nodes)
+	nodeCount, seconds := float64(len(nodes)), time.Since(startedAt).Seconds()
+	var resident, proportional, maxProportional float64
+	memoryError := visitNodes(nodes, 1, func(_ int, current *node) error {
+		memory, err := readMemoryUsage(current.pid)
+		resident, proportional, maxProportional = resident+memory.resident, proportional+memory.proportional, max(maxProportional, memory.proportional)
+		return err
+	})
+	if err := errors.Join(initialError, usageError, finalError, memoryError); err != nil {
+		return err
+	}
+	s.report.Add(prefix+"rss_mib", resident/nodeCount)
+	s.report.Add(prefix+"max_pss_mib", maxProportional)
+	s.report.AddHeadline(prefix+"pss_mib", proportional/nodeCount)
+	s.report.AddHeadline(prefix+"core_percent", 100*usage.CPUSeconds/b.IdleDuration.Seconds()/nodeCount)
+	s.report.AddHeadline(prefix+"sent_bytes_per_second", sumActivity(initialStatuses, finalStatuses).sentBytes/seconds/nodeCount)
+	return nil
+}

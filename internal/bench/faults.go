@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Lengths of faults in scaled minutes. A pause ends before the departure timeout of 10, and an absence outlasts it.
+const (
+	minPauseMinutes, maxPauseMinutes     = 1, 8
+	minAbsenceMinutes, maxAbsenceMinutes = 15, 45
+	// readyPollInterval is how often a node that is joining or catching up is asked whether it votes.
+	readyPollInterval = 200 * time.Millisecond
+)
+
+// faultInjector kills, replaces, restarts and pauses random nodes.
+type faultInjector struct {
+	cluster *cluster
+	sizes   Churn
+	// ctx ends when faults must stop. Undoing a fault uses runContext, which lasts longer.
+	ctx, runContext context.Context
+	cancel          context.CancelFunc
+	tasks           *errgroup.Group
+
+	departureCount, pauseCount atomic.Int64
+
+	mutex  sync.Mutex // protects the fields below
+	random *rand.Rand
+	// candidates are the nodes that vote and that no fault affects. They are also the entry nodes.
+	candidates []*node
+}
+
+func startFaults(ctx context.Context, c *cluster, sizes Churn) *faultInjector {
+	injector := &faultInjector{cluster: c, sizes: sizes, runContext: ctx, candidates: c.listRunning(), random: rand.New(rand.NewPCG(c.session.options.Seed, 0))}
+	ctx, injector.cancel = context.WithCancel(ctx)
+	injector.tasks, injector.ctx = errgroup.WithContext(ctx)
+	for range int(math.Round(sizes.PausedFraction * float64(sizes.NodeCount))) {
+		injector.tasks.Go(injector.repeatPauses)
+	}
+	if sizes.ChurnFraction > 0 {
+		injector.tasks.Go(injector.repeatDepartures)
+	}
+	return injector
+}
+
+// stopFaults resumes the paused nodes, and restarts those that are due to return.
+func (f *faultInjector) stopFaults() error {
+	f.cancel()
+	return f.tasks.Wait()
+}
+
+// takeCandidate returns a random candidate and a random duration of the given scaled minutes, or nil once faults must stop.
+// It leaves one candidate as an entry node.
+func (f *faultInjector) takeCandidate(minMinutes, maxMinutes float64) (victim *node, duration time.Duration) {
+	for delay := time.Duration(0); victim == nil && sleep(f.ctx, delay) == nil && f.ctx.Err() == nil; delay = readyPollInterval {
+		f.mutex.Lock()
+		if len(f.candidates) > 1 {
+			index := f.random.IntN(len(f.candidates))
+			victim = f.candidates[index]
+			duration = time.Duration((minMinutes + (maxMinutes-minMinutes)*f.random.Float64()) * float64(f.sizes.Hour) / 60)
+			f.candidates = slices.Delete(f.candidates, index, index+1)
+		}
+		f.mutex.Unlock()
+	}
+	return victim, duration
+}
+
+// admitWhenVoting makes current a candidate and an entry node once it votes, as a load balancer that watches /readyz would.
+func (f *faultInjector) admitWhenVoting(current *node) {
+	f.tasks.Go(func() error {
+		for current.client.CheckReady(f.ctx) != nil {
+			if sleep(f.ctx, readyPollInterval) != nil {
+				return nil
+			}
+		}
+		f.cluster.session.addEntries(current)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.candidates = append(f.candidates, current)
+		return nil
+	})
+}
+
+// repeatPauses keeps one node paused at all times, a different one for each pause.
+func (f *faultInjector) repeatPauses() error {
+	for {
+		victim, duration := f.takeCandidate(minPauseMinutes, maxPauseMinutes)
+		if victim == nil {
+			return nil
+		}
+		if err := f.cluster.pauseNodes(victim); err != nil {
+			return err
+		}
+		f.pauseCount.Add(1)
+		_ = sleep(f.ctx, duration) // the end of the faults ends the pause too
+		if err := f.cluster.resumeNodes(victim); err != nil {
+			return err
+		}
+		f.admitWhenVoting(victim)
+	}
+}
+
+// repeatDepartures kills nodes at even intervals. They alternate between being replaced at once by a newcomer, and returning later.
+func (f *faultInjector) repeatDepartures() error {
+	interval := time.Duration(float64(f.sizes.Hour) / (f.sizes.ChurnFraction * float64(f.sizes.NodeCount)))
+	for startedAt := time.Now(); sleep(f.ctx, time.Until(startedAt.Add(time.Duration(f.departureCount.Load())*interval))) == nil; {
+		victim, absence := f.takeCandidate(minAbsenceMinutes, maxAbsenceMinutes)
+		if victim == nil {
+			break
+		}
+		isReturning := f.departureCount.Add(1)%2 == 0
+		f.tasks.Go(func() error {
+			if err := f.cluster.killNodes(victim); err != nil {
+				return err
+			}
+			if isReturning {
+				_ = sleep(f.ctx, absence) // the end of the faults ends the absence too
+				err := f.cluster.restartNodes(f.runContext, victim)
+				f.admitWhenVoting(victim)
+				return err
+			}
+			newcomers, err := f.cluster.addNodes(f.runContext, nil)
+			if err == nil {
+				f.admitWhenVoting(newcomers[0])
+			}
+			return err
+		})
+	}
+	return nil
+}

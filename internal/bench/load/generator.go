@@ -1,0 +1,74 @@
+// Package load generates records, sends timed requests to a list of gateways, and remembers what was acknowledged.
+// It knows nothing about the deployment behind the gateways.
+package load
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// MeanMixedSize is the approximate mean of DrawMixedSize in bytes.
+const MeanMixedSize = 4500
+
+// SizeDistribution draws a record size in bytes.
+type SizeDistribution func(random *rand.Rand) int
+
+// NewFixedSize returns the distribution that always draws size.
+func NewFixedSize(size int) SizeDistribution { return func(*rand.Rand) int { return size } }
+
+// DrawMixedSize is lognormal with median 2 KiB and sigma 1, and at least 1 KiB,
+// except that 0.1% of sizes are log-uniform from 64 KiB to 4 MiB.
+func DrawMixedSize(random *rand.Rand) int {
+	if random.Float64() < 0.001 {
+		return int((64 << 10) * math.Pow(record.MaxSize/(64<<10), random.Float64()))
+	}
+	return int(min(max(2048*math.Exp(random.NormFloat64()), 1024), record.MaxSize))
+}
+
+// Generator derives distinct, incompressible records from a seed. It is safe for concurrent use.
+type Generator struct {
+	seed   uint64
+	block  cipher.Block
+	serial atomic.Uint64
+}
+
+// NewGenerator returns a generator whose sequence of records depends only on seed.
+func NewGenerator(seed uint64) *Generator {
+	key := sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed))
+	block, err := aes.NewCipher(key[:16])
+	if err != nil {
+		panic(err) // 16 bytes is a valid key length
+	}
+	return &Generator{seed: seed, block: block}
+}
+
+// GenerateRecord returns the next record, reusing the capacity of buffer.
+func (g *Generator) GenerateRecord(sizes SizeDistribution, buffer []byte) record.Record {
+	serial := g.serial.Add(1)
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[:], serial)
+	size := sizes(rand.New(rand.NewPCG(g.seed, serial*0x9e3779b97f4a7c15)))
+	data := slices.Grow(buffer[:0], size)[:size]
+	clear(data)
+	cipher.NewCTR(g.block, counter[:]).XORKeyStream(data, data)
+	return record.New(data)
+}
+
+// GenerateRecordIn returns the next record whose key is in keys. The cost is inversely proportional to the width of keys.
+func (g *Generator) GenerateRecordIn(keys record.RangeSet, sizes SizeDistribution, buffer []byte) record.Record {
+	for {
+		item := g.GenerateRecord(sizes, buffer)
+		if keys.Contains(item.Key) {
+			return item
+		}
+		buffer = item.Data
+	}
+}

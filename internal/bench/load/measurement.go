@@ -1,0 +1,89 @@
+package load
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Measurement holds the outcome of every request of one loop. Read it only after the loop has returned.
+type Measurement struct {
+	// Elapsed runs from the start of the loop to the end of its last request.
+	Elapsed    time.Duration
+	ErrorCount int
+	FirstError error
+
+	mutex   sync.Mutex
+	samples []sample
+}
+
+// sample describes one request in milliseconds. A failed request has infinite latency.
+type sample struct {
+	scheduledAt float32 // from the start of the loop
+	startDelay  float32 // from the scheduled to the actual start
+	latency     float32 // from the scheduled start
+}
+
+func toMilliseconds(duration time.Duration) float32 { return float32(duration.Seconds() * 1000) }
+
+func (m *Measurement) addSample(scheduledAt, startDelay, latency time.Duration, err error) {
+	added := sample{toMilliseconds(scheduledAt), toMilliseconds(startDelay), toMilliseconds(latency)}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err != nil {
+		added.latency = float32(math.Inf(1))
+		if m.ErrorCount++; m.FirstError == nil {
+			m.FirstError = err
+		}
+	}
+	m.samples = append(m.samples, added)
+}
+
+// GetRequestCount returns the number of requests, failed ones included.
+func (m *Measurement) GetRequestCount() int { return len(m.samples) }
+
+// ComputeRate returns the successful requests per second.
+func (m *Measurement) ComputeRate() float64 {
+	return float64(len(m.samples)-m.ErrorCount) / m.Elapsed.Seconds()
+}
+
+// ComputeLatency returns the given quantile of the latencies in milliseconds.
+func (m *Measurement) ComputeLatency(quantile float64) float64 {
+	return computeQuantile(m.samples, quantile, getLatency)
+}
+
+// ComputeStartDelay returns the given quantile of the load generator's own lateness in milliseconds, which latencies include.
+func (m *Measurement) ComputeStartDelay(quantile float64) float64 {
+	return computeQuantile(m.samples, quantile, func(request sample) float32 { return request.startDelay })
+}
+
+// ComputeWorstLatency splits the schedule into equal intervals, each at least window long unless the
+// whole schedule is shorter, and returns the highest value that the quantile has in any of them.
+func (m *Measurement) ComputeWorstLatency(quantile float64, window time.Duration) (worst float64) {
+	end := computeQuantile(m.samples, 1, func(request sample) float32 { return request.scheduledAt }) + 1
+	intervals := make([][]sample, max(1, int(end/float64(toMilliseconds(window)))))
+	for _, request := range m.samples {
+		index := int(float64(request.scheduledAt) / end * float64(len(intervals)))
+		intervals[index] = append(intervals[index], request)
+	}
+	for _, interval := range intervals {
+		worst = max(worst, computeQuantile(interval, quantile, getLatency))
+	}
+	return worst
+}
+
+func getLatency(request sample) float32 { return request.latency }
+
+// computeQuantile uses the nearest-rank method, and returns 0 for no samples.
+func computeQuantile(samples []sample, quantile float64, getValue func(sample) float32) float64 {
+	if len(samples) == 0 {
+		return 0
+	}
+	values := make([]float32, len(samples))
+	for index, request := range samples {
+		values[index] = getValue(request)
+	}
+	slices.Sort(values)
+	return float64(values[max(1, int(math.Ceil(quantile*float64(len(values)))))-1])
+}

@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// Bounds on read p99 during a wave: at most the first, and at most the larger of the second and twice the p99 without a wave.
+const (
+	maxWaveReadMilliseconds     = 50
+	grantedWaveReadMilliseconds = 10
+)
+
+// WaveSizes are the sizes that Reclaim and Starvation share.
+type WaveSizes struct {
+	NodeCount, NewcomerCount, RecordCount int
+	Rates                                 Rates
+	Hour                                  time.Duration
+	// BaselineDuration is how long the load runs by itself before the wave.
+	BaselineDuration time.Duration
+}
+
+// Validate implements Benchmark.
+func (w WaveSizes) Validate() error {
+	return errors.Join(checkAtLeast("nodes", w.NodeCount, placement.GroupSize), checkAtLeast("newcomers", w.NewcomerCount, 1),
+		checkAtLeast("records", w.RecordCount, 1), checkAtLeast("baseline", w.BaselineDuration, time.Millisecond))
+}
+
+// Reclaim measures the time from the start of a join wave until every running node has returned its last surplus byte.
+type Reclaim struct {
+	WaveSizes
+	PausedCount int
+}
+
+// Validate implements Benchmark.
+func (r Reclaim) Validate() error {
+	if limit := min(r.NodeCount/placement.GroupSize, r.NodeCount-placement.GroupSize); r.PausedCount > max(0, limit) {
+		return fmt.Errorf("--paused is %d, expected at most %d: paused nodes share no group, and --nodes is %d", r.PausedCount, limit, r.NodeCount)
+	}
+	return errors.Join(r.WaveSizes.Validate(), checkAtLeast("paused", r.PausedCount, 0))
+}
+
+func (r Reclaim) run(ctx context.Context, s *session) error {
+	var measured *localWave
+	err := s.runOnCluster(ctx, clusterOptions{nodeCount: r.NodeCount, hour: r.Hour}, func(c *cluster) (err error) {
+		if err := s.preloadMixed(ctx, r.RecordCount); err != nil {
+			return err
+		}
+		// Nodes that are at least GroupSize apart in ring order share no group, and joins only separate them further.
+		ordered := slices.SortedFunc(slices.Values(c.listRunning()), func(a, b *node) int { return a.position.Compare(b.position) })
+		var paused []*node
+		for index := range r.PausedCount {
+			paused = append(paused, ordered[index*r.NodeCount/r.PausedCount])
+		}
+		measured, err = c.measureWave(ctx, r.WaveSizes, paused, checkReclaimed)
+		return err
+	})
+	return errors.Join(err, s.reportRoofline(ctx, measured))
+}
+
+// localWave is a wave on a cluster, with the least work that it requires.
+type localWave struct {
+	wave
+	handoffBytes, surplusBytes float64
+}
+
+// measureWave pauses nodes, measures the load by itself, and then under the same load adds the newcomers.
+func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, paused []*node, isReclaimed condition) (*localWave, error) {
+	s := c.session
+	if err := c.waitUntilSteady(ctx); err != nil {
+		return nil, err
+	}
+	oldPositions := listPositions(c.listRunning())
+	newPositions := chooseNewcomerPositions(oldPositions, sizes.NewcomerCount)
+	if err := c.pauseNodes(paused...); err != nil {
+		return nil, err
+	}
+	foreground := s.newMixedTraffic(sizes.Rates)
+	s.printProgress("measuring the load without a wave, with %d nodes paused", len(paused))
+	if _, _, err := s.runTraffic(ctx, "baseline_", foreground, func() error { return sleep(ctx, sizes.BaselineDuration) }); err != nil {
+		return nil, err
+	}
+	measured := &localWave{wave: wave{
+		oldNodes: c.listRunning(), memberCount: sizes.NodeCount + sizes.NewcomerCount, isReclaimed: isReclaimed,
+		startNewcomers: c.newWaveStarter(ctx, newPositions),
+	}}
+	measured.computeLeastWork(oldPositions, newPositions, s.workload.Ledger.ListEntries())
+	_, _, err := s.runTraffic(ctx, "", foreground, func() error {
+		usage, err := c.measureUsage(ctx, "", func() error { return s.runWave(ctx, &measured.wave) })
+		if err == nil {
+			s.report.AddHeadline("deletions_per_cpu_second", measured.activity.prunedCount/usage.CPUSeconds)
+			s.report.AddViolation(c.checkSpaceReturned(ctx, measured.oldNodes))
+		}
+		return err
+	})
+	s.report.promote("baseline_read_p99_ms", "read_p99_ms")
+	s.report.checkLatency("read_p99_ms", min(maxWaveReadMilliseconds, max(grantedWaveReadMilliseconds, 2*s.report.GetFigure("baseline_read_p99_ms"))))
+	if err != nil {
+		return nil, err
+	}
+	return measured, nil
+}
+
+// computeLeastWork derives the bytes to hand off and to free from the placement rule, not from the nodes' counters.
+func (w *localWave) computeLeastWork(oldPositions, newPositions []placement.Position, entries []record.Entry) {
+	before, after := newLayout(oldPositions, entries), newLayout(slices.Concat(oldPositions, newPositions), entries)
+	for _, position := range newPositions {
+		w.handoffBytes += float64(after.sumBytes(position))
+	}
+	for _, old := range w.oldNodes {
+		w.surplusBytes += float64(before.sumBytes(old.position) - after.sumBytes(old.position))
+	}
+}
+
+// reportRoofline does nothing if the wave did not complete. The nodes must have stopped.
+func (s *session) reportRoofline(ctx context.Context, measured *localWave) error {
+	if measured == nil || ctx.Err() != nil {
+		return nil
+	}
+	limits, err := s.measureHardware()
+	if err != nil {
+		return err
+	}
+	diskSeconds, cpuSeconds := limits.computeReclaimSeconds(measured.handoffBytes, measured.surplusBytes)
+	s.report.Add("required_handoff_mb", measured.handoffBytes/1e6)
+	s.report.Add("disk_roofline_seconds", diskSeconds)
+	s.report.Add("cpu_roofline_seconds", cpuSeconds)
+	s.report.AddHeadline("roofline_seconds", max(diskSeconds, cpuSeconds))
+	s.report.AddHeadline("roofline_ratio", measured.totalSeconds/max(diskSeconds, cpuSeconds))
+	return nil
+}

@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/bench/load"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// Starvation is Reclaim with additional records that are the oldest, come first in key order, and cannot be proved
+// because two members of their group are paused.
+type Starvation struct {
+	WaveSizes
+	UnprovableCount int
+}
+
+// Validate implements Benchmark.
+func (b Starvation) Validate() error {
+	return errors.Join(b.WaveSizes.Validate(), checkAtLeast("unprovable", b.UnprovableCount, 1))
+}
+
+func (b Starvation) run(ctx context.Context, s *session) error {
+	var measured *localWave
+	err := s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour}, func(c *cluster) error {
+		blocked, err := planBlockedRange(c.listRunning(), b.NewcomerCount)
+		if err != nil {
+			return err
+		}
+		if err := s.preload(ctx, b.UnprovableCount, load.MeanMixedSize, load.DrawMixedSize, record.RangeSet{blocked.firstRange}); err != nil {
+			return err
+		}
+		if err := s.preloadMixed(ctx, b.RecordCount); err != nil {
+			return err
+		}
+		if measured, err = c.measureWave(ctx, b.WaveSizes, blocked.paused, blocked.requireProvableReclaimed(ctx)); err != nil {
+			return err
+		}
+		s.report.Add("unprovable_copy_count", sumActivity(nil, measured.finalStatuses).surplusCount)
+		s.report.AddViolation(blocked.checkRetained(ctx, measured.oldNodes, &s.workload.Ledger))
+		resumedAt := time.Now()
+		if err := c.resumeNodes(blocked.paused...); err != nil {
+			return err
+		}
+		if _, err := s.waitUntil(ctx, "the unprovable surplus is reclaimed", measured.nodes, checkReclaimed); err != nil {
+			return err
+		}
+		s.report.AddHeadline("unblocked_reclaim_seconds", time.Since(resumedAt).Seconds())
+		s.report.Add("scaled_minute_seconds", b.Hour.Seconds()/60)
+		return nil
+	})
+	return errors.Join(err, s.reportRoofline(ctx, measured))
+}
+
+// blockedRange is the keys whose group contains both paused nodes before, during and after the wave.
+// Only 5 members can give a proof for them.
+type blockedRange struct {
+	paused []*node
+	keys   record.RangeSet
+	// firstRange is the cell that starts at key zero. The wave displaces at least one of its holders.
+	firstRange record.Range
+	finalRing  *placement.Ring
+}
+
+// planBlockedRange chooses the two old members of key zero's final group that share the fewest cells.
+func planBlockedRange(oldNodes []*node, newcomerCount int) (*blockedRange, error) {
+	oldPositions := listPositions(oldNodes)
+	ring := placement.NewRingOf(slices.Concat(oldPositions, chooseNewcomerPositions(oldPositions, newcomerCount)))
+	cell := ring.FindCell(record.FullRange)
+	members := slices.DeleteFunc(slices.Clone(oldNodes), func(old *node) bool { return !cell.Group.Contains(old.position) })
+	if len(members) < 2 || len(members) == placement.GroupSize {
+		return nil, fmt.Errorf("with --nodes %d and --newcomers %d the first cell has %d old members, expected 2 to %d",
+			len(oldNodes), newcomerCount, len(members), placement.GroupSize-1)
+	}
+	// The group is an arc around zero, so the signed value of the first byte onwards orders it from one end to the other.
+	slices.SortFunc(members, func(a, b *node) int {
+		first, second := a.position, b.position
+		first[0], second[0] = first[0]^0x80, second[0]^0x80
+		return first.Compare(second)
+	})
+	first, last := members[0], members[len(members)-1]
+	keys := ring.FindResponsibility(first.position).Intersect(ring.FindResponsibility(last.position))
+	return &blockedRange{paused: []*node{first, last}, keys: keys, firstRange: cell.Range, finalRing: ring}, nil
+}
+
+// findBlockedSurplus returns the blocked keys that are outside the final responsibility of current.
+func (b *blockedRange) findBlockedSurplus(current *node) record.RangeSet {
+	return b.keys.Subtract(b.finalRing.FindResponsibility(current.position))
+}
+
+// requireProvableReclaimed returns the condition that a node's only surplus is in the blocked range.
+func (b *blockedRange) requireProvableReclaimed(ctx context.Context) condition {
+	type listing struct {
+		blockedCount int64
+		expiresAt    time.Time
+	}
+	var listings sync.Map // by *node. Listing keys is expensive, and the count changes only by a write that was in flight.
+	return func(current *node, status api.Status) error {
+		if status.SurplusCount == 0 {
+			return checkSurplus(status, 0)
+		}
+		cached, _ := listings.LoadOrStore(current, &listing{})
+		latest := cached.(*listing)
+		if time.Now().After(latest.expiresAt) {
+			*latest = listing{expiresAt: time.Now().Add(2 * time.Second)}
+			surplus := b.findBlockedSurplus(current)
+			if err := current.client.VisitLocalKeys(ctx, func(key record.Key) error {
+				if surplus.Contains(key) {
+					latest.blockedCount++
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
+		return checkSurplus(status, latest.blockedCount)
+	}
+}
+
+// checkRetained requires that the blocked range has surplus, and that none of it was deleted.
+func (b *blockedRange) checkRetained(ctx context.Context, oldNodes []*node, ledger *load.Ledger) error {
+	retainedCount := 0
+	err := visitNodes(oldNodes, 1, func(_ int, current *node) error {
+		surplus := b.findBlockedSurplus(current)
+		storedKeys := slices.DeleteFunc(ledger.ListCopies(current.position), func(key record.Key) bool { return !surplus.Contains(key) })
+		heldKeys, err := current.client.ListLocalKeys(ctx)
+		if err != nil {
+			return err
+		}
+		retainedCount += len(storedKeys)
+		return describeKeys("copies deleted with only 5 provers", slices.DeleteFunc(storedKeys, func(key record.Key) bool { return containsKey(heldKeys, key) }))
+	})
+	if retainedCount == 0 {
+		return errors.Join(err, errors.New("the blocked range has no surplus"))
+	}
+	return err
+}

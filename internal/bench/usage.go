@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// ProcessUsage is what processes have consumed since they started, as the kernel counts it.
+type ProcessUsage struct {
+	CPUSeconds       float64
+	DiskReadBytes    float64
+	DiskWrittenBytes float64
+}
+
+// add returns u plus factor times other.
+func (u ProcessUsage) add(other ProcessUsage, factor float64) ProcessUsage {
+	return ProcessUsage{u.CPUSeconds + factor*other.CPUSeconds, u.DiskReadBytes + factor*other.DiskReadBytes, u.DiskWrittenBytes + factor*other.DiskWrittenBytes}
+}
+
+// ReadProcessUsage sums the usage of the processes with pids. It needs Linux's /proc.
+func ReadProcessUsage(pids []int) (total ProcessUsage, err error) {
+	for _, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return total, err
+		}
+		statistics, statisticsError := process.Stat()
+		transfers, transfersError := process.IO()
+		if err := errors.Join(statisticsError, transfersError); err != nil {
+			return total, err
+		}
+		total = total.add(ProcessUsage{statistics.CPUTime(), float64(transfers.ReadBytes), float64(transfers.WriteBytes)}, 1)
+	}
+	return total, nil
+}
+
+// memoryUsage is in MiB. The proportional size divides shared pages, such as the executable's, among the processes that map them.
+type memoryUsage struct{ resident, peakResident, proportional float64 }
+
+func readMemoryUsage(pid int) (memoryUsage, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return memoryUsage{}, err
+	}
+	status, statusError := process.NewStatus()
+	mappings, mappingsError := process.ProcSMapsRollup()
+	return memoryUsage{toMebibytes(status.VmRSS), toMebibytes(status.VmHWM), toMebibytes(mappings.Pss)}, errors.Join(statusError, mappingsError)
+}
+
+func toMebibytes[Integer int64 | uint64](byteCount Integer) float64 {
+	return float64(byteCount) / (1 << 20)
+}
+
+func getOwnCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+// walkFiles visits the regular files under directory, and tolerates files that a running node removes meanwhile.
+func walkFiles(directory string, visit func(path string, information fs.FileInfo) error) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		information, err := entry.Info()
+		if err == nil {
+			err = visit(path, information)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// measureAllocatedBytes returns the size of the blocks that the files under directory occupy.
+func measureAllocatedBytes(directory string) (allocatedBytes int64, err error) {
+	err = walkFiles(directory, func(_ string, information fs.FileInfo) error {
+		allocatedBytes += information.Sys().(*syscall.Stat_t).Blocks * 512
+		return nil
+	})
+	return allocatedBytes, err
+}
+
+// checkProcess returns an error if the process with pid has exited.
+func checkProcess(pid int) error {
+	process, err := procfs.NewProc(pid)
+	if err == nil {
+		if statistics, err := process.Stat(); err == nil && statistics.State != "Z" {
+			return nil
+		}
+	}
+	return fmt.Errorf("process %d has exited", pid)
+}
