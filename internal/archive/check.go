@@ -77,6 +77,31 @@ func quoteUnprintable(name string) string {
 	return strconv.Quote(name)
 }
 
+// checkCopies asks again for the keys without an answer while their number falls, because a gateway limits the time of
+// a request, and large records on a slow link may not fit in one.
+func checkCopies(ctx context.Context, gateway *client.Client, keys []client.Key) ([]client.CopyCheck, error) {
+	checks, err := gateway.CheckCopies(ctx, keys)
+	var unansweredKeys []client.Key
+	for _, check := range checks {
+		if check.Error != "" {
+			unansweredKeys = append(unansweredKeys, check.Key)
+		}
+	}
+	if len(unansweredKeys) == 0 || len(unansweredKeys) == len(keys) {
+		return checks, err
+	}
+	repeated, err := checkCopies(ctx, gateway, unansweredKeys)
+	if err != nil {
+		return nil, err
+	}
+	for index := range checks {
+		if checks[index].Error != "" {
+			checks[index], repeated = repeated[0], repeated[1:]
+		}
+	}
+	return checks, nil
+}
+
 // Check prints the number of freshly proved copies of each record in the manifest at path, in the manifest's order.
 // It returns an error unless every record has options.MinCopies.
 func Check(ctx context.Context, gateway *client.Client, console Console, path string, options CheckOptions) error {
@@ -93,7 +118,7 @@ func Check(ctx context.Context, gateway *client.Client, console Console, path st
 		pendingKeys, pendingNames = nil, nil
 		var checks []client.CopyCheck
 		return pipeline.submit(func(ctx context.Context) (err error) {
-			checks, err = gateway.CheckCopies(ctx, keys)
+			checks, err = checkCopies(ctx, gateway, keys)
 			return err
 		}, func() error {
 			for index, check := range checks {

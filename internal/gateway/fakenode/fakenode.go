@@ -1,0 +1,152 @@
+// Package fakenode is an in-memory api.Node for tests of the gateway and its clients.
+package fakenode
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// Node stores each record with a number of copies. Set the exported fields before the first request.
+type Node struct {
+	Status  api.Status
+	Members []api.Member
+	// BeforeWrite and BeforeRead, if set, may block, and fail the call by returning an error.
+	BeforeWrite, BeforeRead func(record.Key) error
+
+	mutex       sync.Mutex // Protects Status and the fields below.
+	records     map[record.Key]storedRecord
+	writeCount  int
+	revocations []identity.Member
+}
+
+type storedRecord struct {
+	data      []byte
+	copyCount int
+}
+
+// New returns an empty, active and voting node.
+func New() *Node {
+	return &Node{Status: api.Status{State: identity.StateActive, Voting: true}, records: map[record.Key]storedRecord{}}
+}
+
+// Store makes data readable, with copyCount copies that can be proved.
+func (n *Node) Store(data []byte, copyCount int) record.Key {
+	key := record.ComputeKey(data)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.records[key] = storedRecord{data, copyCount}
+	return key
+}
+
+// GetWriteCount returns the number of successful calls of WriteRecord.
+func (n *Node) GetWriteCount() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.writeCount
+}
+
+// ListRevocations returns what ApplyRevocations has received.
+func (n *Node) ListRevocations() []identity.Member {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.revocations
+}
+
+// WriteRecord implements api.Node.
+func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
+	if n.BeforeWrite != nil {
+		if err := n.BeforeWrite(item.Key); err != nil {
+			return api.WriteResult{}, err
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.records[item.Key] = storedRecord{item.Data, placement.GroupSize}
+	n.writeCount++
+	return api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, placement.WriteQuorum)}, nil
+}
+
+// ReadRecord implements api.Node.
+func (n *Node) ReadRecord(key record.Key) ([]byte, error) {
+	if n.BeforeRead != nil {
+		if err := n.BeforeRead(key); err != nil {
+			return nil, err
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	stored, exists := n.records[key]
+	if !exists {
+		return nil, fmt.Errorf("%w: %s", api.ErrNotFound, key)
+	}
+	return stored.data, nil
+}
+
+// CheckCopies implements api.Node.
+func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
+	checks := make([]api.CopyCheck, len(keys))
+	for index, key := range keys {
+		checks[index].Key = key
+		if _, err := n.ReadRecord(key); errors.Is(err, api.ErrNotFound) {
+			checks[index].NotFound = true
+		} else if err != nil {
+			checks[index].Error = err.Error()
+		} else {
+			n.mutex.Lock()
+			checks[index].Provers = make([]placement.Position, n.records[key].copyCount)
+			n.mutex.Unlock()
+		}
+	}
+	return checks
+}
+
+// GetStatus implements api.Node.
+func (n *Node) GetStatus() api.Status {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	status := n.Status
+	status.RecordCount += int64(len(n.records))
+	return status
+}
+
+// ListMembers implements api.Node.
+func (n *Node) ListMembers() []api.Member { return n.Members }
+
+// ListEntries implements api.Node.
+func (n *Node) ListEntries(bounds record.Range, limit int) (entries []record.Entry) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, key := range slices.SortedFunc(maps.Keys(n.records), record.Key.Compare) {
+		if bounds.Contains(key) && len(entries) < limit {
+			entries = append(entries, record.Entry{Key: key, Size: uint32(len(n.records[key].data))})
+		}
+	}
+	return entries
+}
+
+// StartLeave implements api.Node. It refuses unless the node is active.
+func (n *Node) StartLeave() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.Status.State != identity.StateActive {
+		return fmt.Errorf("%w: state is %s", api.ErrRefused, n.Status.State)
+	}
+	n.Status.State, n.Status.Voting, n.Status.NotVotingReason = identity.StateLeaving, false, "leaving"
+	return nil
+}
+
+// ApplyRevocations implements api.Node.
+func (n *Node) ApplyRevocations(revocations []identity.Member) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.revocations = append(n.revocations, revocations...)
+	return nil
+}

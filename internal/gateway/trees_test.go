@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/gateway/fakenode"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/tree"
+)
+
+// importFiles stores files and a symbolic link named "link" in node, and returns the tree's URL path.
+func importFiles(t *testing.T, node *fakenode.Node, files map[string][]byte) string {
+	directory := t.TempDir()
+	for name, content := range files {
+		must(0, os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o700))
+		must(0, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	}
+	must(0, os.Symlink("<target>", filepath.Join(directory, "link")))
+	importer := tree.Importer{Store: func(_ cid.Cid, item record.Record) error { node.Store(item.Data, 7); return nil }}
+	return "/ipfs/" + must(importer.Import(t.Context(), directory)).String()
+}
+
+func TestServeTree(t *testing.T) {
+	node, large, script := fakenode.New(), generateBytes(1<<20), []byte("<script>alert(1)</script>")
+	root := importFiles(t, node, map[string][]byte{"sub/large": large, "a.html": script, "a.svg": script, "a.js": script, "a.png": script, `javascript:"<b> #?%`: nil})
+	g := New(Config{Node: node})
+
+	for name, expectedType := range map[string]string{"a.html": textType[0], "a.svg": textType[0], "a.js": textType[0], "a.png": "image/png"} {
+		response := expectStatus(t, g, newRequest("GET", root+"/"+name, nil), 200)
+		expectHeader(t, response.Header(), "Content-Type", expectedType)
+		expectHeader(t, response.Header(), "Content-Security-Policy", "sandbox")
+		expectHeader(t, response.Header(), "Repr-Digest", formatDigest(record.ComputeKey(script)))
+		expectStatus(t, g, newRequest("GET", root+"/"+name, nil, "If-None-Match", response.Header().Get("ETag")), 304)
+	}
+	if !bytes.Equal(expectStatus(t, g, newRequest("GET", root+"/sub/large", nil), 200).Body.Bytes(), large) {
+		t.Error("the large file differs")
+	}
+	if !bytes.Equal(expectStatus(t, g, newRequest("GET", root+"/sub/large", nil, "Range", "bytes=262000-600000"), 206).Body.Bytes(), large[262000:600001]) {
+		t.Error("the range across chunks differs")
+	}
+
+	expectHeader(t, expectStatus(t, g, newRequest("GET", root+"/sub", nil), 301).Header(), "Location", root+"/sub/")
+	index := expectStatus(t, g, newRequest("GET", root+"/", nil), 200).Body.String()
+	for _, expected := range []string{`href="./sub/"`, `href="./a.js"`, `<a href="./javascript:%22%3Cb%3E%20%23%3F%25">javascript:&#34;&lt;b&gt; #?%</a>`, "link &rarr; &lt;target&gt;"} {
+		if !strings.Contains(index, expected) {
+			t.Errorf("index lacks %s:\n%s", expected, index)
+		}
+	}
+	expectStatus(t, g, newRequest("GET", root+"/javascript:%22%3Cb%3E%20%23%3F%25", nil), 200)
+
+	rootKey := must(tree.ExtractKey(must(cid.Decode(strings.TrimPrefix(root, "/ipfs/")))))
+	for _, request := range []*http.Request{newRequest("GET", root+"?format=raw", nil), newRequest("GET", root, nil, "Accept", rawBlockType)} {
+		response := expectStatus(t, g, request, 200)
+		expectHeader(t, response.Header(), "Content-Type", rawBlockType)
+		if actual := record.ComputeKey(response.Body.Bytes()); actual != rootKey {
+			t.Errorf("raw block has SHA-256 %s, expected %s", actual, rootKey)
+		}
+	}
+	for path, expected := range map[string]int{
+		root + "/absent": 404, root + "/a.js/x": 404, root + "/a.js/": 404, root + "?format=car": 400, "/ipfs/nonsense": 400,
+		"/ipfs/bafkqaaa": 400, "/ipfs/QmUNLLsPACCz1vLxQVkXqqLX5R1X345qqfHbsf67hvA3Nn": 404,
+	} {
+		expectStatus(t, g, newRequest("GET", path, nil), expected)
+	}
+}
+
+func TestUnreadableChunkAbortsResponse(t *testing.T) {
+	node, large := fakenode.New(), generateBytes(8<<20)
+	root := importFiles(t, node, map[string][]byte{"large": large})
+	lastKey := record.ComputeKey(large[len(large)-256<<10:])
+	node.BeforeRead = func(key record.Key) error {
+		if key == lastKey {
+			return api.ErrUnavailable
+		}
+		return nil
+	}
+	response := must(http.Get("http://" + startGateway(t, New(Config{Node: node})) + root + "/large"))
+	if body, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.HasPrefix(large, body) {
+		t.Errorf("read %d bytes with error %v, expected a prefix of the file and io.ErrUnexpectedEOF", len(body), err)
+	}
+}

@@ -1,0 +1,81 @@
+package manifest
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+var testKey = record.ComputeKey([]byte("record"))
+
+// expand replaces HEX with testKey, and UPPER with its upper-case form.
+var expand = strings.NewReplacer("HEX", testKey.String(), "UPPER", strings.ToUpper(testKey.String())).Replace
+
+func readNames(t *testing.T, path, content string) (names []string, err error) {
+	err = Read(iotest.OneByteReader(strings.NewReader(content)), path, func(entry Entry) error {
+		if entry.Key != testKey {
+			t.Errorf("key of %q = %s, expected %s", entry.Name, entry.Key, testKey)
+		}
+		names = append(names, entry.Name)
+		return nil
+	})
+	return names, err
+}
+
+func TestRead(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expand("UPPER  a\r\nUPPER  é\r\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, testCase := range []struct {
+		name, path, content string
+		expected            []string
+	}{
+		{"sha256sum", "sums", "HEX  a b\nHEX *c\nHEX  *d", []string{"a b", "c", "*d"}},
+		{"escaped names", "sums", `\HEX  a\nb\\n\r` + "\n", []string{"a\nb\\n\r"}},
+		{"Windows paths", "sums", "\ufeffUPPER *dir\\new%25\r\n\r\n", []string{`dir\new%25`}},
+		{"UTF-16 from PowerShell", "sums", utf16, []string{"a", "é"}},
+		{"concatenated files", "sums", "\ufeffHEX  a\n\ufeffHEX  b\n", []string{"a", "b"}},
+		{"tagged", "sums", "SHA256 (a (1)) = HEX\nSHA2-256(b)= HEX\n", []string{"a (1)", "b"}},
+		{"keys and comments", "sums", "# comment\n  HEX\n \t\n", []string{""}},
+		{"BagIt", "bag/manifest-sha256.txt", "HEX\tdata/a%0Ab\rHEX data/%250A\rHEX    data/100%\r", []string{"data/a\nb", "data/%0A", "data/100%"}},
+	} {
+		if actual, err := readNames(t, testCase.path, expand(testCase.content)); err != nil || !slices.Equal(actual, testCase.expected) {
+			t.Errorf("%s: names = %q with error %v, expected %q", testCase.name, actual, err, testCase.expected)
+		}
+	}
+}
+
+func TestReadErrors(t *testing.T) {
+	for content, expected := range map[string]string{
+		"":                                    "no checksum lines",
+		"HEX  a\r\n\r\nHEXHEX  b\r\n":         "line 3: checksum has 128 hexadecimal digits",
+		"d41d8cd98f00b204e9800998ecf8427e  a": "line 1: checksum has 32 hexadecimal digits",
+		"BLAKE2b-256 (a) = HEX":               "algorithm is BLAKE2b-256",
+		"name,checksum":                       `found "name,checksum"`,
+		"a\x00b\x00":                          "NUL byte",
+		strings.Repeat("x", maxLineBytes):     "line 1: length exceeds",
+	} {
+		if _, err := readNames(t, "sums", expand(content)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Read(%.40q) returned error %v, expected %q", content, err, expected)
+		}
+	}
+}
+
+func TestEntryRoundTripsThroughBagDirectory(t *testing.T) {
+	bag, expected := t.TempDir(), Entry{testKey, "a\\b\nc\r\xff "}
+	if err := os.WriteFile(filepath.Join(bag, "manifest-sha256.txt"), []byte(expected.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var actual Entry
+	if err := ReadFile(bag, func(entry Entry) error { actual = entry; return nil }); err != nil || actual != expected {
+		t.Errorf("read %q with error %v, expected %q", actual, err, expected)
+	}
+}

@@ -1,0 +1,210 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/boxo/ipld/merkledag"
+	"github.com/ipfs/boxo/ipld/unixfs"
+	"github.com/ipfs/go-cid"
+	ipld "github.com/ipfs/go-ipld-format"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// memoryStore is written before it is read.
+type memoryStore map[record.Key][]byte
+
+func (s memoryStore) store(_ cid.Cid, item record.Record) error {
+	if actual := record.ComputeKey(item.Data); actual != item.Key {
+		return fmt.Errorf("block has SHA-256 %s, but key %s", actual, item.Key)
+	}
+	s[item.Key] = item.Data
+	return nil
+}
+
+func (s memoryStore) fetch(_ context.Context, key record.Key) ([]byte, error) {
+	if data, exists := s[key]; exists {
+		return data, nil
+	}
+	return nil, fs.ErrNotExist
+}
+
+func (s memoryStore) importPath(t *testing.T, path string, includeHidden bool) cid.Cid {
+	return must(Importer{Store: s.store, IncludeHidden: includeHidden, ReportHidden: func(string) {}}.Import(t.Context(), path))
+}
+
+func (s memoryStore) export(t *testing.T, root cid.Cid, outputPath string) error {
+	return Export(t.Context(), must(Resolve(t.Context(), s.fetch, root)), outputPath, io.Discard)
+}
+
+type namedNode struct {
+	name string
+	node ipld.Node
+}
+
+// addNode stores a dag-pb block without the checks of boxo's directories.
+func (s memoryStore) addNode(data []byte, links ...namedNode) ipld.Node {
+	node := merkledag.NodeWithData(data)
+	for _, link := range links {
+		must(0, node.AddNodeLink(link.name, link.node))
+	}
+	s[record.ComputeKey(node.RawData())] = node.RawData()
+	return node
+}
+
+func writeRandomFile(path string, size int) []byte {
+	data := make([]byte, size)
+	must(rand.NewChaCha8([32]byte{}).Read(data))
+	must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+	must(0, os.WriteFile(path, data, 0o600))
+	return data
+}
+
+func createFile(size int) func(string) { return func(path string) { writeRandomFile(path, size) } }
+
+// createDirectory's entries count 256 bytes each towards shardThresholdSize: a name of 220 and a CID of 36.
+func createDirectory(entryCount int) func(string) {
+	return func(path string) {
+		for index := range entryCount {
+			writeRandomFile(fmt.Sprintf("%s/%0220d", path, index), index%7)
+		}
+	}
+}
+
+func createMixedTree(path string) {
+	for name, size := range map[string]int{"empty": 0, "a/b/c é.txt": 10, "a/large": 600000, "line\nfeed\\": 3, ".hidden": 5, ".git/config": 6} {
+		writeRandomFile(filepath.Join(path, name), size)
+	}
+	must(0, os.Mkdir(filepath.Join(path, "no entries"), 0o700))
+	must(0, os.Symlink("../../outside", filepath.Join(path, "a/link")))
+}
+
+// The expected CIDs are the output of Kubo 0.40.1. If ipfs is on PATH, the test confirms them.
+func TestImportMatchesKuboAndExportRestores(t *testing.T) {
+	kuboPath, kuboErr := exec.LookPath("ipfs")
+	runKubo := func(arguments ...string) string {
+		return strings.TrimSpace(string(must(exec.Command(kuboPath, append([]string{"--offline"}, arguments...)...).Output())))
+	}
+	if kuboErr == nil {
+		t.Setenv("IPFS_PATH", t.TempDir())
+		t.Setenv("IPFS_TELEMETRY", "off")
+		runKubo("init", "--profile=test")
+	}
+	for _, testCase := range []struct {
+		name          string
+		create        func(path string)
+		includeHidden bool
+		expected      string
+	}{
+		{"empty file", createFile(0), false, "bafkreihdwdcefgh4dqkjv67uzcmw7ojee6xedzdetojuzjevtenxquvyku"},
+		{"one chunk", createFile(chunkBytes), false, "bafkreigklkr2675vxpozcpfsghqgreqh7umqymzegyrkt5yjo6m4qz27hy"},
+		{"two chunks", createFile(chunkBytes + 1), false, "bafybeibnujmsncrtrsokkzmxet5fn4y2xtqk6gznzidc2lpfx2dlotrkxe"},
+		{"two levels", createFile(fileLinkCount*chunkBytes + 1), false, "bafybeidrpmij73cdlblutqouyoujyo26wd5qv2zvgzzubidckueci7tuk4"},
+		{"mixed tree", createMixedTree, false, "bafybeicjrwlpa2uvziipmixo42o2xoospvwkur34qk3wlg5sb6ac42xlyq"},
+		{"mixed tree with hidden entries", createMixedTree, true, "bafybeigem3nubds2brcuous2tzjlq25s4f7w22xms7hxc3o4xfthncskm4"},
+		{"largest unsharded directory", createDirectory(1024), false, "bafybeihgewlhnf3tmdc2jvlyuyblaktamtsca3wq3mcy5emrkqxnpamzb4"},
+		{"smallest sharded directory", createDirectory(1025), false, "bafybeifgkvt73priioepk4k3tlremsckoqry55uhiuxapcyby3dh2ztzpi"},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			store, inputPath, outputPath := memoryStore{}, filepath.Join(t.TempDir(), "input"), filepath.Join(t.TempDir(), "output")
+			testCase.create(inputPath)
+			if kuboErr == nil {
+				if actual := runKubo("add", "-rQ", "--only-hash", "--cid-version=1", fmt.Sprint("--hidden=", testCase.includeHidden), inputPath); actual != testCase.expected {
+					t.Errorf("Kubo's CID = %s, expected %s", actual, testCase.expected)
+				}
+			}
+			root := store.importPath(t, inputPath, testCase.includeHidden)
+			if root.String() != testCase.expected {
+				t.Errorf("CID = %s, expected %s", root, testCase.expected)
+			}
+			must(0, store.export(t, root, outputPath))
+			if actual := (memoryStore{}).importPath(t, outputPath, true); actual != root {
+				t.Errorf("the exported tree has CID %s, expected %s", actual, root)
+			}
+		})
+	}
+}
+
+func TestFileSeeks(t *testing.T) {
+	store, path := memoryStore{}, filepath.Join(t.TempDir(), "file")
+	data := writeRandomFile(path, 20*chunkBytes+17)
+	file := must(must(Resolve(t.Context(), store.fetch, store.importPath(t, path, false))).Open(t.Context()))
+	defer file.Close()
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		offset := random.IntN(len(data))
+		expected := data[offset:min(len(data), offset+random.IntN(2*chunkBytes))]
+		must(file.Seek(int64(offset), io.SeekStart))
+		if !bytes.Equal(must(io.ReadAll(io.LimitReader(file, int64(len(expected))))), expected) {
+			t.Fatalf("%d bytes at offset %d differ", len(expected), offset)
+		}
+	}
+}
+
+func TestExportRefusesInvalidTrees(t *testing.T) {
+	store := memoryStore{}
+	addDirectory := func(links ...namedNode) ipld.Node { return store.addNode(unixfs.FolderPBData(), links...) }
+	file, parentLink := store.addNode(unixfs.FilePBData([]byte("x"), 1)), store.addNode(must(unixfs.SymlinkData("..")))
+	deepDirectory, emptyBlocks := addDirectory(), store.addNode(unixfs.FilePBData(nil, 0))
+	for range maxDepth + 1 {
+		deepDirectory = addDirectory(namedNode{"d", deepDirectory})
+	}
+	for range 40 {
+		emptyBlocks = store.addNode(unixfs.FilePBData(nil, 1), namedNode{"", emptyBlocks}, namedNode{"", emptyBlocks})
+	}
+	for name, root := range map[string]ipld.Node{
+		"parent name":                   addDirectory(namedNode{"..", addDirectory(namedNode{"escaped", file})}),
+		"name with a slash":             addDirectory(namedNode{"../escaped", file}),
+		"empty name":                    addDirectory(namedNode{"", file}),
+		"directory named like a link":   addDirectory(namedNode{"a", parentLink}, namedNode{"a", addDirectory(namedNode{"escaped", file})}),
+		"excessive depth":               deepDirectory,
+		"file shorter than it declares": addDirectory(namedNode{"short", store.addNode(unixfs.FilePBData([]byte("x"), 2))}),
+		"file of 2^40 empty blocks":     addDirectory(namedNode{"short", emptyBlocks}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			parent := t.TempDir()
+			if err := store.export(t, root.Cid(), filepath.Join(parent, "output")); !errors.Is(err, ErrInvalid) {
+				t.Errorf("Export returned %v, expected ErrInvalid", err)
+			}
+			if entries := must(os.ReadDir(parent)); len(entries) != 1 {
+				t.Errorf("the output's parent has the entries %v, expected only the output", entries)
+			}
+			if _, err := os.Lstat(filepath.Join(parent, "output/short")); err == nil {
+				t.Error("an incomplete file remains")
+			}
+		})
+	}
+}
+
+func TestExportKeepsExistingEntries(t *testing.T) {
+	store, outputPath, outsidePath := memoryStore{}, t.TempDir(), t.TempDir()
+	file := store.addNode(unixfs.FilePBData([]byte("x"), 1))
+	existing := writeRandomFile(filepath.Join(outputPath, "file"), 10)
+	must(0, os.Symlink(outsidePath, filepath.Join(outputPath, "link")))
+	for _, link := range []namedNode{{"file", file}, {"link", file}, {"link", store.addNode(unixfs.FolderPBData(), namedNode{"escaped", file})}} {
+		if err := store.export(t, store.addNode(unixfs.FolderPBData(), link).Cid(), outputPath); !errors.Is(err, fs.ErrExist) {
+			t.Errorf("Export over %q returned %v, expected fs.ErrExist", link.name, err)
+		}
+	}
+	if !bytes.Equal(must(os.ReadFile(filepath.Join(outputPath, "file"))), existing) || len(must(os.ReadDir(outsidePath))) > 0 {
+		t.Error("Export changed an existing file or wrote through a symbolic link")
+	}
+}
