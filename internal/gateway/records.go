@@ -89,7 +89,7 @@ func (g *Gateway) serveRecord(w http.ResponseWriter, r *http.Request, key record
 		return nil
 	}
 	header["Accept-Ranges"], header["Content-Length"] = byteRanges, values[2:]
-	_, _ = w.Write(data)
+	writeCoalesced(w, r, data)
 	return nil
 }
 

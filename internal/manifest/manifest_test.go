@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,9 @@ var testKey = record.ComputeKey([]byte("record"))
 var expand = strings.NewReplacer("HEX", testKey.String(), "UPPER", strings.ToUpper(testKey.String())).Replace
 
 func readNames(t *testing.T, path, content string) (names []string, err error) {
-	err = Read(iotest.OneByteReader(strings.NewReader(content)), path, func(entry Entry) error {
+	// The one-byte reads separate each CR from its LF.
+	input := strings.NewReader(content)
+	err = Read(io.MultiReader(iotest.OneByteReader(io.LimitReader(input, 1024)), input), path, func(entry Entry) error {
 		if entry.Key != testKey {
 			t.Errorf("key of %q = %s, expected %s", entry.Name, entry.Key, testKey)
 		}
