@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/datadir"
@@ -35,13 +36,13 @@ type Options struct {
 }
 
 // Run runs the node until ctx is done, a graceful leave has finished or the gateway fails. The node's tasks cannot be
-// cancelled, so the process must exit when Run returns; until then the data directory stays locked.
+// cancelled, so the process must exit when Run returns, which also releases the data directory's lock.
 func Run(ctx context.Context, options Options) error {
 	directory, err := datadir.Open(options.DataDirectory)
 	if err != nil {
 		return err
 	}
-	lockedDirectory = directory
+	defer runtime.KeepAlive(directory) // The garbage collector would close the file that holds the lock.
 	config, tuning, err := datadir.ReadConfig[node.Tuning](directory.GetPath(datadir.ConfigFile))
 	if err != nil {
 		return err
@@ -102,9 +103,6 @@ func Run(ctx context.Context, options Options) error {
 	}
 	return errors.Join(err, server.Close(), saveState(running))
 }
-
-// lockedDirectory keeps the lock's file reachable, because the garbage collector closes an unreachable one.
-var lockedDirectory *datadir.Directory
 
 func saveState(running *node.Node) error {
 	saved := make(chan error, 1)
