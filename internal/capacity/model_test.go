@@ -1,0 +1,200 @@
+package capacity
+
+import (
+	"context"
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+func runConfig(t testing.TB, nodeCount int, alter func(*Config)) Result {
+	t.Helper()
+	config := NewConfig(nodeCount)
+	alter(&config)
+	result, err := Run(t.Context(), config, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func requireNear(t *testing.T, name string, actual, expected, tolerance float64) {
+	t.Helper()
+	if math.Abs(actual/expected-1) > tolerance {
+		t.Errorf("%s = %.4g, expected %.4g within %g%%", name, actual, expected, 100*tolerance)
+	}
+}
+
+// requireProductionPlacement compares the model's groups and its next admission with package placement on the whole table.
+func requireProductionPlacement(t *testing.T, m *model) {
+	t.Helper()
+	var holders []placement.Holder
+	var positions []placement.Position
+	for _, member := range m.ring.members {
+		holder := placement.Holder{Position: toPosition(member.point)}
+		positions = append(positions, holder.Position)
+		for _, keys := range member.held {
+			if key := record.Key(toPosition(keys.point)); !member.isActive && m.config.Activation == ActivationGradual && !keys.replicas[keys.findIndex(member)].isStale {
+				holder.Reach = holder.Reach.Add(record.Range{First: key, Last: key})
+			}
+		}
+		if member.isActive || holder.Reach != nil {
+			holders = append(holders, holder)
+		}
+	}
+	whole := placement.NewRing(holders)
+	for index, keys := range m.ranges {
+		var group placement.Group
+		for _, current := range keys.replicas {
+			if current.isInGroup {
+				group = append(group, toPosition(current.node.point))
+			}
+		}
+		slices.SortFunc(group, placement.Position.Compare)
+		if expected := whole.FindGroup(record.Key(toPosition(keys.point))); !slices.Equal(group, expected) {
+			t.Fatalf("at %.0f s range %d has group %v, expected %v", m.now, index, group, expected)
+		}
+	}
+	expected := toPoint(placement.ChoosePosition(positions, nil))
+	for m.ring.isAssigned[expected] {
+		expected++
+	}
+	if actual := m.ring.assignPoint(); actual != expected {
+		t.Fatalf("at %.0f s the next admission is at %016x, expected %016x", m.now, actual, expected)
+	}
+	delete(m.ring.isAssigned, expected)
+}
+
+func TestChurnFollowsProductionPlacementAndSettles(t *testing.T) {
+	for _, activation := range []Activation{ActivationGradual, ActivationInstant} {
+		config := NewConfig(60)
+		config.Activation, config.ChurnDuration, config.ReturnShare, config.LinkMegabits, config.MeanRecordBytes = activation, 96*time.Hour, 0.7, 200, 100e3
+		m := newModel(config)
+		for eventCount := 0; len(m.events) > 0; eventCount++ {
+			if m.runNextEvent(); eventCount%50 == 0 {
+				requireProductionPlacement(t, m)
+			}
+		}
+		for index, keys := range m.ranges {
+			if keys.liveCount != placement.GroupSize || keys.proverCount != placement.GroupSize {
+				t.Fatalf("%s: range %d ends with %d live copies and %d provers, expected 7 and 7", activation, index, keys.liveCount, keys.proverCount)
+			}
+		}
+		if result := m.buildResult(); result.Final.JoiningShare != 0 || result.ReclaimTime.Count == 0 || result.FewestLiveCopies >= placement.GroupSize {
+			t.Errorf("%s: result = %+v, expected lost copies, deletions and no joining node at the end", activation, result)
+		}
+	}
+}
+
+func TestOneJoinMatchesArithmetic(t *testing.T) {
+	results := map[Activation]Result{}
+	for _, activation := range []Activation{ActivationGradual, ActivationInstant} {
+		result := runConfig(t, 100, func(config *Config) { config.ChurnDuration, config.JoinCount, config.Activation = 0, 1, activation })
+		// The new node halves a gap, so its range is 6.5 of the original 7 cells.
+		requireNear(t, "transferred bytes", result.TransferredBytes, 6.5*750_000*200e3, 0.04)
+		requireNear(t, "reclaimed bytes", result.ReclaimedBytes, result.TransferredBytes, 1e-9)
+		requireNear(t, "take-over time", result.TakeOverTime.MaxSeconds, result.TransferredBytes/(0.8*100e6/8), 0.01)
+		results[activation] = result
+	}
+	diskRate := 0.8 * diskBytesPerSecond[DiskHDD]
+	// Each step costs one read of a range. After an instant activation the nearest neighbors read about 6/7 of everything.
+	requireNear(t, "gradual reclaim time", results[ActivationGradual].ReclaimTime.MaxSeconds, 32<<30/diskRate, 0.25)
+	instant := results[ActivationInstant]
+	requireNear(t, "instant reclaim time", instant.ReclaimTime.MaxSeconds, 6.0/7*instant.ReclaimedBytes/diskRate, 0.2)
+}
+
+func TestReturnWithDisk(t *testing.T) {
+	runOutage := func(downtime, stepInterval time.Duration) Result {
+		return runConfig(t, 100, func(config *Config) {
+			config.ChurnDuration, config.OutageCount, config.MedianDowntime, config.StepInterval = 0, 1, downtime, stepInterval
+		})
+	}
+	if short := runOutage(9*time.Minute, 0); short.TransferredBytes != 0 || short.FewestLiveCopies != 6 {
+		t.Errorf("an outage below the departure timeout moves %g bytes and leaves %d copies, expected 0 and 6", short.TransferredBytes, short.FewestLiveCopies)
+	}
+	unpaced, paced := runOutage(8*time.Hour, 0), runOutage(8*time.Hour, 8*time.Minute)
+	missedShare := 8 * 3600 * 15_000 / 30e9
+	requireNear(t, "transferred bytes", unpaced.TransferredBytes, unpaced.ReclaimedBytes*(1+missedShare), 1e-6)
+	if unpaced.ReclaimTime.LateShare == 0 || paced.ReclaimTime.LateShare > 0 {
+		t.Errorf("reclaim times are %v without pacing and %v with it, expected only the first to exceed 30 min", unpaced.ReclaimTime, paced.ReclaimTime)
+	}
+}
+
+func TestPermanentChurnMovesTwoDisksPerDeparture(t *testing.T) {
+	result := runConfig(t, 300, func(config *Config) {
+		config.ChurnDuration, config.ChurnPerHour, config.ReturnShare, config.LinkMegabits, config.Disk = 400*time.Hour, 0.01, 0, 1000, DiskSSD
+	})
+	// Each departure is repaired and then handed off to its replacement, which sometimes arrives before the repair has finished.
+	upperBound := 2 * 0.005 * 7 * 750_000 * 200e3 * 8 / 1e6 / 3600
+	requireNear(t, "bandwidth", result.TransferMegabits, 0.9*upperBound, 0.2)
+}
+
+func TestSlowLinksCollapse(t *testing.T) {
+	result := runConfig(t, 100, func(config *Config) { config.LinkMegabits, config.ReturnShare = 5, 0 })
+	var text strings.Builder
+	if err := result.WriteText(&text); err != nil || !result.HasCollapsed || !strings.Contains(text.String(), "cannot sustain") {
+		t.Errorf("WriteText() = %q, %v, expected a collapse", text.String(), err)
+	}
+}
+
+func TestSeedDeterminesResult(t *testing.T) {
+	runSeed := func(seed uint64) Result {
+		return runConfig(t, 100, func(config *Config) { config.ChurnDuration, config.Seed = 48*time.Hour, seed })
+	}
+	if first := runSeed(1); !reflect.DeepEqual(first, runSeed(1)) || first.TransferredBytes == runSeed(2).TransferredBytes {
+		t.Error("expected equal results for equal seeds and different ones for different seeds")
+	}
+}
+
+func TestRunRefusesInvalidConfig(t *testing.T) {
+	for expected, alter := range map[string]func(*Config){
+		"node count is 0":           func(config *Config) { config.NodeCount = 0 },
+		"link speed in Mbit/s is N": func(config *Config) { config.LinkMegabits = math.NaN() },
+		`disk is "tape"`:            func(config *Config) { config.Disk = "tape" },
+		"fraction, is 5":            func(config *Config) { config.ChurnPerHour = 5 },
+		"archive size / step size":  func(config *Config) { config.StepBytes = 1 },
+		"7 copies / total capacity": func(config *Config) { config.MeanRecordBytes = 1 << 20 },
+	} {
+		config := NewConfig(100)
+		alter(&config)
+		if _, err := Run(t.Context(), config, nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Run() = %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestRunStopsWhenCanceled(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if _, err := Run(ctx, NewConfig(50), func(time.Duration) { cancel() }); !errors.Is(err, context.Canceled) {
+		t.Errorf("Run() = %v, expected context.Canceled", err)
+	}
+}
+
+func BenchmarkRun(b *testing.B) {
+	for b.Loop() {
+		runConfig(b, 4000, func(config *Config) { config.ChurnDuration = 120 * time.Hour })
+	}
+}
+
+// BenchmarkPlacement times, at the target size, the functions that the model avoids calling for every event.
+func BenchmarkPlacement(b *testing.B) {
+	positions := placement.SpreadPositions(40_000)
+	for name, run := range map[string]func(){
+		"NewRingOf":      func() { placement.NewRingOf(positions) },
+		"ChoosePosition": func() { placement.ChoosePosition(positions, nil) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+		})
+	}
+}

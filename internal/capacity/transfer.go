@@ -1,0 +1,120 @@
+package capacity
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+)
+
+// proofPollSeconds is how often a joining node checks whether the audits of its previous step have ended.
+const proofPollSeconds = 60
+
+// startFetch starts the next download of member, or ends its take-over. A node downloads one range at a time.
+func (m *model) startFetch(member *node) {
+	if member.fetching != nil {
+		return
+	}
+	if len(member.missing) == 0 && !member.isActive {
+		m.activateNode(member)
+		return
+	}
+	keys := m.chooseMissingRange(member)
+	if keys == nil {
+		return
+	}
+	bytes := m.costs.rangeBytes
+	if keys.replicas[keys.findIndex(member)].isHeld {
+		bytes *= member.missedShare
+	}
+	end := max(m.now+bytes/m.costs.downloadRate, m.reserveUplinks(keys, member, bytes))
+	if m.isTakingSteps(member) {
+		end = max(end, m.now+m.config.StepInterval.Seconds())
+	}
+	member.fetching, member.fetchRate = keys, bytes/max(end-m.now, 1e-9)
+	m.schedule(end, member, func() {
+		if member.fetchRate = 0; m.isMeasuring() {
+			m.metrics.transferredBytes += bytes
+		}
+		m.finishFetch(member)
+	})
+}
+
+func (m *model) isTakingSteps(member *node) bool {
+	return !member.isActive && m.config.Activation == ActivationGradual
+}
+
+// finishFetch stores the downloaded range, if member still needs it. For a joining node that is a take-over step.
+func (m *model) finishFetch(member *node) {
+	if m.config.WaitsForProofs && m.isTakingSteps(member) && member.previousStep != nil && member.previousStep.hasProvableSurplus() {
+		m.schedule(m.now+proofPollSeconds, member, func() { m.finishFetch(member) })
+		return
+	}
+	keys := member.fetching
+	member.fetching = nil
+	m.wake(member)
+	if index := keys.findIndex(member); index < 0 || !keys.replicas[index].isMissing || keys.liveCount == 0 {
+		return
+	}
+	m.storeCopy(keys, member)
+	m.refreshRange(keys)
+	if m.isTakingSteps(member) {
+		member.previousStep = keys
+		m.countMemberRecord(memberRecordBytes)
+	}
+}
+
+func (m *model) isFull(member *node) bool {
+	return float64(len(member.held)+1)*m.costs.rangeBytes > maxQuotaFill*float64(m.config.CapacityBytes)
+}
+
+// chooseMissingRange returns nil if member can fetch nothing now.
+//
+// A joining node takes the nearest range first. It leaves the ranges that nearer joining nodes will take, until it
+// has waited for them twice as long as its own take-over has lasted.
+func (m *model) chooseMissingRange(member *node) (chosen *keyRange) {
+	bestPriority, hasDeferred, isFull := uint64(math.MaxUint64), false, m.isFull(member)
+	for _, keys := range member.missing {
+		var priority uint64
+		if !member.isActive {
+			priority = min(keys.point-member.point, member.point-keys.point)
+		} else if m.config.RepairOrder == RepairFewestCopies {
+			priority = uint64(keys.liveCount)
+		}
+		if priority >= bestPriority || keys.liveCount == 0 {
+			continue
+		}
+		switch rank := keys.findIndex(member); {
+		case isFull && !keys.replicas[rank].isHeld:
+		case !member.isActive && rank >= placement.GroupSize && (member.resumeAt == 0 || m.now < member.resumeAt):
+			hasDeferred = true
+		default:
+			chosen, bestPriority = keys, priority
+		}
+	}
+	if chosen != nil && chosen.findIndex(member) < placement.GroupSize {
+		member.resumeAt = 0
+	} else if chosen == nil && hasDeferred && member.resumeAt == 0 {
+		member.resumeAt = m.now + 2*(m.now-member.joinedAt) + 1
+		m.schedule(member.resumeAt, member, func() { m.wake(member) })
+	}
+	return chosen
+}
+
+// reserveUplinks spreads bytes over the least busy online holders of keys, and returns when the last has sent its part.
+func (m *model) reserveUplinks(keys *keyRange, receiver *node, bytes float64) (end seconds) {
+	sources := make([]*node, 0, 32)
+	for index := range keys.replicas {
+		if current := &keys.replicas[index]; current.isHeld && current.node.isOnline && current.node != receiver {
+			sources = append(sources, current.node)
+		}
+	}
+	slices.SortFunc(sources, func(a, b *node) int { return cmp.Compare(a.uplinkFreeAt, b.uplinkFreeAt) })
+	sources = sources[:min(len(sources), sourceCount)]
+	for _, source := range sources {
+		source.uplinkFreeAt = max(source.uplinkFreeAt, m.now) + bytes/float64(len(sources))/m.costs.uploadRate
+		end = max(end, source.uplinkFreeAt)
+	}
+	return end
+}
