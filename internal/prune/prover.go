@@ -79,7 +79,9 @@ func (s *Service) measureRecords(keys []record.Key) int {
 // computeDigests reads every byte of each of keys that the store holds intact.
 func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key) (proof.Bitmap, []proof.Digest) {
 	held, digests, digester := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), proof.NewDigester(nonce)
+	yielder := qos.Yielder{Runtime: s.Runtime}
 	s.Store.ReadBatch(keys, func(index int, data []byte) {
+		yielder.AddBytes(len(data))
 		held.Set(index)
 		digests[index] = digester.Compute(data)
 	})

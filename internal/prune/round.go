@@ -16,8 +16,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// minStragglerTimeout is the least that a round waits for a further proof when it already has a usable result.
-const minStragglerTimeout = 50 * time.Millisecond
+const (
+	// minStragglerTimeout is the least that a round waits for a further proof when it already has a usable result.
+	minStragglerTimeout = 50 * time.Millisecond
+	// A member with another view is challenged again after a multiple of resendDelay, at most maxResendCount times per round.
+	resendDelay    = 2 * time.Millisecond
+	maxResendCount = 2 * placement.GroupSize
+)
 
 // round is one challenge of a group with one nonce. Proofs of different rounds are never combined.
 type round struct {
@@ -37,6 +42,7 @@ type round struct {
 	fetching []placement.Position
 	// hasUnfinishedWork reports that a prover was busy or did not finish in time.
 	hasUnfinishedWork bool
+	resendCount       int
 }
 
 // newRound prepares the challenge of keys, which must be ascending and all have group in view.
@@ -124,7 +130,12 @@ func (r *round) accept(verifier *proof.Verifier, message rpc.Reply) bool {
 		r.fanout.SendAfter(delay, member, r.request)
 		return false
 	}
-	if s.Membership.SyncTableOnMismatch(message); reply == nil {
+	if s.Membership.SyncTableOnMismatch(message) != nil && r.resendCount < maxResendCount && r.isGroupCurrent() {
+		// The member has probably not seen the latest change yet. The other members' work need not be repeated.
+		r.resendCount++
+		r.fanout.SendAfter(time.Duration(r.resendCount)*resendDelay, member, r.request)
+	}
+	if reply == nil {
 		return false
 	}
 	received := proof.Proof{Prover: member.Position(), Held: reply.Held, Signature: reply.Signature}
@@ -140,6 +151,11 @@ func (r *round) accept(verifier *proof.Verifier, message rpc.Reply) bool {
 		*reason = "lacks some of the records"
 	}
 	return *reason == ""
+}
+
+func (r *round) isGroupCurrent() bool {
+	_, isSameGroup := r.service.Membership.GetStanding().MatchGroup(record.Span(r.challenge.Keys...), r.challenge.Group.ComputeID())
+	return isSameGroup
 }
 
 func (r *round) listBlockers() (blockers []api.BlockingMember) {

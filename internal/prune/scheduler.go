@@ -25,6 +25,8 @@ const (
 	idleScanInterval = time.Second
 	// stalledScanInterval applies while a cell waits for stalled members, which costs pings but no reads.
 	stalledScanInterval = 100 * time.Millisecond
+	// settleDelay postpones the audits of a cell that a joining member is about to take over, which would void their proofs.
+	settleDelay = 2 * time.Second
 	// fetchingPassCount is the number of failed passes for which a prover that is fetching gets no push.
 	fetchingPassCount = 8
 )
@@ -92,6 +94,8 @@ func (s *scheduler) findCells(view *membership.View) {
 				break
 			}
 			cell := view.Ring.FindCell(record.Range{First: first[0].Key, Last: remainder.Last})
+			future := view.GetFutureRing().FindCell(cell.Range)
+			cell.Range = future.Range
 			for len(known) > 0 && known[0].cell.Range.Last.Compare(cell.Range.First) < 0 {
 				known = known[1:]
 			}
@@ -99,7 +103,7 @@ func (s *scheduler) findCells(view *membership.View) {
 				known[0].cell, known[0].remainder = cell, known[0].remainder.Intersect(record.RangeSet{cell.Range})
 				s.cells = append(s.cells, known[0])
 			} else {
-				s.cells = append(s.cells, s.newCellState(cell))
+				s.cells = append(s.cells, s.newCellState(cell, !slices.Equal(future.Group, cell.Group)))
 			}
 			remainder, ok = remainder.After(cell.Range.Last)
 		}
@@ -107,8 +111,11 @@ func (s *scheduler) findCells(view *membership.View) {
 }
 
 // newCellState starts the first pass of a large cell at a random key, so that frequent restarts still reach every record.
-func (s *scheduler) newCellState(cell placement.Cell) *cellState {
+func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cellState {
 	state := &cellState{cell: cell, remainder: record.RangeSet{cell.Range}}
+	if isAboutToChange {
+		state.retryAt = s.service.Runtime.Now().Add(settleDelay)
+	}
 	options := s.service.Options
 	if count, bytes := s.service.Store.CountRange(cell.Range); !options.FixedOrder &&
 		(count > int64(maxAuditsPerCell*options.BatchCount) || bytes > int64(maxAuditsPerCell*options.BatchBytes)) {

@@ -35,7 +35,7 @@ const (
 // budget is a byte rate that decreases multiplicatively after an interval with slow reads, and increases otherwise.
 type budget struct {
 	bytesPerSecond float64
-	// throughput is the smoothed rate actually spent. A decrease starts from it, so that it takes effect at once.
+	// throughput is the decaying peak of the rate actually spent. A decrease starts from it, so that it takes effect at once.
 	throughput float64
 	// idleLatency follows the latency quickly while there is no background work, and slowly otherwise.
 	idleLatency [sourceCount]time.Duration
@@ -79,10 +79,10 @@ func (b *budget) adjust(now sched.Instant) {
 	}
 	intervalCount := float64(elapsed) / float64(controlInterval)
 	retained := math.Pow(0.5, intervalCount)
-	b.throughput = retained*b.throughput + (1-retained)*float64(b.spentBytes)/elapsed.Seconds()
+	b.throughput = max(retained*b.throughput, float64(b.spentBytes)/elapsed.Seconds())
 	// Slow reads without background work are not its fault.
 	if float64(b.slowCount) > maxSlowFraction*float64(b.readCount) && b.throughput > minBytesPerSecond {
-		b.bytesPerSecond = max(minBytesPerSecond, decreaseFactor*min(b.bytesPerSecond, 2*b.throughput))
+		b.bytesPerSecond = max(minBytesPerSecond, decreaseFactor*min(b.bytesPerSecond, b.throughput))
 	} else {
 		b.bytesPerSecond = min(maxBytesPerSecond, b.bytesPerSecond*math.Pow(increaseFactor, intervalCount))
 	}

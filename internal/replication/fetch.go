@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -92,7 +93,7 @@ func (f *fetcher) flush(lister *identity.Member) {
 			order = append(order, source)
 		}
 	}
-	f.tasks.Go(func() { f.fetchBatch(lister, order, batch, batchBytes) })
+	f.tasks.Go(func() { f.fetchBatch(lister, order, batch) })
 }
 
 // finishMember waits for the queued entries, and returns false if any is missing because lister failed.
@@ -105,9 +106,8 @@ func (f *fetcher) finishMember(lister *identity.Member) bool {
 }
 
 // fetchBatch asks each source in order for what the earlier ones did not return.
-func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, missing []record.Entry, batchBytes int) {
+func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, missing []record.Entry) {
 	s, hasListerReplied := f.service, false
-	s.Governor.Pace(toJobClass(f.class), batchBytes)
 	for _, source := range order {
 		if missing = slices.DeleteFunc(missing, func(entry record.Entry) bool { return s.Store.Has(entry.Key) }); len(missing) == 0 {
 			return
@@ -117,7 +117,9 @@ func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, 
 		if reply.GetStatus() != wire.StatusOK {
 			continue
 		}
-		records, err := wire.DecodeRecords(reply.Message)
+		var records []record.Record
+		var err error
+		s.Governor.Run(qos.Flow{Class: toJobClass(f.class)}, len(reply.Body), sched.Forever, func() { records, err = wire.DecodeRecords(reply.Message) })
 		hasListerReplied = hasListerReplied || source == lister && err == nil
 		s.fetchedBytes.Add(int64(len(reply.Body)))
 		records = slices.DeleteFunc(records, func(item record.Record) bool {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -19,15 +20,31 @@ const (
 	defaultStepBytes = 32 << 30
 	// minStepBytes keeps a join with little data to one or two member records.
 	minStepBytes = 16 << 20
+	// concurrentPieceCount overlaps the comparisons of one piece with the transfer of another.
+	concurrentPieceCount = 2
 )
 
-// join is the state of one stay in identity.StateJoining.
+type pieceResult struct {
+	// assigned is the keys that the task was given, and copied the part of them that it fetched.
+	assigned record.Range
+	copied   record.RangeSet
+}
+
+// join is the state of one stay in identity.StateJoining. One task owns it.
 type join struct {
 	service     *Service
 	incarnation uint64
 	startedAt   sched.Instant
+	changed     sched.Signal
+	results     *sched.Queue[pieceResult]
+
 	// copied has the keys that the node has fetched; it is a superset of the published reach.
-	copied record.RangeSet
+	copied  record.RangeSet
+	running []record.Range
+	// failed has the pieces to skip until retryAt.
+	failed       record.RangeSet
+	retryAt      sched.Instant
+	failureCount int
 	// publishedAtBytes is the service's fetched bytes at the last step.
 	publishedAtBytes int64
 	// waitUntil is when the node stops waiting for other joining members to take the rest of its range, or zero.
@@ -38,22 +55,26 @@ type join struct {
 func (s *Service) runJoin() {
 	changed := s.Membership.Subscribe()
 	var current *join
-	for retryDelay := firstSyncRetryDelay; ; {
+	for {
 		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
 		if standing.Self.GetState() != identity.StateJoining {
 			current = nil
 		} else if current == nil || current.incarnation != standing.Self.Incarnation {
-			current = &join{service: s, incarnation: standing.Self.Incarnation, startedAt: now, publishedAtBytes: s.fetchedBytes.Load()}
+			current = &join{
+				service: s, incarnation: standing.Self.Incarnation, startedAt: now, changed: changed,
+				results: sched.NewQueue[pieceResult](s.Runtime), publishedAtBytes: s.fetchedBytes.Load(),
+			}
 		}
-		switch {
-		case current == nil || !standing.HasLease(now):
-			changed.Wait(sched.Forever)
-		case s.isReachable() && current.advance(standing):
-			retryDelay = firstSyncRetryDelay
-		default:
-			changed.Wait(sched.AddJitter(s.Runtime, retryDelay))
-			retryDelay = min(2*retryDelay, s.getMaxRetryDelay())
+		timeout := sched.Forever
+		if current != nil && standing.HasLease(now) {
+			if timeout = s.getMaxRetryDelay() / 4; s.isReachable() {
+				current.advance(standing, now)
+			}
+			if len(current.failed) > 0 {
+				timeout = max(current.retryAt.Sub(now), firstSyncRetryDelay)
+			}
 		}
+		changed.Wait(timeout)
 	}
 }
 
@@ -68,96 +89,108 @@ func (s *Service) isReachable() bool {
 	return text == ""
 }
 
-// advance copies one piece or publishes one step, and returns false if it can do neither.
-func (j *join) advance(standing *membership.Standing) bool {
+// advance publishes the node's progress and starts further pieces.
+func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	s, self := j.service, standing.Self
-	j.copied = j.copied.Add(self.Reach...)
-	if len(standing.Retained.Subtract(j.copied)) == 0 {
-		return s.Membership.ChangeState(self, identity.StateActive, nil)
+	j.collectResults(now)
+	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 {
+		s.Membership.ChangeState(self, identity.StateActive, nil)
+		return
 	}
 	// Keys that other joining members will take are not copied, unless those members take much longer than this node.
 	missing := standing.GetFutureRing().FindResponsibility(self.Position()).Subtract(j.copied)
-	if now := s.Runtime.Now(); len(missing) > 0 {
+	switch {
+	case len(missing) > 0:
 		j.waitUntil = 0
-	} else if j.waitUntil == 0 {
+	case j.waitUntil == 0:
 		j.waitUntil = now.Add(2*now.Sub(j.startedAt) + 2*s.getMaxRetryDelay())
-	} else if now >= j.waitUntil {
+	case now >= j.waitUntil:
 		missing = standing.Retained.Subtract(j.copied)
 	}
-	stepBytes := cmp.Or(s.Options.StepBytes, defaultStepBytes)
-	if (len(missing) == 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)) && j.publishReach(self) {
-		return true
-	}
-	for _, piece := range j.listPieces(standing, missing) {
-		piece = s.limitPiece(standing, piece, stepBytes)
-		s.mutex.Lock()
-		s.formerHolders = append(s.formerHolders, slices.DeleteFunc(slices.Clone(piece.Group), func(position placement.Position) bool {
-			return slices.Contains(s.formerHolders, position)
-		})...)
-		s.mutex.Unlock()
-		switch s.syncCell(standing, piece, transport.ClassHandoff) {
-		case syncComplete:
-			j.copied = j.copied.Add(piece.Range)
-			return true
-		case syncFull:
-			return j.publishReach(self)
-		case syncFailed:
-			if s.Membership.GetStanding().View != standing.View {
-				return true
-			}
+	for len(j.running) < concurrentPieceCount {
+		available := missing.Subtract(j.failed.Add(j.running...))
+		if len(available) == 0 {
+			break
 		}
+		piece := j.choosePiece(standing, available)
+		j.running = append(j.running, piece.Range)
+		s.Runtime.Go(func() {
+			j.results.Push(pieceResult{assigned: piece.Range, copied: s.copyPiece(standing, piece)})
+			j.changed.Notify()
+		})
 	}
-	return j.publishReach(self)
+	isStepDue := len(j.running) == 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
+	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount {
+		j.publishedAtBytes = s.fetchedBytes.Load()
+		s.Membership.ChangeState(self, identity.StateJoining, j.copied)
+	}
 }
 
-// publishReach takes over the copied keys, and returns false if there is nothing new to publish.
-func (j *join) publishReach(self *identity.Member) bool {
-	if slices.Equal(j.copied, self.Reach) || len(j.copied) > identity.MaxReachCount {
-		return false
+func (j *join) collectResults(now sched.Instant) {
+	if now >= j.retryAt {
+		j.failed = nil
 	}
-	j.publishedAtBytes = j.service.fetchedBytes.Load()
-	j.service.Membership.ChangeState(self, identity.StateJoining, j.copied)
-	return true
+	for result, ok := j.results.Pop(0); ok; result, ok = j.results.Pop(0) {
+		j.running = slices.DeleteFunc(j.running, func(keys record.Range) bool { return keys == result.assigned })
+		if len(result.copied) > 0 {
+			j.copied, j.failureCount = j.copied.Add(result.copied...), 0
+			continue
+		}
+		if len(j.failed) == 0 {
+			j.retryAt = now.Add(min(firstSyncRetryDelay<<min(j.failureCount, 16), j.service.getMaxRetryDelay()))
+			j.failureCount++
+		}
+		j.failed = j.failed.Add(result.assigned)
+	}
 }
 
-// listPieces splits missing so that each piece has one group now and one in the future. The pieces nearest to the node
-// come first: they stay in its range even if it does not know every other joining member yet.
-func (j *join) listPieces(standing *membership.Standing, missing record.RangeSet) (pieces []placement.Cell) {
-	for future := range standing.GetFutureRing().SplitCells(missing) {
-		pieces = slices.AppendSeq(pieces, standing.Ring.SplitCells(record.RangeSet{future.Range}))
-	}
+// choosePiece returns a part of available that has one group now and one in the future.
+//
+// The first pieces are those nearest to the node, which stay in its range even if it does not know every other joining member yet.
+// The others follow an order that all joining members share, so that a group changes once and not once per newcomer.
+func (j *join) choosePiece(standing *membership.Standing, available record.RangeSet) placement.Cell {
 	self := record.Key(standing.Self.Position())
-	slices.SortStableFunc(pieces, func(a, b placement.Cell) int {
-		if placement.IsNearer(self, placement.Position(a.Range.Interpolate(1, 2)), placement.Position(b.Range.Interpolate(1, 2))) {
+	future := slices.MinFunc(slices.Collect(standing.GetFutureRing().SplitCells(available)), func(a, b placement.Cell) int {
+		if len(j.copied) > 0 {
+			first, second := a.Group.ComputeID(), b.Group.ComputeID()
+			return bytes.Compare(first[:], second[:])
+		} else if placement.IsNearer(self, placement.Position(a.Range.Interpolate(1, 2)), placement.Position(b.Range.Interpolate(1, 2))) {
 			return -1
 		}
 		return 1
 	})
-	return pieces
+	return standing.Ring.FindCell(future.Range)
 }
 
-// limitPiece shortens piece, at the end that is farther from the node, to about stepBytes of records.
-func (s *Service) limitPiece(standing *membership.Standing, piece placement.Cell, stepBytes int64) placement.Cell {
-	members, _ := s.rankMembers(standing.GetMembers(piece.Group))
-	if len(members) == 0 {
-		return piece
+// copyPiece fetches a prefix of piece that has at most a step's share of records, and returns it. It returns nil on failure.
+func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) record.RangeSet {
+	const maxPartCount = 1024
+	partCount := s.measurePiece(standing, piece)/max(cmp.Or(s.Options.StepBytes, defaultStepBytes)/concurrentPieceCount, 1) + 1
+	piece.Range.Last = piece.Range.Interpolate(1, int(min(partCount, maxPartCount)))
+	s.mutex.Lock()
+	for _, position := range piece.Group {
+		if !slices.Contains(s.formerHolders, position) {
+			s.formerHolders = append(s.formerHolders, position)
+		}
 	}
-	request := wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: piece.Range, PartCount: 1})
+	s.mutex.Unlock()
+	if s.syncCell(standing, piece, transport.ClassHandoff) != syncComplete {
+		return nil
+	}
+	return record.RangeSet{piece.Range}
+}
+
+// measurePiece returns the size of the records in piece on the first member to answer, or zero.
+func (s *Service) measurePiece(standing *membership.Standing, piece placement.Cell) int64 {
+	members, _ := s.rankMembers(standing.GetMembers(piece.Group))
 	fanout := s.Client.NewFanout(transport.ClassRepair, summaryTimeout)
 	for _, member := range members[:min(len(members), completeQuorum)] {
-		fanout.Send(member, request)
+		fanout.Send(member, wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: piece.Range}))
 	}
-	message, _ := fanout.ReceiveUnlessStalled(summaryTimeout)
-	reply, _ := rpc.Decode[wire.SummarizeReply](message)
-	if reply == nil || len(reply.Parts) != 1 || reply.Parts[0].Bytes <= stepBytes {
-		return piece
+	for message, ok := fanout.ReceiveUnlessStalled(summaryTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(summaryTimeout) {
+		if reply, _ := rpc.Decode[wire.SummarizeReply](message); reply != nil && len(reply.Parts) == 1 {
+			return max(reply.Parts[0].Bytes, 0)
+		}
 	}
-	const maxPieceCount = 1024
-	pieceCount := int(min(reply.Parts[0].Bytes/stepBytes, maxPieceCount) + 1)
-	if keys := &piece.Range; placement.IsNearer(record.Key(standing.Self.Position()), placement.Position(keys.First), placement.Position(keys.Last)) {
-		keys.Last = keys.Interpolate(1, pieceCount)
-	} else {
-		keys.First = keys.Interpolate(pieceCount-1, pieceCount)
-	}
-	return piece
+	return 0
 }

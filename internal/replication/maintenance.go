@@ -54,7 +54,7 @@ func (s *Service) sendRepairHints() {
 	s.mutex.Unlock()
 	for _, member := range s.Membership.GetStanding().GetMembers(positions) {
 		if !s.Client.IsConnected(member) && sched.DrawInt(s.Runtime, 8) > 0 {
-			s.noteMissedWrite(rpc.Reply{Peer: member})
+			s.noteMissedWrite(rpc.Reply{Peer: member, Message: wire.StatusNoReply.NewReply()})
 			continue
 		}
 		s.Client.Send(member, transport.ClassControl, wire.MethodHintRepair.NewRequest(), 4*maintenanceInterval, s.noteMissedWrite)

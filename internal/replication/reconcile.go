@@ -124,7 +124,9 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 	c.tally.askedCount += len(members)
 	for {
 		timeout := summaryTimeout
-		if c.tally.hasGroupQuorum() {
+		if c.tally.hasGroupQuorum() && c.class == transport.ClassHandoff {
+			return // The node reconciles with every member after it has taken the cell over.
+		} else if c.tally.hasGroupQuorum() {
 			timeout = stragglerDelay
 		}
 		message, ok := fanout.ReceiveUnlessStalled(timeout)

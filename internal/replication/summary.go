@@ -38,21 +38,29 @@ func (s *Service) scanEntries(keys record.Range) iter.Seq[record.Entry] {
 }
 
 // summarize divides keys into at most partCount consecutive ranges with about equal numbers of stored records.
+// A partCount of zero gives the totals alone, without a scan.
 func (s *Service) summarize(keys record.Range, partCount int) (parts []wire.Summary) {
-	totalCount, _ := s.Store.CountRange(keys)
-	hash, part, key := sha256.New(), wire.Summary{}, new(record.Key)
+	totalCount, totalBytes := s.Store.CountRange(keys)
+	if partCount == 0 {
+		return []wire.Summary{{Last: keys.Last, Count: totalCount, Bytes: totalBytes}}
+	}
+	hash, part, partSize := sha256.New(), wire.Summary{}, totalCount/int64(partCount)+1
+	buffer := make([]byte, 0, 64*record.KeySize) // Hashing one key at a time takes twice as long.
 	finishPart := func(last record.Key) {
+		hash.Write(buffer)
 		part.Last, part.Fingerprint = last, wire.Fingerprint(hash.Sum(nil))
-		parts, part = append(parts, part), wire.Summary{}
+		parts, part, buffer = append(parts, part), wire.Summary{}, buffer[:0]
 		hash.Reset()
 	}
 	for entry := range s.scanEntries(keys) {
-		if part.Count > totalCount/int64(partCount) && len(parts) < partCount-1 {
-			finishPart(*key)
+		if part.Count == partSize && len(parts) < partCount-1 {
+			finishPart(part.Last)
 		}
-		*key = entry.Key
-		hash.Write(key[:])
-		part.Count, part.Bytes = part.Count+1, part.Bytes+int64(entry.Size)
+		if buffer = append(buffer, entry.Key[:]...); len(buffer) == cap(buffer) {
+			hash.Write(buffer)
+			buffer = buffer[:0]
+		}
+		part.Last, part.Count, part.Bytes = entry.Key, part.Count+1, part.Bytes+int64(entry.Size)
 	}
 	finishPart(keys.Last)
 	return parts
@@ -61,7 +69,7 @@ func (s *Service) summarize(keys record.Range, partCount int) (parts []wire.Summ
 // HandleSummarize answers wire.MethodSummarize. It reads the standing before the index: every write that this node
 // confirmed in an earlier view is then in the summary.
 func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
-	if !request.Range.IsValid() || request.PartCount < 1 || request.PartCount > splitCount {
+	if !request.Range.IsValid() || request.PartCount < 0 || request.PartCount > splitCount {
 		return wire.StatusMalformed.NewReply()
 	}
 	if s.Store.GetStats().Failure != nil {

@@ -179,7 +179,8 @@ func (s *Service) copyToJoiners(view *membership.View, group placement.Group, ke
 }
 
 func (s *Service) noteMissedWrite(reply rpc.Reply) {
-	if status := reply.GetStatus(); status == wire.StatusOK || status == wire.StatusFull || status == wire.StatusDiskFailed {
+	// With any other status the member has stored the record, cannot store it, or has a reconciliation ahead of it.
+	if status := reply.GetStatus(); status != wire.StatusNoReply && status != wire.StatusBusy && status != wire.StatusUnknownPeer {
 		return
 	}
 	s.mutex.Lock()

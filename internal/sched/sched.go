@@ -36,6 +36,8 @@ type Runtime interface {
 	// Go starts task concurrently.
 	Go(task func())
 	NewSignal() Signal
+	// Yield offers the processor to other tasks and processes, without waiting for any.
+	Yield()
 	// FillRandom fills buffer with bytes that peers cannot predict.
 	FillRandom(buffer []byte)
 }

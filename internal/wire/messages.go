@@ -120,6 +120,7 @@ type Read struct {
 }
 
 // Summarize asks for summaries of PartCount consecutive ranges that make up Range.
+// A PartCount of zero asks for one summary without a fingerprint.
 type Summarize struct {
 	_         struct{} `cbor:",toarray"`
 	Range     record.Range

@@ -61,6 +61,9 @@ func (p *Process) Post(callback func()) { p.enqueue(step{callback: callback}) }
 // NewSignal implements sched.Runtime.
 func (p *Process) NewSignal() sched.Signal { return &signal{scheduler: p.scheduler} }
 
+// Yield implements sched.Runtime. Simulated computation takes no time, so it does nothing.
+func (p *Process) Yield() {}
+
 // FillRandom implements sched.Runtime.
 func (p *Process) FillRandom(buffer []byte) {
 	var word [8]byte

@@ -1,6 +1,12 @@
 package sched
 
-import "golang.org/x/sys/unix"
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
 
 // On macOS, CLOCK_MONOTONIC continues while the system is suspended.
 const suspendAwareClock = unix.CLOCK_MONOTONIC
+
+func yieldThread() { runtime.Gosched() }

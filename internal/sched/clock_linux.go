@@ -1,5 +1,0 @@
-package sched
-
-import "golang.org/x/sys/unix"
-
-const suspendAwareClock = unix.CLOCK_BOOTTIME
