@@ -17,23 +17,33 @@ const (
 	logDirectoryName   = "prune-log"
 )
 
+// What a store may allocate beyond the bytes of the records that it must hold.
+const (
+	recordOverheadBytes = 128
+	storeOverheadBytes  = 256 << 10
+	blockSize           = 4096
+)
+
 // DiskScan is what the checker itself finds in the files of a store.
 type DiskScan struct {
 	// Keys are the corpus records whose bytes are intact in some file, deleted or not.
 	Keys []Hash `json:"keys"`
-	// RecordBytes is the size of those records, each counted once.
-	RecordBytes int64 `json:"record_bytes"`
+	// HeldCount and HeldBytes describe those that are not surplus, each counted once.
+	HeldCount int64 `json:"held_count"`
+	HeldBytes int64 `json:"held_bytes"`
+	// SurplusBlockCount is the number of filesystem blocks that hold nothing but surplus records and the headers between them.
+	SurplusBlockCount int `json:"surplus_block_count"`
 	// AllocatedBytes is the size of the filesystem blocks of all files.
 	AllocatedBytes int64 `json:"allocated_bytes"`
 }
 
-// findUnreclaimed describes space that node should have returned to the filesystem, if there is any.
-func (s *DiskScan) findUnreclaimed(members ring, node Hash) string {
-	if surplus := listSurplus(members, node, s.Keys); len(surplus) > 0 {
-		return fmt.Sprintf("the store's files still hold the bytes of %d surplus records, such as %s", len(surplus), surplus[0].Hex())
+// findUnreclaimed describes space that the node should have returned to the filesystem, if there is any.
+func (s *DiskScan) findUnreclaimed() string {
+	if s.SurplusBlockCount > 0 {
+		return fmt.Sprintf("the store's files still have %d blocks that hold only surplus records", s.SurplusBlockCount)
 	}
-	if limit := s.RecordBytes + int64(len(s.Keys))*recordOverheadBytes + storeOverheadBytes; s.AllocatedBytes > limit {
-		return fmt.Sprintf("the store allocates %d bytes for %d records of %d bytes, expected at most %d", s.AllocatedBytes, len(s.Keys), s.RecordBytes, limit)
+	if limit := s.HeldBytes + s.HeldCount*recordOverheadBytes + storeOverheadBytes; s.AllocatedBytes > limit {
+		return fmt.Sprintf("the store allocates %d bytes for %d records of %d bytes, expected at most %d", s.AllocatedBytes, s.HeldCount, s.HeldBytes, limit)
 	}
 	return ""
 }
@@ -71,16 +81,30 @@ func locateRecords(dataDirectory string, records corpus) (copies []storedCopy, a
 	return copies, allocatedBytes, err
 }
 
-func scanDisk(dataDirectory string, records corpus) (*DiskScan, error) {
-	copies, allocatedBytes, err := locateRecords(dataDirectory, records)
+// scanDisk searches the store of node, whose surplus is every record with a close group among members that excludes it.
+func scanDisk(node process, members ring, records corpus) (*DiskScan, error) {
+	copies, allocatedBytes, err := locateRecords(node.DataDirectory, records)
 	scan, seen := &DiskScan{AllocatedBytes: allocatedBytes}, map[Hash]bool{}
+	var run storedCopy // consecutive surplus records
+	countBlocks := func() int { return max(0, (run.offset+run.size)/blockSize-(run.offset+blockSize-1)/blockSize) }
 	for _, stored := range copies {
-		if !seen[stored.key] {
-			seen[stored.key] = true
-			scan.Keys = append(scan.Keys, stored.key)
-			scan.RecordBytes += int64(stored.size)
+		isHeld := members.isInGroup(node.Position, stored.key)
+		if !isHeld && stored.path == run.path && stored.offset <= run.offset+run.size+recordOverheadBytes {
+			run.size = stored.offset + stored.size - run.offset
+		} else if !isHeld {
+			scan.SurplusBlockCount += countBlocks()
+			run = stored
+		}
+		if seen[stored.key] {
+			continue
+		}
+		seen[stored.key], scan.Keys = true, append(scan.Keys, stored.key)
+		if isHeld {
+			scan.HeldCount++
+			scan.HeldBytes += int64(stored.size)
 		}
 	}
+	scan.SurplusBlockCount += countBlocks()
 	return scan, err
 }
 

@@ -15,7 +15,7 @@ func TestScanAndDamageDisk(t *testing.T) {
 	writeTestFile(t, filepath.Join(directory, storeDirectoryName, "b"), slices.Concat(first, newCorpus(8).generateRecord(3)))
 	expectKeys := func(expected ...Hash) {
 		t.Helper()
-		if scan, err := scanDisk(directory, records); err != nil || !slices.Equal(scan.Keys, expected) {
+		if scan, err := scanDisk(process{DataDirectory: directory}, nil, records); err != nil || !slices.Equal(scan.Keys, expected) {
 			t.Fatalf("scanDisk = %+v, %v, expected keys %v", scan, err, expected)
 		}
 	}
@@ -24,6 +24,22 @@ func TestScanAndDamageDisk(t *testing.T) {
 		t.Fatalf("corruptRecords = %v, %v, expected 3 keys", keys, err)
 	}
 	expectKeys()
+}
+
+func TestScanCountsSurplusBlocks(t *testing.T) {
+	node, records := process{DataDirectory: t.TempDir()}, newCorpus(7)
+	content := []byte("header")
+	for index := range uint64(20) {
+		content = slices.Concat(content, make([]byte, 40), records.generateRecord(index))
+	}
+	writeTestFile(t, filepath.Join(node.DataDirectory, storeDirectoryName, "a"), content)
+	if scan, err := scanDisk(node, ring{node.Position}, records); err != nil || scan.HeldCount != 20 || scan.findUnreclaimed() != "" {
+		t.Errorf("scan of a member = %+v, %v, expected 20 held records and nothing to reclaim", scan, err)
+	}
+	expected := len(content)/blockSize - 1
+	if scan, err := scanDisk(node, nil, records); err != nil || scan.HeldCount != 0 || scan.SurplusBlockCount != expected {
+		t.Errorf("scan of a node that left = %+v, %v, expected %d surplus blocks", scan, err, expected)
+	}
 }
 
 func TestVolumeRefusesUnmountedDirectory(t *testing.T) {

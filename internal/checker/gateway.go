@@ -134,6 +134,7 @@ func (c gatewayClient) fetchDocument(ctx context.Context, url string) ([]byte, e
 type nodeStatus struct {
 	Position Hash
 	Voting   bool
+	Reason   string `json:"not_voting_reason"`
 }
 
 func (c gatewayClient) fetchStatus(ctx context.Context, url string) (status nodeStatus, err error) {

@@ -119,6 +119,8 @@ type Sample struct {
 	Time   time.Time `json:"time"`
 	Node   Hash      `json:"node"`
 	Voting bool      `json:"voting"`
+	// Reason is the node's explanation of why it does not vote, or the request's error. It is only for diagnosis.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Source says how an Inventory was taken.

@@ -5,12 +5,6 @@ import (
 	"time"
 )
 
-// Allowances for what a store may allocate beyond its records' bytes once surplus is reclaimed.
-const (
-	recordOverheadBytes = 256
-	storeOverheadBytes  = 1 << 20
-)
-
 // holding is evidence that a node held a record at some time in an interval.
 type holding struct {
 	Interval
@@ -120,7 +114,7 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 		if j.report.countCheck(promiseReclaimed, len(surplus) > 0) {
 			j.report.addViolation(promiseReclaimed, "%s still stores %d surplus records, such as %s", j.getName(node), len(surplus), surplus[0].Hex())
 		} else if disk.Scan != nil {
-			if defect := disk.Scan.findUnreclaimed(members, node); j.report.countCheck(promiseReclaimed, defect != "") {
+			if defect := disk.Scan.findUnreclaimed(); j.report.countCheck(promiseReclaimed, defect != "") {
 				j.report.addViolation(promiseReclaimed, "%s: %s", j.getName(node), defect)
 			}
 		}
@@ -148,5 +142,5 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 
 // listSurplus returns those of keys whose close group among members does not include node.
 func listSurplus(members ring, node Hash, keys []Hash) []Hash {
-	return slices.DeleteFunc(slices.Clone(keys), func(key Hash) bool { return slices.Contains(members.findNearest(key, groupSize, nil), node) })
+	return slices.DeleteFunc(slices.Clone(keys), func(key Hash) bool { return members.isInGroup(node, key) })
 }

@@ -127,7 +127,7 @@ func (j *judge) checkReturns() {
 		}
 		members := slices.DeleteFunc(slices.Clone(j.ring), func(node Hash) bool { return !j.isPossibleMember(node, absence) })
 		for key, savedAt := range j.savedAt {
-			if !savedAt.Before(inventory.ReturnedAt) || !slices.Contains(members.findNearest(key, groupSize, nil), inventory.Node) {
+			if !savedAt.Before(inventory.ReturnedAt) || !members.isInGroup(inventory.Node, key) {
 				continue
 			}
 			// With more than 2 others down, the record may be unfetchable, which does not block a catch-up.

@@ -62,7 +62,7 @@ func newTestRun() *testRun {
 		}
 		r.Nodes, r.Inventories = append(r.Nodes, node), append(r.Inventories, disk)
 		for second := range 100 {
-			r.Samples = append(r.Samples, Sample{getTestTime(float64(second)), position, rank > 0 || second > 22})
+			r.Samples = append(r.Samples, Sample{Time: getTestTime(float64(second)), Node: position, Voting: rank > 0 || second > 22})
 		}
 	}
 	r.logs = []PruneLog{{Audits: []Audit{audit}}}
@@ -164,7 +164,7 @@ func TestJudge(t *testing.T) {
 		{"invalid log", func(r *testRun) { r.logs[0].Err = errors.New("broken chain") }, "P5"},
 
 		{"surplus remains", func(r *testRun) { r.getFinalDisk(7).Keys, r.getFinalDisk(7).Scan.Keys = []Hash{r.key}, []Hash{r.key} }, "P6"},
-		{"deleted bytes remain", func(r *testRun) { r.getFinalDisk(7).Scan.Keys = []Hash{r.key} }, "P6"},
+		{"block of deleted bytes remains", func(r *testRun) { r.getFinalDisk(7).Scan.SurplusBlockCount = 1 }, "P6"},
 		{"blocks remain allocated", func(r *testRun) { r.getFinalDisk(7).Scan.AllocatedBytes = storeOverheadBytes + 1 }, "P6"},
 
 		{"vote before catch-up", func(r *testRun) { r.getReturn().Keys = nil }, "P7"},

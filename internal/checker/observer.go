@@ -64,7 +64,10 @@ func (o *observer) pollNode(ctx context.Context, target gateway, state *observat
 		state.refusedAt = start
 	}
 	isVoting := err == nil && status.Position == target.position && status.Voting
-	o.recorder.appendEvent(event{Sample: &Sample{Time: start, Node: target.position, Voting: isVoting}})
+	if err != nil {
+		status.Reason = err.Error()
+	}
+	o.recorder.appendEvent(event{Sample: &Sample{Time: start, Node: target.position, Voting: isVoting, Reason: status.Reason}})
 	if isVoting && !state.refusedAt.IsZero() && o.recordReturn(ctx, target, state.refusedAt) {
 		state.refusedAt = time.Time{}
 	}

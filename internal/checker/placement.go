@@ -114,3 +114,8 @@ func (r ring) findNearest(key Hash, count int, accept func(Hash) bool) []Hash {
 	}
 	return nearest
 }
+
+// isInGroup reports whether node is one of the 7 positions nearest to key.
+func (r ring) isInGroup(node, key Hash) bool {
+	return slices.Contains(r.findNearest(key, groupSize, nil), node)
+}

@@ -21,10 +21,11 @@ func (h *harness) waitUntilSettled(ctx context.Context) (Settlement, error) {
 	deadline := settlement.Start.Add(h.header.getReclaimTimeout())
 	for {
 		pending := h.findPendingWork(ctx, members)
-		if pending == nil || time.Now().After(deadline) {
-			if pending != nil {
-				h.logger.Printf("not converged: %v", pending)
-			}
+		if pending == nil {
+			return settlement, nil
+		}
+		if time.Now().After(deadline) {
+			h.logger.Printf("not converged: %v", pending)
 			break
 		}
 		if err := sleepContext(ctx, min(settlePollInterval, time.Until(deadline))); err != nil {
@@ -65,8 +66,8 @@ func (h *harness) findPendingWork(ctx context.Context, members []process) error 
 	}
 	nodes := slices.Concat(members, h.leavers)
 	return runConcurrently(len(nodes), func(index int) error {
-		scan, err := scanDisk(nodes[index].DataDirectory, h.workload.corpus)
-		if defect := scan.findUnreclaimed(positions, nodes[index].Position); err == nil && defect != "" {
+		scan, err := scanDisk(nodes[index], positions, h.workload.corpus)
+		if defect := scan.findUnreclaimed(); err == nil && defect != "" {
 			err = fmt.Errorf("%s: %s", nodes[index].Name, defect)
 		}
 		return err
@@ -127,7 +128,7 @@ func (h *harness) recordDisks(ctx context.Context, nodes []process, isFinal bool
 		inventory := Inventory{Interval: Interval{Start: time.Now()}, Node: node.Position, Source: SourceDisk, Final: isFinal}
 		if inventory.Keys, err = h.devnet.listStoredKeys(ctx, node); err == nil && isFinal {
 			h.runProductVerifier(ctx, node)
-			inventory.Scan, err = scanDisk(node.DataDirectory, h.workload.corpus)
+			inventory.Scan, err = scanDisk(node, listPositions(h.pool.listMembers()), h.workload.corpus)
 		}
 		if inventory.End = time.Now(); err == nil {
 			h.recorder.appendEvent(event{Inventory: &inventory})
