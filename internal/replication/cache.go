@@ -47,7 +47,7 @@ func (c *recordCache) add(key record.Key, data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	recent, tag := &c.recentKeys[binary.BigEndian.Uint32(key[24:])%recentKeyCount], binary.BigEndian.Uint32(key[28:])
-	if *recent != tag || len(data) > c.capacityBytes/4 || c.records.Contains(key) {
+	if *recent != tag || len(data)+cacheEntryOverhead > c.capacityBytes/4 || c.records.Contains(key) {
 		*recent = tag
 		return
 	}
