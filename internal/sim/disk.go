@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+)
+
+const storeDirectory = "store"
+
+// disk is a member's filesystem, its faults, and what the checks last found on it.
+type disk struct {
+	fs *memfs.FS
+	// syncLatency is the limit of a random fsync latency. Other operations take a tenth of it.
+	syncLatency time.Duration
+	// logSyncLatency is added to each fsync of the prune log.
+	logSyncLatency time.Duration
+	hungUntil      time.Duration
+	// isFailing, if set, decides whether an operation fails with EIO.
+	isFailing    func(operation memfs.Operation) bool
+	failureCount int
+	// trigger, if set, is called just before each operation takes effect. It may stop or pause the node.
+	trigger func(operation memfs.Operation, name string)
+
+	// keys has the records that are synced and intact, and intents the latest synced log entries that allow a deletion of each key.
+	keys    map[record.Key]bool
+	intents map[record.Key][]*loggedIntent
+	// hasDamagedLog is set once a fault has changed the prune log.
+	hasDamagedLog              bool
+	isStoreSynced, isLogSynced bool
+}
+
+func (s *simulation) newDisk() *disk {
+	return &disk{
+		fs: memfs.New(s.random.Uint64()), syncLatency: drawOne[time.Duration](s, 1, 5, 5, 30) * time.Millisecond,
+		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{},
+	}
+}
+
+// attachDisk makes every operation on m's filesystem a scheduling point.
+func (s *simulation) attachDisk(m *member) {
+	d := m.disk
+	d.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+		isSync := operation == memfs.OperationSync || operation == memfs.OperationSyncDirectory
+		latency := d.syncLatency / 10
+		if isSync {
+			latency = d.syncLatency
+		}
+		if isSync && strings.HasPrefix(name, prunelog.Directory) {
+			latency += d.logSyncLatency
+		}
+		s.sleep(s.drawDuration(latency))
+		for s.scheduler.Now() < d.hungUntil {
+			s.sleep(d.hungUntil - s.scheduler.Now())
+		}
+		if d.trigger != nil {
+			d.trigger(operation, name)
+			s.sleep(1) // A pause or a crash takes effect here.
+		}
+		if isSync {
+			s.markSynced(m, name == "." || strings.HasPrefix(name, storeDirectory), name == "." || strings.HasPrefix(name, prunelog.Directory))
+		}
+		if d.isFailing != nil && d.isFailing(operation) {
+			d.failureCount++
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// markSynced has m's disk inspected before the next step or check.
+func (s *simulation) markSynced(m *member, isStoreSynced, isLogSynced bool) {
+	m.disk.isStoreSynced, m.disk.isLogSynced = m.disk.isStoreSynced || isStoreSynced, m.disk.isLogSynced || isLogSynced
+	if (isStoreSynced || isLogSynced) && !slices.Contains(s.syncedMembers, m) {
+		s.syncedMembers = append(s.syncedMembers, m)
+	}
+}

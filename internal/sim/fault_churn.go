@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+)
+
+var churnFaults = []fault{
+	{"joins", func(s *simulation) { s.addMembers(1 + s.random.IntN(3)) }},
+	{"many joins", func(s *simulation) { s.addMembers(4 + s.random.IntN(6)) }},
+	{"leaves", func(s *simulation) { s.removeMembers(drawOne(s, 1, 2, 3, 7)) }},
+	{"replacement", func(s *simulation) {
+		s.addMembers(1 + s.random.IntN(8))
+		s.removeMembers(1 + s.random.IntN(8))
+	}},
+	{"permanent loss", (*simulation).loseMembers},
+}
+
+// addMembers starts up to count new members, either at balanced positions or all next to one member.
+func (s *simulation) addMembers(count int) {
+	center, isAdjacent := drawOne(s, s.members...).certificate.Position, s.isClustered || s.drawChance(0.6)
+	spacing := drawOne(s, time.Millisecond, 300*time.Millisecond)
+	for range count {
+		var positions []placement.Position
+		for _, m := range s.selectMembers(func(m *member) bool { return !m.isRetired }) {
+			positions = append(positions, m.certificate.Position)
+		}
+		if len(positions) >= maxMemberCount {
+			return
+		}
+		position := placement.ChoosePosition(positions, nil)
+		if isAdjacent {
+			position = s.drawPositionNear(center)
+		}
+		s.startNode(s.admitMember(position))
+		s.sleep(s.drawDuration(spacing))
+	}
+}
+
+// drawRemovable returns up to count staying members, such that a full group stays.
+func (s *simulation) drawRemovable(count int) []*member {
+	staying := s.selectMembers((*member).isStaying)
+	return s.drawAdjacent(staying, min(count, len(staying)-groupSize))
+}
+
+// removeMembers asks up to count adjacent members to leave.
+func (s *simulation) removeMembers(count int) {
+	for _, m := range s.drawRemovable(count) {
+		s.logEvent("ask %v to leave", m)
+		if m.isLeaving = true; m.run != nil {
+			m.run.process.Go(func() { s.requestLeave(m) })
+		}
+	}
+}
+
+// loseMembers destroys members for good. Their panels evict them, or the authority revokes them.
+func (s *simulation) loseMembers() {
+	var revocations []identity.Member
+	for _, m := range s.claimLosses(s.drawRemovable(1 + s.random.IntN(maxLossCount))) {
+		s.logEvent("lose %v for good", m)
+		s.wipeDisk(m)
+		m.isRetired = true
+		revocations = append(revocations, identity.NewRevocation(s.authority, m.certificate))
+	}
+	if s.drawChance(0.3) {
+		s.sleep(s.drawOutage())
+		s.startCall(func(entry *member) {
+			if err := entry.run.node.ApplyRevocations(revocations); err != nil {
+				s.fail(CheckAvailability, "%v refused valid revocations: %v", entry, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+var networkFaults = []fault{
+	{"minority partition", func(s *simulation) { s.partitionMembers(s.impairSome(), s.network.Partition) }},
+	{"even partition", (*simulation).splitEvenly},
+	{"one-way cut", (*simulation).cutOneWay},
+	{"pairwise cuts", (*simulation).cutPairs},
+	{"loss and delay", (*simulation).degradeNetwork},
+	{"conflicting views", (*simulation).splitViews},
+	{"holders of a new record cut off", (*simulation).isolateWriteQuorum},
+}
+
+func listPublicKeys(members []*member) (keys []identity.PublicKey) {
+	for _, m := range members {
+		keys = append(keys, m.certificate.PublicKey)
+	}
+	return keys
+}
+
+// partitionMembers applies cut between side and all other current members. Members that join later reach both sides.
+func (s *simulation) partitionMembers(side []*member, cut func(side, others []identity.PublicKey) (heal func())) {
+	outage := s.drawOutage()
+	s.logEvent("cut off %v for %v", side, outage)
+	heal := cut(listPublicKeys(side), listPublicKeys(s.selectMembers(func(m *member) bool { return !slices.Contains(side, m) })))
+	s.sleep(outage)
+	heal()
+}
+
+func (s *simulation) splitEvenly() {
+	all := s.impair(s.drawMembers(maxMemberCount)...)
+	s.partitionMembers(all[:len(all)/2], s.network.Partition)
+}
+
+func (s *simulation) cutOneWay() {
+	isOutgoing := s.drawChance(0.5)
+	s.partitionMembers(s.impairSome(), func(side, others []identity.PublicKey) func() {
+		if isOutgoing {
+			return s.network.Cut(side, others)
+		}
+		return s.network.Cut(others, side)
+	})
+}
+
+func (s *simulation) cutPairs() {
+	var healFunctions []func()
+	for range drawOne(s, 1, 4, 16, 48) {
+		pair := listPublicKeys(s.impair(s.drawMembers(2)...))
+		healFunctions = append(healFunctions, s.network.Partition(pair[:1], pair[1:]))
+	}
+	s.sleep(s.drawOutage())
+	for _, heal := range healFunctions {
+		heal()
+	}
+}
+
+func (s *simulation) degradeNetwork() {
+	s.impair(s.members...)
+	lossRate, delayLimit := drawOne(s, 0, 0.02, 0.1, 0.3), drawOne(s, time.Millisecond, 300*time.Millisecond, 3*time.Second)
+	s.logEvent("lose %v of the packets and delay some by up to %v", lossRate, delayLimit)
+	s.filterPackets(s.drawOutage(), func(packet *simnet.Packet) {
+		packet.IsDropped = packet.IsDropped || s.drawChance(lossRate)
+		if s.drawChance(0.3) {
+			packet.Delay += s.drawDuration(delayLimit)
+		}
+	})
+}
+
+// splitViews drops the gossip to and from some members during churn, while their heartbeats and audits continue.
+func (s *simulation) splitViews() {
+	stale := s.drawMembers(1 + s.random.IntN(8))
+	s.impair(s.members...)
+	s.logEvent("drop the gossip of %v", stale)
+	s.operator.Go(func() {
+		s.addMembers(s.random.IntN(4))
+		s.removeMembers(s.random.IntN(4))
+	})
+	s.filterPackets(2*time.Second+s.drawOutage(), func(packet *simnet.Packet) {
+		if method := getMethod(packet); method == wire.MethodGossip || method == wire.MethodCompareMembers {
+			packet.IsDropped = packet.IsDropped || slices.Contains(stale, s.membersByKey[packet.From]) != slices.Contains(stale, s.membersByKey[packet.To])
+		}
+	})
+}
+
+// isolateWriteQuorum cuts off every holder of a record at the moment at which it is acknowledged, so that the others may evict them all.
+func (s *simulation) isolateWriteQuorum() {
+	tracked := s.createRecord()
+	s.startCall(func(entry *member) { s.writeRecord(entry, tracked) })
+	if !s.waitUntil(time.Second, time.Millisecond, func() bool { return tracked.savedAt != 0 }) {
+		return
+	}
+	holders := s.impair(s.listHolders(tracked.Key)...)
+	isCut := true
+	s.operator.Go(func() {
+		for ; isCut; s.sleep(s.networkFile.LeaseDuration() / 4) {
+			s.startCall(func(entry *member) { s.readRecord(entry, tracked) })
+		}
+	})
+	s.partitionMembers(holders, s.network.Partition)
+	isCut = false
+}

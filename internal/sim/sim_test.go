@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed       = flag.Uint64("sim.first", 1, "first seed")
+	seedCount       = flag.Uint64("sim.count", 300, "number of seeds")
+	maxFailureCount = flag.Int("sim.failures", 10, "number of failed seeds after which to stop")
+	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
+	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
+)
+
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes per worker.
+	var (
+		nextIndex atomic.Uint64
+		workers   sync.WaitGroup
+		mutex     sync.Mutex // protects totals
+		totals    = map[string]int{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < *seedCount; index = nextIndex.Add(1) - 1 {
+				result := Run(*firstSeed+index, Options{})
+				mutex.Lock()
+				for name, count := range result.Counts {
+					totals[name] += count
+				}
+				if totals["seeds"]++; result.Violation != nil {
+					t.Errorf("seed %d: %v", *firstSeed+index, result.Violation)
+					if totals["failed seeds"]++; totals["failed seeds"] >= *maxFailureCount {
+						nextIndex.Store(*seedCount)
+					}
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%12d %s", totals[name], name)
+	}
+	if t.Failed() {
+		t.Log("replay a seed with: go test ./internal/sim -v -run TestReplay -sim.seed SEED")
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if *replaySeed == 0 {
+		t.Skip("-sim.seed is not set")
+	}
+	if result := Run(*replaySeed, Options{Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
