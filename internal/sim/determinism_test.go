@@ -7,7 +7,7 @@ import (
 
 func TestSeedDeterminesTrace(t *testing.T) {
 	hashes := map[uint64]bool{}
-	count := max(*seedCount/30, 2)
+	count := max(getSeedCount()/30, 2)
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		first, replayed := Run(seed, Options{}), Run(seed, Options{Log: io.Discard})
 		if hashes[first.TraceHash] = true; first.TraceHash != replayed.TraceHash {

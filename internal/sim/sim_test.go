@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"maps"
 	"os"
@@ -14,11 +15,18 @@ import (
 
 var (
 	firstSeed       = flag.Uint64("sim.first", 1, "first seed")
-	seedCount       = flag.Uint64("sim.count", 300, "number of seeds")
+	seedCount       = flag.Uint64("sim.count", 0, "number of seeds; the default is 300, or 8 with -short")
 	maxFailureCount = flag.Int("sim.failures", 10, "number of failed seeds after which to stop")
 	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
 	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
 )
+
+func getSeedCount() uint64 {
+	if testing.Short() {
+		return cmp.Or(*seedCount, 8)
+	}
+	return cmp.Or(*seedCount, 300)
+}
 
 func TestSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes per worker.
@@ -30,7 +38,7 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for index := nextIndex.Add(1) - 1; index < *seedCount; index = nextIndex.Add(1) - 1 {
+			for index := nextIndex.Add(1) - 1; index < getSeedCount(); index = nextIndex.Add(1) - 1 {
 				result := Run(*firstSeed+index, Options{})
 				mutex.Lock()
 				for name, count := range result.Counts {
@@ -39,7 +47,7 @@ func TestSeeds(t *testing.T) {
 				if totals["seeds"]++; result.Violation != nil {
 					t.Errorf("seed %d: %v", *firstSeed+index, result.Violation)
 					if totals["failed seeds"]++; totals["failed seeds"] >= *maxFailureCount {
-						nextIndex.Store(*seedCount)
+						nextIndex.Store(getSeedCount())
 					}
 				}
 				mutex.Unlock()
