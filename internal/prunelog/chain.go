@@ -50,15 +50,13 @@ func (v *verification) checkFileLink(file *parsedFile) {
 	first, previous, id := &file.entries[0], v.previous, file.header.id
 	report := func(format string, arguments ...any) { v.problems.add(file.newProblem(first, format, arguments...)) }
 	switch {
-	case previous == nil || previous.header.id.chain != id.chain:
+	case previous == nil || previous.header.id.chain != id.chain || previous.header.pruner != file.header.pruner:
 		v.report.ChainCount++
 		if id.index > 0 {
 			v.addNotice(NoticeEarlierFiles, file, 0, int(id.index))
 		} else if first.previousHash != (entryHash{}) || file.header.deletionCount != 0 {
 			report("file 0 of a chain has previous hash %x and %d earlier deletions, expected zero", first.previousHash, file.header.deletionCount)
 		}
-	case previous.header.pruner != file.header.pruner:
-		report("pruner %s differs from pruner %s of %s", file.header.pruner.Position, previous.header.pruner.Position, previous.name)
 	case id.index != previous.header.id.index+1:
 		report("files %d to %d of the chain are missing after %s", previous.header.id.index+1, id.index-1, previous.name)
 	case !previous.isSealed:

@@ -8,7 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/proof"
 )
 
-// NoticeKind is a condition that both honest and dishonest logs can have.
+// NoticeKind is a condition that does not make a log invalid.
 type NoticeKind string
 
 // The kinds of notice.
@@ -25,7 +25,7 @@ var noticeDescriptions = map[NoticeKind]string{
 	NoticeEarlierFiles:  "files at the start of a chain were not given; they may have expired or been archived",
 	NoticeNearerPruner:  "deletions have a pruner nearer to the key than a group member, which is correct only if it was leaving or joining",
 	NoticeRevokedProver: "deletions are in batches with a prover that the network file now lists as revoked",
-	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime, which is correct only if the wall clock stepped",
+	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime",
 }
 
 // Notice counts the occurrences of one NoticeKind, and locates the first.

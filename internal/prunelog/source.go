@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
@@ -156,19 +157,27 @@ func findOSSources(paths []string) ([]source, error) {
 // walkFiles parses sources one at a time in the order of their chains. Of several copies of a file it visits the longest.
 // It reports each file that is unreadable or that contradicts another copy, and stops when visit returns false.
 func walkFiles(sources []source, report func(Problem), visit func(*parsedFile) bool) {
-	copies := map[fileID][]source{}
-	var ids []fileID
+	// A chain belongs to its pruner, so that a node cannot invalidate another's log by copying its chain ID.
+	type ownedID struct {
+		pruner identity.Certificate
+		fileID
+	}
+	copies := map[ownedID][]source{}
+	var ids []ownedID
 	for _, current := range sources {
 		_, decoded, err := current.readHeader()
 		if err != nil {
 			report(Problem{File: current.name, Reason: err.Error()})
 			continue
 		}
-		if copies[decoded.id] = append(copies[decoded.id], current); len(copies[decoded.id]) == 1 {
-			ids = append(ids, decoded.id)
+		id := ownedID{decoded.pruner, decoded.id}
+		if copies[id] = append(copies[id], current); len(copies[id]) == 1 {
+			ids = append(ids, id)
 		}
 	}
-	slices.SortFunc(ids, func(a, b fileID) int { return cmp.Or(cmp.Compare(a.chain, b.chain), cmp.Compare(a.index, b.index)) })
+	slices.SortFunc(ids, func(a, b ownedID) int {
+		return cmp.Or(cmp.Compare(a.chain, b.chain), slices.Compare(appendCertificate(nil, a.pruner), appendCertificate(nil, b.pruner)), cmp.Compare(a.index, b.index))
+	})
 	for _, id := range ids {
 		var longest *parsedFile
 		for _, current := range copies[id] {

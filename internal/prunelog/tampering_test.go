@@ -314,6 +314,15 @@ func TestVerifyComparesCopiesOfAFile(t *testing.T) {
 	}
 }
 
+func TestACopiedChainIDDoesNotAffectItsOwner(t *testing.T) {
+	imitation := newDraft()
+	imitation.signer, imitation.headers[0].pruner, imitation.files[0] = testOutsider.key, testOutsider.certificate, nil
+	report, err := verifyPaths(newDraft().sign().writeTo(t, t.TempDir()), imitation.sign()[:1].writeTo(t, t.TempDir()))
+	if err != nil || report.ChainCount != 2 {
+		t.Errorf("Verify() = %+v, %v, expected 2 valid chains", report, err)
+	}
+}
+
 func TestVerifyRecomputesDigests(t *testing.T) {
 	records := map[record.Key][]byte{}
 	for seed := range 9 {
