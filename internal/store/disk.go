@@ -107,8 +107,12 @@ func (d *disk) write(file vfs.File, content []byte, offset int64) error {
 	})
 }
 
+// truncate durably shortens file. Every error is sticky, because the bytes that remain would be taken for live entries.
 func (d *disk) truncate(file vfs.File, size int64) error {
-	return d.modify(func() error { return file.Truncate(size) })
+	if err := d.runTimed(func() error { return file.Truncate(size) }); err != nil {
+		return d.fail(err)
+	}
+	return d.sync(file)
 }
 
 // sync makes file durable. Every error is sticky, because a second fsync could succeed without the lost data.

@@ -108,13 +108,9 @@ func (s salt) isIntactEntry(encoded []byte, expected indexEntry) bool {
 		byteOrder.Uint32(encoded[12:]) == crc32.Checksum(encoded[entryHeaderSize:], crc32cTable)
 }
 
-func getFooterSize(entryCount int) int64 {
-	return int64((entryCount+footerItemsPerBlock-1)/footerItemsPerBlock) * vfs.BlockSize
-}
-
 // encodeFooter returns the footer that lists entries, which ascend by offset, and the span of data that each block lists.
 func (s salt) encodeFooter(entries []indexEntry, dataEnd uint32) (footer []byte, spans []extent) {
-	footer = make([]byte, getFooterSize(len(entries)))
+	footer = make([]byte, (len(entries)+footerItemsPerBlock-1)/footerItemsPerBlock*vfs.BlockSize)
 	for position := 0; len(entries) > 0; position += vfs.BlockSize {
 		listed := entries[:min(len(entries), footerItemsPerBlock)]
 		block := byteOrder.AppendUint32(footer[position:position+8], dataEnd)

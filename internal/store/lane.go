@@ -153,11 +153,17 @@ func (l *lane) openSegment() error {
 
 func (l *lane) sealSegment() {
 	s, sealed := l.store, l.writer.segment
-	spans, _ := l.writer.writeFooter() // A failure other than a full disk is sticky, and the entries are durable anyway.
+	s.mutex.RLock()
+	dead := sealed.dead.extents
+	s.mutex.RUnlock()
+	spans, err := l.writer.writeFooter(dead) // A failure other than a full disk is sticky, and the entries are durable anyway.
 	_ = l.writer.file.Close()
 	l.writer = nil
 	s.mutex.Lock()
 	sealed.state, sealed.lane, sealed.footerSpans = stateSealed, nil, spans
+	if err == nil {
+		s.setCharge(sealed, sealed.computeFileBytes()-sealed.punchedBytes)
+	}
 	s.mutex.Unlock()
 	s.notifyTasks()
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
-	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
 // moveChunkBytes is how much a rewrite reads, writes and fsyncs at a time. It bounds the rewrite's
@@ -91,7 +90,7 @@ func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry) (origin
 		return nil, errNothingMoved
 	}
 	// The footer may share the data's fsync, because the file has a temporary name until both are durable.
-	if writer.segment.footerSpans, err = writer.writeFooter(); err != nil {
+	if writer.segment.footerSpans, err = writer.writeFooter(nil); err != nil {
 		return nil, err
 	}
 	return originals, s.disk.sync(writer.file)
@@ -106,7 +105,7 @@ func (s *Store) installOutput(output *segment, originals, copies []indexEntry) e
 	s.mutex.Lock()
 	output.dataEnd = getSpan(copies).end
 	s.addSegment(output)
-	s.setCharge(output, vfs.RoundUp(int64(output.dataEnd))+getFooterSize(len(copies)))
+	s.setCharge(output, output.computeFileBytes())
 	s.mutex.Unlock()
 
 	isDiscarded := make([]bool, len(copies))

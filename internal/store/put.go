@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -30,11 +31,11 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 		return err
 	}
 	for missing := s.selectMissing(records); len(missing) > 0; {
-		count, bytes := 0, int64(0)
-		for ; count < len(missing) && bytes < maxRequestBytes; count++ {
-			bytes += getStoredBytes(len(missing[count].Data))
+		count, storedBytes := 0, int64(0)
+		for ; count < len(missing) && storedBytes < maxRequestBytes; count++ {
+			storedBytes += getStoredBytes(len(missing[count].Data))
 		}
-		if err := s.writeBatch(priority, missing[:count], bytes); err != nil {
+		if err := s.writeBatch(priority, missing[:count], storedBytes); err != nil {
 			return fmt.Errorf("put %d records from key %s: %w", count, missing[0].Key, err)
 		}
 		missing = missing[count:]
@@ -49,7 +50,7 @@ func (s *Store) selectMissing(records []record.Record) []record.Record {
 		keys[index] = records[index].Key
 	}
 	isIntact := make([]bool, len(records))
-	s.ReadBatch(keys, func(index int, _ []byte) { isIntact[index] = true })
+	s.ReadBatch(keys, func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) })
 	missing := make([]record.Record, 0, len(records))
 	for index, stored := range records {
 		if !isIntact[index] {

@@ -26,7 +26,7 @@ func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error))
 	for s.checkWritable() == nil {
 		timeout, err := pass()
 		if err != nil {
-			timeout, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
+			timeout, retryDelay = min(timeout, retryDelay), min(2*retryDelay, maxRetryDelay)
 		} else {
 			retryDelay = minRetryDelay
 		}
@@ -48,24 +48,32 @@ func (s *Store) isSealableWhenIdle(g *segment) bool {
 	return g.smallBytes >= s.options.getMinSortBytes()
 }
 
-// sealSegments seals the open segments that are dead or idle, and returns the time until the next one is idle.
+// sealSegments seals the open segments that are idle or end in dead blocks, and returns the time until the next is idle.
 func (s *Store) sealSegments() time.Duration {
 	var due []*lane
+	var deadTailed []*segment
 	timeout, now := sched.Forever, s.runtime.Now()
 	s.mutex.RLock()
 	for _, current := range s.segments {
-		if current.state != stateAppending || !current.isDead() && !s.isSealableWhenIdle(current) {
-			continue
+		if current.dead.isTailPending {
+			deadTailed = append(deadTailed, current)
 		}
-		if remaining := current.lastWriteAt.Add(idleTimeout).Sub(now); remaining > 0 && !current.isDead() {
-			timeout = min(timeout, remaining)
-		} else {
+		switch remaining := current.lastWriteAt.Add(idleTimeout).Sub(now); {
+		case current.state != stateAppending:
+		case current.isDead() || current.dead.isTailPending || s.isSealableWhenIdle(current) && remaining <= 0:
 			due = append(due, current.lane)
+		case s.isSealableWhenIdle(current):
+			timeout = min(timeout, remaining)
 		}
 	}
 	s.mutex.RUnlock()
 	for _, current := range due {
 		current.seal()
+	}
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	for _, current := range deadTailed {
+		s.addDeadExtents(current, nil)
 	}
 	return timeout
 }

@@ -154,7 +154,7 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 	}
 	content := l.parser.parse(size, extentSet{}.add(l.tombstones[loaded.salt]...))
 	if !isSealed && l.isWritable && !l.parser.hasReadError {
-		if info, err = l.sealRecovered(loaded, file, &content); err != nil {
+		if info, err = l.sealRecovered(loaded, file, size, &content); err != nil {
 			return err
 		}
 	}
@@ -162,7 +162,7 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 	if content.unreadableCount > 0 {
 		loaded.footerSpans = nil // An unreadable footer block must not be taken for a free one.
 	}
-	loaded.dead = computeDeadSpace(content.dead, loaded.dataEnd, loaded.footerSpans)
+	loaded.dead = computeDeadSpace(content.dead, loaded.dataEnd, loaded.footerSpans, false)
 	// The filesystem's map of the holes also takes blocks, each of which describes over 128 extents.
 	if mapBytes := vfs.BlockSize * int64(1+len(loaded.dead.holes)/128); info.AllocatedBytes <= vfs.RoundUp(info.Size)-loaded.dead.holeBytes+mapBytes {
 		loaded.punched, loaded.punchedBytes = loaded.dead.holes, loaded.dead.holeBytes
@@ -180,14 +180,17 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 	return nil
 }
 
-// sealRecovered cuts off the torn tail of a segment and writes its footer, if the disk has room for it.
-func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, content *segmentContent) (vfs.FileInfo, error) {
-	err := l.disk.truncate(file, int64(content.dataEnd))
-	if err == nil {
-		writer := segmentWriter{disk: l.disk, file: file, segment: recovered, entries: content.entries}
-		content.footerSpans, err = writer.writeFooter()
+// sealRecovered cuts off the torn or dead tail of a segment and writes its footer, if the disk has room for it.
+func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size uint32, content *segmentContent) (vfs.FileInfo, error) {
+	if content.dataEnd < size {
+		// The truncation must be durable, because the next checkpoint drops the tombstones of the tail.
+		if err := l.disk.truncate(file, int64(content.dataEnd)); err != nil {
+			return vfs.FileInfo{}, err
+		}
 	}
-	if err != nil && !errors.Is(err, quota.ErrFull) {
+	var err error
+	writer := segmentWriter{disk: l.disk, file: file, segment: recovered, entries: content.entries}
+	if content.footerSpans, err = writer.writeFooter(nil); err != nil && !errors.Is(err, quota.ErrFull) {
 		return vfs.FileInfo{}, err
 	}
 	info, err := file.Stat()

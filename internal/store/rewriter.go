@@ -44,17 +44,19 @@ func (r *rewriter) runPass() (time.Duration, error) {
 		r.mutex.Unlock()
 		r.reclaimSignal.Notify()
 	}
-	if isFinished || err != nil {
-		if job == r.merge {
-			r.merge = nil
-		} else {
-			r.current = nil
-		}
+	switch {
+	case job == r.current && (isFinished || err != nil):
+		r.current = nil
+	case isFinished: // A merge resumes after an error. Planned anew, it would take its own outputs as sources.
+		r.merge = nil
 	}
-	return 0, err
+	if err != nil {
+		return timeout, err
+	}
+	return 0, nil
 }
 
-// chooseJob returns the most urgent job that may run now, or else the time until there may be one.
+// chooseJob returns the most urgent job that may run now, if any, and the time until there may be another.
 func (r *rewriter) chooseJob() (*rewriteJob, time.Duration) {
 	now := r.runtime.Now()
 	r.mutex.RLock()
@@ -84,7 +86,7 @@ func (r *rewriter) chooseJob() (*rewriteJob, time.Duration) {
 		r.current = sorting
 	case canRun(merge):
 		r.merge = merge
-		return merge, 0
+		return merge, timeout
 	case sorting != nil || merge != nil:
 		timeout = min(timeout, untilPause)
 	}
@@ -98,6 +100,9 @@ func (r *rewriter) advanceJob(job *rewriteJob) (isFinished bool, err error) {
 		priority = quota.PriorityReserve
 	}
 	spareBytes := min(r.account.GetAvailableBytes(priority)/2, r.diskBudget)
+	if spareBytes < minOutputBytes && !job.isCompaction {
+		return false, fmt.Errorf("sort segments: %w: %d bytes are spare, %d bytes needed", quota.ErrFull, spareBytes, minOutputBytes)
+	}
 	budget := max(minOutputBytes, min(spareBytes, r.options.getSmallBytesLimit(kindSorted)))
 	r.mutex.RLock()
 	if job.sources[0].kind == kindArrival && r.sumMovableBytes(job.sources) > spareBytes {

@@ -75,15 +75,22 @@ type deadSpace struct {
 	holeBytes int64
 	// remainderBytes is the dead data that shares a block with something else.
 	remainderBytes int64
+	// isTailPending reports that the last, partial block of data held nothing live, but could still be appended to.
+	isTailPending bool
 }
 
-func computeDeadSpace(extents extentSet, dataEnd uint32, footerSpans []extent) deadSpace {
+func computeDeadSpace(extents extentSet, dataEnd uint32, footerSpans []extent, isAppending bool) deadSpace {
 	dead := deadSpace{extents: extents, bytes: extents.getLength()}
 	for _, current := range extents {
 		dead.holes = dead.holes.append(current.getWholeBlocks())
 	}
 	dead.remainderBytes = dead.bytes - dead.holes.getLength()
 	offset := uint32(vfs.RoundUp(int64(dataEnd)))
+	if tail := (extent{uint32(vfs.RoundDown(int64(dataEnd))), dataEnd}); tail.getLength() > 0 && extents.covers(tail) {
+		if dead.isTailPending = isAppending; !isAppending {
+			dead.holes, dead.remainderBytes = dead.holes.append(extent{tail.start, offset}), dead.remainderBytes-tail.getLength()
+		}
+	}
 	for _, span := range footerSpans[:max(0, len(footerSpans)-1)] { // The last block locates the footer, so it stays.
 		if span.getLength() == 0 || extents.covers(span) {
 			dead.holes = dead.holes.append(extent{offset, offset + vfs.BlockSize})
@@ -102,6 +109,11 @@ func (g *segment) includeKey(key record.Key) {
 		g.bounds.Last = key
 	}
 	g.hasBounds = true
+}
+
+// computeFileBytes returns the size of the sealed file.
+func (g *segment) computeFileBytes() int64 {
+	return vfs.RoundUp(int64(g.dataEnd)) + int64(len(g.footerSpans))*vfs.BlockSize
 }
 
 // isDead reports whether the segment holds nothing live and is not waiting for its first entry.
@@ -160,6 +172,8 @@ func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 		return g.chargedBytes
 	case s.isPunchUnsupported:
 		return s.getExcessWaste(g)
+	case g.dead.isTailPending:
+		return s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes + vfs.BlockSize
 	default:
 		return s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes
 	}

@@ -64,17 +64,22 @@ func (s *Store) writeQueuedTombstones() error {
 	}
 	s.setLogSize(s.log.size + int64(len(encoded)))
 	for _, change := range changes {
-		s.mutex.RLock()
-		dataEnd, footerSpans := change.owner.dataEnd, change.owner.footerSpans
-		s.mutex.RUnlock()
-		dead := computeDeadSpace(change.owner.dead.extents.add(change.extents...), dataEnd, footerSpans)
-		s.mutex.Lock()
-		change.owner.dead = dead
-		s.pendingDeadBytes -= change.extents.getLength()
-		s.mutex.Unlock()
+		s.addDeadExtents(change.owner, change.extents)
 	}
 	s.notifyTasks()
 	return nil
+}
+
+// addDeadExtents recomputes the dead space of owner, with extents that were pending. The caller holds the log's mutex.
+func (s *Store) addDeadExtents(owner *segment, extents extentSet) {
+	s.mutex.RLock()
+	dataEnd, footerSpans, isAppending := owner.dataEnd, owner.footerSpans, owner.state == stateAppending
+	s.mutex.RUnlock()
+	dead := computeDeadSpace(owner.dead.extents.add(extents...), dataEnd, footerSpans, isAppending)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	owner.dead = dead
+	s.pendingDeadBytes -= extents.getLength()
 }
 
 type segmentExtents struct {

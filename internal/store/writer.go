@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -35,9 +37,10 @@ func (w *segmentWriter) writeRecords(records []record.Record) error {
 		err = w.disk.sync(w.file)
 	}
 	if err != nil {
-		// Remove the partial write for good: it must not bring back a key that is stored elsewhere and removed later.
-		if w.entries = w.entries[:oldCount]; w.disk.truncate(w.file, int64(w.getEnd())) == nil {
-			_ = w.disk.sync(w.file) // A failure is sticky.
+		// Remove the partial write, which must not bring back a key that is stored elsewhere and removed later.
+		w.entries = w.entries[:oldCount]
+		if w.disk.getFailure() == nil {
+			err = cmp.Or(w.disk.truncate(w.file, int64(w.getEnd())), err)
 		}
 	}
 	return err
@@ -71,11 +74,13 @@ func (w *segmentWriter) writeEntries(records []record.Record) error {
 	return nil
 }
 
-// writeFooter lists the entries after the data, and returns the span of each footer block. It does not fsync:
-// recovery scans whatever data a missing or torn footer fails to list.
-func (w *segmentWriter) writeFooter() ([]extent, error) {
-	footer, spans := w.segment.salt.encodeFooter(w.entries, w.getEnd())
-	if err := w.disk.write(w.file, footer, vfs.RoundUp(int64(w.getEnd()))); err != nil {
+// writeFooter lists the entries outside dead after the data, and returns the span of each footer block. It is the
+// writer's last call. It does not fsync: recovery scans whatever data a missing or torn footer fails to list.
+func (w *segmentWriter) writeFooter(dead extentSet) ([]extent, error) {
+	dataEnd := w.getEnd()
+	w.entries = slices.DeleteFunc(w.entries, func(entry indexEntry) bool { return dead.overlaps(entry.getExtent()) })
+	footer, spans := w.segment.salt.encodeFooter(w.entries, dataEnd)
+	if err := w.disk.write(w.file, footer, vfs.RoundUp(int64(dataEnd))); err != nil {
 		return nil, err
 	}
 	return spans, nil
