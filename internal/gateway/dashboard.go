@@ -43,11 +43,12 @@ func newAssetHandler(name, contentType string) handler {
 type surplusSample struct {
 	UnixSeconds  int64 `json:"unix_seconds"`
 	SurplusCount int64 `json:"surplus_count"`
-	SurplusBytes int64 `json:"surplus_bytes"`
+	// PrunedCount reveals surplus that appeared and was pruned between two samples.
+	PrunedCount int64 `json:"pruned_count"`
 }
 
 func newSurplusSample(now time.Time, status api.Status) surplusSample {
-	return surplusSample{now.Unix(), status.SurplusCount, status.SurplusBytes}
+	return surplusSample{now.Unix(), status.SurplusCount, status.PrunedCount}
 }
 
 // dashboardDocument is the response of GET /v1/dashboard. Its size does not depend on the size of the network.

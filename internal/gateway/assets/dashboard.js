@@ -5,7 +5,7 @@ const requestTimeoutMs = 10000;
 const ringSize = 1n << 256n;
 const ringRadius = 135;
 // minLabelSpacing is the least distance between two labels on the ring, as a fraction of a turn.
-const minLabelSpacing = 0.042;
+const minLabelSpacing = 0.04;
 
 function populate(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -14,7 +14,13 @@ function populate(element, attributes, children) {
 }
 const createHtml = (tag, attributes, ...children) => populate(document.createElement(tag), attributes, children);
 const createSvg = (tag, attributes, ...children) => populate(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children.flat());
+
+// setContent leaves an unchanged element in place, which preserves its text selection.
+function setContent(id, ...children) {
+  const current = document.getElementById(id);
+  const updated = populate(current.cloneNode(), {}, children);
+  if (!updated.isEqualNode(current)) current.replaceWith(updated);
+}
 
 function setTable(id, headings, rows) {
   const createRow = (tag, cells) => createHtml("tr", {}, cells.map((cell) => createHtml(tag, {}, cell)));
@@ -72,16 +78,20 @@ function renderDisk({ status }) {
 function renderSurplus({ status, surplus_history: samples }) {
   const [left, right, top, bottom] = [64, 536, 10, 168];
   const [firstTime, lastTime] = [samples[0].unix_seconds, samples.at(-1).unix_seconds];
-  const maxCount = Math.max(1, ...samples.map((sample) => sample.surplus_count));
-  const points = samples.map((sample) => [
+  const deletionCounts = samples.map((sample, index) => sample.pruned_count - samples[Math.max(0, index - 1)].pruned_count);
+  const maxCount = Math.max(1, ...deletionCounts, ...samples.map((sample) => sample.surplus_count));
+  const computePoint = (sample, count) => [
     left + ((right - left) * (sample.unix_seconds - firstTime)) / Math.max(1, lastTime - firstTime),
-    bottom - ((bottom - top) * sample.surplus_count) / maxCount,
-  ]);
+    bottom - ((bottom - top) * count) / maxCount,
+  ];
+  const points = samples.map((sample) => computePoint(sample, sample.surplus_count));
+  const bars = samples.map((sample, index) => `M${computePoint(sample, deletionCounts[index])}V${bottom}`);
   const createLabel = (x, y, anchor, text) => createSvg("text", { x, y, "text-anchor": anchor, class: "muted" }, text);
   setContent("surplus-summary", `${formatCount(status.surplus_count)} records, ${formatBytes(status.surplus_bytes)}`);
   setContent("surplus-chart",
     createSvg("path", { class: "axis", d: `M${right} ${top}H${left}V${bottom}H${right}` }),
     createSvg("polygon", { class: "series", points: [[left, bottom], ...points, [points.at(-1)[0], bottom]].join(" ") }),
+    createSvg("path", { class: "bars", d: bars.join("") }),
     createLabel(left - 6, top + 4, "end", formatCount(maxCount)), createLabel(left - 6, bottom + 4, "end", "0"),
     createLabel(left, bottom + 18, "start", formatTime(firstTime)), createLabel(right, bottom + 18, "end", formatTime(lastTime)));
 }
