@@ -2,11 +2,13 @@ package p2p
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -64,6 +66,28 @@ func parseAddresses(texts []string) (addresses []multiaddr.Multiaddr, err error)
 		}
 	}
 	return addresses, err
+}
+
+// selectAdvertisedAddresses returns those addresses that fit a member record, public ones first.
+// It keeps loopback addresses only if there are no others.
+func selectAdvertisedAddresses(addresses []multiaddr.Multiaddr) []string {
+	var public, private, loopback []string
+	for _, address := range slices.SortedFunc(slices.Values(addresses), multiaddr.Multiaddr.Compare) {
+		switch text := address.String(); {
+		case len(text) > identity.MaxAddressLength || manet.IsIP6LinkLocal(address):
+		case manet.IsIPLoopback(address):
+			loopback = append(loopback, text)
+		case manet.IsPublicAddr(address):
+			public = append(public, text)
+		default:
+			private = append(private, text)
+		}
+	}
+	texts := slices.Concat(public, private)
+	if len(texts) == 0 {
+		texts = loopback
+	}
+	return texts[:min(len(texts), identity.MaxAddressCount)]
 }
 
 func isRelayAddress(address multiaddr.Multiaddr) bool {

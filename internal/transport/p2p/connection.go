@@ -38,6 +38,8 @@ type connection struct {
 	// These are instants. blockedSince is 0 unless a write is in progress, and incompleteSince is 0 unless a request is partly received.
 	lastReceivedAt, blockedSince, incompleteSince atomic.Int64
 	isRetired                                     atomic.Bool
+	// streamCount counts the open yamux streams.
+	streamCount atomic.Int32
 
 	// remote.mutex protects the fields below.
 	queue   sendQueue

@@ -41,7 +41,7 @@ func (t *Transport) listConnections(isSelected func(*connection) bool) []*connec
 }
 
 func (c *connection) isIdleLocked() bool {
-	return c.callCount == 0 && c.requestCount == 0 && !c.hasStreamsLocked()
+	return c.callCount == 0 && c.requestCount == 0 && c.streamCount.Load() == 0
 }
 
 // evictConnections retires the idle connections that were last used before idleCutoff,
@@ -58,7 +58,7 @@ func (t *Transport) evictConnections(idleCutoff instant) {
 		if c.isRetired.Load() {
 			return false
 		}
-		if c.isAdopted && c.isIdleLocked() {
+		if c.isAdopted && c.isIdleLocked() && (!c.remote.isPinned || c != c.remote.current) {
 			candidates = append(candidates, candidate{c, c.lastUsedAt})
 		}
 		return true
@@ -69,10 +69,8 @@ func (t *Transport) evictConnections(idleCutoff instant) {
 		if excessCount <= 0 && candidate.lastUsedAt >= idleCutoff {
 			return
 		}
-		if !t.isProtected(candidate.connection) {
-			candidate.connection.retire()
-			excessCount--
-		}
+		candidate.connection.retire()
+		excessCount--
 	}
 }
 

@@ -62,6 +62,8 @@ type remote struct {
 	mutex sync.Mutex
 	// isRemoved is set when the remote has left Transport.remotes.
 	isRemoved bool
+	// isPinned exempts current from eviction, because it carries a relay reservation.
+	isPinned bool
 	// connections are in order of age, and current is the one that carries new calls, or nil.
 	connections []*connection
 	current     *connection
@@ -178,7 +180,7 @@ func (r *remote) adoptLocked(c *connection, isRelayed, isArbiter bool) {
 		}
 		// If the peer has restarted, its kernel answers with a reset, which fails the calls on the stale connection.
 		other.queueSignalLocked(frameHeader{frameType: framePing})
-		if isArbiter && !other.hasStreamsLocked() {
+		if isArbiter && other.streamCount.Load() == 0 {
 			other.retireLocked()
 		}
 	}

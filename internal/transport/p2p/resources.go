@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-yamux/v5"
 	"github.com/multiformats/go-multiaddr"
 )
 
@@ -43,11 +42,6 @@ func (s *span) reserve(amount int64) error {
 
 func (s *span) Done() { s.counter.used.Add(-s.held.Swap(0)) }
 
-// windowSpan holds the receive window of one yamux stream, which never shrinks.
-type windowSpan struct{ span }
-
-func (s *windowSpan) ReserveMemory(size int, _ uint8) error { return s.reserve(int64(size)) }
-
 func (m *resourceManager) OpenConnection(direction network.Direction, _ bool, _ multiaddr.Multiaddr) (network.ConnManagementScope, error) {
 	scope := &span{counter: &m.sockets}
 	if direction == network.DirInbound {
@@ -56,8 +50,4 @@ func (m *resourceManager) OpenConnection(direction network.Direction, _ bool, _ 
 		}
 	}
 	return scope, nil
-}
-
-func (m *resourceManager) beginTunnelSpan() (yamux.MemoryManager, error) {
-	return &windowSpan{span{counter: &m.tunnelBytes}}, nil
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
@@ -70,6 +71,8 @@ type Transport struct {
 	budget    inboundBudget
 	// limiter is nil without an upload limit.
 	limiter *uploadLimiter
+	// nat is nil without NATTraversal.
+	nat *natTraversal
 	// closers are closed in reverse order.
 	closers   []io.Closer
 	closeOnce sync.Once
@@ -120,7 +123,14 @@ func (t *Transport) start() error {
 	if err != nil {
 		return fmt.Errorf("listen address: %w", err)
 	}
-	if t.swarm, _, err = t.newSwarm(t.config.Key, eventbus.NewBus(), tcp.DisableReuseport()); err != nil {
+	// Hole punching needs outgoing connections to leave from the listening port.
+	var tcpOptions []tcp.Option
+	if !t.config.NATTraversal {
+		tcpOptions = append(tcpOptions, tcp.DisableReuseport())
+	}
+	bus := eventbus.NewBus()
+	var upgrader libp2ptransport.Upgrader
+	if t.swarm, upgrader, err = t.newSwarm(t.config.Key, bus, tcpOptions...); err != nil {
 		return fmt.Errorf("start libp2p: %w", err)
 	}
 	t.swarm.Notify(&network.NotifyBundle{
@@ -128,9 +138,21 @@ func (t *Transport) start() error {
 		DisconnectedF: func(_ network.Network, conn network.Conn) { t.forgetPeer(conn.RemotePeer()) },
 	})
 	for _, address := range addresses {
-		if err := t.swarm.AddListenAddr(address); err != nil {
+		if t.config.NATTraversal {
+			err = checkPortIsFree(address)
+		}
+		if err == nil {
+			err = t.swarm.AddListenAddr(address)
+		}
+		if err != nil {
 			return fmt.Errorf("listen on %s: %w", address, err)
 		}
+	}
+	if !t.config.NATTraversal {
+		return t.enableRelayDialing(upgrader)
+	}
+	if err := t.startNATTraversal(bus, upgrader); err != nil {
+		return fmt.Errorf("start NAT traversal: %w", err)
 	}
 	return nil
 }
@@ -197,21 +219,14 @@ func (t *Transport) IsConnected(publicKey identity.PublicKey) bool {
 	return r.current != nil
 }
 
-// GetAddresses returns the multiaddresses to advertise, without a peer ID at the end.
+// GetAddresses returns the multiaddresses to advertise, public ones first, without a peer ID at the end.
 func (t *Transport) GetAddresses() []string {
-	addresses, _ := t.swarm.InterfaceListenAddresses()
-	texts := make([]string, len(addresses))
-	for index, address := range addresses {
-		texts[index] = address.String()
+	if t.nat != nil {
+		return selectAdvertisedAddresses(t.nat.host.Addrs())
 	}
-	slices.Sort(texts)
-	return texts[:min(len(texts), identity.MaxAddressCount)]
+	addresses, _ := t.swarm.InterfaceListenAddresses()
+	return selectAdvertisedAddresses(addresses)
 }
-
-// CheckReachable returns an error if no peer can connect to this node. Without NATTraversal it returns nil.
-func (t *Transport) CheckReachable() error { return nil }
-
-func (t *Transport) isProtected(*connection) bool { return false }
 
 // SetFilter silently drops the requests and replies that filter selects, on open and on new connections. nil removes the filter.
 func (t *Transport) SetFilter(filter Filter) { t.filter.Store(&filter) }

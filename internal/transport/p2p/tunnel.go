@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -18,8 +19,10 @@ import (
 const (
 	maxTunnelStreamCount = 128
 	maxTunnelWindow      = 2 << 20
-	// maxTunnelBytes bounds the receive windows of all yamux streams.
-	maxTunnelBytes = 256 << 20
+	// maxTunnelBytes bounds the receive windows of all yamux streams, except the initial windows of each connection's first
+	// freeTunnelStreamCount. yamux ends a session when it cannot accept a stream, which other peers must not be able to cause.
+	maxTunnelBytes        = 256 << 20
+	freeTunnelStreamCount = 4
 )
 
 // tunnel is the net.Conn of the yamux session on which libp2p's own protocols (identify, AutoNAT, relay and hole punching)
@@ -80,7 +83,7 @@ func (c *connection) openTunnel() (*tunnel, error) {
 		newSession = yamux.Server
 	}
 	var err error
-	if t.session, err = newSession(t, &config, c.transport.resources.beginTunnelSpan); err != nil {
+	if t.session, err = newSession(t, &config, c.beginStreamSpan); err != nil {
 		return nil, err
 	}
 	c.tunnel = t
@@ -96,8 +99,39 @@ func (c *connection) receiveTunnelFrame(size int) error {
 	return err
 }
 
-func (c *connection) hasStreamsLocked() bool {
-	return c.tunnel != nil && c.tunnel.session.NumStreams() > 0
+// streamSpan counts one yamux stream and holds its receive window, which never shrinks.
+type streamSpan struct {
+	span
+	connection *connection
+	isFree     bool
+	isDone     atomic.Bool
+}
+
+func (c *connection) beginStreamSpan() (yamux.MemoryManager, error) {
+	isFree := c.streamCount.Add(1) <= freeTunnelStreamCount
+	return &streamSpan{span: span{counter: &c.transport.resources.tunnelBytes}, connection: c, isFree: isFree}, nil
+}
+
+// ReserveMemory is called with ReservationPriorityAlways for the initial window, and with a lower priority to enlarge it.
+func (s *streamSpan) ReserveMemory(size int, priority uint8) error {
+	if priority != network.ReservationPriorityAlways {
+		return s.reserve(int64(size))
+	}
+	if s.isFree {
+		return nil
+	}
+	err := s.reserve(int64(size))
+	if err != nil {
+		s.Done() // yamux abandons the span.
+	}
+	return err
+}
+
+func (s *streamSpan) Done() {
+	if !s.isDone.Swap(true) {
+		s.connection.streamCount.Add(-1)
+	}
+	s.span.Done()
 }
 
 // muxedConn presents a connection to libp2p as a stream multiplexer.
