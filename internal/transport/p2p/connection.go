@@ -35,19 +35,20 @@ type connection struct {
 	retryTimer           *time.Timer
 	closed, tunnelOpened chan struct{}
 
-	// These are instants. blockedSince is 0 unless a write is in progress, and incompleteSince is 0 unless a request is partly received.
-	lastReceivedAt, blockedSince, incompleteSince atomic.Int64
-	isRetired                                     atomic.Bool
+	// These are instants. incompleteSince is 0 unless a request is partly received.
+	lastReceivedAt, incompleteSince atomic.Int64
+	isRetired                       atomic.Bool
 	// streamCount counts the open yamux streams.
 	streamCount atomic.Int32
 
 	// remote.mutex protects the fields below.
-	queue   sendQueue
-	signals []byte
-	// isWriting is set while a goroutine has the exclusive right to write.
-	isWriting    bool
-	batchSize    int
-	wasBatchFull bool
+	queue     sendQueue
+	signals   []byte
+	isWriting bool
+	// writeStartedAt is 0 unless a batch is being written.
+	writeStartedAt instant
+	batchSize      int
+	wasBatchFull   bool
 	// callCount counts the local calls in flight. requestCount counts the peer's, of which replyCount have a queued reply.
 	callCount, requestCount, replyCount int
 	lastUsedAt                          instant
@@ -121,6 +122,12 @@ func (c *connection) receiveGoAway() {
 	c.hasReceivedGoAway = true
 	c.retireLocked()
 	c.startWriterLocked() // The writer closes a drained connection.
+}
+
+func (c *connection) assignCallLocked(call *call, now instant) {
+	call.connection = c
+	c.callCount++
+	c.queueLocked(&call.outgoing, now)
 }
 
 func (c *connection) findCallLocked(callID uint32) *call {

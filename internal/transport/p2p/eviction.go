@@ -110,9 +110,9 @@ func (t *Transport) startReclaim() {
 
 func (t *Transport) closeStalledConnections(now instant) {
 	for _, c := range t.listConnections(func(c *connection) bool {
-		blockedSince, incompleteSince := instant(c.blockedSince.Load()), instant(c.incompleteSince.Load())
+		incompleteSince := instant(c.incompleteSince.Load())
 		isSilent := now-instant(c.lastReceivedAt.Load()) > stallTimeout
-		return c.replyCount > 0 && blockedSince != 0 && now-blockedSince > stallTimeout ||
+		return c.replyCount > 0 && c.writeStartedAt != 0 && now-c.writeStartedAt > stallTimeout ||
 			incompleteSince != 0 && (isSilent || now-incompleteSince > assemblyTimeout)
 	}) {
 		c.closeWithCause(errStalled)

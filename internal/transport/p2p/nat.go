@@ -147,7 +147,7 @@ func (t *Transport) CheckReachable() error {
 		isUnknown && n.hasInbound.Load() && len(n.members.getSnapshot().publicPeers) == 0:
 		return nil
 	case status == network.ReachabilityPrivate:
-		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP or NAT-PMP",
+		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 			ErrNotReachable, t.config.ListenAddresses)
 	}
 	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v", ErrNotReachable, t.GetAddresses())

@@ -227,7 +227,7 @@ func (c *connection) handleRequest(header frameHeader, request transport.Message
 		c.transport.logger.Error("reply dropped", "request_kind", request.Kind, "error", err)
 		isDropped = true
 	}
-	size := getMessageSize(reply)
+	now, size := readClock(), getMessageSize(reply)
 	c.remote.mutex.Lock()
 	c.releaseRequestLocked(header)
 	switch {
@@ -236,8 +236,7 @@ func (c *connection) handleRequest(header frameHeader, request transport.Message
 		c.refuseLocked(header.callID, refusalOverloaded)
 	default:
 		c.replyCount++
-		c.sendAndUnlock(&outgoing{frameType: frameReply, lane: selectLane(class, size), callID: header.callID, deadline: deadline, message: reply}, readClock())
-		return
+		c.queueLocked(&outgoing{frameType: frameReply, lane: selectLane(class, size), callID: header.callID, deadline: deadline, message: reply}, now)
 	}
 	c.remote.mutex.Unlock()
 }

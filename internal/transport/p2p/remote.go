@@ -186,10 +186,7 @@ func (r *remote) adoptLocked(c *connection, isRelayed, isArbiter bool) {
 	}
 	for _, call := range r.deadlines {
 		if call.isWaiting() {
-			call.connection = current
-			current.callCount++
-			current.queue.push(&call.outgoing)
-			current.startWriterLocked()
+			current.assignCallLocked(call, readClock())
 		}
 	}
 }

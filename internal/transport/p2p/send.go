@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -13,13 +14,12 @@ const (
 	// A batch is what one system call writes. Its size adapts so that writing takes about targetBatchTime,
 	// which is how long an urgent message can wait for it.
 	minBatchSize    = 16 << 10
-	maxBatchSize    = 256 << 10
+	maxBatchSize    = 192 << 10
 	targetBatchTime = 2 * time.Millisecond
 	// maxCopiedSize is the largest slice that is copied next to its frame header. Larger ones are encrypted where they are.
 	maxCopiedSize = 8 << 10
-	// maxInlineLoad is the number of requests in flight on a connection up to which the goroutine that queues a small message
-	// writes it too. Above it, a separate goroutine writes, which coalesces messages.
-	maxInlineLoad = 4
+	// maxUncoalescedCount is the number of requests in flight on a connection up to which a writer starts without yielding.
+	maxUncoalescedCount = 2
 	// maxSignalBytes bounds the queued frames without payload.
 	maxSignalBytes = 1 << 20
 )
@@ -107,52 +107,32 @@ func (c *connection) queueSignalLocked(header frameHeader) {
 	c.startWriterLocked()
 }
 
+func (c *connection) queueLocked(item *outgoing, now instant) {
+	c.queue.push(item)
+	c.lastUsedAt = now
+	c.startWriterLocked()
+}
+
+// startWriterLocked makes sure that a writer runs. An idle connection has none.
 func (c *connection) startWriterLocked() {
 	if !c.isWriting && c.closeCause == nil {
 		c.isWriting = true
-		go c.runWriter()
+		go c.runWriter(c.callCount+c.requestCount > maxUncoalescedCount)
 	}
 }
 
-// sendAndUnlock queues item and releases the remote's mutex. It never blocks.
-func (c *connection) sendAndUnlock(item *outgoing, now instant) {
-	c.queue.push(item)
-	c.lastUsedAt = now
-	if c.isWriting || c.queue.backlogged != 1<<item.lane || item.previous != nil ||
-		c.callCount+c.requestCount > maxInlineLoad || getMessageSize(item.message) > maxSmallSize {
-		c.startWriterLocked()
-		c.remote.mutex.Unlock()
-		return
+// runWriter writes batches until nothing is ready to send. With shouldYield, it first lets other runnable goroutines add messages.
+func (c *connection) runWriter(shouldYield bool) {
+	if shouldYield {
+		runtime.Gosched()
 	}
-	c.isWriting = true
-	batch := c.collectBatchLocked(now)
-	c.remote.mutex.Unlock()
-	isFlushed := c.encryptBatch(batch) && c.socket.tryFlush()
-	c.remote.mutex.Lock()
-	c.isWriting = false
-	if !isFlushed || c.queue.backlogged != 0 || len(c.signals) > 0 {
-		c.startWriterLocked()
-	}
-	c.remote.mutex.Unlock()
-}
-
-// runWriter writes batches until nothing is ready to send. The caller has set isWriting.
-func (c *connection) runWriter() {
-	for {
-		startedAt := readClock()
-		c.blockedSince.Store(int64(startedAt))
-		err := c.socket.flush()
-		c.blockedSince.Store(0)
-		if err != nil {
-			c.closeWithCause(err)
-			return
-		}
-		now := readClock()
+	var writeTime time.Duration
+	for now := readClock(); ; {
 		c.remote.mutex.Lock()
-		c.adaptBatchSizeLocked(now - startedAt)
+		c.adaptBatchSizeLocked(writeTime)
 		batch := c.collectBatchLocked(now)
 		if batch.size == 0 {
-			c.isWriting = false
+			c.isWriting, c.writeStartedAt = false, 0
 			isDrained := c.hasSentGoAway && c.hasReceivedGoAway
 			c.remote.mutex.Unlock()
 			batch.recycle()
@@ -161,10 +141,15 @@ func (c *connection) runWriter() {
 			}
 			return
 		}
+		c.writeStartedAt = now
 		c.remote.mutex.Unlock()
-		if !c.encryptBatch(batch) {
+		if err := c.writeBatch(batch); err != nil {
+			c.closeWithCause(err)
 			return
 		}
+		startedAt := now
+		now = readClock()
+		writeTime = now - startedAt
 	}
 }
 
@@ -176,15 +161,15 @@ func (c *connection) adaptBatchSizeLocked(writeTime time.Duration) {
 	}
 }
 
-// encryptBatch moves batch into the socket's buffer. After a failure it starts closing the connection and returns false.
-func (c *connection) encryptBatch(batch *batch) bool {
-	defer batch.recycle()
+func (c *connection) writeBatch(batch *batch) error {
+	// TLS adds 22 bytes to each record, and starts a connection with records of about 1 KB.
 	c.socket.reserve(batch.size + batch.size/32 + 64)
 	err := batch.writeTo(c.secured)
+	batch.recycle()
 	if err != nil {
-		go c.closeWithCause(err)
+		return err
 	}
-	return err == nil
+	return c.socket.flush()
 }
 
 // collectBatchLocked takes the next frames from the queue. If the upload limiter holds some back, it schedules another attempt.

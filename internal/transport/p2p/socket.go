@@ -24,11 +24,6 @@ const (
 // socket is the connection below TLS. After the handshake it buffers writes, so that a batch of TLS records costs one system call.
 type socket struct {
 	net.Conn
-	// raw is nil for a relayed connection.
-	raw syscall.RawConn
-	// writeOnce is the method value of writeDescriptor, kept to avoid an allocation per write.
-	writeOnce func(descriptor uintptr) bool
-
 	// mutex protects the fields below: TLS also writes from the reading and the closing goroutine.
 	mutex       sync.Mutex
 	isBuffering bool
@@ -36,18 +31,16 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
-	s.writeOnce = s.writeDescriptor
+	// A relayed connection has no descriptor. The calls fail only on a closed socket, which the handshake reports.
 	if tcpConn, isTCP := conn.(syscall.Conn); isTCP {
-		if s.raw, _ = tcpConn.SyscallConn(); s.raw != nil {
-			// These options fail only on a socket that is already closed, which the handshake reports.
-			_ = s.raw.Control(func(descriptor uintptr) {
+		if raw, err := tcpConn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
 				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 				_ = setAcknowledgementTimeout(int(descriptor))
 			})
 		}
 	}
-	return s
+	return &socket{Conn: conn}
 }
 
 func (s *socket) startBuffering() {
@@ -77,35 +70,13 @@ func (s *socket) Write(data []byte) (int, error) {
 	return s.buffer.Write(data)
 }
 
-// tryFlush writes what the kernel accepts without blocking, and reports whether that was everything.
-func (s *socket) tryFlush() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.raw == nil || s.raw.Write(s.writeOnce) != nil || s.buffer.Len() > 0 {
-		return false
-	}
-	s.buffer.Reset()
-	return true
-}
-
-func (s *socket) writeDescriptor(descriptor uintptr) bool {
-	// After an error the bytes stay buffered, and flush reports the error.
-	if count, err := unix.Write(int(descriptor), s.buffer.Bytes()); err == nil {
-		s.buffer.Next(count)
-	}
-	return true
-}
-
-// flush writes the buffered bytes. Calls of flush and tryFlush must not overlap.
+// flush writes the buffered bytes. Calls must not overlap.
 func (s *socket) flush() error {
 	s.mutex.Lock()
 	buffer := s.buffer
 	s.buffer = pool.Buffer{}
 	s.mutex.Unlock()
 	defer buffer.Reset()
-	if buffer.Len() == 0 {
-		return nil
-	}
 	_, err := s.Conn.Write(buffer.Bytes())
 	return err
 }

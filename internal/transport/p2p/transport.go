@@ -180,23 +180,20 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 	_, call.isDropped = t.applyFilter(peer.PublicKey)
 
 	r := t.lockRemote(peer.PublicKey)
+	defer r.mutex.Unlock()
 	hasNewAddresses := r.updateAddressesLocked(peer.Addresses)
-	var err error
 	switch usage := r.outbound[class]; {
 	case t.isClosed():
-		err = errTransportClosed
+		return errTransportClosed
 	case !usage.hasRoom(size):
-		err = fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
+		return fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
 	case call.isDropped:
 		r.addCallLocked(call, now)
 	case r.current != nil:
 		r.addCallLocked(call, now)
-		call.connection = r.current
-		r.current.callCount++
-		r.current.sendAndUnlock(&call.outgoing, now)
-		return nil
+		r.current.assignCallLocked(call, now)
 	case now < r.redialAt:
-		err = r.dialError
+		return r.dialError
 	default:
 		r.addCallLocked(call, now)
 		if r.dialCount == 0 || hasNewAddresses && r.dialCount < maxPeerDialCount {
@@ -204,8 +201,7 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 			go t.dial(r, r.addresses)
 		}
 	}
-	r.mutex.Unlock()
-	return err
+	return nil
 }
 
 // IsConnected implements transport.Transport.

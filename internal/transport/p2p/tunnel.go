@@ -44,7 +44,8 @@ func (t *tunnel) Write(data []byte) (int, error) {
 		c.remote.mutex.Unlock()
 		return 0, net.ErrClosed
 	}
-	c.sendAndUnlock(item, readClock())
+	c.queueLocked(item, readClock())
+	c.remote.mutex.Unlock()
 	<-t.sent
 	return len(data), nil
 }
