@@ -31,6 +31,7 @@ type connection struct {
 	socket       *socket
 	isServer     bool
 	probeTimeout time.Duration
+	createdAt    instant
 	// retryTimer restarts the writer after the upload limiter has held it back.
 	retryTimer           *time.Timer
 	closed, tunnelOpened chan struct{}
@@ -65,8 +66,9 @@ func (t *Transport) startConnection(remote *remote, secured io.ReadWriter, socke
 	c := &connection{
 		transport: t, remote: remote, secured: secured, socket: socket, isServer: isServer,
 		probeTimeout: max(minProbeTimeout, 2*handshakeTime), closed: make(chan struct{}), tunnelOpened: make(chan struct{}),
-		batchSize: minBatchSize, lastUsedAt: readClock(),
+		batchSize: minBatchSize, createdAt: readClock(),
 	}
+	c.lastUsedAt = c.createdAt
 	c.retryTimer = time.AfterFunc(time.Hour, func() {
 		remote.mutex.Lock()
 		defer remote.mutex.Unlock()
@@ -170,6 +172,7 @@ func (c *connection) closeWithCause(cause error) {
 	tunnel := c.tunnel
 	remote.mutex.Unlock()
 
+	failCalls(failed, fmt.Errorf("%w: connection to %s: %w", transport.ErrUnreachable, remote.key, cause))
 	close(c.closed)
 	_ = c.socket.Close()
 	if tunnel != nil {
@@ -178,6 +181,5 @@ func (c *connection) closeWithCause(cause error) {
 	if errors.Is(cause, errMalformedFrame) || errors.Is(cause, errStalled) {
 		c.transport.logger.Debug("connection closed", "peer", remote.key, "error", cause)
 	}
-	failCalls(failed, fmt.Errorf("%w: connection to %s: %w", transport.ErrUnreachable, remote.key, cause))
 	c.transport.removeIfUnused(remote)
 }

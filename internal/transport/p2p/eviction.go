@@ -10,6 +10,8 @@ import (
 const (
 	sweepInterval = 15 * time.Second
 	idleTimeout   = 2 * time.Minute
+	// firstUseTimeout is how long a new connection is spared from eviction while its first request is on the way.
+	firstUseTimeout = 2 * time.Second
 	// drainTimeout closes a retired connection whose peer sends no frameGoAway.
 	drainTimeout = 30 * time.Second
 	// While the total budget is exhausted, a connection that holds a part of it is closed after stallTimeout
@@ -44,9 +46,9 @@ func (c *connection) isIdleLocked() bool {
 	return c.callCount == 0 && c.requestCount == 0 && c.streamCount.Load() == 0
 }
 
-// evictConnections retires the idle connections that were last used before idleCutoff,
+// evictConnections retires the idle connections that have been unused for idleTimeout,
 // and then the least recently used idle ones above MaxConnections.
-func (t *Transport) evictConnections(idleCutoff instant) {
+func (t *Transport) evictConnections(now instant) {
 	t.evictionMutex.Lock()
 	defer t.evictionMutex.Unlock()
 	type candidate struct {
@@ -58,7 +60,9 @@ func (t *Transport) evictConnections(idleCutoff instant) {
 		if c.isRetired.Load() {
 			return false
 		}
-		if c.isAdopted && c.isIdleLocked() && (!c.remote.isPinned || c != c.remote.current) {
+		isNew := !c.isAdopted || c.lastUsedAt == c.createdAt && now-c.createdAt < firstUseTimeout
+		isPinned := c.remote.isPinned && c == c.remote.current
+		if c.isIdleLocked() && !isNew && !isPinned {
 			candidates = append(candidates, candidate{c, c.lastUsedAt})
 		}
 		return true
@@ -66,7 +70,7 @@ func (t *Transport) evictConnections(idleCutoff instant) {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastUsedAt, b.lastUsedAt) })
 	excessCount := len(open) - t.config.MaxConnections
 	for _, candidate := range candidates {
-		if excessCount <= 0 && candidate.lastUsedAt >= idleCutoff {
+		if excessCount <= 0 && now-candidate.lastUsedAt < idleTimeout {
 			return
 		}
 		candidate.connection.retire()
@@ -79,9 +83,9 @@ func (t *Transport) sweep(now instant) {
 	for _, c := range t.listConnections(func(c *connection) bool {
 		return c.isRetired.Load() && c.isIdleLocked() && now-c.lastUsedAt > drainTimeout
 	}) {
-		c.closeWithCause(errRetired)
+		go c.closeWithCause(errRetired) // Closing a relayed connection can wait for the relay.
 	}
-	t.evictConnections(now - idleTimeout)
+	t.evictConnections(now)
 	for _, r := range t.listRemotes() {
 		t.removeIfUnused(r)
 	}
@@ -115,6 +119,6 @@ func (t *Transport) closeStalledConnections(now instant) {
 		return c.replyCount > 0 && c.writeStartedAt != 0 && now-c.writeStartedAt > stallTimeout ||
 			incompleteSince != 0 && (isSilent || now-incompleteSince > assemblyTimeout)
 	}) {
-		c.closeWithCause(errStalled)
+		go c.closeWithCause(errStalled)
 	}
 }

@@ -3,6 +3,7 @@ package p2p
 import (
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,5 +91,28 @@ func waitUntilBudgetIsFree(t testing.TB, node *Transport) {
 		node.budget.mutex.Lock()
 		defer node.budget.mutex.Unlock()
 		return node.budget.bytes == 0 && node.budget.requestCounts == [transport.ClassCount]int{}
+	})
+}
+
+// blockHandler makes node's handler wait, for requests of class, until the returned function is called.
+func blockHandler(t testing.TB, node *Transport, class transport.Class) (release func()) {
+	released := make(chan struct{})
+	node.Serve(func(_ identity.PublicKey, requestClass transport.Class, request transport.Message) transport.Message {
+		if requestClass == class {
+			<-released
+		}
+		return request
+	})
+	release = sync.OnceFunc(func() { close(released) })
+	t.Cleanup(release)
+	return release
+}
+
+func waitUntilRequestCount(t testing.TB, node *Transport, class transport.Class, expected int) {
+	t.Helper()
+	waitUntil(t, "the requests have arrived", func() bool {
+		node.budget.mutex.Lock()
+		defer node.budget.mutex.Unlock()
+		return node.budget.requestCounts[class] == expected
 	})
 }

@@ -10,13 +10,12 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/sec"
-	"golang.org/x/sys/unix"
 )
 
 const (
 	// maxUnsentBytes bounds the kernel's queue of unsent bytes, which no urgent message can overtake.
 	// It does not bound the bytes in flight.
-	maxUnsentBytes = 32 << 10
+	maxUnsentBytes = 64 << 10
 	// acknowledgementTimeout closes a connection whose peer's kernel accepts no data, as after a power loss.
 	acknowledgementTimeout = 10 * time.Second
 )
@@ -31,13 +30,10 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	// A relayed connection has no descriptor. The calls fail only on a closed socket, which the handshake reports.
+	// A relayed connection has no descriptor. The options affect only latency, so a connection is used even if one is refused.
 	if tcpConn, isTCP := conn.(syscall.Conn); isTCP {
 		if raw, err := tcpConn.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-				_ = setAcknowledgementTimeout(int(descriptor))
-			})
+			_ = raw.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
 		}
 	}
 	return &socket{Conn: conn}

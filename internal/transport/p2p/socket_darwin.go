@@ -1,7 +1,13 @@
 package p2p
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
 
-func setAcknowledgementTimeout(descriptor int) error {
-	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(acknowledgementTimeout.Seconds()))
+	"golang.org/x/sys/unix"
+)
+
+func tuneSocket(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(acknowledgementTimeout.Seconds())))
 }

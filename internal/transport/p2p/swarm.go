@@ -87,7 +87,7 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 	}
 	c.remote.mutex.Unlock()
 	if isNew {
-		t.evictConnections(0)
+		t.evictConnections(readClock())
 	}
 }
 

@@ -48,7 +48,7 @@ type Config struct {
 	// UploadBytesPerSecond limits the frames sent to all peers. 0 is unlimited.
 	UploadBytesPerSecond int64
 	// NATTraversal enables port mapping, reachability detection, relaying and hole punching, which make a node behind a home
-	// router reachable. It is off by default because it sends UPnP and NAT-PMP requests to the local network and costs memory
+	// router reachable. It is off by default because it sends port mapping requests to the local network and costs memory
 	// for each connection. Turn it on for every node of a network on the Internet. See journal/transport.md.
 	NATTraversal bool
 	// ListPeers returns the current members. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
