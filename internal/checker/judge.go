@@ -1,6 +1,10 @@
 package checker
 
-import "time"
+import (
+	"fmt"
+	"strings"
+	"time"
+)
 
 // judge holds the indexes that the checks share.
 type judge struct {
@@ -38,10 +42,17 @@ func Judge(history *History, logs []PruneLog, clockSkew time.Duration) *Report {
 	j.checkFinalDisks()
 	kindCounts := map[string]int{}
 	for _, fault := range history.Faults {
-		if fault.Effect != EffectDataLost || len(fault.Keys) > 0 {
-			kindCounts[fault.Kind]++
-		}
+		kindCounts[fault.Kind]++
 	}
-	j.report.addNote("nodes: %d; faults by kind: %v", len(j.nodes), kindCounts)
+	statusCounts := map[int]int{}
+	for _, operation := range history.Operations {
+		statusCounts[operation.Status]++
+	}
+	j.report.addNote("replies by status (0 is none): %s", formatCounts(statusCounts))
+	j.report.addNote("nodes: %d; timeline entries by kind: %s", len(j.nodes), formatCounts(kindCounts))
 	return j.report
+}
+
+func formatCounts[Key comparable](counts map[Key]int) string {
+	return strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(counts), "map["), "]")
 }

@@ -126,7 +126,7 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 	}
 	for key := range j.savedAt {
 		for _, node := range members.findNearest(key, groupSize, nil) {
-			if _, isCollected := disks[node]; !isCollected {
+			if _, isCollected := disks[node]; !isCollected || j.savedAt[key].After(settlement.End) {
 				continue
 			}
 			violated := promiseReadable

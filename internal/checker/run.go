@@ -111,13 +111,19 @@ func (h *harness) executeScenario(ctx context.Context, drawn []FaultSpec) error 
 	stopRecoveries := func() { cancelRecoveries(); h.recoveries.Wait() }
 	defer stopRecoveries()
 	h.injectFaults(ctx, drawn)
-	stopWrites()
+	// Waiting for the last replies must not extend the time that P6 allows.
+	writesEnded := make(chan struct{})
+	go func() { stopWrites(); close(writesEnded) }()
+	select {
+	case <-writesEnded:
+	case <-time.After(time.Until(h.lastFaultAt.Load().Add(h.header.getReclaimTimeout()))):
+	}
 	settlement, err := h.waitUntilSettled(ctx)
 	if err != nil {
 		return err
 	}
 	stopRecoveries()
-	stopReads()
+	go stopReads() // the deferred call waits for the replies
 	return h.inspectCluster(ctx, settlement)
 }
 
