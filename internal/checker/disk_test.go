@@ -2,7 +2,9 @@ package checker
 
 import (
 	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -39,6 +41,25 @@ func TestScanCountsSurplusBlocks(t *testing.T) {
 	expected := len(content)/blockSize - 1
 	if scan, err := scanDisk(node, nil, records); err != nil || scan.HeldCount != 0 || scan.SurplusBlockCount != expected {
 		t.Errorf("scan of a node that left = %+v, %v, expected %d surplus blocks", scan, err, expected)
+	}
+}
+
+// TestShutdownDiscardsUnsyncedWrites shows that the "power-loss" fault exposes a missing fsync.
+func TestShutdownDiscardsUnsyncedWrites(t *testing.T) {
+	parent := t.TempDir()
+	directory := filepath.Join(parent, "data")
+	durable := writeTestFile(t, filepath.Join(directory, "durable"), []byte("synced"))
+	mounted, err := createVolume(t.Context(), parent, directory)
+	if mounted == nil {
+		t.Skip(err)
+	}
+	volatile := writeTestFile(t, filepath.Join(directory, "volatile"), []byte("not synced"))
+	if err := errors.Join(err, mounted.sendIoctl(ioctlShutdown, shutdownWithoutFlush), mounted.remountImage(t.Context()), mounted.restoreDirectory(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	kept, _ := os.ReadFile(durable)
+	if lost, _ := os.ReadFile(volatile); string(kept) != "synced" || len(lost) > 0 {
+		t.Errorf("files hold %q and %q, expected only the synced one", kept, lost)
 	}
 }
 

@@ -4,15 +4,22 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/fsnotify/fsnotify"
 )
 
+// A commit takes about a millisecond, so an interception can miss. A scripted one then adds another node after interceptTimeout.
+const (
+	interceptTimeout  = 5 * time.Second
+	maxInterceptJoins = 4
+)
+
 // interceptPruner adds a node, which gives its neighbours surplus, and watches the logs and stores of all members.
 // When isTrigger accepts a change, it stops that node with SIGSTOP. If isCaught then accepts the node, it returns
-// an injection for it, with the node still stopped. It returns nil if it catches none in half the time that P6 allows.
+// an injection for it, with the node still stopped. It returns nil if it catches none.
 func (i *injection) interceptPruner(ctx context.Context, isTrigger func(node Hash, isLog bool) bool, isCaught func(process) bool) (*injection, error) {
 	watcher, err := fsnotify.NewWatcher()
 	if err != nil {
@@ -26,17 +33,24 @@ func (i *injection) interceptPruner(ctx context.Context, isTrigger func(node Has
 			_ = watcher.Add(filepath.Join(node.DataDirectory, name)) // another fault may have moved the directory
 		}
 	}
-	joined := make(chan error, 1)
-	join := i.deriveInjection()
-	join.point = i.point
-	go func() { err := join.injectJoin(ctx); join.releaseAfterRecovery(); joined <- err }()
-	for timeout := time.After(i.header.getReclaimTimeout() / 2); ; {
+	var joins sync.WaitGroup
+	defer joins.Wait()
+	remainingJoins := maxInterceptJoins
+	if i.isDrawn {
+		remainingJoins = 1
+	}
+	for nextJoin := time.After(0); ; {
 		select {
 		case <-ctx.Done():
-			return nil, <-joined
-		case <-timeout:
-			i.logger.Printf("%s: caught no pruner", i.spec.Kind)
-			return nil, <-joined
+			return nil, nil
+		case <-nextJoin:
+			if remainingJoins--; remainingJoins < 0 {
+				i.logger.Printf("%s: caught no pruner", i.spec.Kind)
+				return nil, nil
+			}
+			join := i.deriveInjection()
+			join.point, nextJoin = i.point, time.After(interceptTimeout)
+			joins.Go(func() { i.recordIncident(ctx, join.injectJoin(ctx)); join.releaseAfterRecovery() })
 		case err := <-watcher.Errors:
 			i.logger.Printf("%s: %v", i.spec.Kind, err)
 		case change := <-watcher.Events:
@@ -51,7 +65,6 @@ func (i *injection) interceptPruner(ctx context.Context, isTrigger func(node Has
 			}
 			if node.PID > 0 && syscall.Kill(node.PID, syscall.SIGSTOP) == nil {
 				if isCaught(node) {
-					i.recordIncident(ctx, <-joined)
 					return i.deriveInjection(node), nil
 				}
 				i.recordIncident(ctx, syscall.Kill(node.PID, syscall.SIGCONT))

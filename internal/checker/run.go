@@ -102,6 +102,9 @@ func (h *harness) executeScenario(ctx context.Context, drawn []FaultSpec) error 
 		return err
 	}
 	h.logger.Printf("saved %d records", len(h.workload.listSaved()))
+	if h.scenario.Capacity != "" && !h.workload.hasFilledGroup.Load() {
+		h.recordIncident(ctx, fmt.Errorf("no preload write got status 507 at capacity %s", h.scenario.Capacity))
+	}
 	stopWrites, stopReads := h.workload.startTraffic(ctx, h.scenario.Load)
 	defer stopReads()
 	defer stopWrites()

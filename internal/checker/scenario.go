@@ -60,7 +60,7 @@ type Scenario struct {
 	Seed      uint64   `toml:"seed"`
 	NodeCount int      `toml:"node_count"`
 	Hour      Duration `toml:"hour"`
-	// Capacity is a quota that the founders are meant to reach. Nodes that join later have the default quota.
+	// Capacity is a quota that the preload must exhaust on the founders. Nodes that join later have the default quota.
 	Capacity string       `toml:"capacity"`
 	Load     Load         `toml:"load"`
 	Faults   []FaultSpec  `toml:"faults"`

@@ -19,7 +19,7 @@ func (h *harness) waitUntilSettled(ctx context.Context) (Settlement, error) {
 	settlement := Settlement{Interval: Interval{Start: *h.lastFaultAt.Load()}, Members: listPositions(members)}
 	h.logger.Printf("faults have ended; waiting for %d members to converge", len(members))
 	deadline := settlement.Start.Add(h.header.getReclaimTimeout())
-	for {
+	for round := 1; ; round++ {
 		pending := h.findPendingWork(ctx, members)
 		if pending == nil {
 			return settlement, nil
@@ -27,6 +27,9 @@ func (h *harness) waitUntilSettled(ctx context.Context) (Settlement, error) {
 		if time.Now().After(deadline) {
 			h.logger.Printf("not converged: %v", pending)
 			break
+		}
+		if round%10 == 0 {
+			h.logger.Printf("waiting: %v", pending)
 		}
 		if err := sleepContext(ctx, min(settlePollInterval, time.Until(deadline))); err != nil {
 			return settlement, err

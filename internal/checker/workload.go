@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,8 @@ type workload struct {
 	random    *rand.Rand
 	nextIndex uint64
 	saved     []savedRecord
+	// hasFilledGroup is set once a write has been refused for lack of space.
+	hasFilledGroup atomic.Bool
 }
 
 func newWorkload(client gatewayClient, roster *roster, recorder *recorder, seed uint64) *workload {
@@ -117,6 +120,9 @@ func (w *workload) sendWrite(ctx context.Context) {
 	data := w.corpus.generateRecord(operation.Index)
 	operation.Key = sha256.Sum256(data)
 	w.sendOperation(ctx, &operation, data)
+	if operation.Status == http.StatusInsufficientStorage {
+		w.hasFilledGroup.Store(true)
+	}
 	if isNew && operation.isSuccess() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
