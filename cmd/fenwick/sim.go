@@ -42,7 +42,7 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar((*string)(&config.Activation), "activation", string(config.Activation), "gradual or instant")
 	flags.Var((*datadir.Size)(&config.StepBytes), "step", "size of one take-over step, which is also the model's resolution")
 	flags.DurationVar(&config.StepInterval, "step-interval", config.StepInterval, "least time per take-over step")
-	flags.BoolVar(&config.WaitsForProofs, "wait-for-proofs", config.WaitsForProofs, "hold each take-over step back while the previous one is being audited")
+	flags.DurationVar(&config.StepTimeout, "step-timeout", config.StepTimeout, "longest wait of a take-over step for the audits of the previous one")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "random seed")
 	isJSON := flags.Bool("json", false, "print the result as JSON, with hourly samples")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -108,7 +108,7 @@ func (m *model) returnNode(member *node) {
 }
 
 func (m *model) activateNode(member *node) {
-	member.isActive = true
+	member.isActive, member.previousStep = true, nil
 	m.activeCount++
 	m.countMemberRecord(memberRecordBytes)
 	if m.isMeasuring() {

@@ -79,8 +79,8 @@ type Config struct {
 	StepBytes int64 `json:"step_bytes"`
 	// StepInterval is the least time per step of a gradual take-over.
 	StepInterval time.Duration `json:"step_interval_ns"`
-	// WaitsForProofs holds each step back while the surplus of the previous one is being audited.
-	WaitsForProofs bool `json:"waits_for_proofs"`
+	// StepTimeout is the longest time for which a step is held back while the surplus of the previous one is being audited.
+	StepTimeout time.Duration `json:"step_timeout_ns"`
 
 	Seed uint64 `json:"seed"`
 }
@@ -139,6 +139,7 @@ func (c Config) Validate() error {
 		checkChoice("repair order", c.RepairOrder, RepairFewestCopies, RepairOldest),
 		checkChoice("activation", c.Activation, ActivationGradual, ActivationInstant),
 		checkRange("step size in bytes", c.StepBytes, 1, math.MaxInt64),
+		checkRange("step timeout", c.StepTimeout, 0, maxDuration),
 		checkRange("step interval", c.StepInterval, 0, maxDuration),
 	)
 	if err != nil {

@@ -9,14 +9,12 @@ var diskBytesPerSecond = map[Disk]float64{
 // Measured costs. docs/capacity.md lists their sources.
 const (
 	hashBytesPerSecond     = 1.6e9
-	proofSecondsPerRecord  = 8e-6
-	verifySecondsPerRecord = 2 * 50e-6 // A member record has a certificate and a signature.
+	proofSecondsPerRecord  = 1.3e-6
+	verifySecondsPerMember = 2 * 50e-6 // A member record has a certificate and a signature.
 )
 
 // Properties of the protocol.
 const (
-	// storeIOFactor is the disk bytes per fetched byte: the store appends a record, then reads and rewrites it in key order.
-	storeIOFactor = 3
 	// minAuditShare is the fraction of a disk that audits keep while it is saturated with transfers.
 	minAuditShare = 0.25
 	// maxQuotaFill is the fraction of the capacity at which repair and hand-off stop.
@@ -24,15 +22,16 @@ const (
 	sourceCount  = 3
 	gossipFanout = 4
 	// The encoded sizes of a member record with one address and one reach range, and of the 11 votes of an eviction.
-	memberRecordBytes = 310
-	evictionBytes     = 11 * 101
+	memberRecordBytes = 314
+	evictionBytes     = 1111
 )
 
 // costs are the rates of one node's background work, in bytes per second, and the size of a key range.
 type costs struct {
-	rangeBytes               float64
-	diskRate, proofCPURate   float64
-	downloadRate, uploadRate float64
+	rangeBytes             float64
+	diskRate, proofCPURate float64
+	// transferRate is for each direction. The store writes fetched ranges once, so a transfer costs each disk its size.
+	transferRate float64
 }
 
 func newCosts(config Config) costs {
@@ -42,8 +41,7 @@ func newCosts(config Config) costs {
 		rangeBytes:   config.computeArchiveBytes() / config.computeRangeCount(),
 		diskRate:     diskRate,
 		proofCPURate: 1 / (1/hashBytesPerSecond + proofSecondsPerRecord/float64(config.MeanRecordBytes)),
-		downloadRate: min(linkRate, diskRate*(1-minAuditShare)/storeIOFactor),
-		uploadRate:   min(linkRate, diskRate*(1-minAuditShare)),
+		transferRate: min(linkRate, diskRate*(1-minAuditShare)),
 	}
 }
 
@@ -51,10 +49,10 @@ func newCosts(config Config) costs {
 func (c costs) computeProofRate(member *node, now seconds) float64 {
 	available := c.diskRate
 	if member.fetching != nil {
-		available -= member.fetchRate * storeIOFactor
+		available -= member.fetchRate
 	}
 	if member.uplinkFreeAt > now {
-		available -= c.uploadRate
+		available -= c.transferRate
 	}
 	return min(max(available, c.diskRate*minAuditShare), c.proofCPURate)
 }

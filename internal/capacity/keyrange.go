@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -12,6 +13,8 @@ type keyRange struct {
 	// replicas starts with the rankedCount members nearest to point, nearest first. The rest are other nodes with a copy.
 	replicas    []replica
 	rankedCount int
+	// cellOrder is a hash of the group that the range will have once every member is active.
+	cellOrder uint64
 	// liveCount is the online copies, voterCount the online group members, and proverCount those of them with a current copy.
 	liveCount, voterCount, proverCount int
 	// provableSince is when proverCount last reached placement.ProofQuorum.
@@ -52,7 +55,11 @@ func (k *keyRange) setRanking(ranking []*node) {
 		}
 		k.replicas[rank], k.replicas[index] = k.replicas[index], k.replicas[rank]
 	}
-	k.rankedCount = len(ranking)
+	var pointSum uint64
+	for _, member := range ranking[:min(len(ranking), placement.GroupSize)] {
+		pointSum += member.point
+	}
+	k.rankedCount, k.cellOrder = len(ranking), rand.NewPCG(pointSum, pointSum).Uint64()
 }
 
 // setMembership adds keys to list or removes it.

@@ -103,7 +103,7 @@ func (m *model) buildResult() Result {
 		result.TransferMegabits = metrics.transferredBytes * 8 / 1e6 / measured / result.Mean.OnlineCount
 		result.MemberRecordsPerSecond = metrics.memberRecordCount / measured
 		result.GossipKilobits = metrics.memberRecordBytes * gossipFanout * 8 / 1e3 / measured
-		result.GossipCoreShare = result.MemberRecordsPerSecond * verifySecondsPerRecord
+		result.GossipCoreShare = result.MemberRecordsPerSecond * verifySecondsPerMember
 	}
 	return result
 }

@@ -39,12 +39,16 @@ type node struct {
 
 	held, missing, surplus []*keyRange // each in order of insertion
 
-	fetching, previousStep *keyRange
-	fetchRate              float64
-	uplinkFreeAt           seconds
-	isAuditing             bool
-	diskFreeAt             seconds // the end of the queued proof reads
-	isWoken                bool
+	// previousStep is the range that a joining node took over last, at previousStepAt.
+	previousStep   *keyRange
+	previousStepAt seconds
+
+	fetching     *keyRange
+	fetchRate    float64
+	uplinkFreeAt seconds
+	isAuditing   bool
+	diskFreeAt   seconds // the end of the queued proof reads
+	isWoken      bool
 }
 
 // event is an action that runs at a time, unless its node has departed or returned in the meantime.

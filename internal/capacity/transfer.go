@@ -28,7 +28,7 @@ func (m *model) startFetch(member *node) {
 	if keys.replicas[keys.findIndex(member)].isHeld {
 		bytes *= member.missedShare
 	}
-	end := max(m.now+bytes/m.costs.downloadRate, m.reserveUplinks(keys, member, bytes))
+	end := max(m.now+bytes/m.costs.transferRate, m.reserveUplinks(keys, member, bytes))
 	if m.isTakingSteps(member) {
 		end = max(end, m.now+m.config.StepInterval.Seconds())
 	}
@@ -47,7 +47,7 @@ func (m *model) isTakingSteps(member *node) bool {
 
 // finishFetch stores the downloaded range, if member still needs it. For a joining node that is a take-over step.
 func (m *model) finishFetch(member *node) {
-	if m.config.WaitsForProofs && m.isTakingSteps(member) && member.previousStep != nil && member.previousStep.hasProvableSurplus() {
+	if member.previousStep != nil && m.now < member.previousStepAt+m.config.StepTimeout.Seconds() && member.previousStep.hasProvableSurplus() {
 		m.schedule(m.now+proofPollSeconds, member, func() { m.finishFetch(member) })
 		return
 	}
@@ -60,7 +60,7 @@ func (m *model) finishFetch(member *node) {
 	m.storeCopy(keys, member)
 	m.refreshRange(keys)
 	if m.isTakingSteps(member) {
-		member.previousStep = keys
+		member.previousStep, member.previousStepAt = keys, m.now
 		m.countMemberRecord(memberRecordBytes)
 	}
 }
@@ -71,14 +71,14 @@ func (m *model) isFull(member *node) bool {
 
 // chooseMissingRange returns nil if member can fetch nothing now.
 //
-// A joining node takes the nearest range first. It leaves the ranges that nearer joining nodes will take, until it
-// has waited for them twice as long as its own take-over has lasted.
+// A joining node takes cells in an order that all joining nodes share. It leaves the ranges that nearer joining nodes
+// will take, until it has waited for them twice as long as its own take-over has lasted.
 func (m *model) chooseMissingRange(member *node) (chosen *keyRange) {
 	bestPriority, hasDeferred, isFull := uint64(math.MaxUint64), false, m.isFull(member)
 	for _, keys := range member.missing {
 		var priority uint64
 		if !member.isActive {
-			priority = min(keys.point-member.point, member.point-keys.point)
+			priority = keys.cellOrder
 		} else if m.config.RepairOrder == RepairFewestCopies {
 			priority = uint64(keys.liveCount)
 		}
@@ -113,7 +113,7 @@ func (m *model) reserveUplinks(keys *keyRange, receiver *node, bytes float64) (e
 	slices.SortFunc(sources, func(a, b *node) int { return cmp.Compare(a.uplinkFreeAt, b.uplinkFreeAt) })
 	sources = sources[:min(len(sources), sourceCount)]
 	for _, source := range sources {
-		source.uplinkFreeAt = max(source.uplinkFreeAt, m.now) + bytes/float64(len(sources))/m.costs.uploadRate
+		source.uplinkFreeAt = max(source.uplinkFreeAt, m.now) + bytes/float64(len(sources))/m.costs.transferRate
 		end = max(end, source.uplinkFreeAt)
 	}
 	return end
