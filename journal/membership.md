@@ -46,3 +46,13 @@ pruning for good. There are two sets: reconciled (receipts and proofs) and compl
 
 **Fingerprints.** A sum or XOR of keys updates in O(1) but can be forged, since anyone can mine records. A Merkle tree needs a canonical shape and memory per record.
 Plain SHA-256 over the sorted keys is 32 bytes of hashing per record, about 0.1 s for 5 million, once per comparison and peer. That is small next to a 10-minute period.
+
+## Bug: 404 after a whole group was evicted
+
+The history checker cut 7 adjacent nodes of 24 off for 20 s. The majority evicted them, the new group reconciled with "all 14 nearest members", none of which
+had the records, and 36 reads got 404 while 7 intact copies sat behind the partition. This was the starting design's rule ("if too few survive, use all survivors and raise an alarm"),
+and it contradicts P3. My alarm did not fire either: it compared consecutive views, and the evictions came one at a time.
+
+Counting every tombstone near the cell as a silent member would be safe, but 30 days of tombstones would block absent votes for good after any mass replacement.
+So only unsettled evictions count: a node settles one when its whole range is complete three departure timeouts later. Members report their count in summaries,
+because a node that gains the range at the fifth eviction, or joins later, may have settled or never seen the first ones.

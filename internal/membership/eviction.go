@@ -165,3 +165,34 @@ func (s *Service) checkEviction(evicted, known *identity.Member, from origin) er
 	}
 	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)
 }
+
+// CountUnsettledEvictions returns how many evicted members would be in the group of cell if they returned, and may have
+// taken the only copies of its records with them. An eviction is settled by a return, by a revocation, or once this node
+// has its whole range complete well after it.
+func (s *Service) CountUnsettledEvictions(cell placement.Cell) (count int) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, evicted := range s.unsettled {
+		if slices.ContainsFunc(cell.Group, func(member placement.Position) bool {
+			return placement.IsNearer(cell.Range.First, evicted, member) || placement.IsNearer(cell.Range.Last, evicted, member)
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+// settleEvictions waits three departure timeouts, so that it does not forget the first members of a group that is still being evicted.
+func (s *Service) settleEvictions() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	standing, now := s.GetStanding(), s.runtime.Now()
+	if len(s.unsettled) == 0 || !standing.HasLease(now) || len(standing.Responsibility.Subtract(standing.Complete)) > 0 {
+		return
+	}
+	count := len(s.unsettled)
+	s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool {
+		return now.Sub(s.entries[position].lastHeardAt) > 3*s.network.DepartureTimeout()
+	})
+	s.isTableDirty = s.isTableDirty || len(s.unsettled) < count
+}

@@ -32,6 +32,7 @@ func (s *Service) runHeartbeats() {
 		}
 		startedAt, interval := s.runtime.Now(), s.getHeartbeatInterval()
 		monitor.update(s.runHeartbeatRound())
+		s.settleEvictions()
 		if s.GetStanding().HasLease(s.runtime.Now()) {
 			retryInterval = firstRetryInterval
 		} else {

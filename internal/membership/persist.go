@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -31,9 +32,10 @@ var errNewerFormat = errors.New("newer format")
 
 // savedState is the content of both state files. The table file has no SignedEvictions, and the votes file has nothing else.
 type savedState struct {
-	Members         []savedMember   `cbor:"1,keyasint,omitempty"`
-	Established     record.RangeSet `cbor:"2,keyasint,omitempty"`
-	SignedEvictions []wire.Evict    `cbor:"3,keyasint,omitempty"`
+	Members         []savedMember        `cbor:"1,keyasint,omitempty"`
+	Established     record.RangeSet      `cbor:"2,keyasint,omitempty"`
+	SignedEvictions []wire.Evict         `cbor:"3,keyasint,omitempty"`
+	Unsettled       []placement.Position `cbor:"4,keyasint,omitempty"`
 }
 
 type savedMember struct {
@@ -123,6 +125,9 @@ func (s *Service) load(fileSystem vfs.FS) (established record.RangeSet, err erro
 				s.entries[saved.Member.Position()].storedAt = time.Unix(saved.StoredAtUnix, 0)
 			}
 		}
+		if file == s.tableFile {
+			s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool { return !slices.Contains(state.Unsettled, position) })
+		}
 		established, s.signedEvictions = established.Add(state.Established...), append(s.signedEvictions, state.SignedEvictions...)
 	}
 	return established, nil
@@ -151,12 +156,13 @@ func (s *Service) SaveTable() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.isTableDirty = false
-		state, now := savedState{Established: s.GetStanding().Established}, s.runtime.WallTime()
+		state, now := savedState{Established: s.GetStanding().Established, Unsettled: slices.Clone(s.unsettled)}, s.runtime.WallTime()
 		for _, known := range s.listEntries() {
 			position := known.member.Position()
 			// A founder's tombstone stays, because the network file would bring its first record back.
 			isFounder := func(founder identity.Member) bool { return founder.Position() == position }
-			if known.version == 0 && now.Sub(known.storedAt) > tombstoneRetention && position != s.position && !slices.ContainsFunc(s.network.Founders, isFounder) {
+			if known.version == 0 && now.Sub(known.storedAt) > tombstoneRetention && position != s.position &&
+				!slices.Contains(s.unsettled, position) && !slices.ContainsFunc(s.network.Founders, isFounder) {
 				delete(s.entries, position)
 				delete(s.positions, known.member.Certificate.PublicKey)
 				continue

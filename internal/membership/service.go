@@ -72,6 +72,8 @@ type Service struct {
 	syncs map[identity.PublicKey][]sched.Signal
 	// disputed has the members with an eviction that did not verify in this view.
 	disputed []placement.Position
+	// unsettled has the evicted members whose records may exist only on their disks. See CountUnsettledEvictions.
+	unsettled []placement.Position
 	// signedEvictions has the latest incarnation of each member that this node voted to evict.
 	signedEvictions []wire.Evict
 	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -71,6 +72,9 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		s.present = slices.Delete(s.present, index, index+1)
 	case member.IsPresent():
 		s.present = slices.Insert(s.present, index, member)
+	}
+	if s.unsettled = slices.DeleteFunc(s.unsettled, func(other placement.Position) bool { return other == position }); len(member.Evictions) > 0 {
+		s.unsettled = append(s.unsettled, position)
 	}
 	s.isTableDirty = true
 	return true

@@ -174,7 +174,7 @@ func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell)
 		}
 	}
 	s.mutex.Unlock()
-	if s.syncCell(standing, piece, transport.ClassHandoff) != syncComplete {
+	if result := s.syncCell(standing, piece, transport.ClassHandoff); result == syncFailed || result == syncFull {
 		return nil
 	}
 	return record.RangeSet{piece.Range}

@@ -88,7 +88,7 @@ func (s *Service) ReadRecord(key record.Key) ([]byte, error) {
 	startedAt := s.Runtime.Now()
 	for attemptIndex := 0; ; attemptIndex++ {
 		standing := s.Membership.GetStanding()
-		read := readAttempt{service: s, view: standing.View, key: key, deadline: startedAt.Add(requestTimeout)}
+		read := readAttempt{service: s, view: standing.View, key: key, deadline: getAttemptDeadline(startedAt, attemptIndex, 0)}
 		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askLastResorts() {
 			s.cache.add(key, read.data)
 			return read.data, nil

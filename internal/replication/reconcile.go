@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ const (
 	syncFailed syncResult = iota
 	// syncFull means that enough members took part, but the store cannot hold what it lacks.
 	syncFull
+	// syncIncomplete means that the store has what the remaining members have, but evicted members may hold more.
+	syncIncomplete
 	syncComplete
 )
 
@@ -46,6 +49,8 @@ type sourceTally struct {
 	completeCount, establishedCount int
 	// wipedCount is of members of the group, this node included, that may have lost their disks.
 	wipedCount int
+	// evictedCount is the most unsettled evictions near the cell that this node or a covered member knows of.
+	evictedCount int
 }
 
 // hasGroupQuorum reports whether the covered members of the group include a holder of every saved record.
@@ -57,6 +62,12 @@ func (t sourceTally) hasGroupQuorum() bool {
 func (t sourceTally) hasNearbyQuorum() bool {
 	silentCount := t.askedCount - t.coveredCount
 	return t.coveredCount >= establishedQuorum && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < placement.WriteQuorum)
+}
+
+// isLossPossible reports that, without a group quorum, all holders of a saved record could be among the members not covered.
+func (t sourceTally) isLossPossible() bool {
+	uncoveredCount := t.askedCount - t.coveredCount + t.evictedCount
+	return !t.hasGroupQuorum() && t.evictedCount > 0 && uncoveredCount+t.wipedCount >= placement.WriteQuorum
 }
 
 // cellSync is one reconciliation of a cell.
@@ -80,6 +91,7 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	if standing.CatchingUp && cell.Group.Contains(self) && !standing.Established.Covers(cell.Range) {
 		sync.tally.wipedCount++
 	}
+	sync.tally.evictedCount = s.Membership.CountUnsettledEvictions(cell)
 	sync.coverMembers(members)
 	hasQuorum := sync.tally.hasGroupQuorum()
 	if !hasQuorum {
@@ -93,6 +105,10 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	case sync.fetcher.isFull:
 		s.setAlarm(alarmFull, "the disk is too full to hold every record of this node's range")
 		return syncFull
+	case sync.tally.isLossPossible():
+		s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members near keys %s to %s were evicted together; "+
+			"reads of missing keys there are unavailable until those members return or are revoked", sync.tally.evictedCount, cell.Range.First, cell.Range.Last))
+		return syncIncomplete
 	}
 	return syncComplete
 }
@@ -149,6 +165,7 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 }
 
 func (c *cellSync) countMember(member *identity.Member, reply *wire.SummarizeReply) {
+	c.tally.evictedCount = max(c.tally.evictedCount, min(reply.EvictedCount, placement.GroupSize))
 	if c.tally.coveredCount++; !c.cell.Group.Contains(member.Position()) {
 		return
 	}

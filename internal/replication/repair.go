@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,7 +37,6 @@ func (s *Service) HandleHintRepair() transport.Message {
 // runRepair completes the keys that the node has gained, and compares its whole range periodically and on hints.
 func (s *Service) runRepair() {
 	var (
-		previous                            *membership.View
 		comparedAt                          = s.Runtime.Now()
 		nextComparisonAt, earliestHintedAt  sched.Instant
 		retryDelay, comparisonRetryInterval = firstSyncRetryDelay, minComparisonInterval
@@ -46,8 +44,6 @@ func (s *Service) runRepair() {
 	nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
 	for {
 		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
-		s.checkForLoss(previous, standing.View)
-		previous = standing.View
 		if !standing.HasLease(now) {
 			s.repairSignal.Wait(sched.Forever)
 			continue
@@ -104,6 +100,7 @@ func (s *Service) syncKeys(standing *membership.Standing, keys record.RangeSet) 
 	tasks.Wait()
 	if !hasFailed.Load() && len(standing.Responsibility.Subtract(s.Membership.GetStanding().Complete)) == 0 {
 		s.setAlarm(alarmFull, "")
+		s.setAlarm(alarmPossibleLoss, "")
 	}
 	return !hasFailed.Load()
 }
@@ -130,24 +127,5 @@ func (s *Service) forgetFormerHolders(standing *membership.Standing) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.formerHolders = nil
-	}
-}
-
-// checkForLoss raises an alarm if this node gained keys whose previous group lost a whole write quorum without a graceful leave.
-func (s *Service) checkForLoss(previous, current *membership.View) {
-	if previous == nil || previous == current || previous.Self.Incarnation != current.Self.Incarnation {
-		return
-	}
-	for cell := range previous.Ring.SplitCells(current.Responsibility) {
-		lostCount := 0
-		for _, position := range cell.Group {
-			if member := s.Membership.FindMember(position); member != nil && !member.IsPresent() && member.State != identity.StateDeparted {
-				lostCount++
-			}
-		}
-		if lostCount >= placement.WriteQuorum {
-			s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members of the close group of keys %s to %s were evicted or revoked together",
-				lostCount, cell.Range.First, cell.Range.Last))
-		}
 	}
 }

@@ -81,6 +81,15 @@ func (a *attempt) describe(expected wire.Status) string {
 	return strings.Join(parts, "; ")
 }
 
+// getAttemptDeadline ends the first attempt early enough for a retry, because its requests may have been lost
+// on connections that work again. A large write is not repeated while it may still be in transfer.
+func getAttemptDeadline(startedAt sched.Instant, attemptIndex, size int) sched.Instant {
+	if attemptIndex == 0 && size <= smallRecordSize {
+		return startedAt.Add(retryTimeout * 4 / 5)
+	}
+	return startedAt.Add(requestTimeout)
+}
+
 // waitToRetry returns false if the request that started at startedAt must give up after its failed attempt.
 func (s *Service) waitToRetry(failed *attempt, startedAt sched.Instant, attemptIndex int) bool {
 	delay := min(firstRetryDelay<<min(attemptIndex, 10), maxRetryDelay)
@@ -107,7 +116,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 			receipts = s.forwardWrite(view, current.group, header, item.Data)
 		}
 		if len(receipts) < placement.WriteQuorum {
-			receipts = s.collectReceipts(view, current, header, item.Data, startedAt.Add(requestTimeout))
+			receipts = s.collectReceipts(view, current, header, item.Data, getAttemptDeadline(startedAt, attemptIndex, len(item.Data)))
 		}
 		if len(receipts) >= placement.WriteQuorum {
 			result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}

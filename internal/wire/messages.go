@@ -150,7 +150,9 @@ type SummarizeReply struct {
 	// Established reports that it was complete at some time, and has kept its disk and the range since.
 	Established bool
 	CatchingUp  bool
-	Parts       []Summary
+	// EvictedCount is the number of evicted members near the range whose records may not have been copied.
+	EvictedCount int
+	Parts        []Summary
 }
 
 // Fetch asks for records with a total size of Bytes.
