@@ -10,8 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxPendingCount bounds the requests that one open loop has in flight, and so its sockets and memory.
-const maxPendingCount = 8192
+const (
+	// maxPendingCount bounds the requests that one open loop has in flight, and so its sockets and memory.
+	maxPendingCount = 8192
+	// maxSleep bounds the time in which an open loop notices that its context is done.
+	maxSleep = 10 * time.Millisecond
+)
 
 var errTooManyPending = fmt.Errorf("request not sent: %d earlier requests are unanswered", maxPendingCount)
 
@@ -37,43 +41,40 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 			measurement.addSample(scheduledAt, startDelay, time.Since(start)-scheduledAt, err)
 		}
 	}
-	for index := 0; rate > 0; index++ {
-		scheduledAt := time.Duration(float64(index) / rate * float64(time.Second))
-		if !sleepUntil(ctx, start.Add(scheduledAt)) {
-			break
-		}
+	runSchedule(ctx, start, rate, func(scheduledAt time.Duration) {
 		select {
 		case schedule <- scheduledAt:
 		default:
 			if workerCount == maxPendingCount {
 				measurement.addSample(scheduledAt, 0, 0, errTooManyPending)
-				continue
+				return
 			}
 			workerCount++
 			workers.Add(1)
 			go runWorker(scheduledAt)
 		}
-	}
+	})
 	close(schedule)
 	workers.Wait()
 	measurement.Elapsed = time.Since(start)
 	return measurement
 }
 
-// sleepUntil returns false if ctx ends before deadline. It sleeps in the kernel, because an idle
-// Go scheduler rounds timers up to a whole millisecond.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	for ctx.Err() == nil {
-		remaining := time.Until(deadline)
-		if remaining <= 0 {
-			return true
+// runSchedule calls dispatch at start and then rate times a second, with the scheduled offset from start, until ctx is done.
+// If it runs late it catches up, so every request that was due before it saw the end of ctx is dispatched.
+func runSchedule(ctx context.Context, start time.Time, rate float64, dispatch func(scheduledAt time.Duration)) {
+	for index, isDone := 0, rate <= 0; !isDone; {
+		isDone = ctx.Err() != nil
+		getOffset := func() time.Duration { return time.Duration(float64(index) / rate * float64(time.Second)) }
+		for elapsed := time.Since(start); getOffset() <= elapsed; index++ {
+			dispatch(getOffset())
 		}
-		timeout := unix.NsecToTimeval(int64(min(remaining, 10*time.Millisecond)))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // an interrupted sleep is resumed by the loop
+		if remaining := getOffset() - time.Since(start); remaining > 0 && !isDone {
+			// The sleep is in the kernel, because an idle Go scheduler rounds its timers up to a whole millisecond.
+			timeout := unix.NsecToTimeval(int64(min(remaining, maxSleep)))
+			_, _ = unix.Select(0, nil, nil, nil, &timeout) // the loop resumes an interrupted sleep
+		}
 	}
-	end, hasEnd := ctx.Deadline()
-	// A dispatcher that runs late still sends the requests that were scheduled before the end.
-	return hasEnd && deadline.Before(end) && !time.Now().Before(end)
 }
 
 // RunClosedLoop has clientCount clients call operation back to back, until ctx is done or it has been called requestLimit times.
