@@ -208,14 +208,14 @@ def verify_chains(files):
     """Applies the checks that span files, and returns the files without duplicates."""
     longest = {}
     for file in sorted(files, key=lambda file: -len(file.entries)):
-        kept = longest.setdefault((file.chain, file.index), file)
+        kept = longest.setdefault((file.pruner, file.chain, file.index), file)
         require(kept.entries[: len(file.entries)] == file.entries, f"{file.path} contradicts {kept.path}")
     previous, nonces = None, set()
     for _, file in sorted(longest.items()):
-        if previous and previous.chain == file.chain:
+        if previous and (previous.pruner, previous.chain) == (file.pruner, file.chain):
             require(previous.is_sealed and not previous.has_torn_tail, f"{previous.path} does not end with a seal")
-            expected = (previous.index + 1, previous.pruner, previous.last_hash, previous.deletion_count + len(previous.deletions))
-            require((file.index, file.pruner, file.previous_hash, file.deletion_count) == expected, f"{file.path} does not continue {previous.path}")
+            expected = (previous.index + 1, previous.last_hash, previous.deletion_count + len(previous.deletions))
+            require((file.index, file.previous_hash, file.deletion_count) == expected, f"{file.path} does not continue {previous.path}")
         require(file.index > 0 or (file.previous_hash == bytes(32) and file.deletion_count == 0), f"{file.path} has index 0 but a predecessor")
         for nonce in file.nonces:
             require(nonce not in nonces, f"{file.path}: nonce {nonce.hex()} is used twice")

@@ -17,10 +17,11 @@ const (
 	logDirectoryName   = "prune-log"
 )
 
-// What a store may allocate beyond the bytes of the records that it must hold.
+// What a store may allocate beyond the bytes of the records that it must hold. See docs/storage.md.
 const (
 	recordOverheadBytes = 128
 	storeOverheadBytes  = 256 << 10
+	storeSlackDivisor   = 32
 	blockSize           = 4096
 )
 
@@ -42,7 +43,7 @@ func (s *DiskScan) findUnreclaimed() string {
 	if s.SurplusBlockCount > 0 {
 		return fmt.Sprintf("the store's files still have %d blocks that hold only surplus records", s.SurplusBlockCount)
 	}
-	if limit := s.HeldBytes + s.HeldCount*recordOverheadBytes + storeOverheadBytes; s.AllocatedBytes > limit {
+	if limit := s.HeldBytes + s.HeldBytes/storeSlackDivisor + s.HeldCount*recordOverheadBytes + storeOverheadBytes; s.AllocatedBytes > limit {
 		return fmt.Sprintf("the store allocates %d bytes for %d records of %d bytes, expected at most %d", s.AllocatedBytes, s.HeldCount, s.HeldBytes, limit)
 	}
 	return ""

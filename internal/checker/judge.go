@@ -22,6 +22,8 @@ type judge struct {
 	holdings map[Hash][]holding
 	// deletions lists, by copy, the audits whose outcome deleted it.
 	deletions map[replica][]*Audit
+	// interruptions lists, by copy, the times in which an intent with a quorum of proofs and no outcome may have deleted it.
+	interruptions map[replica][]Interval
 }
 
 // replica is one node's copy of one record.
@@ -32,6 +34,7 @@ func Judge(history *History, logs []PruneLog, clockSkew time.Duration) *Report {
 	j := &judge{
 		timeline: newTimeline(history), history: history, report: newReport(history), corpus: newCorpus(history.Header.Seed), clockSkew: clockSkew,
 		savedAt: map[Hash]time.Time{}, indexes: map[Hash]uint64{}, holdings: map[Hash][]holding{}, deletions: map[replica][]*Audit{},
+		interruptions: map[replica][]Interval{},
 	}
 	j.checkWrites()
 	j.checkReads()

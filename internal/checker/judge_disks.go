@@ -52,10 +52,14 @@ func (j *judge) checkDisks() {
 	j.report.addNote("disk inventories: %d", diskCount)
 }
 
+// isDeletionLogged reports whether the log accounts for a deletion during window. An intent alone does so only if a
+// disk fault, such as a power loss, can have cost the outcome.
 func (j *judge) isDeletionLogged(deleted replica, window Interval) bool {
-	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool {
-		return audit.getInterval().widen(j.clockSkew, j.clockSkew).overlaps(window)
-	})
+	window = window.widen(j.clockSkew, j.clockSkew)
+	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool { return audit.getInterval().overlaps(window) }) ||
+		slices.ContainsFunc(j.interruptions[deleted], func(commit Interval) bool {
+			return commit.overlaps(window) && (j.header.External || j.hasFault(deleted.node, Interval{commit.Start, window.End}, EffectDegraded, EffectFull))
+		})
 }
 
 // checkListing judges that the files hold the bytes of each record that `store list` printed (P1).

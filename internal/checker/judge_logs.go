@@ -38,6 +38,10 @@ func (j *judge) checkLogs(logs []PruneLog) {
 			for _, prover := range provers {
 				j.holdings[prover] = append(j.holdings[prover], holding{audit.getInterval().widen(j.clockSkew, j.clockSkew), key, promiseProvedDeletion})
 			}
+			if audit.Deleted == nil && len(provers) >= proofQuorum {
+				deleted := replica{audit.Pruner, key}
+				j.interruptions[deleted] = append(j.interruptions[deleted], Interval{audit.ChallengedAt, audit.ChallengedAt.Add(j.header.getProofLifetime())})
+			}
 			if audit.Deleted == nil || !audit.Deleted.hasBit(index) {
 				continue
 			}

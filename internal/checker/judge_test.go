@@ -160,6 +160,7 @@ func TestJudge(t *testing.T) {
 
 		{"deletion without a log entry", func(r *testRun) { r.logs = nil }, "P5"},
 		{"deletion without an outcome", func(r *testRun) { r.getAudit().Deleted = nil }, "P5"},
+		{"outcome that a power loss discards", func(r *testRun) { r.getAudit().Deleted = nil; r.addFault(EffectDegraded, 41, 42, r.nodes[7]) }, ""},
 		{"second deletion of a record stored again", func(r *testRun) { r.Inventories[11].Interval = getTestInterval(50, 51) }, "P5"},
 		{"invalid log", func(r *testRun) { r.logs[0].Err = errors.New("broken chain") }, "P5"},
 

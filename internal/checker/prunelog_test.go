@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -115,7 +116,7 @@ func TestVerifiersAgree(t *testing.T) {
 	checkBoth := func(t *testing.T, isValid bool, paths ...string) {
 		for _, command := range [][]string{{binary, "prune-log", "verify"}, {python, script}} {
 			output, err := exec.Command(command[0], slices.Concat(command[1:], []string{"--network", networkPath}, paths)...).CombinedOutput()
-			if exit, isExit := errors.AsType[*exec.ExitError](err); isValid && err != nil || !isValid && (!isExit || exit.ExitCode() != 1) {
+			if exit, isExit := errors.AsType[*exec.ExitError](err); isValid && err != nil || !isValid && (!isExit || exit.ExitCode() != 1 || bytes.Contains(output, []byte("Traceback"))) {
 				t.Errorf("%s: error %v, expected validity %t: %s", command[1], err, isValid, output)
 			}
 		}
