@@ -203,10 +203,10 @@ func (f *devnetFlags) newRestartCommand() *cobra.Command {
 func (f *devnetFlags) newLeaveCommand() *cobra.Command {
 	var skipsWait bool
 	command := f.newCommand("leave NAME...", "Make nodes leave gracefully, and wait until they have exited", func(ctx context.Context, _ *cobra.Command, cluster *devnet.Cluster, names []string) error {
-		if err := cluster.StartLeave(ctx, names...); err != nil || skipsWait {
-			return err
+		if skipsWait {
+			return cluster.StartLeave(ctx, names...)
 		}
-		return cluster.WaitUntilStopped(ctx, names...)
+		return cluster.Leave(ctx, names...)
 	})
 	command.Flags().BoolVar(&skipsWait, "no-wait", false, "return once the leave has started")
 	return command

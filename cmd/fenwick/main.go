@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 // commandConstructors lists the top-level commands. Each command's file appends to it in init.
 var commandConstructors []func() *cobra.Command
 
+// version is set by scripts/release.
+var version string
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "fenwick",
@@ -24,7 +28,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	if build, ok := debug.ReadBuildInfo(); ok {
-		root.Version = build.Main.Version
+		root.Version = cmp.Or(version, build.Main.Version)
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

@@ -166,7 +166,7 @@ func (c *Cluster) selectHost(state *manifest, host string) error {
 	state.LocalHost = host
 	entries := slices.Concat(state.listLocalEntries(false), state.listLocalEntries(true))
 	if len(entries) == 0 {
-		return fmt.Errorf("no node is assigned to host %q; the first host is %q", host, state.Entries[0].Host)
+		return fmt.Errorf("no node is assigned to host %q; pass one of the hosts given at creation, such as %q", host, state.Entries[0].Host)
 	}
 	if err := checkMachineLimits(len(entries)); err != nil {
 		return err

@@ -5,12 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/operator"
 	"github.com/fenwick-commons/fenwick/internal/partition"
 	"github.com/fenwick-commons/fenwick/internal/textfile"
 )
@@ -121,24 +125,43 @@ func (c *Cluster) eraseData(name string) error {
 
 // StartLeave starts a graceful leave of the named nodes. Each process exits when its leave has finished.
 func (c *Cluster) StartLeave(ctx context.Context, names ...string) error {
+	return c.requestLeave(ctx, names, false)
+}
+
+// Leave is StartLeave, but returns when the processes have exited. It fails if one exits before its leave has finished.
+func (c *Cluster) Leave(ctx context.Context, names ...string) error {
+	if err := c.requestLeave(ctx, names, true); err != nil {
+		return err
+	}
+	return c.WaitUntilStopped(ctx, names...)
+}
+
+func (c *Cluster) requestLeave(ctx context.Context, names []string, shouldFollow bool) error {
 	nodes, err := c.FindNodes(names...)
 	if err != nil {
 		return err
 	}
-	return runParallel(nodes, func(node Node) error {
-		if node.Process != ProcessRunning {
-			return fmt.Errorf("%s is %s, and only a running node can leave", node.Name, node.Process)
-		}
-		connection, err := node.NewClient()
-		if err != nil {
-			return err
-		}
-		defer connection.Close()
-		if err := connection.Leave(ctx); err != nil {
-			return fmt.Errorf("%s: %w", node.Name, err)
-		}
-		return nil
-	})
+	if index := slices.IndexFunc(nodes, func(node Node) bool { return node.Process != ProcessRunning }); index >= 0 {
+		return fmt.Errorf("%s is %s, and only a running node can leave", nodes[index].Name, nodes[index].Process)
+	}
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error {
+			connection, err := node.NewClient()
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			if err = connection.Leave(ctx); err == nil && shouldFollow {
+				err = operator.FollowLeave(ctx, connection, io.Discard)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", node.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // Cut names the links to drop. The nodes may be on any host, but only this host's nodes enforce it.

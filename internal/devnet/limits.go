@@ -16,7 +16,7 @@ import (
 // ErrMachineLimit reports that the machine cannot hold the requested nodes.
 var ErrMachineLimit = errors.New("cluster exceeds a limit of this machine")
 
-// Budgets for one idle node. journal/devnet.md has the measurements.
+// Budgets for one idle node. journal/daemon-memory.md has the measurements.
 const (
 	memoryBytesPerNode = 20 << 20
 	threadsPerNode     = 12
