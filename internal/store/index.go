@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -45,6 +46,19 @@ func (l location) getDiskOrder() uint64 { return uint64(l.segment)<<32 | uint64(
 type indexEntry struct {
 	key record.Key
 	location
+}
+
+func sortByKey(entries []indexEntry) {
+	slices.SortFunc(entries, func(a, b indexEntry) int {
+		if order := cmp.Compare(getPrefix(&a.key), getPrefix(&b.key)); order != 0 {
+			return order
+		}
+		return a.key.Compare(b.key)
+	})
+}
+
+func sortByOffset(entries []indexEntry) {
+	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
 }
 
 type page struct {

@@ -38,6 +38,7 @@ func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) (err error)
 			return err
 		}
 	}
+	loader.indexBatch()
 	loader.resolveDuplicates()
 	for bounds, hasMore := record.FullRange, true; hasMore; {
 		var keys []record.Key

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -69,7 +68,7 @@ func (p *segmentParser) parse(size uint32, tombstones extentSet) segmentContent 
 		p.scan(gap)
 	}
 	if len(p.entries) > listedCount {
-		slices.SortFunc(p.entries, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
+		sortByOffset(p.entries)
 	}
 	if !isSealed && !p.hasReadError {
 		content.dataEnd = getSpan(p.entries).end

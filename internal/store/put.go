@@ -43,7 +43,7 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 	return nil
 }
 
-// selectMissing returns the distinct records that have no intact copy, in key order.
+// selectMissing returns the records that have no intact copy, distinct and in key order unless ArrivalOrder is set.
 func (s *Store) selectMissing(records []record.Record) []record.Record {
 	keys := make([]record.Key, len(records))
 	for index := range records {
@@ -56,6 +56,9 @@ func (s *Store) selectMissing(records []record.Record) []record.Record {
 		if !isIntact[index] {
 			missing = append(missing, stored)
 		}
+	}
+	if s.options.ArrivalOrder {
+		return missing
 	}
 	slices.SortFunc(missing, func(a, b record.Record) int { return a.Key.Compare(b.Key) })
 	return slices.CompactFunc(missing, func(a, b record.Record) bool { return a.Key == b.Key })

@@ -13,8 +13,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
-// loaderCount is the number of segments that Open reads at a time.
-const loaderCount = 4
+const (
+	// loaderCount is the number of segments that Open reads at a time.
+	loaderCount = 4
+	// loadBatchCount is the number of entries that a loader collects before it indexes them.
+	loadBatchCount = 128 << 10
+)
 
 // listDirectory returns the paths in the store's directory, or an error if it is marked with another format version.
 func listDirectory(fs vfs.FS) ([]string, error) {
@@ -73,6 +77,7 @@ func (s *Store) recoverDirectory() error {
 			for index := first; index < len(segments) && errs[first] == nil; index += loaderCount {
 				errs[first] = loaders[first].loadSegment(segments[index])
 			}
+			loaders[first].indexBatch()
 		})
 	}
 	tasks.Wait()
@@ -81,6 +86,9 @@ func (s *Store) recoverDirectory() error {
 	}
 	for index := range loaders {
 		loaders[index].resolveDuplicates()
+	}
+	for _, current := range segments {
+		current.tier = computeTier(current)
 	}
 	return nil
 }
@@ -128,6 +136,7 @@ type segmentLoader struct {
 	tombstones map[salt][]extent
 	isWritable bool
 	parser     segmentParser
+	batch      []indexEntry
 	// duplicates are the copies that a later one displaced from the index.
 	duplicates []indexEntry
 }
@@ -167,17 +176,26 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 	if mapBytes := vfs.BlockSize * int64(1+len(loaded.dead.holes)/128); info.AllocatedBytes <= vfs.RoundUp(info.Size)-loaded.dead.holeBytes+mapBytes {
 		loaded.punched, loaded.punchedBytes = loaded.dead.holes, loaded.dead.holeBytes
 	}
-
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	for _, entry := range content.entries {
 		entry.segment = loaded.id
+		if l.batch = append(l.batch, entry); len(l.batch) == loadBatchCount {
+			l.indexBatch()
+		}
+	}
+	return nil
+}
+
+// indexBatch indexes the collected entries in key order, so that consecutive insertions find their page in the CPU cache.
+func (l *segmentLoader) indexBatch() {
+	sortByKey(l.batch)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range l.batch {
 		if replaced, isReplacement := l.indexCopy(entry); isReplacement {
 			l.duplicates = append(l.duplicates, replaced)
 		}
 	}
-	loaded.tier = computeTier(loaded)
-	return nil
+	l.batch = l.batch[:0]
 }
 
 // sealRecovered cuts off the torn or dead tail of a segment and writes its footer, if the disk has room for it.

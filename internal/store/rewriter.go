@@ -165,10 +165,10 @@ func (r *rewriter) selectEntries(job *rewriteJob, budget int64) (entries []index
 	if isSweep {
 		return entries, isFinished
 	}
-	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
+	sortByOffset(entries)
 	entries = entries[:countWithinBudget(entries, budget)]
 	if !r.options.ArrivalOrder {
-		slices.SortFunc(entries, func(a, b indexEntry) int { return a.key.Compare(b.key) })
+		sortByKey(entries)
 	}
 	return entries, true
 }
