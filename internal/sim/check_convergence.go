@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
 // minConvergenceTimeout applies to an hour below 4 minutes. Request timeouts of up to 30 s do not scale,
@@ -41,12 +44,7 @@ func (s *simulation) describeDivergence() string {
 		if len(holders) == 0 && tracked.savedAt == 0 {
 			continue
 		}
-		nearest := slices.SortedFunc(slices.Values(staying), func(a, b *member) int {
-			if placement.IsNearer(tracked.Key, a.certificate.Position, b.certificate.Position) {
-				return -1
-			}
-			return 1
-		})[:groupSize]
+		nearest := s.listNearest(tracked.Key, staying)[:groupSize]
 		if len(holders) != groupSize || slices.ContainsFunc(holders, func(m *member) bool { return !slices.Contains(nearest, m) }) {
 			return fmt.Sprintf("record %.8s (saved at %v) is on %v, expected %v", tracked.Key, tracked.savedAt, holders, nearest)
 		}
@@ -59,5 +57,36 @@ func (s *simulation) describeDivergence() string {
 			return fmt.Sprintf("%v has status %+v, expected it to vote, synchronized, among %d members, with all space reclaimed", m, status, len(staying))
 		}
 	}
+	for _, m := range s.members {
+		if tracked := s.findUnreclaimed(m); tracked != nil {
+			return fmt.Sprintf("the store files of %v still have the %d bytes of the deleted record %.8s", m, len(tracked.Data), tracked.Key)
+		}
+	}
 	return ""
+}
+
+// listNearest returns members in ascending order of their distance from key.
+func (s *simulation) listNearest(key record.Key, members []*member) []*member {
+	return slices.SortedFunc(slices.Values(members), func(a, b *member) int {
+		if placement.IsNearer(key, a.certificate.Position, b.certificate.Position) {
+			return -1
+		}
+		return 1
+	})
+}
+
+// findUnreclaimed returns a record that m has deleted but whose bytes still occupy whole blocks, or nil.
+func (s *simulation) findUnreclaimed(m *member) *trackedRecord {
+	for _, tracked := range s.records {
+		if len(tracked.Data) < 2*vfs.BlockSize || m.missingSince[tracked.Key] == 0 || m.disk.keys[tracked.Key] || m.destroyedAt[tracked.Key] != 0 {
+			continue
+		}
+		current := m.disk.fs.Clone()
+		for _, name := range listFiles(current, storeDirectory) {
+			if content, _ := vfs.ReadFile(current, name); bytes.Contains(content, tracked.Data) {
+				return tracked
+			}
+		}
+	}
+	return nil
 }

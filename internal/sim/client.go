@@ -27,7 +27,7 @@ func (r *trackedRecord) isSavedBefore(limit time.Duration) bool {
 func (s *simulation) createRecord() *trackedRecord {
 	sizeLimit := 200
 	if s.drawChance(0.05) {
-		sizeLimit = drawOne(s, 1, 5000, 5000, 20000)
+		sizeLimit = drawOne(s, 1, 5000, 20000, 20000)
 	}
 	data := make([]byte, s.random.IntN(sizeLimit))
 	s.operator.FillRandom(data)
@@ -82,6 +82,14 @@ func (s *simulation) runClients(current *round) {
 		default:
 			s.startCall(func(entry *member) { s.readRecord(entry, tracked) })
 		}
+	}
+}
+
+// readRepeatedly reads random ones of records during duration, at random intervals of up to interval.
+func (s *simulation) readRepeatedly(records []*trackedRecord, duration, interval time.Duration) {
+	for current, end := s.round, s.scheduler.Now()+duration; s.scheduler.Now() < end && !current.isHealed; s.sleep(s.drawDuration(interval)) {
+		tracked := drawOne(s, records...)
+		s.startCall(func(entry *member) { s.readRecord(entry, tracked) })
 	}
 }
 

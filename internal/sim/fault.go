@@ -63,6 +63,9 @@ func (s *simulation) claimLosses(candidates []*member) (claimed []*member) {
 	return s.impair(claimed...)
 }
 
+// claimAnonymousLoss uses up one loss of the round's budget, for a fault that picks its own members.
+func (s *simulation) claimAnonymousLoss() bool { return len(s.claimLosses([]*member{{}})) > 0 }
+
 // filterPackets applies filter to every packet that is sent during duration.
 func (s *simulation) filterPackets(duration time.Duration, applyTo func(*simnet.Packet)) {
 	filter := &packetFilter{applyTo}

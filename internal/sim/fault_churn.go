@@ -15,6 +15,11 @@ var churnFaults = []fault{
 		s.addMembers(1 + s.random.IntN(8))
 		s.removeMembers(1 + s.random.IntN(8))
 	}},
+	{"replacement of every member", func(s *simulation) {
+		replaced := s.selectMembers((*member).isStaying)
+		s.addMembers(maxMemberCount)
+		s.askToLeave(replaced[:min(len(replaced), len(s.selectMembers((*member).isStaying))-groupSize)])
+	}},
 	{"permanent loss", (*simulation).loseMembers},
 }
 
@@ -46,8 +51,10 @@ func (s *simulation) drawRemovable(count int) []*member {
 }
 
 // removeMembers asks up to count adjacent members to leave.
-func (s *simulation) removeMembers(count int) {
-	for _, m := range s.drawRemovable(count) {
+func (s *simulation) removeMembers(count int) { s.askToLeave(s.drawRemovable(count)) }
+
+func (s *simulation) askToLeave(members []*member) {
+	for _, m := range members {
 		s.logEvent("ask %v to leave", m)
 		if m.isLeaving = true; m.run != nil {
 			m.run.process.Go(func() { s.requestLeave(m) })

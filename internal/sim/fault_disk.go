@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 var diskFaults = []fault{
 	{"empty disk", (*simulation).emptyDisks},
+	{"rolling disk replacement", (*simulation).wipeInTurn},
+	{"loss after a minimal write quorum", (*simulation).wipeAfterMinimalWrites},
 	{"old snapshot", (*simulation).restoreSnapshots},
 	{"missing files", (*simulation).removeFiles},
 	{"damaged records", (*simulation).damageRecords},
@@ -54,6 +58,73 @@ func (s *simulation) emptyDisks() {
 	s.restartAfter(s.drawOutage(), victims...)
 }
 
+// wipeInTurn wipes a whole group, each member as soon as the previous one reports that it has caught up.
+func (s *simulation) wipeInTurn() {
+	if !s.claimAnonymousLoss() {
+		return
+	}
+	for _, m := range s.drawMembers(groupSize) {
+		if m.isRetired {
+			continue
+		}
+		s.wipeDisk(s.impair(m)[0])
+		s.startNode(m)
+		if !s.waitUntil(s.networkFile.LeaseDuration(), 10*time.Millisecond, func() bool {
+			if !m.isServing() {
+				return false
+			}
+			status := m.run.node.GetStatus()
+			return status.Synchronized && status.WantedCount == 0
+		}) {
+			return
+		}
+	}
+}
+
+// wipeAfterMinimalWrites leaves new records on three disks: two members of their group miss the writes and two lose them.
+// The three holders are then paused, restarted or leaving while clients read.
+func (s *simulation) wipeAfterMinimalWrites() {
+	first := s.createRecord()
+	group := s.listNearest(first.Key, s.selectMembers((*member).isStaying))[:groupSize]
+	s.random.Shuffle(groupSize, func(a, b int) { group[a], group[b] = group[b], group[a] })
+	skipped, holders := s.impair(group...)[:2], group[2+maxLossCount:]
+	var snapshots []*memfs.FS
+	victims := s.claimLosses(group[2 : 2+maxLossCount])
+	for _, m := range victims {
+		snapshots = append(snapshots, drawOne(s, memfs.New(s.random.Uint64()), m.disk.fs.CloneDurable()))
+	}
+	written := []*trackedRecord{first, s.createRecord(), s.createRecord()}
+	for _, tracked := range written {
+		s.startCall(func(entry *member) { s.writeRecord(entry, tracked) })
+	}
+	s.filterPackets(50*time.Millisecond+8*s.network.Conditions.Delay, func(packet *simnet.Packet) {
+		packet.IsDropped = packet.IsDropped || getMethod(packet) == wire.MethodWrite && slices.Contains(skipped, s.membersByKey[packet.To])
+	})
+	for index, m := range victims {
+		s.restoreSnapshot(m, snapshots[index])
+		s.startNode(m)
+	}
+	s.operator.Go(func() { s.readRepeatedly(written, 3*time.Second, 300*time.Millisecond) })
+	switch s.random.IntN(4) {
+	case 0:
+		s.pauseMembers(holders)
+	case 1:
+		s.partitionMembers(holders, s.drawOutage(), s.network.Partition)
+	case 2:
+		s.crashMembers(s.impair(s.drawMembers(len(s.members))...))
+	default:
+		s.operator.Go(func() { s.addMembers(1 + s.random.IntN(4)) })
+		s.crashMembers(holders)
+	}
+}
+
+func (s *simulation) restoreSnapshot(m *member, snapshot *memfs.FS) {
+	if !m.isRetired {
+		s.logEvent("restore a snapshot of %v", m)
+		s.replaceDisk(m, snapshot)
+	}
+}
+
 func (s *simulation) restoreSnapshots() {
 	victims := s.claimSomeLosses()
 	var snapshots []*memfs.FS
@@ -62,10 +133,7 @@ func (s *simulation) restoreSnapshots() {
 	}
 	s.sleep(s.drawOutage())
 	for index, m := range victims {
-		if !m.isRetired {
-			s.logEvent("restore a snapshot of %v", m)
-			s.replaceDisk(m, snapshots[index])
-		}
+		s.restoreSnapshot(m, snapshots[index])
 	}
 	s.restartAfter(s.drawOutage(), victims...)
 }
@@ -193,7 +261,7 @@ func (s *simulation) lowerQuotas() {
 // joinAmongFullDisks checks that completely full members still prove and prune: their disks stay full until the network has converged.
 func (s *simulation) joinAmongFullDisks() {
 	s.checkConvergence()
-	victims := s.impair(s.drawMembers(maxMemberCount)...)
+	victims := s.impair(s.drawMembers(len(s.members))...)
 	filesystems := s.limitFilesystems(victims)
 	if s.drawChance(0.5) {
 		s.crashMembers(slices.Clone(victims[:2]))

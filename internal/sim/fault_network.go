@@ -10,14 +10,16 @@ import (
 )
 
 var networkFaults = []fault{
-	{"minority partition", func(s *simulation) { s.partitionMembers(s.impairSome(), s.network.Partition) }},
+	{"minority partition", func(s *simulation) { s.partitionMembers(s.impairSome(), s.drawOutage(), s.network.Partition) }},
 	{"even partition", (*simulation).splitEvenly},
 	{"one-way cut", (*simulation).cutOneWay},
 	{"pairwise cuts", (*simulation).cutPairs},
 	{"loss and delay", (*simulation).degradeNetwork},
 	{"conflicting views", (*simulation).splitViews},
-	{"holders of a new record cut off", (*simulation).isolateWriteQuorum},
+	isolationFault,
 }
+
+var isolationFault = fault{"holders of a record cut off", (*simulation).isolateHolders}
 
 func listPublicKeys(members []*member) (keys []identity.PublicKey) {
 	for _, m := range members {
@@ -27,8 +29,7 @@ func listPublicKeys(members []*member) (keys []identity.PublicKey) {
 }
 
 // partitionMembers applies cut between side and all other current members. Members that join later reach both sides.
-func (s *simulation) partitionMembers(side []*member, cut func(side, others []identity.PublicKey) (heal func())) {
-	outage := s.drawOutage()
+func (s *simulation) partitionMembers(side []*member, outage time.Duration, cut func(side, others []identity.PublicKey) (heal func())) {
 	s.logEvent("cut off %v for %v", side, outage)
 	heal := cut(listPublicKeys(side), listPublicKeys(s.selectMembers(func(m *member) bool { return !slices.Contains(side, m) })))
 	s.sleep(outage)
@@ -36,13 +37,13 @@ func (s *simulation) partitionMembers(side []*member, cut func(side, others []id
 }
 
 func (s *simulation) splitEvenly() {
-	all := s.impair(s.drawMembers(maxMemberCount)...)
-	s.partitionMembers(all[:len(all)/2], s.network.Partition)
+	all := s.impair(s.drawMembers(len(s.members))...)
+	s.partitionMembers(all[:len(all)/2], s.drawOutage(), s.network.Partition)
 }
 
 func (s *simulation) cutOneWay() {
 	isOutgoing := s.drawChance(0.5)
-	s.partitionMembers(s.impairSome(), func(side, others []identity.PublicKey) func() {
+	s.partitionMembers(s.impairSome(), s.drawOutage(), func(side, others []identity.PublicKey) func() {
 		if isOutgoing {
 			return s.network.Cut(side, others)
 		}
@@ -90,20 +91,15 @@ func (s *simulation) splitViews() {
 	})
 }
 
-// isolateWriteQuorum cuts off every holder of a record at the moment at which it is acknowledged, so that the others may evict them all.
-func (s *simulation) isolateWriteQuorum() {
+// isolateHolders cuts off every holder of a record at the moment at which it is acknowledged, so that the others may evict them all.
+func (s *simulation) isolateHolders() {
 	tracked := s.createRecord()
 	s.startCall(func(entry *member) { s.writeRecord(entry, tracked) })
 	if !s.waitUntil(time.Second, time.Millisecond, func() bool { return tracked.savedAt != 0 }) {
 		return
 	}
-	holders := s.impair(s.listHolders(tracked.Key)...)
-	isCut := true
-	s.operator.Go(func() {
-		for ; isCut; s.sleep(s.networkFile.LeaseDuration() / 4) {
-			s.startCall(func(entry *member) { s.readRecord(entry, tracked) })
-		}
-	})
-	s.partitionMembers(holders, s.network.Partition)
-	isCut = false
+	holders, timeout := s.impair(s.listHolders(tracked.Key)...), s.networkFile.DepartureTimeout()
+	outage := drawOne(s, s.drawOutage(), timeout+s.drawDuration(2*timeout))
+	s.operator.Go(func() { s.readRepeatedly([]*trackedRecord{tracked}, outage+timeout/4, timeout/8) })
+	s.partitionMembers(holders, outage, s.network.Partition)
 }

@@ -20,6 +20,8 @@ var peerFaults = []fault{
 	{"replayed proofs", func(s *simulation) { s.misbehave(newReplayer()) }},
 	{"relayed proofs", func(s *simulation) { s.misbehave(s.relayChallenge) }},
 	{"wrong bytes", func(s *simulation) { s.misbehave(s.forgeBytes) }},
+	{"denied records", func(s *simulation) { s.misbehave(s.denyRecords) }},
+	{"forged evictions", func(s *simulation) { s.misbehave(s.forgeEvictions) }},
 	{"trickle", func(s *simulation) { s.misbehave(s.delayReply) }},
 	{"always busy", func(s *simulation) { s.misbehave(s.forgeBusy) }},
 	{"malformed replies", func(s *simulation) { s.misbehave(s.corruptReply) }},
@@ -106,6 +108,36 @@ func (s *simulation) forgeBytes(_ *member, _ transport.Class, request transport.
 	return reply, true
 }
 
+// denyRecords votes every key absent, and claims to be complete with an empty store.
+func (s *simulation) denyRecords(_ *member, _ transport.Class, request transport.Message, _ func() transport.Message) (transport.Message, bool) {
+	if wire.Method(request.Kind) == wire.MethodSummarize {
+		return wire.Encode(wire.StatusOK, &wire.SummarizeReply{Agrees: true, Complete: true, Established: true, Parts: make([]wire.Summary, 1)}), true
+	}
+	return wire.StatusAbsent.NewReply(), wire.Method(request.Kind) == wire.MethodRead
+}
+
+// forgeEvictions tells the sender of each heartbeat or gossip message that the members in it were evicted, on m's vote alone.
+func (s *simulation) forgeEvictions(m *member, _ transport.Class, request transport.Message, answer func() transport.Message) (transport.Message, bool) {
+	evict := func(members ...identity.Member) []identity.Member {
+		for index := range members {
+			signature := m.key.Sign(members[index].BuildEvictionMessage(s.authority.Public()))
+			members[index].Evictions = []identity.EvictionVote{{Signer: m.certificate.Position, Signature: signature}}
+		}
+		return members
+	}
+	switch wire.Method(request.Kind) {
+	case wire.MethodHeartbeat:
+		if heartbeat, err := wire.Decode[wire.Heartbeat](request); err == nil {
+			return wire.Encode(wire.StatusOK, &wire.HeartbeatReply{Newer: evict(heartbeat.Sender)}), true
+		}
+	case wire.MethodGossip:
+		if reply, err := wire.Decode[wire.Gossip](answer()); err == nil {
+			return wire.Encode(wire.StatusOK, &wire.Gossip{Members: evict(append(reply.Members, s.networkFile.Founders...)...)}), true
+		}
+	}
+	return transport.Message{}, false
+}
+
 // delayReply answers pings and heartbeats at once, and everything else only after seconds.
 func (s *simulation) delayReply(m *member, class transport.Class, _ transport.Message, _ func() transport.Message) (transport.Message, bool) {
 	if class != transport.ClassControl {
@@ -170,12 +202,11 @@ func (s *simulation) sendMalformedRequests() {
 // flapMember admits a member that stores nothing and alternates between active and leaving, while logs are slow and clients
 // rewrite and check records. A pruner then rejoins and leaves a group during its own audit, which tests the exclusion rule.
 func (s *simulation) flapMember() {
-	if len(s.round.hasLostData) >= maxLossCount {
+	if !s.claimAnonymousLoss() {
 		return
 	}
 	flapper := s.admitMember(s.drawBytes())
 	flapper.isRetired = true
-	s.claimLosses([]*member{flapper})
 	process := s.scheduler.NewProcess(flapper.String())
 	endpoint := s.network.Attach(process, flapper.certificate.PublicKey, flapper.address)
 	announcement := identity.Member{Certificate: flapper.certificate, Addresses: []string{flapper.address}, Incarnation: 1}

@@ -10,11 +10,11 @@ import (
 
 var processFaults = []fault{
 	{"crash", func(s *simulation) { s.crashMembers(s.impairSome()) }},
-	{"whole-network restart", func(s *simulation) { s.crashMembers(s.impair(s.drawMembers(maxMemberCount)...)) }},
+	{"whole-network restart", func(s *simulation) { s.crashMembers(s.impair(s.drawMembers(len(s.members))...)) }},
 	{"crash at a disk operation", (*simulation).crashAtDiskOperation},
 	{"crash in a prune commit", (*simulation).crashInCommit},
 	{"crash loop", (*simulation).runCrashLoop},
-	{"pause", (*simulation).pauseMembers},
+	{"pause", func(s *simulation) { s.pauseMembers(s.impairSome()) }},
 	{"pruner frozen after its proofs", (*simulation).freezePruner},
 	{"changed address", (*simulation).changeAddress},
 	{"wall clock step", (*simulation).stepWallClocks},
@@ -99,9 +99,9 @@ func (s *simulation) runCrashLoop() {
 	}
 }
 
-func (s *simulation) pauseMembers() {
+func (s *simulation) pauseMembers(members []*member) {
 	var resumeFunctions []func()
-	for _, m := range s.impairSome() {
+	for _, m := range members {
 		resumeFunctions = append(resumeFunctions, s.pauseNode(m))
 	}
 	s.sleep(s.drawOutage())
@@ -136,7 +136,7 @@ func (s *simulation) changeAddress() {
 
 // stepWallClocks moves wall clocks by up to 100 days, which must change nothing.
 func (s *simulation) stepWallClocks() {
-	for _, m := range s.drawMembers(1 + s.random.IntN(maxMemberCount)) {
+	for _, m := range s.drawMembers(1 + s.random.IntN(len(s.members))) {
 		if m.run != nil {
 			m.run.process.StepWallClock(s.drawDuration(200*24*time.Hour) - 100*24*time.Hour)
 		}

@@ -15,6 +15,8 @@ import (
 const (
 	minFounderCount, maxFounderCount = 8, 16
 	maxMemberCount                   = 20
+	// largeFounderCount is enough members for the rest to evict a whole close group.
+	largeFounderCount = 26
 	// maxLossCount is the number of members per round that may lose data or lie. Five receipts then leave three copies.
 	maxLossCount = 2
 )
@@ -50,7 +52,11 @@ func (s *simulation) runScenario() {
 	s.startRound()
 	s.createNetwork()
 	s.checkConvergence()
-	s.runQuietRound(8 + s.random.IntN(24))
+	recordCount := 8 + s.random.IntN(24)
+	if s.drawChance(0.005) {
+		recordCount = 600 // Reconciliation splits a range only above 128 records.
+	}
+	s.runQuietRound(recordCount)
 	for range drawOne(s, 1, 1, 1, 2) {
 		s.runFaultRound()
 		s.runQuietRound(1)
@@ -71,7 +77,11 @@ func (s *simulation) createNetwork() {
 	s.network.Conditions = simnet.Conditions{Delay: delay, Jitter: delay * drawOne[time.Duration](s, 1, 3)}
 	s.drawTuning()
 	s.isClustered = s.drawChance(0.3)
-	for _, position := range placement.SpreadPositions(minFounderCount + s.random.IntN(maxFounderCount-minFounderCount+1)) {
+	founderCount := minFounderCount + s.random.IntN(maxFounderCount-minFounderCount+1)
+	if s.drawChance(0.02) {
+		founderCount = largeFounderCount
+	}
+	for _, position := range placement.SpreadPositions(founderCount) {
 		if s.isClustered && len(s.members) > 0 {
 			position = s.drawPositionNear(s.members[0].certificate.Position)
 		}
@@ -149,7 +159,9 @@ func (s *simulation) drawFaults() (selected []fault) {
 		s.round.isReadOnly = true
 		return []fault{{"joins among full disks", (*simulation).joinAmongFullDisks}}
 	}
-	if s.drawChance(0.6) {
+	if len(s.members) >= largeFounderCount {
+		selected = append(selected, isolationFault)
+	} else if s.drawChance(0.6) {
 		selected = append(selected, drawOne(s, churnFaults...))
 	}
 	all := slices.Concat(churnFaults, processFaults, diskFaults, networkFaults, peerFaults)
