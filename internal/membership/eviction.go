@@ -13,7 +13,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-const maxDisputedCount = 64
+const (
+	maxDisputedCount = 64
+	// evictionReporterQuorum is one more than the dishonest members that a write quorum tolerates.
+	evictionReporterQuorum = placement.GroupSize - placement.WriteQuorum + 1
+)
 
 func isEvictionQuorum(voteCount, panelSize int) bool {
 	return voteCount > 0 && 3*voteCount >= 2*panelSize
@@ -135,14 +139,25 @@ func (s *Service) hasSignedEviction(member *identity.Member) bool {
 	})
 }
 
+// corroborateEviction records that reporter has an eviction of position that does not verify in this view, and reports whether
+// to adopt it. A node that has no lease, or that was evicted itself, may have a table too old to identify the panel.
+func (s *Service) corroborateEviction(position placement.Position, reporter *identity.Member) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	known := s.entries[position]
+	if known == nil || position != s.position && s.GetStanding().HasLease(s.runtime.Now()) {
+		return false
+	}
+	if !slices.Contains(known.evictionReporters, reporter.Certificate.PublicKey) {
+		known.evictionReporters = append(known.evictionReporters, reporter.Certificate.PublicKey)
+	}
+	return len(known.evictionReporters) >= evictionReporterQuorum
+}
+
 // checkEviction returns an error unless the votes of evicted, which supersedes known, are acceptable.
-func (s *Service) checkEviction(evicted, known *identity.Member, from origin) error {
+func (s *Service) checkEviction(evicted, known *identity.Member) error {
 	standing := s.GetStanding()
 	if known != nil && known.Incarnation == evicted.Incarnation && !known.IsPresent() {
-		return nil
-	}
-	// A node without a lease may have a table too old to identify the panel. It does not vote, so it adopts its peers' table.
-	if from == originPulled && (!standing.HasLease(s.runtime.Now()) || evicted.Position() == s.position) {
 		return nil
 	}
 	signers, voteCount := standing.findPanel(evicted.Position(), panelSlack), 0
@@ -160,7 +175,7 @@ func (s *Service) checkEviction(evicted, known *identity.Member, from origin) er
 	// The panel may have changed since the votes. Members that accepted the eviction vote again when this node asks them.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if known != nil && len(s.disputed) < maxDisputedCount && !slices.Contains(s.disputed, evicted.Position()) {
+	if known != nil && evicted.Position() != s.position && len(s.disputed) < maxDisputedCount && !slices.Contains(s.disputed, evicted.Position()) {
 		s.disputed = append(s.disputed, evicted.Position())
 	}
 	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)

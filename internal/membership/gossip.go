@@ -95,7 +95,7 @@ func (s *Service) handleGossip(request *wire.Gossip) transport.Message {
 	if len(request.Members) > gossipPageSize || len(request.Requested) > gossipPageSize {
 		return wire.StatusMalformed.NewReply()
 	}
-	members, _ := s.merge(request.Members, originPushed)
+	members, _ := s.merge(request.Members, originPushed, nil)
 	if len(request.Requested) > 0 {
 		requested := slices.Sorted(slices.Values(request.Requested))
 		members = append(members, copyMembers(s.selectMembers(func(known *entry) bool {
@@ -207,7 +207,7 @@ func (s *Service) exchangeTables(peer *identity.Member) {
 			if reply == nil {
 				return
 			}
-			newer, _ := s.merge(reply.Members, originPulled)
+			newer, _ := s.merge(reply.Members, originPulled, peer)
 			corrections = append(corrections, newer...)
 		}
 		offered = corrections

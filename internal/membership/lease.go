@@ -97,7 +97,7 @@ func (s *Service) runHeartbeatRound() (silent []*identity.Member) {
 		if reply == nil {
 			continue
 		}
-		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled) // An invalid record is ignored.
+		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled, message.Peer) // An invalid record is ignored.
 		if !reply.DiskFailed {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
 		}
@@ -148,7 +148,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	if request.Sender.Certificate.PublicKey != senderKey {
 		return wire.StatusMalformed.NewReply()
 	}
-	newer, err := s.merge([]identity.Member{request.Sender}, originPushed)
+	newer, err := s.merge([]identity.Member{request.Sender}, originPushed, nil)
 	if err != nil {
 		return wire.StatusRefused.NewReply()
 	}

@@ -25,6 +25,8 @@ type entry struct {
 	// lastHeardAt is when this node last had a heartbeat from the member, or learned this record.
 	lastHeardAt sched.Instant
 	storedAt    time.Time
+	// evictionReporters are the peers that have reported an eviction of the member that this node could not verify.
+	evictionReporters []identity.PublicKey
 }
 
 func (e *entry) getBucket() uint8 { return uint8(e.version % wire.BucketCount) }
@@ -86,8 +88,8 @@ func (s *Service) listEntries() []*entry {
 }
 
 // merge stores the valid records that supersede known ones. It returns the known records that supersede any of members,
-// and the first reason for a rejection.
-func (s *Service) merge(members []identity.Member, from origin) (newer []identity.Member, firstErr error) {
+// and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
+func (s *Service) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
 	var accepted []*identity.Member
 	for _, member := range members {
 		known, order := s.FindMember(member.Position()), 1
@@ -105,7 +107,9 @@ func (s *Service) merge(members []identity.Member, from origin) (newer []identit
 			err = fmt.Errorf("position %s was also issued to public key %s", s.position, member.Certificate.PublicKey)
 		}
 		if err == nil && len(member.Evictions) > 0 {
-			err = s.checkEviction(&member, known, from)
+			if err = s.checkEviction(&member, known); err != nil && replier != nil && s.corroborateEviction(member.Position(), replier) {
+				err = nil
+			}
 		}
 		if err == nil {
 			accepted = append(accepted, &member)
@@ -157,7 +161,7 @@ func (s *Service) ApplyRevocations(revocations []identity.Member) error {
 			return fmt.Errorf("record at index %d has state %.32q, expected %q", index, state, identity.StateRevoked)
 		}
 	}
-	_, err := s.merge(revocations, originLocal)
+	_, err := s.merge(revocations, originLocal, nil)
 	s.requestSave()
 	return err
 }

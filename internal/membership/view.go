@@ -158,12 +158,17 @@ func appendDistinct(members []*identity.Member, additions ...*identity.Member) [
 }
 
 // findPanel returns, for each panel point of subject, the rankCount nearest other active members that no earlier point selected.
-// A rankCount of 1 gives the panel.
+// A rankCount of 1 gives the panel. After concurrent leaves too few members may be active to grant the leases that
+// the others need to become active; every present member then counts.
 func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
+	ring := v.getActiveRing()
+	if v.ActiveCount < placement.GroupSize {
+		ring = v.getPresentRing()
+	}
 	var panel []placement.Position
 	for index := range byte(panelSize) {
 		limit := len(panel) + rankCount
-		for position := range v.getActiveRing().WalkNearest(sha256.Sum256(append(subject[:], index+1))) {
+		for position := range ring.WalkNearest(sha256.Sum256(append(subject[:], index+1))) {
 			if position != subject && !slices.Contains(panel, position) {
 				if panel = append(panel, position); len(panel) == limit {
 					break
