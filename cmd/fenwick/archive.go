@@ -30,7 +30,7 @@ func bindArchiveCommand(command *cobra.Command, run func(gateway *client.Client,
 }
 
 func addUploadFlags(command *cobra.Command, options *archive.UploadOptions) {
-	command.Flags().IntVar(&options.Parallelism, "parallel", archive.DefaultParallelism, "number of concurrent uploads")
+	command.Flags().IntVar(&options.Parallelism, "parallel", archive.DefaultParallelism, "number of concurrent uploads; a large record counts once per 64 KiB")
 	command.Flags().BoolVar(&options.Force, "force", false, "upload every record, without checking whether it is already saved")
 }
 

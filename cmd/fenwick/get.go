@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"strings"
 
@@ -31,7 +30,7 @@ func newGetCommand() *cobra.Command {
 		}
 		data, err := gateway.Get(command.Context(), key)
 		if err != nil {
-			return fmt.Errorf("get %s: %w", key, err)
+			return err
 		}
 		if *outputPath != "-" {
 			return os.WriteFile(*outputPath, data, 0o666)

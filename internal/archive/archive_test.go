@@ -79,12 +79,15 @@ func TestPutSkipsOnlySavedRecords(t *testing.T) {
 	f := newFixture(t)
 	const fileCount = 5*maxBatchCount + 1
 	expected := writeNumberedFiles(fileCount)
+	// An interrupted run has saved the first 400 files, except one that is readable but lacks a quorum.
+	for index := range 400 {
+		f.node.Store(fmt.Appendf(nil, "input/%04d", index), client.WriteQuorum)
+	}
 	f.node.Store([]byte("input/0001"), client.WriteQuorum-1)
-	f.node.Store([]byte("input/0002"), client.WriteQuorum)
 	for _, run := range []struct {
 		options        UploadOptions
 		expectedWrites int
-	}{{uploadOptions, fileCount - 1}, {uploadOptions, 0}, {UploadOptions{Parallelism: 8, Force: true}, fileCount}} {
+	}{{uploadOptions, fileCount - 399}, {uploadOptions, 0}, {UploadOptions{Parallelism: 8, Force: true}, fileCount}} {
 		previousWrites := f.node.GetWriteCount()
 		must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"input/"}, run.options))
 		if f.stdout.String() != expected {
@@ -93,6 +96,18 @@ func TestPutSkipsOnlySavedRecords(t *testing.T) {
 		if actual := f.node.GetWriteCount() - previousWrites; actual != run.expectedWrites {
 			t.Errorf("Put with %+v wrote %d records, expected %d", run.options, actual, run.expectedWrites)
 		}
+	}
+}
+
+func TestPutSamplesSmallRecordsAndChecksLargeOnes(t *testing.T) {
+	f := newFixture(t)
+	writeNumberedFiles(maxBatchCount - 1)
+	writeFile("large", strings.Repeat("x", maxSampledBytes+1))
+	var checkedCount atomic.Int64
+	f.node.BeforeRead = func(record.Key) error { checkedCount.Add(1); return nil }
+	must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"input", "large"}, uploadOptions))
+	if checkedCount.Load() != sampleCount+1 || f.node.GetWriteCount() != maxBatchCount {
+		t.Errorf("Put checked %d records and wrote %d, expected %d and %d", checkedCount.Load(), f.node.GetWriteCount(), sampleCount+1, maxBatchCount)
 	}
 }
 

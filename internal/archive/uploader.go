@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -19,13 +20,19 @@ import (
 
 const (
 	// DefaultParallelism is the default number of concurrent uploads.
-	DefaultParallelism = 128
+	DefaultParallelism = 256
+	// slotBytes is the size for which a record counts as one upload. It bounds the bytes in transfer, 16 MiB by
+	// default, so that concurrent uploads on a link of 10 Mbit/s finish within the gateway's timeouts.
+	slotBytes = 64 << 10
 	// MaxParallelism is the most records that the batches in progress hold.
 	MaxParallelism = maxConcurrentBatches * maxBatchCount
 
 	// A batch ends at maxBatchCount records or once it has maxBatchBytes.
 	maxBatchCount = 256
 	maxBatchBytes = 8 << 20
+	// markSaved samples sampleCount of a batch's records of at most maxSampledBytes.
+	sampleCount     = 16
+	maxSampledBytes = 64 << 10
 	// maxFailureCount is the number of failed records at which an upload stops.
 	maxFailureCount = 100
 )
@@ -62,11 +69,12 @@ type uploader struct {
 	pipeline    *pipeline
 	slots       *semaphore.Weighted
 	pending     batch
+	failedCount atomic.Int64
 
 	// Only the pipeline's report step writes these.
-	uploadedCount, skippedCount, failedCount int
-	uploadedBytes                            int64
-	firstFailure                             error
+	uploadedCount, skippedCount int
+	uploadedBytes               int64
+	firstFailure                error
 }
 
 func newUploader(ctx context.Context, gateway *client.Client, options UploadOptions, progress *progress, reportSaved func(manifest.Entry) error) (*uploader, error) {
@@ -105,14 +113,37 @@ func (u *uploader) submitPending() error {
 		func() error { return u.reportBatch(submitted) })
 }
 
+// markSaved sets wasSaved for records with a quorum of proofs. Showing that a small record is absent costs more than
+// uploading it, so it checks the large records and a sample of the small ones, and the rest only if one of those is saved.
+func (u *uploader) markSaved(ctx context.Context, current batch) error {
+	var sampledKeys, remainingKeys []record.Key
+	for _, key := range slices.SortedFunc(maps.Keys(current.uploads), record.Key.Compare) {
+		// The lowest keys are a uniform sample.
+		if len(sampledKeys) < sampleCount || len(current.uploads[key].Data) > maxSampledBytes {
+			sampledKeys = append(sampledKeys, key)
+		} else {
+			remainingKeys = append(remainingKeys, key)
+		}
+	}
+	for _, keys := range [][]record.Key{sampledKeys, remainingKeys} {
+		checks, err := u.gateway.CheckCopies(ctx, keys)
+		hasSaved := false
+		for _, check := range checks {
+			if len(check.Provers) >= client.WriteQuorum {
+				current.uploads[check.Key].wasSaved, hasSaved = true, true
+			}
+		}
+		if !hasSaved {
+			return err
+		}
+	}
+	return nil
+}
+
 func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 	if !u.options.Force {
-		checks, err := u.gateway.CheckCopies(ctx, slices.Collect(maps.Keys(current.uploads)))
-		if err != nil {
+		if err := u.markSaved(ctx, current); err != nil {
 			return fmt.Errorf("check for saved records: %w", err)
-		}
-		for _, check := range checks {
-			current.uploads[check.Key].wasSaved = len(check.Provers) >= client.WriteQuorum
 		}
 	}
 	group, groupContext := errgroup.WithContext(ctx)
@@ -121,17 +152,21 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 			u.progress.advance(len(item.Data))
 			continue
 		}
-		if err := u.slots.Acquire(groupContext, 1); err != nil {
+		slotCount := int64(min(u.options.Parallelism, max(1, len(item.Data)/slotBytes)))
+		if err := u.slots.Acquire(groupContext, slotCount); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 		group.Go(func() error {
-			defer u.slots.Release(1)
+			defer u.slots.Release(slotCount)
 			_, item.err = u.gateway.Put(groupContext, item.Data)
 			u.progress.advance(len(item.Data))
-			if errors.Is(item.err, client.ErrUnavailable) || errors.Is(item.err, client.ErrGroupFull) {
-				return nil // Other close groups may still accept their records.
+			if !errors.Is(item.err, client.ErrUnavailable) && !errors.Is(item.err, client.ErrGroupFull) {
+				return item.err
 			}
-			return item.err
+			if u.failedCount.Add(1) >= maxFailureCount {
+				return fmt.Errorf("stopped early: %w", u.describeFailures(item.err))
+			}
+			return nil // Other close groups may still accept their records.
 		})
 	}
 	return group.Wait()
@@ -143,7 +178,6 @@ func (u *uploader) reportBatch(current batch) error {
 		case item.wasSaved:
 			u.skippedCount++
 		case item.err != nil:
-			u.failedCount++
 			u.firstFailure = cmp.Or(u.firstFailure, item.err)
 		default:
 			u.uploadedCount++
@@ -157,17 +191,14 @@ func (u *uploader) reportBatch(current batch) error {
 			return err
 		}
 	}
-	if u.failedCount >= maxFailureCount {
-		return fmt.Errorf("stopped early: %w", u.describeFailures())
-	}
 	return nil
 }
 
-func (u *uploader) describeFailures() error {
-	if u.failedCount == 0 {
+func (u *uploader) describeFailures(cause error) error {
+	if cause == nil {
 		return nil
 	}
-	return fmt.Errorf("%d records were not saved, and a rerun skips those that were: %w", u.failedCount, u.firstFailure)
+	return fmt.Errorf("%d records were not saved, and a rerun skips those that were: %w", u.failedCount.Load(), cause)
 }
 
 // finish uploads what is queued, prints a summary, and returns nil only if every record is saved.
@@ -178,5 +209,5 @@ func (u *uploader) finish(inputErr error) error {
 	}
 	err := u.pipeline.wait()
 	u.progress.finish(fmt.Sprintf("%d records uploaded (%s), %d already saved,", u.uploadedCount, formatBytes(u.uploadedBytes), u.skippedCount))
-	return cmp.Or(inputErr, err, u.describeFailures())
+	return cmp.Or(inputErr, err, u.describeFailures(u.firstFailure))
 }

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,8 @@ func (e Entry) ListLinks(ctx context.Context, maxBytes int64) ([]Link, error) {
 		return nil, fmt.Errorf("%w: directory %s: %w", ErrInvalid, e.CID, err)
 	}
 	stored, err := directory.Links(ctx)
-	if err != nil {
+	// After a cancellation, boxo returns part of a sharded directory and no error.
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("list directory %s: %w", e.CID, err)
 	}
 	links := make([]Link, len(stored))

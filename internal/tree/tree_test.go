@@ -208,3 +208,56 @@ func TestExportKeepsExistingEntries(t *testing.T) {
 		t.Error("Export changed an existing file or wrote through a symbolic link")
 	}
 }
+
+func TestListLinksNeverReturnsPartOfADirectory(t *testing.T) {
+	store, path := memoryStore{}, t.TempDir()
+	createDirectory(1025)(path)
+	directory := must(Resolve(t.Context(), store.fetch, store.importPath(t, path, false)))
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := directory.ListLinks(canceled, maxBufferedBytes); !errors.Is(err, context.Canceled) {
+		t.Errorf("ListLinks after a cancellation returned %v, expected context.Canceled", err)
+	}
+	if _, err := directory.ListLinks(t.Context(), 1000); !errors.Is(err, ErrInvalid) {
+		t.Errorf("ListLinks with maxBytes 1000 returned %v, expected ErrInvalid", err)
+	}
+	clear(store)
+	if _, err := directory.ListLinks(t.Context(), maxBufferedBytes); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("ListLinks without the shards returned %v, expected the error of fetch", err)
+	}
+}
+
+// FuzzReaders checks that no UnixFS metadata makes a reader panic, which in one of boxo's goroutines would end a node.
+func FuzzReaders(f *testing.F) {
+	shard := must(unixfs.HAMTShardData(bytes.Repeat([]byte{0xff}, 32), 256, 0x22))
+	file := unixfs.NewFSNode(unixfs.TFile)
+	file.AddBlockSize(4)
+	file.AddBlockSize(4)
+	f.Add(shard, shard, "00,01a,02", uint16(0))
+	f.Add(must(file.GetBytes()), unixfs.FilePBData([]byte("data"), 4), ",", uint16(5))
+	f.Add(unixfs.FolderPBData(), must(unixfs.SymlinkData("a")), "a,b", uint16(0))
+	f.Fuzz(func(t *testing.T, rootData, childData []byte, names string, offset uint16) {
+		store := memoryStore{}
+		node := store.addNode(childData)
+		for _, data := range [][]byte{childData, rootData} {
+			var links []namedNode
+			for _, name := range strings.SplitN(names, ",", 8) {
+				links = append(links, namedNode{name, node})
+			}
+			node = store.addNode(data, links...)
+		}
+		_, _ = Resolve(t.Context(), store.fetch, node.Cid(), "a", "a")
+		entry, err := Resolve(t.Context(), store.fetch, node.Cid())
+		if err != nil {
+			return
+		}
+		_, _ = entry.ListLinks(t.Context(), maxBufferedBytes)
+		if file, err := entry.Open(t.Context()); err == nil && entry.Kind == KindFile {
+			defer file.Close()
+			must(file.Seek(int64(offset), io.SeekStart))
+			if data, err := io.ReadAll(file); err == nil && int64(len(data)) != max(0, entry.Size-int64(offset)) {
+				t.Errorf("read %d bytes from offset %d of a file of %d bytes, without an error", len(data), offset, entry.Size)
+			}
+		}
+	})
+}
