@@ -259,6 +259,25 @@ func TestCrashesKeepEveryAcknowledgedEntry(t *testing.T) {
 	}
 }
 
+func TestRecoveryMakesTheNewestFileNameDurable(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newMachine(t, seed)
+		m.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+			if operation == memfs.OperationSyncDirectory && name == Directory {
+				sched.Sleep(m.process, time.Hour)
+			}
+			return nil
+		})
+		m.process.Go(func() { t.Errorf("logBatch() = %v, expected it to block in SyncDirectory", m.logBatch(1)) })
+		m.scheduler.RunFor(time.Second)
+		m.restart()
+		requireNoError(t, m.logBatch(1))
+		m.stop(true)
+		m.start()
+		m.requireValid(1)
+	}
+}
+
 func TestDamageDoesNotStopTheLogAndStaysDetectable(t *testing.T) {
 	for _, testCase := range []struct {
 		name                  string
