@@ -78,7 +78,7 @@ func (j *judge) checkReads() {
 		}
 		switch {
 		case !isSaved:
-		case j.mustBeAvailable(read):
+		case j.mustBeAvailable(read) && !j.mayBeStranded(read.Key, read.Gateway, read.Interval):
 			if j.report.countCheck(promiseReadable, !read.isSuccess()) {
 				j.report.addViolation(promiseReadable, "%s while %d of its group were down", j.describeOperation(read), j.countDown(read.Key, read.Gateway, read.Interval))
 			}
@@ -87,6 +87,12 @@ func (j *judge) checkReads() {
 		}
 	}
 	j.report.addNote("reads: %d sent, %d failed while the gateway or more than 2 of the group were down", sentCount, excusedCount)
+}
+
+// mayBeStranded reports whether a write quorum of the group that saved key was down during window. Every copy may then
+// be on those nodes, whoever has replaced them.
+func (j *judge) mayBeStranded(key, viewer Hash, window Interval) bool {
+	return j.countDownInGroup(key, viewer, Interval{j.savedAt[key], j.savedAt[key]}, window) >= writeQuorum
 }
 
 func (j *judge) findReadDefect(read Operation, isSaved bool) string {
@@ -131,7 +137,7 @@ func (j *judge) checkReturns() {
 				continue
 			}
 			// With more than 2 others down, the record may be unfetchable, which does not block a catch-up.
-			if !held[key] && j.countDown(key, inventory.Node, window) > maxDownCount {
+			if !held[key] && (j.countDown(key, inventory.Node, window) > maxDownCount || j.mayBeStranded(key, inventory.Node, window)) {
 				continue
 			}
 			if j.report.countCheck(promiseCatchUp, !held[key]) {

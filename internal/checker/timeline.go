@@ -139,12 +139,17 @@ func (t *timeline) isDown(node, viewer Hash, window Interval) bool {
 }
 
 // countDown returns how many of the nodes that may be in the close group of key were down for viewer during window, viewer aside.
-func (t *timeline) countDown(key, viewer Hash, window Interval) (downCount int) {
+func (t *timeline) countDown(key, viewer Hash, window Interval) int {
+	return t.countDownInGroup(key, viewer, window, window)
+}
+
+// countDownInGroup is countDown for the close group as it was during groupWindow.
+func (t *timeline) countDownInGroup(key, viewer Hash, groupWindow, window Interval) (downCount int) {
 	t.ring.findNearest(key, groupSize, func(node Hash) bool {
 		if node != viewer && t.isPossibleMember(node, window) && t.isDown(node, viewer, window) {
 			downCount++
 		}
-		return t.isCertainMember(node, window)
+		return t.isCertainMember(node, groupWindow)
 	})
 	return downCount
 }
