@@ -211,13 +211,16 @@ func (s *Store) ListDamaged(limit int) []record.Key {
 	return keys[:max(0, min(limit, len(keys)))]
 }
 
-// GetStats returns the current counters. It never blocks.
+// GetFailure returns Stats.Failure in constant time. It never blocks.
+func (s *Store) GetFailure() error { return cmp.Or(s.disk.getFailure(), s.disk.checkHung()) }
+
+// GetStats returns the current counters, in time linear in the number of segments. It never blocks.
 func (s *Store) GetStats() Stats {
-	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), Failure: cmp.Or(s.disk.getFailure(), s.disk.checkHung())}
+	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), Failure: s.GetFailure()}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
-	stats.UnreclaimedBytes = s.pendingDeadBytes
+	stats.UnreclaimedBytes = s.pendingDeadBytes + s.getObsoleteLogBytes()
 	for _, current := range s.segments {
 		stats.UnreclaimedBytes += s.getUnreclaimedBytes(current)
 	}

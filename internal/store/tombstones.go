@@ -17,13 +17,15 @@ const minCheckpointBytes = 32 << 10
 type tombstoneLog struct {
 	mutex sched.Mutex // protects the other fields; taken before Store.mutex
 	file  vfs.File
-	// size is a multiple of tombstoneSize.
+	// size is a multiple of tombstoneSize. Writing it also takes Store.mutex, so either mutex suffices to read it.
 	size         int64
 	chargedBytes int64
 }
 
 // setLogSize records the size of the log. Its space is charged whatever the quota, since writing it frees more.
 func (s *Store) setLogSize(size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.account.Release(s.log.chargedBytes - vfs.RoundUp(size))
 	s.log.size, s.log.chargedBytes = size, vfs.RoundUp(size)
 }
@@ -102,22 +104,31 @@ func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
 	return groups
 }
 
+// getObsoleteLogBytes returns what a checkpoint would free, or 0 if that is too little. The caller holds the mutex.
+func (s *Store) getObsoleteLogBytes() int64 {
+	var neededBytes int64
+	for _, current := range s.segments {
+		neededBytes += tombstoneSize * int64(len(current.dead.extents))
+	}
+	if s.log.size < 2*neededBytes+minCheckpointBytes {
+		return 0
+	}
+	return s.log.size - neededBytes
+}
+
 // checkpointLog replaces the log by the dead extents of the existing segments, if those are less than half of it.
 func (s *Store) checkpointLog() error {
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
-	if s.log.size < minCheckpointBytes {
-		return nil
-	}
 	s.mutex.RLock()
-	segments := slices.Clone(s.segments)
+	segments, obsoleteBytes := slices.Clone(s.segments), s.getObsoleteLogBytes()
 	s.mutex.RUnlock()
-	var neededBytes int64
-	for _, current := range segments {
-		neededBytes += tombstoneSize * int64(len(current.dead.extents))
-	}
-	if s.log.size < 2*neededBytes+minCheckpointBytes || s.account.Reserve(quota.PriorityReserve, neededBytes) != nil {
+	if obsoleteBytes == 0 {
 		return nil
+	}
+	neededBytes := s.log.size - obsoleteBytes
+	if err := s.account.Reserve(quota.PriorityReserve, neededBytes); err != nil {
+		return err
 	}
 	defer s.account.Release(neededBytes)
 	encoded := make([]byte, 0, neededBytes)
