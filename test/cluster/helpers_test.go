@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -30,6 +31,9 @@ const (
 )
 
 var binaryPath string
+
+// crashPattern matches the Go runtime's reports. The nodes detect data races if GOFLAGS contains -race.
+var crashPattern = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE)`)
 
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "fenwick-test-")
@@ -119,7 +123,10 @@ func openCluster(t *testing.T, directory string) *testCluster {
 	t.Cleanup(func() {
 		requireNoError(t, cluster.Down())
 		for _, node := range cluster.listNodes() {
-			if content, _ := os.ReadFile(node.LogFile); t.Failed() {
+			content, _ := os.ReadFile(node.LogFile)
+			if location := crashPattern.FindIndex(content); location != nil {
+				t.Errorf("the log of %s reports a crash or a data race:\n%.8000s", node.Name, content[location[0]:])
+			} else if t.Failed() {
 				t.Logf("log of %s (%.8s):\n%s", node.Name, node.Position, content[max(0, len(content)-2000):])
 			}
 		}
