@@ -3,6 +3,7 @@
 package nat
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,9 +13,9 @@ import (
 	"time"
 )
 
-// startMesh starts nodeCount fully connected nodes with two threads each.
+// startMesh starts nodeCount fully connected nodes with GOMAXPROCS=2, unless that variable is set.
 func startMesh(t *topology, nodeCount int, natTraversal bool) (nodes []*process) {
-	t.Setenv("GOMAXPROCS", "2")
+	t.Setenv("GOMAXPROCS", cmp.Or(os.Getenv("GOMAXPROCS"), "2"))
 	for index := 1; index <= nodeCount; index++ {
 		nodes = append(nodes, t.startNode(t.addPublicHost(index), nodeConfig{Index: index, NATTraversal: natTraversal}))
 		for target := 1; target < index; target++ {

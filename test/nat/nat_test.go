@@ -116,3 +116,12 @@ func TestNodeWithoutRelayReportsThatItIsNotReachable(t *testing.T) {
 	waitUntilAdvertised(network, joinNetwork(network, memberHost, nodeConfig{Index: 11}), 11, "/p2p-circuit")
 	outsider.expectError(checkReachable, p2p.ErrNotReachable)
 }
+
+func TestNodeOfPrivateNetworkCountsAsReachable(t *testing.T) {
+	network := newTopology(t)
+	host, _ := network.addHome(11, portPreservingNAT)
+	first := network.startNode(host, nodeConfig{Index: 1, NATTraversal: true})
+	first.expectError(checkReachable, p2p.ErrNotReachable)
+	network.startNode(host, nodeConfig{Index: 2, ListenAddress: "/ip4/0.0.0.0/tcp/0"})
+	waitUntil(t, "the node is reachable", func() bool { return first.execute(checkReachable).Error == "" })
+}

@@ -42,8 +42,8 @@ type natTraversal struct {
 	host    *basichost.BasicHost
 	autoNAT autonat.AutoNAT
 	members *memberCache
-	// hasInbound and hasPublicInbound are set once a peer has dialed this node directly, from any and from a public address.
-	hasInbound, hasPublicInbound atomic.Bool
+	// hasPublicInbound is set once a peer has dialed this node directly from a public address.
+	hasPublicInbound atomic.Bool
 }
 
 func (t *Transport) startNATTraversal(bus event.Bus, upgrader libp2ptransport.Upgrader) error {
@@ -104,11 +104,8 @@ func (t *Transport) startNATTraversal(bus event.Bus, upgrader libp2ptransport.Up
 }
 
 func (n *natTraversal) observeConnection(_ network.Network, conn network.Conn) {
-	if address := conn.RemoteMultiaddr(); conn.Stat().Direction == network.DirInbound && !isRelayAddress(address) {
-		n.hasInbound.Store(true)
-		if manet.IsPublicAddr(address) {
-			n.hasPublicInbound.Store(true)
-		}
+	if address := conn.RemoteMultiaddr(); conn.Stat().Direction == network.DirInbound && !isRelayAddress(address) && manet.IsPublicAddr(address) {
+		n.hasPublicInbound.Store(true)
 	}
 }
 
@@ -138,19 +135,20 @@ func (t *Transport) CheckReachable() error {
 		return nil
 	}
 	addresses, status := n.host.Addrs(), n.autoNAT.Status()
-	// The inbound connections count only where no peer offers AutoNAT, as in a network on private addresses.
+	// AutoNAT has no result if no peer offers it, and never in a network on private addresses, where a node counts as reachable.
 	isUnknown := status == network.ReachabilityUnknown
 	switch {
 	case slices.ContainsFunc(addresses, isRelayAddress),
 		status == network.ReachabilityPublic && slices.ContainsFunc(addresses, manet.IsPublicAddr),
 		isUnknown && n.hasPublicInbound.Load(),
-		isUnknown && n.hasInbound.Load() && len(n.members.getSnapshot().publicPeers) == 0:
+		isUnknown && n.members.isPrivateNetwork():
 		return nil
 	case status == network.ReachabilityPrivate:
 		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 			ErrNotReachable, t.config.ListenAddresses)
 	}
-	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v", ErrNotReachable, t.GetAddresses())
+	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; if that lasts although they are correct, turn NAT traversal off",
+		ErrNotReachable, t.GetAddresses())
 }
 
 // checkPortIsFree fails if another process listens on address, which SO_REUSEPORT would otherwise let this one share.

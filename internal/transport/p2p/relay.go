@@ -76,6 +76,12 @@ func (m *memberCache) getSnapshot() memberSnapshot {
 	return m.snapshot
 }
 
+// isPrivateNetwork reports whether other members are known and none of them has a public address.
+func (m *memberCache) isPrivateNetwork() bool {
+	snapshot := m.getSnapshot()
+	return len(snapshot.keys) > 1 && len(snapshot.publicPeers) == 0
+}
+
 func listPublicAddresses(member transport.Peer) []multiaddr.Multiaddr {
 	addresses, _ := parseAddresses(member.Addresses)
 	return multiaddr.FilterAddrs(addresses, func(address multiaddr.Multiaddr) bool { return manet.IsPublicAddr(address) && !isRelayAddress(address) })
