@@ -147,7 +147,7 @@ func (t *Transport) CheckReachable() error {
 		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 			ErrNotReachable, t.config.ListenAddresses)
 	}
-	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; if that lasts although they are correct, turn NAT traversal off",
+	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; that needs a member with a public address and NAT traversal on",
 		ErrNotReachable, t.GetAddresses())
 }
 
