@@ -7,10 +7,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
 
-var churnFaults = []fault{
+var lightChurnFaults = []fault{
 	{"joins", func(s *simulation) { s.addMembers(1 + s.random.IntN(3)) }},
-	{"many joins", func(s *simulation) { s.addMembers(4 + s.random.IntN(6)) }},
 	{"leaves", func(s *simulation) { s.removeMembers(drawOne(s, 1, 2, 3, 7)) }},
+	{"permanent loss", (*simulation).loseMembers},
+}
+
+var heavyChurnFaults = []fault{
+	{"many joins", func(s *simulation) { s.addMembers(4 + s.random.IntN(6)) }},
 	{"replacement", func(s *simulation) {
 		s.addMembers(1 + s.random.IntN(8))
 		s.removeMembers(1 + s.random.IntN(8))
@@ -20,7 +24,6 @@ var churnFaults = []fault{
 		s.addMembers(maxMemberCount)
 		s.askToLeave(replaced[:min(len(replaced), len(s.selectMembers((*member).isStaying))-groupSize)])
 	}},
-	{"permanent loss", (*simulation).loseMembers},
 }
 
 // addMembers starts up to count new members, either at balanced positions or all next to one member.

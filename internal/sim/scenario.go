@@ -53,11 +53,11 @@ func (s *simulation) runScenario() {
 	s.createNetwork()
 	s.checkConvergence()
 	recordCount := 8 + s.random.IntN(24)
-	if s.drawChance(0.005) {
+	if s.drawChance(0.002) {
 		recordCount = 600 // Reconciliation splits a range only above 128 records.
 	}
 	s.runQuietRound(recordCount)
-	for range drawOne(s, 1, 1, 1, 2) {
+	for range drawOne(s, 1, 1, 1, 1, 1, 2) {
 		s.runFaultRound()
 		s.runQuietRound(1)
 	}
@@ -69,7 +69,7 @@ func (s *simulation) runScenario() {
 func (s *simulation) createNetwork() {
 	s.authority = identity.DeriveKey(s.drawBytes())
 	hour := drawOne(s, time.Minute, time.Minute, 2*time.Minute, 4*time.Minute)
-	if s.drawChance(0.02) {
+	if s.drawChance(0.01) {
 		hour = time.Hour
 	}
 	s.networkFile = &identity.Network{Version: identity.NetworkFormatVersion, Authority: s.authority.Public(), Hour: identity.Duration(hour)}
@@ -77,8 +77,9 @@ func (s *simulation) createNetwork() {
 	s.network.Conditions = simnet.Conditions{Delay: delay, Jitter: delay * drawOne[time.Duration](s, 1, 3)}
 	s.drawTuning()
 	s.isClustered = s.drawChance(0.3)
-	founderCount := minFounderCount + s.random.IntN(maxFounderCount-minFounderCount+1)
-	if s.drawChance(0.02) {
+	// The cost of a run grows with the square of the member count, so small networks are more frequent.
+	founderCount := minFounderCount + s.random.IntN(1+s.random.IntN(maxFounderCount-minFounderCount+1))
+	if s.drawChance(0.01) {
 		founderCount = largeFounderCount
 	}
 	for _, position := range placement.SpreadPositions(founderCount) {
@@ -162,9 +163,9 @@ func (s *simulation) drawFaults() (selected []fault) {
 	if len(s.members) >= largeFounderCount {
 		selected = append(selected, isolationFault)
 	} else if s.drawChance(0.6) {
-		selected = append(selected, drawOne(s, churnFaults...))
+		selected = append(selected, drawOne(s, lightChurnFaults...))
 	}
-	all := slices.Concat(churnFaults, processFaults, diskFaults, networkFaults, peerFaults)
+	all := slices.Concat(lightChurnFaults, heavyChurnFaults, processFaults, diskFaults, networkFaults, peerFaults)
 	for range drawOne(s, 1, 1, 2, 2, 3, 4) {
 		selected = append(selected, drawOne(s, all...))
 	}
