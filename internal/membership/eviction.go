@@ -140,12 +140,12 @@ func (s *Service) hasSignedEviction(member *identity.Member) bool {
 }
 
 // corroborateEviction records that reporter has an eviction of position that does not verify in this view, and reports whether
-// to adopt it. A node that has no lease, or that was evicted itself, may have a table too old to identify the panel.
+// to adopt it. The table may be too old, or too new, to identify the panel that signed it.
 func (s *Service) corroborateEviction(position placement.Position, reporter *identity.Member) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known := s.entries[position]
-	if known == nil || position != s.position && s.GetStanding().HasLease(s.runtime.Now()) {
+	if known == nil {
 		return false
 	}
 	if !slices.Contains(known.evictionReporters, reporter.Certificate.PublicKey) {

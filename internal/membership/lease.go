@@ -66,10 +66,10 @@ type heartbeatTally struct {
 	panelSize, replyCount, grantCount, leasedGrantCount int
 }
 
-// isLeaseGranted holds for more than a third of the panel with leases of their own, or more than two thirds in any state.
+// isLeaseGranted holds for more than a third of the panel with leases of their own, or two thirds in any state.
 // Either set intersects the two thirds that an eviction needs.
 func (t heartbeatTally) isLeaseGranted() bool {
-	return 3*t.leasedGrantCount > t.panelSize || 3*t.grantCount > 2*t.panelSize
+	return 3*t.leasedGrantCount > t.panelSize || 3*t.grantCount >= 2*t.panelSize
 }
 
 // runHeartbeatRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.

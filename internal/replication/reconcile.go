@@ -18,8 +18,10 @@ import (
 const (
 	// A saved record is missing on at most 2 complete members of its group, so any 3 of them include a holder.
 	completeQuorum = placement.GroupSize - placement.WriteQuorum + 1
-	// One more member covers an established member whose disk was rolled back.
-	establishedQuorum = completeQuorum + 1
+	// Two more members cover established members whose disks were rolled back. An established node counts itself.
+	establishedQuorum = completeQuorum + 2
+	// minNearbyCount is the fewest other members that a node without a group quorum must cover.
+	minNearbyCount = completeQuorum + 1
 
 	// listThreshold is the record count up to which listing a range is cheaper than splitting it.
 	listThreshold  = 128
@@ -61,13 +63,14 @@ func (t sourceTally) hasGroupQuorum() bool {
 // hasNearbyQuorum is the same for all members that may hold copies. A saved record had WriteQuorum holders among them.
 func (t sourceTally) hasNearbyQuorum() bool {
 	silentCount := t.askedCount - t.coveredCount
-	return t.coveredCount >= establishedQuorum && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < placement.WriteQuorum)
+	return t.coveredCount >= minNearbyCount && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < placement.WriteQuorum)
 }
 
 // isLossPossible reports that, without a group quorum, all holders of a saved record could be among the members not covered.
+// It assumes that two holders have lost the record, because a rolled-back disk, or an empty one that has caught up since, is not recognizable.
 func (t sourceTally) isLossPossible() bool {
 	uncoveredCount := t.askedCount - t.coveredCount + t.evictedCount
-	return !t.hasGroupQuorum() && t.evictedCount > 0 && uncoveredCount+t.wipedCount >= placement.WriteQuorum
+	return !t.hasGroupQuorum() && t.evictedCount > 0 && (uncoveredCount >= completeQuorum || uncoveredCount+t.wipedCount >= placement.WriteQuorum)
 }
 
 // cellSync is one reconciliation of a cell.
@@ -88,7 +91,9 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member.Position() == self })
 	sync := cellSync{service: s, cell: cell, class: class, fetcher: s.newFetcher(class, members)}
 	sync.covered = append(sync.covered, s.summarize(cell.Range, 1)[0].Fingerprint)
-	if standing.CatchingUp && cell.Group.Contains(self) && !standing.Established.Covers(cell.Range) {
+	if standing.Established.Covers(cell.Range) {
+		sync.tally.establishedCount++
+	} else if standing.CatchingUp && cell.Group.Contains(self) {
 		sync.tally.wipedCount++
 	}
 	sync.tally.evictedCount = s.Membership.CountUnsettledEvictions(cell)
