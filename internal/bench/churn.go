@@ -83,9 +83,9 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	injector := startFaults(ctx, c, b)
 	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
 	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
-	for startedAt := time.Now(); time.Since(startedAt) < b.Duration; {
+	for startedAt, sampleIndex := time.Now(), 0; time.Since(startedAt) < b.Duration; sampleIndex++ {
 		hourIndex := min(int(time.Since(startedAt)/b.Hour), len(peakCounts)-1)
-		if sleep(injector.ctx, min(b.Hour/12, b.Duration-time.Since(startedAt))) != nil {
+		if sleep(injector.ctx, min(b.Hour/30, b.Duration-time.Since(startedAt))) != nil {
 			break
 		}
 		// A node that is paused or killed meanwhile does not answer, and is left out of the sample.
@@ -97,7 +97,9 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 		}
 		surplusCount := sumActivity(nil, statuses).surplusCount
 		peakCounts[hourIndex] = max(peakCounts[hourIndex], surplusCount)
-		s.printProgress("scaled hour %d: %d nodes running, %.0f surplus records", hourIndex+1, len(statuses), surplusCount)
+		if sampleIndex%5 == 0 {
+			s.printProgress("scaled hour %d: %d nodes running, %.0f surplus records", hourIndex+1, len(statuses), surplusCount)
+		}
 	}
 	err := injector.stopFaults()
 	for index, peakCount := range peakCounts {
@@ -119,6 +121,10 @@ func (b Churn) measureIdle(ctx context.Context, c *cluster, prefix string) error
 		return nil
 	}
 	s, nodes := c.session, c.listRunning()
+	// A store seals and sorts its last segment a few seconds after the last write.
+	if err := errors.Join(sleep(ctx, b.IdleDuration/3), c.waitUntilSteady(ctx)); err != nil {
+		return err
+	}
 	s.printProgress("measuring idle nodes for %v", b.IdleDuration)
 	startedAt := time.Now()
 	initialStatuses, initialError := getStatuses(ctx, nodes)

@@ -62,6 +62,9 @@ func (p Prune) createSurplus(ctx context.Context, c *cluster) error {
 	}
 	nodes := c.listRunning()
 	_, err := c.session.waitUntil(ctx, "the hand-off ends", nodes, requireAll(checkSynchronized, checkVoting, requireMemberCount(len(nodes)), checkRewritten))
+	if err == nil {
+		_, err = c.session.waitUntil(ctx, "the newcomers have no surplus", nodes[len(oldNodes):], checkReclaimed)
+	}
 	if err != nil || !p.IsCacheCold {
 		return err
 	}
@@ -74,9 +77,11 @@ func (p Prune) measurePruning(ctx context.Context, c *cluster, oldNodes []*node)
 	if err != nil {
 		return err
 	}
-	if initial := sumActivity(nil, initialStatuses); initial.auditCount > 0 || initial.prunedCount > 0 {
-		return fmt.Errorf("%.0f audits and %.0f deletions came before the hold file was removed", initial.auditCount, initial.prunedCount)
+	// Newcomers have no hold file. One that copied a range which another newcomer took over has pruned it by now, untimed and uncounted.
+	if initial := sumActivity(nil, initialStatuses[:len(oldNodes)]); initial.auditCount > 0 || initial.prunedCount > 0 {
+		return fmt.Errorf("%.0f audits and %.0f deletions of old nodes came before the hold file was removed", initial.auditCount, initial.prunedCount)
 	}
+	s.report.Add("untimed_newcomer_deletion_count", sumActivity(nil, initialStatuses[len(oldNodes):]).prunedCount)
 	s.printProgress("releasing the pruners")
 	var total activity
 	var seconds float64

@@ -21,6 +21,9 @@ import (
 // RequestTimeout exceeds the 30 seconds within which a gateway answers.
 const RequestTimeout = 35 * time.Second
 
+// maxIdleCount keeps the connections that a burst opened from using up the file descriptors.
+const maxIdleCount = 3072
+
 // StatusError is a response whose status code is not 2xx.
 type StatusError struct {
 	Code int
@@ -33,8 +36,9 @@ func (e *StatusError) Error() string { return fmt.Sprintf("HTTP status %d: %.200
 // http.Transport passes each request through two more goroutines, which takes CPU from the nodes under test.
 // The zero value is ready for concurrent use.
 type ConnectionPool struct {
-	mutex sync.Mutex
-	idle  map[string][]*connection // by base URL
+	mutex     sync.Mutex
+	idle      map[string][]*connection // by base URL
+	idleCount int
 }
 
 type connection struct {
@@ -105,6 +109,7 @@ func (p *ConnectionPool) acquire(baseURL string) (current *connection, isReused 
 	p.mutex.Lock()
 	if idle := p.idle[baseURL]; len(idle) > 0 {
 		current, p.idle[baseURL] = idle[len(idle)-1], idle[:len(idle)-1]
+		p.idleCount--
 	}
 	p.mutex.Unlock()
 	if current != nil {
@@ -133,6 +138,11 @@ func (p *ConnectionPool) acquire(baseURL string) (current *connection, isReused 
 func (p *ConnectionPool) release(baseURL string, current *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.idleCount == maxIdleCount {
+		current.Close()
+		return
+	}
+	p.idleCount++
 	if p.idle == nil {
 		p.idle = map[string][]*connection{}
 	}
@@ -148,5 +158,5 @@ func (p *ConnectionPool) CloseIdle() {
 			current.Close()
 		}
 	}
-	clear(p.idle)
+	p.idle, p.idleCount = nil, 0
 }

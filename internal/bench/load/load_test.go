@@ -116,6 +116,25 @@ func TestOpenLoopSendsWhileEarlierRequestsAreUnanswered(t *testing.T) {
 	}
 }
 
+func TestOpenLoopQueuesRequestsBeyondPendingLimit(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var startedCount atomic.Int64
+	release := make(chan struct{})
+	measurement := RunOpenLoop(ctx, 50_000, func() error {
+		if startedCount.Add(1) == maxPendingCount {
+			time.Sleep(time.Millisecond) // 50 more requests become due
+			cancel()
+			close(release)
+		}
+		<-release
+		return nil
+	})
+	if count := measurement.GetRequestCount(); count <= maxPendingCount || measurement.ErrorCount > 0 {
+		t.Errorf("%d requests with %d errors, expected over %d and none", count, measurement.ErrorCount, maxPendingCount)
+	}
+}
+
 // fakeGateway stores records in memory. respond, if set, answers reads in its place.
 type fakeGateway struct {
 	records      sync.Map

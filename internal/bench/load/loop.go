@@ -12,12 +12,13 @@ import (
 
 const (
 	// maxPendingCount bounds the requests that one open loop has in flight, and so its sockets and memory.
+	// Further requests wait their turn, and the wait counts towards their latency.
 	maxPendingCount = 8192
 	// maxSleep bounds the time in which an open loop notices that its context is done.
 	maxSleep = 10 * time.Millisecond
 )
 
-var errTooManyPending = fmt.Errorf("request not sent: %d earlier requests are unanswered", maxPendingCount)
+var errTooManyPending = fmt.Errorf("request not sent within %v: %d earlier requests are unanswered", RequestTimeout, maxPendingCount)
 
 // Operation performs one request.
 type Operation func() error
@@ -45,13 +46,16 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 		select {
 		case schedule <- scheduledAt:
 		default:
-			if workerCount == maxPendingCount {
-				measurement.addSample(scheduledAt, 0, 0, errTooManyPending)
-				return
+			switch delay := time.Since(start) - scheduledAt; {
+			case workerCount < maxPendingCount:
+				workerCount++
+				workers.Add(1)
+				go runWorker(scheduledAt)
+			case delay > RequestTimeout:
+				measurement.addSample(scheduledAt, delay, 0, errTooManyPending)
+			default:
+				schedule <- scheduledAt
 			}
-			workerCount++
-			workers.Add(1)
-			go runWorker(scheduledAt)
 		}
 	})
 	close(schedule)
