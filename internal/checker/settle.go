@@ -99,7 +99,8 @@ func (h *harness) inspectCluster(ctx context.Context, settlement Settlement) err
 		func() error { return h.recordDisks(ctx, nodes, true) },
 		func() error { return final.startNodes(ctx) },
 	); err != nil {
-		return err
+		h.recordIncident(ctx, err)
+		return ctx.Err()
 	}
 	restartedAt := time.Now()
 	var voters sync.WaitGroup

@@ -27,9 +27,10 @@ type volume struct {
 	mountPoint    string
 	dataDirectory string
 	isMounted     bool
+	generation    int
 }
 
-func (v *volume) getImagePath() string   { return v.mountPoint + ".img" }
+func (v *volume) getImagePath() string   { return fmt.Sprintf("%s.%d.img", v.mountPoint, v.generation) }
 func (v *volume) getBallastPath() string { return filepath.Join(v.mountPoint, "ballast") }
 func (v *volume) getDataPath() string    { return filepath.Join(v.mountPoint, "data") }
 
@@ -47,7 +48,7 @@ func createVolume(ctx context.Context, parent, dataDirectory string) (*volume, e
 		err = copyDirectory(ctx, dataDirectory, v.getDataPath())
 	}
 	if err == nil {
-		err = v.remountImage(ctx) // makes the copy durable
+		_, err = runCommand(ctx, "sync", "--file-system", mountPoint)
 	}
 	if err != nil {
 		return nil, errors.Join(err, v.removeImage(context.WithoutCancel(ctx)))
@@ -81,11 +82,19 @@ func (v *volume) unmountImage(ctx context.Context) error {
 	return err
 }
 
+// remountImage mounts a copy of the image. Another mount namespace may keep the old filesystem alive after the unmount,
+// and mounting the same file would then return that filesystem, still shut down.
 func (v *volume) remountImage(ctx context.Context) error {
 	if err := v.unmountImage(ctx); err != nil {
 		return err
 	}
-	return v.mountImage(ctx)
+	previous := v.getImagePath()
+	v.generation++
+	_, err := runCommand(context.WithoutCancel(ctx), "cp", "--sparse=always", previous, v.getImagePath())
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(previous), v.mountImage(ctx))
 }
 
 func (v *volume) removeImage(ctx context.Context) error {
