@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -181,16 +182,21 @@ func (s *Service) checkEviction(evicted, known *identity.Member) error {
 	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)
 }
 
-// CountUnsettledEvictions returns how many evicted members would be in the group of cell if they returned, and may have
-// taken the only copies of its records with them. An eviction is settled by a return, by a revocation, or once this node
+// CountUnsettledEvictions returns how many evicted members would be among the nearby members of keys if they returned, and may have
+// taken the only copies of records with them. An eviction is settled by a return, by a revocation, or once this node
 // has its whole range complete well after it.
-func (s *Service) CountUnsettledEvictions(cell placement.Cell) (count int) {
+func (s *Service) CountUnsettledEvictions(keys record.Range) (count int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if len(s.unsettled) == 0 {
+		return 0
+	}
+	// Joins may have displaced a holder from the group while it was silent, so the group alone is too narrow.
+	view := s.GetStanding().View
+	nearFirst, nearLast := view.ListNearby(keys.First, nil), view.ListNearby(keys.Last, nil)
 	for _, evicted := range s.unsettled {
-		if slices.ContainsFunc(cell.Group, func(member placement.Position) bool {
-			return placement.IsNearer(cell.Range.First, evicted, member) || placement.IsNearer(cell.Range.Last, evicted, member)
-		}) {
+		if last := len(nearFirst) - 1; len(nearFirst) < 2*placement.GroupSize || keys.Contains(record.Key(evicted)) ||
+			placement.IsNearer(keys.First, evicted, nearFirst[last].Position()) || placement.IsNearer(keys.Last, evicted, nearLast[last].Position()) {
 			count++
 		}
 	}

@@ -10,7 +10,8 @@ import (
 // Standing is an immutable snapshot of the view and of the local node's right to vote in it.
 type Standing struct {
 	*View
-	LeaseExpiry sched.Instant
+	// The node has held a lease without a lapse from LeasedAt, and does so until LeaseExpiry.
+	LeasedAt, LeaseExpiry sched.Instant
 	// CatchingUp is true from a start or a lapse of the lease until Reconciled covers Responsibility.
 	CatchingUp bool
 	// Reconciled is the keys compared with enough peers since the node gained them and since its lease last lapsed.
@@ -90,7 +91,7 @@ func (s *Service) extendLease(sentAt sched.Instant) {
 		s.logger.Info("acquired a lease")
 		s.updateStanding(func(standing *Standing) {
 			s.restartCatchUp(standing)
-			standing.LeaseExpiry = expiry
+			standing.LeasedAt, standing.LeaseExpiry = now, expiry
 		})
 	}
 }

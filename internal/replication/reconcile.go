@@ -96,11 +96,16 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	} else if standing.CatchingUp && cell.Group.Contains(self) {
 		sync.tally.wipedCount++
 	}
-	sync.tally.evictedCount = s.Membership.CountUnsettledEvictions(cell)
+	sync.tally.evictedCount = s.Membership.CountUnsettledEvictions(cell.Range)
 	sync.coverMembers(members)
 	hasQuorum := sync.tally.hasGroupQuorum()
 	if !hasQuorum {
 		sync.coverMembers(s.listOutsideSources(standing.View, cell))
+		// By now the silent members would have been evicted, unless the network is too small. Members that merely
+		// crashed before they saved what they had established must not wait for them for ever.
+		if standing.CatchingUp && s.Runtime.Now().Sub(standing.LeasedAt) > 3*s.Network.DepartureTimeout()/2 {
+			sync.tally.wipedCount = 0
+		}
 		hasQuorum = sync.tally.hasNearbyQuorum()
 	}
 	s.updateWanted(cell.Range, sync.fetcher.unfetched, hasQuorum && sync.tally.coveredCount == sync.tally.askedCount && !sync.fetcher.isFull)

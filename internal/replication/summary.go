@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -78,8 +77,8 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	}
 	standing := s.Membership.GetStanding()
 	reply := wire.SummarizeReply{CatchingUp: standing.CatchingUp}
-	group, isSameGroup := standing.MatchGroup(request.Range, request.Group)
-	reply.Agrees, reply.EvictedCount = isSameGroup, s.Membership.CountUnsettledEvictions(placement.Cell{Range: request.Range, Group: group})
+	_, isSameGroup := standing.MatchGroup(request.Range, request.Group)
+	reply.Agrees, reply.EvictedCount = isSameGroup, s.Membership.CountUnsettledEvictions(request.Range)
 	if !s.hasWanted(request.Range) {
 		reply.Complete, reply.Established = standing.MayVoteAbsent(s.Runtime.Now(), request.Range), standing.Established.Covers(request.Range)
 	}

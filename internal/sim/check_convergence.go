@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -19,6 +20,7 @@ const minConvergenceTimeout = 2 * time.Minute
 // every other member votes, and each record is on exactly its 7 nearest members.
 func (s *simulation) checkConvergence() {
 	startedAt, timeout := s.scheduler.Now(), max(s.networkFile.Scale(30*time.Minute), minConvergenceTimeout)
+	defer s.scheduler.After(timeout*2/3, s.revokeOnAlarm).Stop()
 	if s.waitUntil(timeout, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
 		s.logEvent("converged after %v", s.scheduler.Now()-startedAt)
 		return
@@ -27,6 +29,17 @@ func (s *simulation) checkConvergence() {
 		s.logEvent("status of %v: %+v", m, m.run.node.GetStatus())
 	}
 	s.fail(CheckConvergence, "%v after the last fault, %s", timeout, s.describeDivergence())
+}
+
+// revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good.
+func (s *simulation) revokeOnAlarm() {
+	retired := s.selectMembers(func(m *member) bool { return m.isRetired })
+	if len(retired) > maxLossCount && slices.ContainsFunc(s.selectMembers((*member).isServing), func(m *member) bool {
+		return strings.Contains(strings.Join(m.run.node.GetStatus().Alarms, ""), "possible data loss")
+	}) {
+		s.counts["revocations after an alarm"]++
+		s.revokeMembers(retired)
+	}
 }
 
 // describeDivergence returns the first difference from the final state, or "".
@@ -57,7 +70,7 @@ func (s *simulation) describeDivergence() string {
 			return fmt.Sprintf("%v has status %+v, expected it to vote, synchronized, among %d members, with all space reclaimed", m, status, len(staying))
 		}
 	}
-	for _, m := range s.members {
+	for _, m := range staying {
 		if tracked := s.findUnreclaimed(m); tracked != nil {
 			return fmt.Sprintf("the store files of %v still have the %d bytes of the deleted record %.8s", m, len(tracked.Data), tracked.Key)
 		}

@@ -67,19 +67,27 @@ func (s *simulation) askToLeave(members []*member) {
 
 // loseMembers destroys members for good. Their panels evict them, or the authority revokes them.
 func (s *simulation) loseMembers() {
-	var revocations []identity.Member
-	for _, m := range s.claimLosses(s.drawRemovable(1 + s.random.IntN(maxLossCount))) {
+	lost := s.claimLosses(s.drawRemovable(1 + s.random.IntN(maxLossCount)))
+	for _, m := range lost {
 		s.logEvent("lose %v for good", m)
 		s.wipeDisk(m)
 		m.isRetired = true
-		revocations = append(revocations, identity.NewRevocation(s.authority, m.certificate))
 	}
 	if s.drawChance(0.3) {
 		s.sleep(s.drawOutage())
-		s.startCall(func(entry *member) {
-			if err := entry.run.node.ApplyRevocations(revocations); err != nil {
-				s.fail(CheckAvailability, "%v refused valid revocations: %v", entry, err)
-			}
-		})
+		s.revokeMembers(lost)
 	}
+}
+
+func (s *simulation) revokeMembers(members []*member) {
+	s.logEvent("revoke %v", members)
+	var revocations []identity.Member
+	for _, m := range members {
+		revocations = append(revocations, identity.NewRevocation(s.authority, m.certificate))
+	}
+	s.startCall(func(entry *member) {
+		if err := entry.run.node.ApplyRevocations(revocations); err != nil {
+			s.fail(CheckAvailability, "%v refused valid revocations: %v", entry, err)
+		}
+	})
 }

@@ -172,8 +172,8 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 		loaded.footerSpans = nil // An unreadable footer block must not be taken for a free one.
 	}
 	loaded.dead = computeDeadSpace(content.dead, loaded.dataEnd, loaded.footerSpans, false)
-	// The filesystem's map of the holes also takes blocks, each of which describes over 128 extents.
-	if mapBytes := vfs.BlockSize * int64(1+len(loaded.dead.holes)/128); info.AllocatedBytes <= vfs.RoundUp(info.Size)-loaded.dead.holeBytes+mapBytes {
+	// The filesystem's map of the holes also takes blocks, each of which describes over 128 extents. Four extents fit in the inode.
+	if mapBytes := vfs.BlockSize * int64((len(loaded.dead.holes)+124)/128); info.AllocatedBytes <= vfs.RoundUp(info.Size)-loaded.dead.holeBytes+mapBytes {
 		loaded.punched, loaded.punchedBytes = loaded.dead.holes, loaded.dead.holeBytes
 	}
 	for _, entry := range content.entries {
