@@ -52,8 +52,10 @@ func compareMembers(a, b *identity.Member) int {
 
 // storeMember stores member if it supersedes the known record, and reports whether it did. The caller holds mutex.
 func (s *Service) storeMember(member *identity.Member) bool {
-	position := member.Position()
+	position, hasLeft := member.Position(), false
 	if known := s.entries[position]; known != nil {
+		// A node that missed the end of a leave has the member evicted, although it holds no record any more.
+		hasLeft = known.member.State == identity.StateDeparted && known.member.Incarnation == member.Incarnation
 		if compareMembers(member, known.member) <= 0 {
 			return false
 		}
@@ -75,7 +77,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	case member.IsPresent():
 		s.present = slices.Insert(s.present, index, member)
 	}
-	if s.unsettled = slices.DeleteFunc(s.unsettled, func(other placement.Position) bool { return other == position }); len(member.Evictions) > 0 {
+	if s.unsettled = slices.DeleteFunc(s.unsettled, func(other placement.Position) bool { return other == position }); len(member.Evictions) > 0 && !hasLeft {
 		s.unsettled = append(s.unsettled, position)
 	}
 	s.isTableDirty = true

@@ -62,6 +62,9 @@ func (s *simulation) attachDisk(m *member) {
 			d.trigger(operation, name)
 			s.sleep(1) // A pause or a crash takes effect here.
 		}
+		if s.options.LogMessages {
+			s.logEvent("    %v disk: %s %s", m, operation, name)
+		}
 		if isSync {
 			s.markSynced(m, name == "." || strings.HasPrefix(name, storeDirectory), name == "." || strings.HasPrefix(name, prunelog.Directory))
 		}

@@ -170,16 +170,18 @@ func (s *simulation) removeFiles() {
 	s.restartAfter(s.drawOutage(), victims...)
 }
 
-// flipBit inverts a bit of the synced byte of name at the offset that findOffset returns, unless that is negative.
-func (s *simulation) flipBit(m *member, name string, findOffset func(content []byte) int) {
+// flipBit inverts a bit of the synced byte of name at the offset that findOffset returns. It returns false if that is negative.
+func (s *simulation) flipBit(m *member, name string, findOffset func(content []byte) int) bool {
 	content, err := vfs.ReadFile(m.disk.fs.CloneDurable(), name)
 	if err != nil || len(content) == 0 {
-		return
+		return false
 	}
-	if offset := findOffset(content); offset >= 0 {
+	offset := findOffset(content)
+	if offset >= 0 {
 		s.logEvent("damage byte %d of %s of %v", offset, name, m)
 		m.disk.fs.FlipBits(name, int64(offset), 1<<s.random.IntN(8))
 	}
+	return offset >= 0
 }
 
 // damageRecords changes the bytes of records under running nodes.
@@ -192,7 +194,10 @@ func (s *simulation) damageRecords() {
 					continue
 				}
 				for _, name := range listFiles(m.disk.fs, storeDirectory) {
-					s.flipBit(m, name, func(content []byte) int { return bytes.LastIndex(content, tracked.Data) })
+					// Duplicates are damaged too: one that the store has already discarded would hide the loss from the checks.
+					for isFound := true; isFound; {
+						isFound = s.flipBit(m, name, func(content []byte) int { return bytes.Index(content, tracked.Data) })
+					}
 				}
 			}
 		})

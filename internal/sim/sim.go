@@ -59,7 +59,7 @@ func (v *Violation) Error() string {
 type Options struct {
 	// Log, if set, receives the faults, the deletions and the nodes' logs.
 	Log io.Writer
-	// LogMessages adds every message and client call to Log.
+	// LogMessages adds every message, disk operation and client call to Log.
 	LogMessages bool
 }
 
