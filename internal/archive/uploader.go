@@ -69,12 +69,10 @@ type uploader struct {
 	pipeline    *pipeline
 	slots       *semaphore.Weighted
 	pending     batch
-	failedCount atomic.Int64
 
-	// Only the pipeline's report step writes these.
-	uploadedCount, skippedCount int
-	uploadedBytes               int64
-	firstFailure                error
+	uploadedCount, uploadedBytes, skippedCount, failedCount atomic.Int64
+	// firstFailure is written only by the pipeline's report step.
+	firstFailure error
 }
 
 func newUploader(ctx context.Context, gateway *client.Client, options UploadOptions, progress *progress, reportSaved func(manifest.Entry) error) (*uploader, error) {
@@ -149,6 +147,7 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, item := range current.uploads {
 		if item.wasSaved {
+			u.skippedCount.Add(1)
 			u.progress.advance(len(item.Data))
 			continue
 		}
@@ -160,6 +159,10 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 			defer u.slots.Release(slotCount)
 			_, item.err = u.gateway.Put(groupContext, item.Data)
 			u.progress.advance(len(item.Data))
+			if item.err == nil {
+				u.uploadedCount.Add(1)
+				u.uploadedBytes.Add(int64(len(item.Data)))
+			}
 			if !errors.Is(item.err, client.ErrUnavailable) && !errors.Is(item.err, client.ErrGroupFull) {
 				return item.err
 			}
@@ -173,19 +176,9 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 }
 
 func (u *uploader) reportBatch(current batch) error {
-	for _, item := range current.uploads {
-		switch {
-		case item.wasSaved:
-			u.skippedCount++
-		case item.err != nil:
-			u.firstFailure = cmp.Or(u.firstFailure, item.err)
-		default:
-			u.uploadedCount++
-			u.uploadedBytes += int64(len(item.Data))
-		}
-	}
 	for _, entry := range current.entries {
 		if failure := current.uploads[entry.Key].err; failure != nil {
+			u.firstFailure = cmp.Or(u.firstFailure, failure)
 			u.progress.printMessage("not saved: %q: %v", entry.Name, failure)
 		} else if err := u.reportSaved(entry); err != nil {
 			return err
@@ -208,6 +201,6 @@ func (u *uploader) finish(inputErr error) error {
 		inputErr = u.submitPending()
 	}
 	err := u.pipeline.wait()
-	u.progress.finish(fmt.Sprintf("%d records uploaded (%s), %d already saved,", u.uploadedCount, formatBytes(u.uploadedBytes), u.skippedCount))
+	u.progress.finish(fmt.Sprintf("%d records uploaded (%s), %d already saved,", u.uploadedCount.Load(), formatBytes(u.uploadedBytes.Load()), u.skippedCount.Load()))
 	return cmp.Or(inputErr, err, u.describeFailures(u.firstFailure))
 }
