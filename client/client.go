@@ -118,7 +118,7 @@ func (c *Client) send(ctx context.Context, call request) error {
 	backoff := minRetryDelay
 	for attempt := 0; ; attempt++ {
 		isRetryable, err := c.sendOnce(ctx, call)
-		if err == nil || !isRetryable || attempt >= c.retryCount || ctx.Err() != nil {
+		if err == nil || !isRetryable || attempt >= c.retryCount || errors.Is(err, ctx.Err()) {
 			return err
 		}
 		delay := backoff/2 + rand.N(backoff/2)
