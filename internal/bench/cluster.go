@@ -17,8 +17,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
 
-// nodeCapacityBytes is large enough that no benchmark runs into the quota.
-const nodeCapacityBytes = 64 << 30
+// computeCapacityBytes returns a quota for each of nodeCount nodes that no benchmark runs into.
+// It shrinks with the count because a node preallocates a thousandth of its capacity.
+func computeCapacityBytes(nodeCount int) int64 { return max(2<<30, 512<<30/int64(nodeCount)) }
 
 type clusterOptions struct {
 	nodeCount int
@@ -56,7 +57,7 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 	defer cancel()
 	if c.devnet, err = devnet.Up(startContext, devnet.Options{
 		Directory: directory, NodeCount: options.nodeCount, Hour: options.hour,
-		NodeOptions: devnet.NodeOptions{CapacityBytes: nodeCapacityBytes, Binary: s.options.Executable, Tuning: tuning},
+		NodeOptions: devnet.NodeOptions{CapacityBytes: computeCapacityBytes(options.nodeCount), Binary: s.options.Executable, Tuning: tuning},
 	}); err != nil {
 		return err
 	}
