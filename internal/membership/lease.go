@@ -134,7 +134,8 @@ func (s *Service) finishHeartbeatRound(self *identity.Member, sentAt sched.Insta
 	}
 	s.reachingUntil = sentAt.Add(s.network.LeaseDuration())
 	// No reply carried a departure, so the eviction failed. Its signers grant leases only to a later incarnation.
-	if isEvictionSigned && self.IsPresent() && s.entries[s.position].member == self && !s.isDiskFailed() {
+	if isEvictionSigned && self.IsPresent() && s.entries[s.position].member == self && !s.isDiskFailed() && sentAt >= s.nextRaiseAt {
+		s.nextRaiseAt = sentAt.Add(s.network.LeaseDuration())
 		next := *self
 		next.Incarnation++
 		s.signSelf(next)

@@ -78,7 +78,9 @@ type Service struct {
 	signedEvictions []wire.Evict
 	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.
 	reachingSince, reachingUntil sched.Instant
-	isTableDirty                 bool
+	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
+	nextRaiseAt  sched.Instant
+	isTableDirty bool
 }
 
 // New loads the saved table. The service sends nothing until Start.

@@ -17,7 +17,7 @@ import (
 const minConvergenceTimeout = 2 * time.Minute
 
 // checkConvergence checks P6 once faults have stopped: within 30 scaled minutes every leave has finished,
-// every other member votes, and each record is on exactly its 7 nearest members.
+// every other member votes, and each record is on exactly its 7 nearest members. A member that still misbehaves is exempt.
 func (s *simulation) checkConvergence() {
 	startedAt, timeout := s.scheduler.Now(), max(s.networkFile.Scale(30*time.Minute), minConvergenceTimeout)
 	defer s.scheduler.After(timeout*2/3, s.revokeOnAlarm).Stop()
@@ -58,11 +58,16 @@ func (s *simulation) describeDivergence() string {
 			continue
 		}
 		nearest := s.listNearest(tracked.Key, staying)[:groupSize]
-		if len(holders) != groupSize || slices.ContainsFunc(holders, func(m *member) bool { return !slices.Contains(nearest, m) }) {
+		if slices.ContainsFunc(staying, func(m *member) bool {
+			return m.double == nil && slices.Contains(holders, m) != slices.Contains(nearest, m)
+		}) {
 			return fmt.Sprintf("record %.8s (saved at %v) is on %v, expected %v", tracked.Key, tracked.savedAt, holders, nearest)
 		}
 	}
 	for _, m := range staying {
+		if m.double != nil {
+			continue
+		}
 		if !m.isServing() {
 			return fmt.Sprintf("%v has not started", m)
 		}

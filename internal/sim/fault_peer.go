@@ -29,28 +29,41 @@ var peerFaults = []fault{
 	{"flapping member", (*simulation).flapMember},
 }
 
-// misbehave puts a test double in front of one or two nodes, during a join so that they are challenged.
-func (s *simulation) misbehave(forge forgery) {
-	victims, current := s.claimSomeLosses(), s.round
-	s.logEvent("put test doubles on %v", victims)
-	for _, m := range victims {
-		s.hasDishonestPeers = true
-		m.double = func(honest transport.Handler, sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
-			answer := func() transport.Message { return honest(sender, class, request) }
-			reply, isForged := forge(m, class, request, answer)
-			if !isForged {
-				return answer()
-			}
-			s.forgingMember = m
-			return reply
+// installDouble puts a test double in front of m's node.
+func (s *simulation) installDouble(m *member, forge forgery) {
+	s.logEvent("put a test double on %v", m)
+	s.hasDishonestPeers, s.round.isDishonest[m] = true, true
+	m.double = func(honest transport.Handler, sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
+		answer := func() transport.Message { return honest(sender, class, request) }
+		reply, isForged := forge(m, class, request, answer)
+		if !isForged {
+			return answer()
 		}
-		current.isDishonest[m] = true
+		s.forgingMember = m
+		return reply
+	}
+}
+
+// misbehave has one or two members misbehave, often during a join so that they are challenged.
+func (s *simulation) misbehave(forge forgery) {
+	victims := s.claimSomeLosses()
+	for _, m := range victims {
+		s.installDouble(m, forge)
 	}
 	s.addMembers(s.random.IntN(2))
 	s.sleep(time.Second + s.drawOutage())
 	for _, m := range victims {
 		m.double = nil
 	}
+}
+
+// churnAroundDouble checks that one member cannot stop joins, leaves or pruning: it misbehaves until the others have converged.
+func (s *simulation) churnAroundDouble() {
+	s.removeMembers(s.random.IntN(2))
+	m := s.claimLosses(s.drawAdjacent(s.selectMembers((*member).isStaying), 1))[0]
+	s.installDouble(m, drawOne(s, s.forgeReceipt, newReplayer(), s.relayChallenge, s.forgeBytes, s.denyRecords, s.forgeEvictions, s.delayReply, s.forgeBusy, s.corruptReply))
+	s.round.afterConvergence = append(s.round.afterConvergence, func() { m.double = nil })
+	s.addMembers(1 + s.random.IntN(2))
 }
 
 // forgeReceipt acknowledges writes and pushes, and stores nothing.
@@ -128,7 +141,7 @@ func (s *simulation) forgeEvictions(m *member, _ transport.Class, request transp
 	switch wire.Method(request.Kind) {
 	case wire.MethodHeartbeat:
 		if heartbeat, err := wire.Decode[wire.Heartbeat](request); err == nil {
-			return wire.Encode(wire.StatusOK, &wire.HeartbeatReply{Newer: evict(heartbeat.Sender)}), true
+			return wire.Encode(wire.StatusOK, &wire.HeartbeatReply{Newer: evict(heartbeat.Sender), EvictionSigned: true}), true
 		}
 	case wire.MethodGossip:
 		if reply, err := wire.Decode[wire.Gossip](answer()); err == nil {

@@ -160,6 +160,9 @@ func (s *simulation) drawFaults() (selected []fault) {
 		s.round.isReadOnly = true
 		return []fault{{"joins among full disks", (*simulation).joinAmongFullDisks}}
 	}
+	if s.drawChance(0.04) {
+		return []fault{{"churn around a misbehaving member", (*simulation).churnAroundDouble}}
+	}
 	if len(s.members) >= largeFounderCount {
 		selected = append(selected, isolationFault)
 	} else if s.drawChance(0.6) {
