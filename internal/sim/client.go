@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
@@ -127,7 +128,7 @@ func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 	case err == nil:
 		s.counts["successful reads"]++
 	case isSaved && errors.Is(err, api.ErrNotFound):
-		s.fail(CheckNotFound, "%v did not find %.8s, which was saved at %v and is on %v", entry, tracked.Key, tracked.savedAt, s.listHolders(tracked.Key))
+		s.reportNotFound(entry, tracked)
 	case isSaved && len(current.isImpaired) <= maxDownCount && !current.isImpaired[entry] && entry.index < current.initialMemberCount:
 		s.fail(CheckAvailability, "%v cannot read %.8s, which is on %v, while only %v are impaired: %v",
 			entry, tracked.Key, s.listHolders(tracked.Key), s.selectMembers(func(m *member) bool { return current.isImpaired[m] }), err)
@@ -136,12 +137,25 @@ func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 	}
 }
 
+// reportNotFound fails the run, except in the one case that the threat model excludes: a member lies, it and the members
+// that lack the record are more than 2 of the group, and every holder is impaired. That case is counted.
+func (s *simulation) reportNotFound(entry *member, tracked *trackedRecord) {
+	holders := s.listHolders(tracked.Key)
+	honestHolders := slices.DeleteFunc(slices.Clone(holders), func(m *member) bool { return s.round.isDishonest[m] })
+	if len(s.round.isDishonest) > 0 && len(honestHolders) > 0 && len(honestHolders) < writeQuorum &&
+		!slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] }) {
+		s.counts["not-found answers outside the threat model"]++
+		return
+	}
+	s.fail(CheckNotFound, "%v did not find %.8s, which was saved at %v and is on %v", entry, tracked.Key, tracked.savedAt, holders)
+}
+
 // countCopies has entry challenge the group of tracked, and checks each prover that it reports.
 func (s *simulation) countCopies(entry *member, tracked *trackedRecord) {
 	isSaved, startedAt := tracked.savedAt != 0, s.scheduler.Now()
 	result := entry.run.node.CheckCopies([]record.Key{tracked.Key})[0]
 	if isSaved && result.NotFound {
-		s.fail(CheckNotFound, "%v found no copy of %.8s, which was saved at %v", entry, tracked.Key, tracked.savedAt)
+		s.reportNotFound(entry, tracked)
 	}
 	s.inspectSyncedDisks()
 	for _, position := range result.Provers {

@@ -29,7 +29,7 @@ type round struct {
 	isReadOnly bool
 	isHealed   bool
 	// isImpaired has the members that any fault has affected, hasLostData those that count towards maxLossCount,
-	// and isDishonest those that have given false receipts.
+	// and isDishonest those that have had a test double.
 	isImpaired, hasLostData, isDishonest map[*member]bool
 	filters                              []*packetFilter
 	callCounts                           map[*simsched.Process]int
