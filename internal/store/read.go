@@ -113,23 +113,13 @@ func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte))
 			}
 			span.end = next.end
 		}
-		s.readSpan(keys, items[:count], span, visit)
+		useBuffer(span.getLength(), func(buffer []byte) { s.readSpan(keys, items[:count], span, buffer, visit) })
 		items = items[count:]
 	}
 }
 
-// readSpan visits items, which lie in span of one segment, with one read.
-func (s *Store) readSpan(keys []record.Key, items []batchItem, span extent, visit func(index int, data []byte)) {
-	var buffer []byte
-	if span.getLength() <= bufferSize {
-		storage := buffers.Get().(*[bufferSize]byte)
-		defer buffers.Put(storage)
-		buffer = storage[:span.getLength()]
-	} else {
-		storage := largeBuffers.Get().(*[maxEntrySize]byte)
-		defer largeBuffers.Put(storage)
-		buffer = storage[:span.getLength()]
-	}
+// readSpan visits items, which lie in span of one segment, with one read into buffer.
+func (s *Store) readSpan(keys []record.Key, items []batchItem, span extent, buffer []byte, visit func(index int, data []byte)) {
 	readErr := s.readAt(items[0].owner, buffer, span.start)
 	for _, item := range items {
 		key, end := keys[item.keyIndex], item.getExtent().end-span.start

@@ -124,6 +124,46 @@ func TestSealedSegmentOpensWithoutScan(t *testing.T) {
 	})
 }
 
+// TestRemovalSurvivesCrashAtEverySync stops a removal, and the compaction and checkpoint that follow it, before each
+// fsync. After a kill, what recovery found must survive a power loss. After a power loss, a commit must hold.
+func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 3*minCheckpointBytes/tombstoneSize, 8)
+		f.putEach(records)
+		records = sortRecords(records)
+		removed, kept := records[:len(records)/2], records[len(records)/2:]
+		var snapshots []*memfs.FS
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSync || operation == memfs.OperationSyncDirectory {
+				snapshots = append(snapshots, f.fs.Clone())
+			}
+			return nil
+		})
+		f.remove(removed)
+		uncommittedCount := len(snapshots)
+		if f.sleep(settleTime); f.log.size != 0 {
+			t.Errorf("log has %d bytes, expected a checkpoint to empty it", f.log.size)
+		}
+		for index, snapshot := range snapshots {
+			for attempt := range 40 {
+				f.kill()
+				if f.fs = snapshot.Clone(); attempt < 4 {
+					f.check(f.open())
+					f.restart()
+				} else if index >= uncommittedCount {
+					f.fs.Crash()
+					f.check(f.open())
+				} else {
+					continue
+				}
+				if count := f.GetStats().RecordCount; count != int64(len(kept)) {
+					t.Errorf("fsync %d, attempt %d: %d records, expected %d", index, attempt, count, len(kept))
+				}
+			}
+		}
+	})
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		f.kill()

@@ -3,18 +3,9 @@ package store
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
-)
-
-// bufferSize is the most bytes in one coalesced read or write. It fits the second-level cache.
-const bufferSize = 512 << 10
-
-var (
-	buffers      = sync.Pool{New: func() any { return new([bufferSize]byte) }}
-	largeBuffers = sync.Pool{New: func() any { return new([maxEntrySize]byte) }}
 )
 
 // segmentWriter appends entries to a file.
@@ -48,15 +39,24 @@ func (w *segmentWriter) writeRecords(records []record.Record) error {
 
 func (w *segmentWriter) getEnd() uint32 { return getSpan(w.entries).end }
 
-func (w *segmentWriter) writeEntries(records []record.Record) error {
-	storage := buffers.Get().(*[bufferSize]byte)
-	defer buffers.Put(storage)
-	buffer, bufferOffset := storage[:0], int64(w.getEnd())
+// writeEntries appends records without making them durable.
+func (w *segmentWriter) writeEntries(records []record.Record) (err error) {
+	size := int64(entryHeaderSize)
+	for _, stored := range records {
+		size += entryHeaderSize + int64(len(stored.Data))
+	}
+	useBuffer(min(size, bufferSize), func(buffer []byte) { err = w.writeBuffered(records, buffer[:0]) })
+	return err
+}
+
+// writeBuffered coalesces entries in buffer, which always keeps room for a header. Data that does not fit is written directly.
+func (w *segmentWriter) writeBuffered(records []record.Record, buffer []byte) error {
+	bufferOffset := int64(w.getEnd())
 	for index, stored := range records {
 		entry := indexEntry{stored.Key, location{w.segment.id, w.getEnd(), uint32(len(stored.Data))}}
 		w.entries = append(w.entries, entry)
 		buffer = w.segment.salt.appendEntryHeader(buffer, entry.offset, stored)
-		isBuffered := len(buffer)+len(stored.Data)+entryHeaderSize <= bufferSize
+		isBuffered := len(buffer)+len(stored.Data)+entryHeaderSize <= cap(buffer)
 		if isBuffered {
 			if buffer = append(buffer, stored.Data...); index < len(records)-1 {
 				continue
