@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
@@ -20,6 +21,7 @@ const minConvergenceTimeout = 2 * time.Minute
 // every other member votes, and each record is on exactly its 7 nearest members. A member that still misbehaves is exempt.
 func (s *simulation) checkConvergence() {
 	startedAt, timeout := s.scheduler.Now(), max(s.networkFile.Scale(30*time.Minute), minConvergenceTimeout)
+	defer s.scheduler.After(timeout/3, s.restartOrphans).Stop()
 	defer s.scheduler.After(timeout*2/3, s.revokeOnAlarm).Stop()
 	if s.waitUntil(timeout, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
 		s.logEvent("converged after %v", s.scheduler.Now()-startedAt)
@@ -29,6 +31,20 @@ func (s *simulation) checkConvergence() {
 		s.logEvent("status of %v: %+v", m, m.run.node.GetStatus())
 	}
 	s.fail(CheckConvergence, "%v after the last fault, %s", timeout, s.describeDivergence())
+}
+
+// restartOrphans gives current bootstrap peers to each node that knows only members that are gone for good, as its operator would have to.
+func (s *simulation) restartOrphans() {
+	for _, m := range s.selectMembers((*member).isServing) {
+		if !slices.ContainsFunc(m.run.node.ListMembers(), func(known api.Member) bool {
+			peer := s.membersByPosition[known.Position]
+			return peer != m && !peer.isRetired
+		}) {
+			s.counts["restarted orphans"]++
+			s.stopNode(m, false)
+			s.startNode(m)
+		}
+	}
 }
 
 // revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good.
