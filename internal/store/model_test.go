@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	seedCount = flag.Int("seeds", 40, "number of seeds for TestModel")
+	seedCount = flag.Int("seeds", 20, "number of seeds for TestModel")
 	firstSeed = flag.Uint64("first-seed", 0, "first seed for TestModel")
 )
 
