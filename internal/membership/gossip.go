@@ -91,11 +91,17 @@ func (s *Service) AnnounceSelf() {
 }
 
 // handleGossip answers wire.MethodGossip.
-func (s *Service) handleGossip(request *wire.Gossip) transport.Message {
+func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossip) transport.Message {
 	if len(request.Members) > gossipPageSize || len(request.Requested) > gossipPageSize {
 		return wire.StatusMalformed.NewReply()
 	}
 	members, _ := s.merge(request.Members, originPushed, nil)
+	// A leaver exits on this reply. If a restart of the whole network forgot its departure, it would count as silent in every panel.
+	if sender := s.FindSender(senderKey); sender != nil && sender.State == identity.StateDeparted {
+		if err := s.SaveTable(); err != nil {
+			s.logger.Warn("cannot save the member table", "error", err)
+		}
+	}
 	if len(request.Requested) > 0 {
 		requested := slices.Sorted(slices.Values(request.Requested))
 		members = append(members, copyMembers(s.selectMembers(func(known *entry) bool {

@@ -61,6 +61,26 @@ func (s *Service) syncWithAnyMember() {
 	}
 }
 
+// IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not become active otherwise:
+// it would enter the panels on its side of a partition only, and help to evict members whose own panels still grant them leases.
+func (s *Service) IsPanelReachable() bool {
+	panel, replyCount := s.GetStanding().findPanel(s.position, 1), 0
+	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+	for _, member := range panel {
+		fanout.Send(member, wire.MethodPing.NewRequest())
+	}
+	for !isEvictionQuorum(replyCount, len(panel)) {
+		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
+		if !ok {
+			return false
+		}
+		if reply.GetStatus() == wire.StatusOK {
+			replyCount++
+		}
+	}
+	return true
+}
+
 // heartbeatTally counts the panel's replies to one round of heartbeats.
 type heartbeatTally struct {
 	panelSize, replyCount, grantCount, leasedGrantCount int

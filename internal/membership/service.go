@@ -132,7 +132,7 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 	case wire.MethodHeartbeat:
 		return wire.Handle(request, func(header *wire.Heartbeat) transport.Message { return s.handleHeartbeat(sender, header) })
 	case wire.MethodGossip:
-		return wire.Handle(request, s.handleGossip)
+		return wire.Handle(request, func(header *wire.Gossip) transport.Message { return s.handleGossip(sender, header) })
 	case wire.MethodCompareMembers:
 		return wire.Handle(request, s.handleCompareMembers)
 	case wire.MethodEvict:

@@ -93,7 +93,7 @@ func (s *Service) isReachable() bool {
 func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	s, self := j.service, standing.Self
 	j.collectResults(now)
-	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 {
+	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 && s.Membership.IsPanelReachable() {
 		s.Membership.ChangeState(self, identity.StateActive, nil)
 		return
 	}

@@ -82,6 +82,8 @@ type cellSync struct {
 	tally   sourceTally
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
+	// comparedCount is the number of records that the current member has shown so far, in matching summaries or in lists.
+	comparedCount int64
 }
 
 // syncCell fetches the records of cell that the local store lacks. It asks the group first, and the members around it
@@ -194,12 +196,14 @@ func (c *cellSync) coverMember(member *identity.Member, summary wire.Summary) bo
 	if summary.Count == 0 || slices.Contains(c.covered, summary.Fingerprint) || c.fetcher.isStopped() {
 		return true
 	}
-	summary.Last = c.cell.Range.Last
+	summary.Last, c.comparedCount = c.cell.Range.Last, 0
 	isListed := c.compareParts(member, c.cell.Range, []wire.Summary{summary}, 0)
 	// The member may have stored more since its summary, so only the local fingerprint is known to be covered.
 	isFetched := c.fetcher.finishMember(member)
 	c.covered = append(c.covered, c.service.summarize(c.cell.Range, 1)[0].Fingerprint)
-	return isListed && isFetched
+	// A member of the group prunes nothing here. If it shows fewer records than in its summary, it has lost its disk or left the group since.
+	hasShrunk := c.comparedCount < summary.Count && c.cell.Group.Contains(member.Position()) && !c.fetcher.isStopped()
+	return isListed && isFetched && !hasShrunk
 }
 
 // compareParts descends into those of member's parts of keys that differ from the local store.
@@ -216,6 +220,7 @@ func (c *cellSync) compareParts(member *identity.Member, keys record.Range, part
 		local := s.summarize(part, 1)[0]
 		switch {
 		case remote.Count == 0 || remote.Fingerprint == local.Fingerprint:
+			c.comparedCount += remote.Count
 		case remote.Count <= listThreshold || remote.Count-local.Count > remote.Count/listThreshold || depth == maxSplitDepth:
 			listed = listed.Add(part)
 		default:
@@ -241,6 +246,7 @@ func (c *cellSync) fetchListed(member *identity.Member, keys record.Range) bool 
 		if page == nil || c.fetcher.hasFailed() {
 			return false
 		}
+		c.comparedCount += int64(len(*page))
 		for _, entry := range *page {
 			if !keys.Contains(entry.Key) {
 				return false
