@@ -12,6 +12,7 @@ import (
 var networkFaults = []fault{
 	{"minority partition", func(s *simulation) { s.partitionMembers(s.impairSome(), s.drawOutage(), s.network.Partition) }},
 	{"even partition", (*simulation).splitEvenly},
+	{"growth of one side of a partition", (*simulation).growOneSide},
 	{"one-way cut", (*simulation).cutOneWay},
 	{"pairwise cuts", (*simulation).cutPairs},
 	{"loss and delay", (*simulation).degradeNetwork},
@@ -39,6 +40,19 @@ func (s *simulation) partitionMembers(side []*member, outage time.Duration, cut 
 func (s *simulation) splitEvenly() {
 	all := s.impair(s.drawMembers(len(s.members))...)
 	s.partitionMembers(all[:len(all)/2], s.drawOutage(), s.network.Partition)
+}
+
+// growOneSide adds members to one half of a partition that outlasts the departure timeout.
+// The other half may keep its leases, so it must not be evicted.
+func (s *simulation) growOneSide() {
+	all := s.impair(s.drawMembers(len(s.members))...)
+	side, timeout := all[:len(all)/2], s.networkFile.DepartureTimeout()
+	isOnSide := func(key identity.PublicKey) bool { return slices.Contains(side, s.membersByKey[key]) }
+	s.logEvent("cut off %v from all current and future members", side)
+	s.operator.Go(func() { s.addMembers(len(side)) })
+	s.filterPackets(timeout+s.drawDuration(2*timeout), func(packet *simnet.Packet) {
+		packet.IsDropped = packet.IsDropped || isOnSide(packet.From) != isOnSide(packet.To)
+	})
 }
 
 func (s *simulation) cutOneWay() {

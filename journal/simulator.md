@@ -1,0 +1,69 @@
+# Simulator
+
+## Problem
+
+Process tests explore a few fault schedules a minute, cannot replay them, and cannot see what was synced at the instant of a receipt or a deletion.
+The promises depend on exactly those instants.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Running blocking code deterministically | Rewrite the protocol as state machines; `testing/synctest`; coroutines | `iter.Pull` coroutines, reused between tasks. A sleep and wake costs 277 ns. `synctest` has a fake clock but no seeded order, and was not tried. |
+| Ending a crashed node's tasks | Leak them; unwind them with a panic | Unwind, because a leaked task keeps its node in memory. Deferred calls run, but every disk operation waits first and so panics again. |
+| Seeing deletions | A hook in the store; read the disk | After each fsync under `store/` or `prune-log/`, parse the synced content. That is 5% of the run time and needs no hook in the product. |
+| Proof age | The logged times; observed times | From the challenge on the network to the fsync of the intent. That is a lower bound of the age at the decision, and wall clocks do not affect it. |
+| Signatures | Ed25519; a hash | Ed25519 was expected to dominate, but is 26% of a flat profile. `go test` keeps it. Only the campaign script swaps in a hash, by an overlay, so no build tag can weaken a shipped binary. |
+| Mutations | Switches in the product; `-overlay` | Overlays. Each names the check that must catch it. |
+
+Cost per seed, on a shared machine whose load was several times its core count: 0.27 CPU-seconds at first, 0.50 with the heavy churn scenarios,
+and 0.18 after favouring small networks and light churn, with the hash in place of Ed25519. No fault was dropped.
+
+Random faults alone were weak. The first 2,500 seeds found only bug 1. Bugs 2 to 7 appeared within minutes once scenarios were written against the quorum arithmetic in the code,
+above all "two members miss a write, two lose it, three are silent" and "replace every member".
+
+The exclusion rule needed its own scenario too. The commit also checks that the group is unchanged, so the rule matters only if a view changes and changes back within one proof lifetime.
+A member that flaps between active and leaving, with slow log fsyncs, produces that. The check tests the rule itself, because one such event still leaves 6 copies.
+
+## Bugs found
+
+Seeds change with the code and the scenarios, so the table names the scenario.
+
+| | Scenario and symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 1 | Reading an empty record with the cache disabled never returned | Size 0 passed the limit of a negative capacity, and eviction then looped on an empty cache | Count the entry's overhead in the limit |
+| 2 | **P3.** A whole group cut off from 19 others: "not found" | Its members were evicted one by one. With at most 2 still silent, the new group completed from its neighbours | Recent evictions count as uncovered members. No absent votes until they return or are revoked |
+| 3 | One member forged evictions in heartbeat replies: no node ever voted again | A node adopted its own eviction unverified. Once all were joining there was no panel, hence no lease | An eviction that does not verify needs 3 reporters |
+| 4 | Every member left at once: the same deadlock | All leaves were canceled into joining | Below 7 active members, panels include joining and leaving members |
+| 5 | **P7.** A newcomer voted a saved record absent | "4 established members" were 2 that had missed the write and 2 with rolled-back disks. The rule assumed that the node itself is one of the seven | 5 established members, counting the node |
+| 6 | **P7.** The same after 3 holders were evicted and 2 wiped | The fix of bug 2 counted empty disks only while they were catching up, and evicted members only while no join had displaced them from the group | Assume 2 unrecognized losses, and count evictions among the 14 nearest |
+| 7 | Views never agreed, with a storm of table exchanges | Some members accepted an eviction. For the others the panel had changed, and they refused fresh votes to keep 7 members active | 3 reporters suffice with a lease too |
+| 8 | 5 of 7 members never regained their leases | A cold start needed more than 2/3 of a panel of 6 | At least 2/3, which still intersects every eviction quorum |
+| 9 | A network of 7 with one silent member never finished its catch-up | Members that crashed before they saved their established range counted as empty disks, and the silent one could not be evicted | Ignore that count after 1.5 departure timeouts |
+| 10 | A deleted record's block stayed allocated after a power loss | Recovery allowed one block per segment for the extent map, and took a lost hole for it | No allowance for up to 3 holes |
+| 11 | A lasting possible-loss alarm after graceful leaves | A node that missed a departure had the leaver evicted, which counted as unsettled | An eviction of a member known to have left is settled |
+| 12 | **P3.** Split brain: the smaller side kept its leases after its eviction, and answered "not found" for new records | A newcomer on the larger side entered only that side's panels: 5 of 14 granted the lease while 10 of 15 evicted | A node becomes active only if 2/3 of its panel answer a ping |
+| 13 | **P7.** An absent vote on a saved record | A source was wiped between its summary and its key list, and its empty list counted as covered | A member of the group must show as many records as it summarized |
+| 14 | No lease after 5 of 12 left and the rest lost power | No disk had the departures yet, so the leavers counted as silent panel members | Peers save their table before they answer a leaver's last message |
+
+Found by reading, and not by a check: one peer that claims to have signed an eviction could make a node raise its incarnation once per round trip. It now does so at most once per lease duration.
+
+No seed has violated P1, P4 or P5.
+
+## Failures that were not fixed in the product
+
+| Failure | Decision |
+| --- | --- |
+| "Not found" when a member lied in its summary, 2 others had missed the write, a further disk was wiped and all 3 holders were down (2 of 25,700 seeds) | Outside the threat model, which counts a liar among the 2 that may lack a record. The check counts this case and does not fail. Requiring 4 of the 6 other members for a catch-up would close it, except when the holders are evicted, and would slow every take-over. Not built. |
+| Joins missed the 30 s that 30 scaled minutes are at a one-minute hour | One lost request costs an unscaled timeout of 20 or 30 s. The deadline has a floor of 2 minutes, so it is exact only for hours of 4 minutes or more. |
+| A leaver's disk had a record, or the bytes of a deleted one, after its exit | A write or a rewrite was probably in progress. The node gave no receipt and is gone, so its disk is not checked. |
+| A canceled leave never finished | That is the documented behaviour below 7 active members. The scenario repeats the request. |
+| 3 members gone for good and no group quorum: no absent votes | That is the fix of bug 2. The scenario revokes them when the alarm asks for it. |
+| Every peer that a node knew left while it was cut off | It cannot find the network. The scenario restarts it with new bootstrap peers. |
+
+Two failures were defects of the simulator: the replaying double returned a genuine proof when a challenge was retried with the same nonce,
+and damage to the live copy of a record was hidden by a discarded duplicate whose tombstone was not synced yet.
+
+Bug 12 is narrowed, not closed. A partition that starts between a newcomer's ping and its announcement still gives the two sides different panels.
+In a large network the panel is a sample, so about a tenth of the newcomers on one half of an even split would pass the ping; that figure is computed, not simulated.
+Evicting by the panel that the member had when it fell silent would close both.
