@@ -18,6 +18,8 @@ const (
 	firstRetryInterval = 100 * time.Millisecond
 	// maxRetryInterval is how long a node that was cut off may take to notice that it is connected again.
 	maxRetryInterval = 3 * time.Second
+	// partialTimeoutDivisor bounds the part of a heartbeat interval by which a failed partial round delays the full one.
+	partialTimeoutDivisor = 4
 )
 
 func (s *Service) getHeartbeatInterval() time.Duration {
@@ -26,12 +28,16 @@ func (s *Service) getHeartbeatInterval() time.Duration {
 
 func (s *Service) runHeartbeats() {
 	monitor := evictionMonitor{service: s}
-	for retryInterval := firstRetryInterval; ; {
+	for retryInterval, roundIndex := firstRetryInterval, 0; ; roundIndex++ {
 		if !s.GetStanding().HasLease(s.runtime.Now()) {
 			s.syncWithAnyMember()
 		}
 		startedAt, interval := s.runtime.Now(), s.getHeartbeatInterval()
-		monitor.update(s.runHeartbeatRound())
+		var silent []*identity.Member
+		if len(monitor.dueAt) > 0 || !s.runPartialRound(roundIndex) {
+			silent = s.runFullRound()
+		}
+		monitor.update(silent)
 		s.settleEvictions()
 		if s.GetStanding().HasLease(s.runtime.Now()) {
 			retryInterval = firstRetryInterval
@@ -92,17 +98,38 @@ func (t heartbeatTally) isLeaseGranted() bool {
 	return 3*t.leasedGrantCount > t.panelSize || 3*t.grantCount >= 2*t.panelSize
 }
 
-// runHeartbeatRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.
-func (s *Service) runHeartbeatRound() (silent []*identity.Member) {
-	standing, sentAt := s.GetStanding(), s.runtime.Now()
+// runFullRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.
+func (s *Service) runFullRound() (silent []*identity.Member) {
+	standing := s.GetStanding()
 	panel := standing.findPanel(s.position, 1)
-	silent = appendDistinct(slices.Clone(panel), standing.listNeighbors(s.position, 1)...)
+	return s.runHeartbeatRound(standing, panel, appendDistinct(slices.Clone(panel), standing.listNeighbors(s.position, 1)...), false)
+}
+
+// runPartialRound sends a heartbeat to the smallest majority of the panel and to one ring neighbor, and reports whether they all
+// replied and renewed the lease. Two consecutive rounds cover the targets of a full round. The quorums are those of the whole panel.
+func (s *Service) runPartialRound(roundIndex int) bool {
+	standing := s.GetStanding()
+	panel, neighbors := standing.findPanel(s.position, 1), standing.listNeighbors(s.position, 1)
+	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(s.runtime.Now()) {
+		return false
+	}
+	count := len(panel)/2 + 1
+	targets := appendDistinct(slices.Clone(panel[roundIndex%2*(len(panel)-count):][:count]), neighbors[roundIndex%len(neighbors)])
+	return len(s.runHeartbeatRound(standing, panel, targets, true)) == 0 && s.GetStanding().LeaseExpiry > standing.LeaseExpiry
+}
+
+// runHeartbeatRound takes ownership of targets, and returns those that gave no healthy reply.
+func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identity.Member, isPartial bool) (silent []*identity.Member) {
+	silent, sentAt := targets, s.runtime.Now()
 	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
 	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed()})
 	for _, member := range silent {
 		fanout.Send(member, request)
 	}
 	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())
+	if isPartial {
+		deadline = sentAt.Add(s.getHeartbeatInterval() / partialTimeoutDivisor)
+	}
 	isEvictionSigned, isTableCompared := false, false
 	for {
 		receive := fanout.Receive

@@ -122,6 +122,24 @@ func TestMinorityLosesItsLeaseBeforeItIsEvicted(t *testing.T) {
 	}
 }
 
+func TestLeaseSurvivesTheLossOfOneRoundsTargets(t *testing.T) {
+	for _, firstIndex := range []int{0, panelSize/2 - 1} {
+		n := startTestNetwork(t, 40)
+		n.scheduler.RunFor(10 * time.Second)
+		service := n.services[0]
+		leasedAt := service.GetStanding().LeasedAt
+		var cut []identity.PublicKey
+		for _, member := range service.GetStanding().findPanel(service.position, 1)[firstIndex:][:panelSize/2+1] {
+			cut = append(cut, member.Certificate.PublicKey)
+		}
+		n.links.Partition(n.keys[:1], cut)
+		n.scheduler.RunFor(time.Minute)
+		if standing := service.GetStanding(); !n.hasLease(0) || standing.LeasedAt != leasedAt {
+			t.Errorf("without 9 panel members from index %d: lease = %v since %d, expected a lease since %d", firstIndex, n.hasLease(0), standing.LeasedAt, leasedAt)
+		}
+	}
+}
+
 func TestEvenSplitEvictsNobody(t *testing.T) {
 	n := startTestNetwork(t, 16)
 	heal := n.links.Partition(n.keys[:8], n.keys[8:])

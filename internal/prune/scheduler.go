@@ -21,8 +21,10 @@ const (
 	// so that members that never finish a proof cannot take the capacity of the other cells.
 	maxAuditsPerCell = 4
 	firstBackoff     = 20 * time.Millisecond
-	// idleScanInterval finds surplus that arrived without a change of view.
-	idleScanInterval = time.Second
+	// idleScanInterval finds surplus that arrived without a change of view. That is a write that raced with the last change,
+	// so the interval doubles with each empty scan, up to maxIdleScanInterval or half the departure timeout.
+	idleScanInterval    = time.Second
+	maxIdleScanInterval = 30 * time.Second
 	// stalledScanInterval applies while a cell waits for stalled members, which costs pings but no reads.
 	stalledScanInterval = 100 * time.Millisecond
 	// settleDelay postpones the audits of a cell that a joining member is about to take over, which would void their proofs.
@@ -60,7 +62,7 @@ type scheduler struct {
 
 func (s *scheduler) run() {
 	s.nextIndex = sched.DrawInt(s.service.Runtime, math.MaxInt32)
-	for {
+	for emptyScanInterval := idleScanInterval; ; {
 		for result, ok := s.results.Pop(0); ok; result, ok = s.results.Pop(0) {
 			s.finishAudit(result)
 		}
@@ -70,8 +72,14 @@ func (s *scheduler) run() {
 			s.findCells(view)
 			timeout = s.startAudits(view)
 			s.reportBlockedCells()
+			if len(s.cells) == 0 {
+				timeout = emptyScanInterval
+			}
 		}
-		s.signal.Wait(timeout)
+		emptyScanInterval = min(2*emptyScanInterval, maxIdleScanInterval, s.service.Network.DepartureTimeout()/2)
+		if s.signal.Wait(timeout) {
+			emptyScanInterval = idleScanInterval
+		}
 	}
 }
 

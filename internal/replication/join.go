@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
@@ -67,7 +68,7 @@ func (s *Service) runJoin() {
 		}
 		timeout := sched.Forever
 		if current != nil && standing.HasLease(now) {
-			if timeout = s.getMaxRetryDelay() / 4; s.isReachable() {
+			if timeout = s.getMaxRetryDelay() / 4; s.isReachable(now.Sub(current.startedAt)) {
 				current.advance(standing, now)
 			}
 			if len(current.failed) > 0 {
@@ -78,15 +79,19 @@ func (s *Service) runJoin() {
 	}
 }
 
-func (s *Service) isReachable() bool {
-	text := ""
-	if s.CheckReachable != nil {
-		if err := s.CheckReachable(); err != nil {
-			text = "this node cannot become active: " + err.Error()
-		}
+// isReachable also raises or clears the alarm of a node that has been joining for elapsed.
+func (s *Service) isReachable(elapsed time.Duration) bool {
+	// NAT traversal takes up to 17 s to find an address.
+	const alarmGracePeriod = 30 * time.Second
+	if s.CheckReachable == nil {
+		return true
+	}
+	text, err := "", s.CheckReachable()
+	if err != nil && elapsed >= alarmGracePeriod {
+		text = "this node cannot become active: " + err.Error()
 	}
 	s.setAlarm(alarmUnreachable, text)
-	return text == ""
+	return err == nil
 }
 
 // advance publishes the node's progress and starts further pieces.

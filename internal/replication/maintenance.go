@@ -19,7 +19,9 @@ import (
 
 const (
 	maintenanceInterval = time.Second
-	maxDamagedPerRound  = 1 << 16
+	// maxIdleMaintenanceDelay is added to maintenanceInterval while there is no hint to send and no catch-up.
+	maxIdleMaintenanceDelay = 4 * time.Second
+	maxDamagedPerRound      = 1 << 16
 	// One batch per scrubInterval covers 2 TB in 30 days.
 	scrubBatchBytes = 4 << 20
 	scrubInterval   = 5 * time.Second
@@ -30,9 +32,15 @@ func (s *Service) runMaintenance() {
 	var catchUp catchUpProgress
 	var isReplacing atomic.Bool
 	for {
-		sleptAt := s.Runtime.Now()
-		sched.Sleep(s.Runtime, maintenanceInterval)
-		if s.Runtime.Now().Sub(sleptAt) > 2*maintenanceInterval {
+		sleptAt, timeout := s.Runtime.Now(), maintenanceInterval
+		if !s.Membership.GetStanding().CatchingUp && !isReplacing.Load() {
+			timeout += min(maxIdleMaintenanceDelay, s.Network.DepartureTimeout()/5)
+		}
+		if s.missedWriteSignal.Wait(timeout) {
+			sched.Sleep(s.Runtime, maintenanceInterval) // One hint covers the writes that are missed meanwhile.
+			timeout += maintenanceInterval
+		}
+		if s.Runtime.Now().Sub(sleptAt) > timeout+maintenanceInterval {
 			s.HandleHintRepair() // The process was paused, so it has missed writes.
 		}
 		s.sendRepairHints()

@@ -20,6 +20,8 @@ const (
 	firstSyncRetryDelay = 20 * time.Millisecond
 	// minComparisonInterval spaces the comparisons of the whole range that hints request.
 	minComparisonInterval = time.Second
+	// comparisonTimeoutCount is the period of the comparison, in departure timeouts. It finds only missed writes whose hint was lost.
+	comparisonTimeoutCount = 3
 )
 
 // getMaxRetryDelay bounds the backoff of background work that waits for peers or for space.
@@ -41,7 +43,8 @@ func (s *Service) runRepair() {
 		nextComparisonAt, earliestHintedAt  sched.Instant
 		retryDelay, comparisonRetryInterval = firstSyncRetryDelay, minComparisonInterval
 	)
-	nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
+	period := comparisonTimeoutCount * s.Network.DepartureTimeout()
+	nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, period))
 	for {
 		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
 		if !standing.HasLease(now) {
@@ -61,11 +64,11 @@ func (s *Service) runRepair() {
 			nextComparisonAt = min(nextComparisonAt, max(now, earliestHintedAt))
 		}
 		if now = s.Runtime.Now(); now >= nextComparisonAt {
-			interval := s.Network.DepartureTimeout()
+			interval := period
 			if standing = s.Membership.GetStanding(); s.syncKeys(standing, standing.Complete) {
 				comparisonRetryInterval = minComparisonInterval
 			} else {
-				interval, comparisonRetryInterval = comparisonRetryInterval, min(2*comparisonRetryInterval, interval)
+				interval, comparisonRetryInterval = comparisonRetryInterval, min(2*comparisonRetryInterval, s.Network.DepartureTimeout())
 			}
 			comparedAt = s.Runtime.Now()
 			earliestHintedAt = comparedAt.Add(max(minComparisonInterval, min(4*comparedAt.Sub(now), s.getMaxRetryDelay())))

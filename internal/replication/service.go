@@ -56,8 +56,8 @@ type Service struct {
 	Config
 	cache      *recordCache
 	hedgeDelay latencyEstimate
-	// repairSignal wakes the repair task.
-	repairSignal sched.Signal
+	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
+	repairSignal, missedWriteSignal sched.Signal
 
 	fetchedBytes, reconciliationBytes atomic.Int64
 	isRepairHinted                    atomic.Bool
@@ -76,7 +76,7 @@ type Service struct {
 func New(config Config) *Service {
 	return &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
-		wanted: map[record.Key]struct{}{}, alarms: map[alarmKind]string{},
+		wanted: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 	}
 }
 

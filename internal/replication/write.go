@@ -196,6 +196,7 @@ func (s *Service) noteMissedWrite(reply rpc.Reply) {
 	defer s.mutex.Unlock()
 	if !slices.Contains(s.missedWrites, reply.Peer.Position()) {
 		s.missedWrites = append(s.missedWrites, reply.Peer.Position())
+		s.missedWriteSignal.Notify()
 	}
 }
 
