@@ -124,6 +124,9 @@ func BenchmarkWideTable(b *testing.B) {
 		{"event", func() error {
 			sequence, clock.now = sequence+1, clock.now.Add(benchmarkEventInterval)
 			service.storeMembers([]*identity.Member{newUnsignedMember(2+int(sequence)%(benchmarkMemberCount-2), sequence)}, originPulled)
+			if sequence%uint64(service.getViewDelay()/benchmarkEventInterval+1) == 0 {
+				service.flushView() // The work of runViewUpdates.
+			}
 			service.GetStanding().findPanel(service.position, 1) // The targets of its gossip.
 			return nil
 		}},

@@ -115,6 +115,7 @@ func (s *Service) decideEviction(request *wire.Evict) *identity.Member {
 	case s.hasSignedEviction(known.member):
 		return known.member
 	}
+	s.flushView() // A vote must not be forgotten because the view lacks its subject.
 	view := s.GetStanding().View
 	s.signedEvictions = slices.DeleteFunc(s.signedEvictions, func(signed wire.Evict) bool {
 		member := view.GetMember(signed.Position)

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -102,34 +101,27 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 			s.logger.Warn("cannot save the member table", "error", err)
 		}
 	}
-	if len(request.Requested) > 0 {
-		requested := slices.Sorted(slices.Values(request.Requested))
-		members = append(members, copyMembers(s.selectMembers(func(known *entry) bool {
-			_, found := slices.BinarySearch(requested, known.version)
-			return found
-		}))...)
-	}
-	return wire.Encode(wire.StatusOK, &wire.Gossip{Members: members})
-}
-
-// selectEntries returns the entries, other than tombstones, for which isSelected is true, in ascending order of version.
-func (s *Service) selectEntries(isSelected func(*entry) bool) (selected []*entry) {
 	s.mutex.RLock()
-	for _, known := range s.entries {
-		if known.version != 0 && isSelected(known) {
-			selected = append(selected, known)
+	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
+		bucket := s.buckets[version%wire.BucketCount]
+		if index, found := searchVersion(bucket, version); found {
+			members = append(members, *bucket[index].member)
 		}
 	}
 	s.mutex.RUnlock()
-	slices.SortFunc(selected, func(a, b *entry) int { return cmp.Compare(a.version, b.version) })
-	return selected
+	return wire.Encode(wire.StatusOK, &wire.Gossip{Members: members})
 }
 
-func (s *Service) selectMembers(isSelected func(*entry) bool) (members []*identity.Member) {
-	for _, known := range s.selectEntries(isSelected) {
-		members = append(members, known.member)
+// listEntries returns the entries of buckets, which have no tombstones.
+func (s *Service) listEntries(buckets []uint8) (entries []*entry) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for bucket := range uint8(wire.BucketCount) {
+		if slices.Contains(buckets, bucket) {
+			entries = append(entries, s.buckets[bucket]...)
+		}
 	}
-	return members
+	return entries
 }
 
 func (s *Service) getDigests() [wire.BucketCount]wire.Version {
@@ -153,7 +145,7 @@ func (s *Service) handleCompareMembers(request *wire.CompareMembers) transport.M
 			reply.Buckets = append(reply.Buckets, uint8(bucket))
 		}
 	}
-	for _, known := range s.selectEntries(func(known *entry) bool { return slices.Contains(reply.Buckets, known.getBucket()) }) {
+	for _, known := range s.listEntries(reply.Buckets) {
 		reply.Versions = append(reply.Versions, known.version)
 	}
 	return wire.Encode(wire.StatusOK, &reply)
@@ -170,6 +162,7 @@ func (s *Service) SyncTable(peer *identity.Member) sched.Signal {
 			s.exchangeTables(peer)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
+			s.flushView()
 			for _, waiter := range s.syncs[publicKey] {
 				waiter.Notify()
 			}
@@ -197,11 +190,13 @@ func (s *Service) exchangeTables(peer *identity.Member) {
 	for _, version := range difference.Versions {
 		unmatched[version] = true
 	}
-	offered := copyMembers(s.selectMembers(func(known *entry) bool {
-		isMatched := unmatched[known.version]
+	var offered []identity.Member
+	for _, known := range s.listEntries(difference.Buckets) {
+		if !unmatched[known.version] {
+			offered = append(offered, *known.member)
+		}
 		delete(unmatched, known.version)
-		return !isMatched && slices.Contains(difference.Buckets, known.getBucket())
-	}))
+	}
 	requested := slices.Sorted(maps.Keys(unmatched))
 	// The second pass sends the tombstones that supersede records received in the first.
 	for range 2 {

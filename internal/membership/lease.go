@@ -105,16 +105,19 @@ func (s *Service) runFullRound() (silent []*identity.Member) {
 	return s.runHeartbeatRound(standing, panel, appendDistinct(slices.Clone(panel), standing.listNeighbors(s.position, 1)...), false)
 }
 
-// runPartialRound sends a heartbeat to the smallest majority of the panel and to one ring neighbor, and reports whether they all
-// replied and renewed the lease. Two consecutive rounds cover the targets of a full round. The quorums are those of the whole panel.
+// runPartialRound sends a heartbeat to a part of the panel and to one ring neighbor, and reports whether they all replied and renewed
+// the lease. The part alternates between the smallest majority and the rest, which is at least a lease quorum of the whole panel.
 func (s *Service) runPartialRound(roundIndex int) bool {
 	standing := s.GetStanding()
 	panel, neighbors := standing.findPanel(s.position, 1), standing.listNeighbors(s.position, 1)
 	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(s.runtime.Now()) {
 		return false
 	}
-	count := len(panel)/2 + 1
-	targets := appendDistinct(slices.Clone(panel[roundIndex%2*(len(panel)-count):][:count]), neighbors[roundIndex%len(neighbors)])
+	targets := panel[:len(panel)/2+1]
+	if roundIndex%2 == 1 {
+		targets = panel[min(len(targets), len(panel)-(len(panel)/3+1)):]
+	}
+	targets = appendDistinct(slices.Clone(targets), neighbors[roundIndex%len(neighbors)])
 	return len(s.runHeartbeatRound(standing, panel, targets, true)) == 0 && s.GetStanding().LeaseExpiry > standing.LeaseExpiry
 }
 

@@ -90,14 +90,20 @@ func (f *stateFile) save(getState func() savedState) error {
 	}
 	content := append([]byte{stateFormatVersion}, encoded...)
 	content = binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	return replaceFile(f.fs, f.account, f.name, content, &f.size)
+}
+
+// replaceFile writes content to name, whose size is *accountedBytes, and updates that and account.
+func replaceFile(fileSystem vfs.FS, account *quota.Account, name string, content []byte, accountedBytes *int64) error {
 	size := int64(len(content))
-	if err := f.account.Reserve(quota.PriorityReserve, size); err != nil {
+	err := account.Reserve(quota.PriorityReserve, size)
+	if err != nil {
 		return err
 	}
-	if err = f.account.RetryWithReserve(func() error { return vfs.ReplaceFile(f.fs, f.name, content) }); err == nil {
-		size, f.size = f.size, size
+	if err = account.RetryWithReserve(func() error { return vfs.ReplaceFile(fileSystem, name, content) }); err == nil {
+		size, *accountedBytes = *accountedBytes, size
 	}
-	f.account.Release(size)
+	account.Release(size)
 	return err
 }
 
@@ -111,6 +117,9 @@ func (s *Service) load(fileSystem vfs.FS) (established record.RangeSet, err erro
 		for index := range members {
 			s.storeMember(&members[index])
 		}
+	}
+	if err := s.archive.load(); err != nil {
+		s.logger.Warn("skipped a damaged tombstone file", "error", err)
 	}
 	for _, file := range []*stateFile{s.tableFile, s.votesFile} {
 		state, err := file.load()
@@ -150,26 +159,75 @@ func (s *Service) runSaves() {
 	}
 }
 
-// SaveTable expires old tombstones and writes the table.
+// SaveTable expires and archives old tombstones, and writes the table.
 func (s *Service) SaveTable() error {
-	return s.tableFile.save(func() savedState {
+	var archiveErr error
+	err := s.tableFile.save(func() savedState {
+		archiveErr = s.retireTombstones()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.isTableDirty = false
-		state, now := savedState{Established: s.GetStanding().Established, Unsettled: slices.Clone(s.unsettled)}, s.runtime.WallTime()
-		for _, known := range s.listEntries() {
-			position := known.member.Position()
-			// A founder's tombstone stays, because the network file would bring its first record back.
-			isFounder := func(founder identity.Member) bool { return founder.Position() == position }
-			if known.version == 0 && now.Sub(known.storedAt) > tombstoneRetention && position != s.position &&
-				!slices.Contains(s.unsettled, position) && !slices.ContainsFunc(s.network.Founders, isFounder) {
-				delete(s.entries, position)
-				delete(s.positions, known.member.Certificate.PublicKey)
-				continue
-			}
-			state.Members = append(state.Members, savedMember{Member: known.member, StoredAtUnix: known.storedAt.Unix()})
+		state := savedState{Members: make([]savedMember, len(s.members)), Established: s.GetStanding().Established, Unsettled: slices.Clone(s.unsettled)}
+		for index, member := range s.members {
+			state.Members[index] = savedMember{Member: member, StoredAtUnix: s.entries[member.Position()].storedAt.Unix()}
 		}
 		return state
+	})
+	return errors.Join(err, archiveErr)
+}
+
+// retireTombstones drops the expired tombstones, and moves the oldest of the rest to the archive.
+func (s *Service) retireTombstones() error {
+	tombstones, now, retiredCount := s.listRemovableTombstones(), s.runtime.WallTime(), 0
+	for retiredCount < len(tombstones) && now.Sub(tombstones[retiredCount].storedAt) > tombstoneRetention {
+		retiredCount++
+	}
+	expiryErr := s.archive.expireFiles(now)
+	var err error
+	for err == nil && len(tombstones)-retiredCount >= 2*archiveFileCapacity {
+		if err = s.archive.appendFile(tombstones[retiredCount:][:archiveFileCapacity]); err == nil {
+			retiredCount += archiveFileCapacity
+		}
+	}
+	if retiredCount > 0 {
+		s.removeTombstones(tombstones[:retiredCount])
+	}
+	return errors.Join(err, expiryErr)
+}
+
+// listRemovableTombstones returns the settled tombstones of other members, oldest first.
+// A founder's tombstone stays, because the network file would bring its first record back.
+func (s *Service) listRemovableTombstones() (tombstones []*entry) {
+	isKept := map[placement.Position]bool{s.position: true}
+	for index := range s.network.Founders {
+		isKept[s.network.Founders[index].Position()] = true
+	}
+	s.mutex.RLock()
+	for _, position := range s.unsettled {
+		isKept[position] = true
+	}
+	for _, member := range s.members {
+		if member.GetState() == identity.StateDeparted && !isKept[member.Position()] {
+			tombstones = append(tombstones, s.entries[member.Position()])
+		}
+	}
+	s.mutex.RUnlock()
+	slices.SortStableFunc(tombstones, func(a, b *entry) int { return a.storedAt.Compare(b.storedAt) })
+	return tombstones
+}
+
+// removeTombstones removes those of tombstones that no record has superseded meanwhile.
+func (s *Service) removeTombstones(tombstones []*entry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, known := range tombstones {
+		if position := known.member.Position(); s.entries[position] == known {
+			delete(s.entries, position)
+			delete(s.positions, known.member.Certificate.PublicKey)
+		}
+	}
+	s.members = slices.DeleteFunc(s.members, func(member *identity.Member) bool {
+		return !member.IsPresent() && s.entries[member.Position()] == nil
 	})
 }
 

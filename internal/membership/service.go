@@ -51,9 +51,10 @@ type Service struct {
 	bootstrap    []*identity.Member
 	isDiskFailed func() bool
 
-	tableFile, votesFile     *stateFile
-	saveSignal, gossipSignal sched.Signal
-	heartbeatSignal          sched.Signal
+	tableFile, votesFile        *stateFile
+	archive                     *archive
+	saveSignal, gossipSignal    sched.Signal
+	heartbeatSignal, viewSignal sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
 
@@ -61,9 +62,13 @@ type Service struct {
 	addresses []string
 	entries   map[placement.Position]*entry
 	positions map[identity.PublicKey]placement.Position
-	// present is ascending by position.
-	present         []*identity.Member
-	digests         [wire.BucketCount]wire.Version
+	// members has the record of each entry, ascending by position.
+	members []*identity.Member
+	// buckets has the entries other than tombstones, ascending by version.
+	buckets [wire.BucketCount][]*entry
+	digests [wire.BucketCount]wire.Version
+	// isViewStale is set while the view lacks changes of distant members.
+	isViewStale     bool
 	subscribers     []sched.Signal
 	reconciliations []*Reconciliation
 	// outbox has the records to gossip to a few members, and announcements those to push to every member that they concern.
@@ -95,8 +100,8 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
-		tableFile: newStateFile(config, "table"), votesFile: newStateFile(config, "votes"),
-		saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(),
+		tableFile: newStateFile(config, "table"), votesFile: newStateFile(config, "votes"), archive: &archive{fs: config.FS, account: config.Account},
+		saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),
 		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, syncs: map[identity.PublicKey][]sched.Signal{},
 	}
 	for _, peer := range config.Bootstrap {
@@ -122,6 +127,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runHeartbeats)
 	s.runtime.Go(s.runGossip)
 	s.runtime.Go(s.runSaves)
+	s.runtime.Go(s.runViewUpdates)
 }
 
 // HandleRequest answers the methods up to wire.MethodEvict.
@@ -161,15 +167,11 @@ func (s *Service) FindMember(position placement.Position) *identity.Member {
 	return nil
 }
 
-// ListMembers returns every known record in ascending order of position.
+// ListMembers returns every record but the archived tombstones, in ascending order of position.
 func (s *Service) ListMembers() []*identity.Member {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	members := make([]*identity.Member, 0, len(s.entries))
-	for _, known := range s.listEntries() {
-		members = append(members, known.member)
-	}
-	return members
+	return slices.Clone(s.members)
 }
 
 // SetAddresses publishes the node's addresses if they have changed.
@@ -227,15 +229,4 @@ func (s *Service) repairSelf() bool {
 	}
 	s.signSelf(next)
 	return true
-}
-
-// publishView publishes the table. The caller holds mutex.
-func (s *Service) publishView() {
-	view := newView(s.entries[s.position].member, slices.Clone(s.present))
-	s.updateStanding(func(standing *Standing) {
-		standing.View = view
-		if !view.Self.IsPresent() {
-			standing.LeaseExpiry = 0
-		}
-	})
 }

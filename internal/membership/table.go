@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -29,7 +28,25 @@ type entry struct {
 	evictionReporters []identity.PublicKey
 }
 
-func (e *entry) getBucket() uint8 { return uint8(e.version % wire.BucketCount) }
+func searchVersion(bucket []*entry, version wire.Version) (int, bool) {
+	return slices.BinarySearchFunc(bucket, version, func(known *entry, version wire.Version) int { return cmp.Compare(known.version, version) })
+}
+
+// toggleVersion adds changed to its bucket and digest, or removes it if it is there. The caller holds mutex.
+func (s *Service) toggleVersion(changed *entry) {
+	if changed.version == 0 {
+		return
+	}
+	bucket := changed.version % wire.BucketCount
+	s.digests[bucket] ^= changed.version
+	entries := s.buckets[bucket]
+	if index := slices.Index(entries, changed); index >= 0 {
+		s.buckets[bucket] = slices.Delete(entries, index, index+1)
+	} else {
+		index, _ = searchVersion(entries, changed.version)
+		s.buckets[bucket] = slices.Insert(entries, index, changed)
+	}
+}
 
 // origin tells merge how far to trust records and whether to spread them.
 type origin int
@@ -59,7 +76,10 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		if compareMembers(member, known.member) <= 0 {
 			return false
 		}
-		s.digests[known.getBucket()] ^= known.version
+		s.toggleVersion(known)
+		if len(known.member.Evictions) > 0 {
+			s.unsettled = slices.DeleteFunc(s.unsettled, func(other placement.Position) bool { return other == position })
+		}
 		delete(s.positions, known.member.Certificate.PublicKey)
 	}
 	stored := &entry{member: member, lastHeardAt: s.runtime.Now(), storedAt: s.runtime.WallTime()}
@@ -67,26 +87,18 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		digest := sha256.Sum256(member.Signature[:])
 		stored.version = wire.Version(binary.BigEndian.Uint64(digest[:]))
 	}
-	s.digests[stored.getBucket()] ^= stored.version
+	s.toggleVersion(stored)
 	s.entries[position], s.positions[member.Certificate.PublicKey] = stored, position
-	switch index, found := searchMembers(s.present, position); {
-	case found && member.IsPresent():
-		s.present[index] = member
-	case found:
-		s.present = slices.Delete(s.present, index, index+1)
-	case member.IsPresent():
-		s.present = slices.Insert(s.present, index, member)
+	if index, found := searchMembers(s.members, position); found {
+		s.members[index] = member
+	} else {
+		s.members = slices.Insert(s.members, index, member)
 	}
-	if s.unsettled = slices.DeleteFunc(s.unsettled, func(other placement.Position) bool { return other == position }); len(member.Evictions) > 0 && !hasLeft {
+	if len(member.Evictions) > 0 && !hasLeft {
 		s.unsettled = append(s.unsettled, position)
 	}
 	s.isTableDirty = true
 	return true
-}
-
-// listEntries returns the entries in ascending order of position. The caller holds mutex.
-func (s *Service) listEntries() []*entry {
-	return slices.SortedFunc(maps.Values(s.entries), func(a, b *entry) int { return a.member.Position().Compare(b.member.Position()) })
 }
 
 // merge stores the valid records that supersede known ones. It returns the known records that supersede any of members,
@@ -95,6 +107,9 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 	var accepted []*identity.Member
 	for _, member := range members {
 		known, order := s.FindMember(member.Position()), 1
+		if known == nil {
+			known = s.archive.findTombstone(member.Position())
+		}
 		if known != nil {
 			order = compareMembers(&member, known)
 		}
@@ -129,12 +144,12 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 func (s *Service) storeMembers(members []*identity.Member, from origin) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isChanged := false
+	isChanged, isUrgent := false, from == originLocal
 	for _, member := range members {
 		if !s.storeMember(member) {
 			continue
 		}
-		isChanged = true
+		isChanged, isUrgent = true, isUrgent || s.isInNeighborhood(member.Position())
 		switch {
 		case member.Position() == s.position:
 			// The node was evicted or has an old disk. Neither its lease nor its reconciliations apply to the adopted record.
@@ -150,9 +165,13 @@ func (s *Service) storeMembers(members []*identity.Member, from origin) {
 			s.outbox = append(s.outbox, member)
 		}
 	}
-	if isChanged {
+	if !isChanged {
+		return
+	}
+	if s.gossipSignal.Notify(); isUrgent {
 		s.publishView()
-		s.gossipSignal.Notify()
+	} else {
+		s.deferView()
 	}
 }
 

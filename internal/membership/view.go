@@ -31,8 +31,8 @@ type View struct {
 	// GetFutureRing returns the ring after every joining member has become active.
 	GetFutureRing func() *placement.Ring
 
-	members                       []*identity.Member // ascending by position
-	getActiveRing, getPresentRing func() *placement.Ring
+	members        []*identity.Member // ascending by position
+	getPresentRing func() *placement.Ring
 }
 
 func newView(self *identity.Member, members []*identity.Member) *View {
@@ -50,7 +50,6 @@ func newView(self *identity.Member, members []*identity.Member) *View {
 		}
 	}
 	view.Ring = placement.NewRing(holders)
-	view.getActiveRing = view.deferRing(identity.StateActive)
 	view.GetFutureRing = view.deferRing(identity.StateActive, identity.StateJoining)
 	view.getPresentRing = view.deferRing(identity.StateActive, identity.StateJoining, identity.StateLeaving)
 	view.Responsibility = view.Ring.FindResponsibility(self.Position())
@@ -71,7 +70,7 @@ func (v *View) deferRing(states ...identity.State) func() *placement.Ring {
 		if v.ActiveCount == len(v.members) {
 			return v.Ring
 		}
-		var positions []placement.Position
+		positions := make([]placement.Position, 0, len(v.members))
 		for _, member := range v.members {
 			if slices.Contains(states, member.State) {
 				positions = append(positions, member.Position())
@@ -161,15 +160,15 @@ func appendDistinct(members []*identity.Member, additions ...*identity.Member) [
 // A rankCount of 1 gives the panel. After concurrent leaves too few members may be active to grant the leases that
 // the others need to become active; every present member then counts.
 func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
-	ring := v.getActiveRing()
-	if v.ActiveCount < placement.GroupSize {
+	ring, isShort := v.Ring, v.ActiveCount < placement.GroupSize
+	if isShort {
 		ring = v.getPresentRing()
 	}
 	var panel []placement.Position
 	for index := range byte(panelSize) {
 		limit := len(panel) + rankCount
 		for position := range ring.WalkNearest(sha256.Sum256(append(subject[:], index+1))) {
-			if position != subject && !slices.Contains(panel, position) {
+			if position != subject && !slices.Contains(panel, position) && (isShort || v.GetMember(position).State == identity.StateActive) {
 				if panel = append(panel, position); len(panel) == limit {
 					break
 				}

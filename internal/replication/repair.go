@@ -20,8 +20,9 @@ const (
 	firstSyncRetryDelay = 20 * time.Millisecond
 	// minComparisonInterval spaces the comparisons of the whole range that hints request.
 	minComparisonInterval = time.Second
-	// comparisonTimeoutCount is the period of the comparison, in departure timeouts. It finds only missed writes whose hint was lost.
-	comparisonTimeoutCount = 3
+	// comparisonTimeoutCount is the period of the comparison, in departure timeouts. It finds only missed writes whose hint was lost,
+	// and must do so within 3 departure timeouts, jitter included.
+	comparisonTimeoutCount = 2
 )
 
 // getMaxRetryDelay bounds the backoff of background work that waits for peers or for space.

@@ -1,0 +1,77 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
+
+// Building a view takes time in proportion to the table, and so does the rate of changes. Therefore only changes near the
+// local node are published at once. To the rest of the node, a deferred change looks like gossip that arrived later.
+const (
+	// neighborhoodSize is in active members on each side. It covers the groups of the node's range and the members nearby those.
+	neighborhoodSize = 3 * placement.GroupSize
+	// viewDelayPerMember gives 2 s at 40,000 members.
+	viewDelayPerMember = 50 * time.Microsecond
+)
+
+// publishView publishes the table. The caller holds mutex.
+func (s *Service) publishView() {
+	present := slices.DeleteFunc(slices.Clone(s.members), func(member *identity.Member) bool { return !member.IsPresent() })
+	view := newView(s.entries[s.position].member, present)
+	s.isViewStale = false
+	s.updateStanding(func(standing *Standing) {
+		standing.View = view
+		if !view.Self.IsPresent() {
+			standing.LeaseExpiry = 0
+		}
+	})
+}
+
+// flushView publishes the deferred changes, if any. The caller holds mutex.
+func (s *Service) flushView() {
+	if s.isViewStale {
+		s.publishView()
+	}
+}
+
+// deferView has the table published within the view delay. The caller holds mutex.
+func (s *Service) deferView() {
+	s.isViewStale = true
+	s.viewSignal.Notify()
+}
+
+func (s *Service) getViewDelay() time.Duration {
+	return time.Duration(len(s.GetStanding().members)) * viewDelayPerMember
+}
+
+func (s *Service) runViewUpdates() {
+	for {
+		s.viewSignal.Wait(sched.Forever)
+		sched.Sleep(s.runtime, s.getViewDelay())
+		s.mutex.Lock()
+		s.flushView()
+		s.mutex.Unlock()
+	}
+}
+
+// isInNeighborhood reports whether fewer than neighborhoodSize active members lie between the local node and position,
+// which has an entry. The caller holds mutex.
+func (s *Service) isInNeighborhood(position placement.Position) bool {
+	ownIndex, _ := searchMembers(s.members, s.position)
+	for _, step := range []int{1, len(s.members) - 1} {
+		for index, activeCount := ownIndex, 0; activeCount <= neighborhoodSize; index = (index + step) % len(s.members) {
+			member := s.members[index]
+			if member.Position() == position {
+				return true
+			}
+			if index == ownIndex || member.GetState() == identity.StateActive {
+				activeCount++
+			}
+		}
+	}
+	return false
+}
