@@ -134,7 +134,7 @@ func BenchmarkWideTable(b *testing.B) {
 		{"heartbeat", func() error { service.handleHeartbeat(heartbeat.Sender.Certificate.PublicKey, heartbeat); return nil }},
 		{"exchange", func() error {
 			service.handleCompareMembers(comparison)
-			service.handleGossip(&wire.Gossip{Requested: requested})
+			service.handleGossip(heartbeat.Sender.Certificate.PublicKey, &wire.Gossip{Requested: requested})
 			return nil
 		}},
 		{"list", func() error { service.ListMembers(); return nil }},

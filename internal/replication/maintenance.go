@@ -24,6 +24,7 @@ const (
 	maxDamagedPerRound      = 1 << 16
 	// One batch per scrubInterval covers 2 TB in 30 days.
 	scrubBatchBytes = 4 << 20
+	scrubBatchCount = scrubBatchBytes >> 10
 	scrubInterval   = 5 * time.Second
 )
 
@@ -111,9 +112,11 @@ func (s *Service) runScrub() {
 	if responsibility := s.Membership.GetStanding().Responsibility; len(responsibility) > 0 {
 		start = responsibility[sched.DrawInt(s.Runtime, len(responsibility))].Interpolate(sched.DrawInt(s.Runtime, math.MaxInt32), math.MaxInt32)
 	}
+	var entries []record.Entry
 	for remainder := (record.Range{First: start, Last: record.FullRange.Last}); ; {
 		sched.Sleep(s.Runtime, scrubInterval)
-		keys, byteCount := record.TakeBatch(s.Store.AppendEntries(nil, remainder, wire.MaxListCount), scrubBatchBytes)
+		entries = s.Store.AppendEntries(entries[:0], remainder, scrubBatchCount)
+		keys, byteCount := record.TakeBatch(entries, scrubBatchBytes)
 		hasMore := len(keys) > 0
 		if hasMore {
 			s.Governor.Run(qos.Flow{Class: qos.ClassMaintenance}, byteCount, sched.Forever, func() { s.Store.ReadBatch(keys, func(int, []byte) {}) })
