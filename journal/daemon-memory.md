@@ -29,6 +29,8 @@ After each collection, the daemon sets the headroom to half a second of the meas
 least an eighth of the live heap. After 5 s without a collection it returns spare memory to the system. It is the only setting
 that meets both memory targets: no fixed `GOGC` does.
 
+Where that is less than the memory to mark, the headroom grows towards it, to at most 4 s of allocation. [peak.md](peak.md) has the case that needed this.
+
 A wrong guess: I expected a visible CPU gain from fewer collections, and `GOGC=400` seemed to give 5%. The 2 s headroom collects
 ten times less often than the default, triples the busy memory, and shows no gain above the noise. So at this load the collector is a small
 part of the CPU time, and the adaptive setting is justified by memory alone.

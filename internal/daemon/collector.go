@@ -13,8 +13,10 @@ import (
 // So it follows the allocation rate instead. journal/daemon-memory.md has the measurements.
 const (
 	collectionInterval = 500 * time.Millisecond
-	minHeadroomBytes   = 2 << 20
-	maxHeadroomBytes   = 64 << 20
+	// maxCollectionInterval applies while the headroom is smaller than the memory to mark, as on a node with hundreds of connections.
+	maxCollectionInterval = 4 * time.Second
+	minHeadroomBytes      = 2 << 20
+	maxHeadroomBytes      = 64 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
 	liveHeapDivisor = 8
 	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
@@ -42,7 +44,8 @@ func readHeapSample() heapSample {
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
 func computeHeadroom(previous, current heapSample) (headroom float64, percent int) {
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), time.Microsecond).Seconds()
-	headroom = max(min(bytesPerSecond*collectionInterval.Seconds(), maxHeadroomBytes), minHeadroomBytes, current.live/liveHeapDivisor)
+	headroom = min(max(bytesPerSecond*collectionInterval.Seconds(), current.live+current.roots), bytesPerSecond*maxCollectionInterval.Seconds())
+	headroom = max(min(headroom, maxHeadroomBytes), minHeadroomBytes, current.live/liveHeapDivisor)
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
 }
 
