@@ -31,6 +31,8 @@ const (
 	maxRetryDelay   = 500 * time.Millisecond
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
+	// maxForwardCount bounds the forwarded attempts of one write.
+	maxForwardCount = 2
 )
 
 // WritePath selects how an entry node reaches a close group.
@@ -108,13 +110,13 @@ func (s *Service) waitToRetry(failed *attempt, startedAt sched.Instant, attemptI
 func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	startedAt := s.Runtime.Now()
 	for attemptIndex := 0; ; attemptIndex++ {
+		var receipts []wire.Receipt
+		if attemptIndex == 0 {
+			receipts = s.forwardWrite(item)
+		}
 		view := s.Membership.GetStanding().View
 		current := &attempt{group: view.Ring.FindGroup(item.Key)}
 		header := wire.Write{Key: item.Key, Group: current.group.ComputeID()}
-		var receipts []wire.Receipt
-		if attemptIndex == 0 {
-			receipts = s.forwardWrite(view, current.group, header, item.Data)
-		}
 		if len(receipts) < placement.WriteQuorum {
 			receipts = s.collectReceipts(view, current, header, item.Data, getAttemptDeadline(startedAt, attemptIndex, len(item.Data)))
 		}
@@ -201,27 +203,51 @@ func (s *Service) noteMissedWrite(reply rpc.Reply) {
 }
 
 // forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
-func (s *Service) forwardWrite(view *membership.View, group placement.Group, header wire.Write, data []byte) (receipts []wire.Receipt) {
+// It tries again after a stalled member or a view mismatch, because a direct write would cost up to 7 handshakes.
+func (s *Service) forwardWrite(item record.Record) []wire.Receipt {
+	for range maxForwardCount {
+		view := s.Membership.GetStanding().View
+		group, members := s.chooseForwarders(view, item.Key)
+		if len(members) == 0 {
+			return nil
+		}
+		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
+		request := wire.Encode(wire.MethodWrite, &header)
+		request.Body = item.Data
+		reply := s.Client.Call(members[0], transport.ClassWrite, request, retryTimeout)
+		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
+			return s.verifyReceipts(&header, members, forwarded.Receipts)
+		}
+		if tableSync := s.Membership.SyncTableOnMismatch(reply); tableSync != nil {
+			tableSync.Wait(maxRetryDelay)
+		} else if !s.Client.GetHealth(members[0]).IsStalled {
+			return nil
+		}
+	}
+	return nil
+}
+
+// chooseForwarders returns the group of key and its members, best first, or no member if the node writes directly.
+func (s *Service) chooseForwarders(view *membership.View, key record.Key) (placement.Group, []*identity.Member) {
 	path := s.Options.WritePath
-	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount || len(group) == 0 || group.Contains(view.Self.Position()) {
-		return nil
+	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount {
+		return nil, nil
 	}
+	group := view.Ring.FindGroup(key)
 	members, connectedCount := s.rankMembers(view.GetMembers(group))
-	if path != WritePathForward && connectedCount == len(members) {
-		return nil
+	if group.Contains(view.Self.Position()) || path != WritePathForward && connectedCount == len(members) {
+		return nil, nil
 	}
-	header.Mode, header.Nonce = wire.WriteForward, uint64(sched.DrawInt(s.Runtime, math.MaxInt))
-	request := wire.Encode(wire.MethodWrite, &header)
-	request.Body = data
-	reply, _ := rpc.Decode[wire.ForwardReply](s.Client.Call(members[0], transport.ClassWrite, request, retryTimeout))
-	if reply == nil {
-		return nil
-	}
-	message := s.buildReceiptMessage(&header)
+	return group, members
+}
+
+// verifyReceipts returns one valid receipt for header from each of members that has one in candidates.
+func (s *Service) verifyReceipts(header *wire.Write, members []*identity.Member, candidates []wire.Receipt) (receipts []wire.Receipt) {
+	message := s.buildReceiptMessage(header)
 	for _, member := range members {
-		index := slices.IndexFunc(reply.Receipts, func(receipt wire.Receipt) bool { return receipt.Signer == member.Position() })
-		if index >= 0 && member.Certificate.PublicKey.Verify(message, reply.Receipts[index].Signature) {
-			receipts = append(receipts, reply.Receipts[index])
+		index := slices.IndexFunc(candidates, func(receipt wire.Receipt) bool { return receipt.Signer == member.Position() })
+		if index >= 0 && member.Certificate.PublicKey.Verify(message, candidates[index].Signature) {
+			receipts = append(receipts, candidates[index])
 		}
 	}
 	return receipts
