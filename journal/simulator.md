@@ -45,8 +45,7 @@ Seeds change with the code and the scenarios, so the table names the scenario.
 | 12 | **P3.** Split brain: the smaller side kept its leases after its eviction, and answered "not found" for new records | A newcomer on the larger side entered only that side's panels: 5 of 14 granted the lease while 10 of 15 evicted | A node becomes active only if 2/3 of its panel answer a ping |
 | 13 | **P7.** An absent vote on a saved record | A source was wiped between its summary and its key list, and its empty list counted as covered | A member of the group must show as many records as it summarized |
 | 14 | No lease after 5 of 12 left and the rest lost power | No disk had the departures yet, so the leavers counted as silent panel members | Peers save their table before they answer a leaver's last message |
-
-Found by reading, and not by a check: one peer that claims to have signed an eviction could make a node raise its incarnation once per round trip. It now does so at most once per lease duration.
+| 15 | One member that claims to have signed an eviction stopped a join for good | Each claim made the node raise its incarnation, which restarts a join. A first fix, one raise per lease duration, helped only shorter joins | A joining node that gets its lease ignores the claim |
 
 No seed has violated P1, P4 or P5.
 

@@ -169,6 +169,8 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 			s.extendLease(sentAt)
 		}
 	}
+	// A new incarnation restarts a join, so a joining node that still gets its lease ignores the claim, which may be false.
+	isEvictionSigned = isEvictionSigned && (standing.Self.State != identity.StateJoining || !tally.isLeaseGranted())
 	s.finishHeartbeatRound(standing.Self, sentAt, 2*tally.replyCount > len(panel), isEvictionSigned)
 	return silent
 }
