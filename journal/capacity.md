@@ -42,10 +42,13 @@ Hard disks, 100 Mbit/s. "Churn" is 2,000 nodes at 5% per hour with 90% returning
   8 hours, so it takes over 1 TB in 26 minutes, which is nearly the instant case. Returns are the common event, and they make most of the surplus late at *any* churn rate.
 - **Wrong guess: a fixed pace is enough.** It fixes one return. Under churn, two overlapping take-overs share disks, and each of them alone uses 75% of those.
 - **Waiting for proofs needs a limit.** With gigabit links, repair takes most of a hard disk, audits crawl, and nodes never finish joining. A limit of 15 minutes keeps most of the gain.
-- Instant activation has a second defect. Joining nodes hold copies that count for nothing, so at 5% churn the disks fill. In one run 99% of the nodes were full
-  and 82% still joining after churn had stopped, with nothing left to prune. The gradual take-over settled in every run that did not collapse.
+- Instant activation has a second defect. Joining nodes hold copies that count for nothing, so at 5% churn the disks fill. In an early run 99% of the nodes were full
+  and 82% still joining after churn had stopped, with nothing left to prune. The gradual take-over settled in the same scenario.
 
 The best option waits for proofs with 16 GiB steps and a limit of 15 minutes. It doubles gossip, and raises the share of joining nodes from 22% to 35%.
+At 40,000 nodes for 30 days it cuts the late share from 63% to 0.15% (hard disks, 100 Mbit/s, 1% churn), from 3.7% to 0.12% (SSDs, 100 Mbit/s, 5%) and from
+15% to 0.02% (SSDs, 300 Mbit/s, 5%), with the same fewest live copies. Up to 100 Mbit/s, and on SSDs, the highest safe churn is unchanged. **On hard disks with faster
+links it falls**: at 1 Gbit/s from 7-10% to 2-3% per hour, and at 300 Mbit/s by up to two steps, because take-overs slow down while repair does not.
 It exists only in the model (`--step 16GiB --step-timeout 15m`); the daemon has the plain gradual take-over.
 
 ## Departure timeout
@@ -65,4 +68,5 @@ group members, not by copies, so its gain lies somewhere between none and this.
   Correcting it, with the joiners' shared cell order, moved the plain gradual result from 70% to 61% late.
 - On 32 real nodes the volumes of an eviction, a return and a wave of 16 joins agreed with the model within 0.5% (docs/capacity.md).
 - In that run the provers read 9.0 bytes per byte pruned, where the model has 7, because audits were repeated when a group changed under them.
-- Not checked: any time, on real hard disks or capped links.
+- `fenwick bench churn` with 100 nodes made 51,313 deletions for 26 departures, or 1,974 each; three seeds of the model gave 1,967, 2,017 and 2,172.
+- Not checked: any time, on real hard disks or capped links; and the 1,000-process run.
