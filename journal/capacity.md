@@ -46,7 +46,7 @@ Hard disks, 100 Mbit/s. "Churn" is 2,000 nodes at 5% per hour with 90% returning
   and 82% still joining after churn had stopped, with nothing left to prune. The gradual take-over settled in the same scenario.
 
 The best option waits for proofs with 16 GiB steps and a limit of 15 minutes. It doubles gossip, and raises the share of joining nodes from 22% to 35%.
-At 40,000 nodes for 30 days it cuts the late share from 63% to 0.15% (hard disks, 100 Mbit/s, 1% churn), from 3.7% to 0.12% (SSDs, 100 Mbit/s, 5%) and from
+At 40,000 nodes for 30 days it cuts the late share from 59% to 2.7% (hard disks, 100 Mbit/s, 5% churn), from 63% to 0.15% (the same at 1%), from 3.7% to 0.12% (SSDs, 100 Mbit/s, 5%) and from
 15% to 0.02% (SSDs, 300 Mbit/s, 5%), with the same fewest live copies. Up to 100 Mbit/s, and on SSDs, the highest safe churn is unchanged. **On hard disks with faster
 links it falls**: at 1 Gbit/s from 7-10% to 2-3% per hour, and at 300 Mbit/s by up to two steps, because take-overs slow down while repair does not.
 It exists only in the model (`--step 16GiB --step-timeout 15m`); the daemon has the plain gradual take-over.
