@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// gossipFanout reaches about 98% of the members; digest comparison reaches the rest.
+	// gossipFanout random members spread a record quickly, but miss about 2% of the members. The ring neighbors reach those.
 	gossipFanout = 4
 	// gossipInterval is the time during which further records accumulate for the next message.
 	gossipInterval = 20 * time.Millisecond
@@ -36,7 +36,7 @@ func (s *Service) runGossip() {
 		view := s.GetStanding().View
 		targets := view.findPanel(s.position, 1)
 		if len(announcements) == 0 {
-			targets = s.drawResponsive(targets, gossipFanout)
+			targets = appendDistinct(s.drawResponsive(targets, gossipFanout), view.listNeighbors(s.position, 1)...)
 		}
 		for _, member := range announcements[:min(len(announcements), gossipFanout)] {
 			targets = appendDistinct(targets, view.listNeighbors(member.Position(), placement.GroupSize+1)...)

@@ -161,7 +161,7 @@ func (s *Service) storeMembers(members []*identity.Member, from origin) {
 			s.heartbeatSignal.Notify()
 		case from == originLocal:
 			s.announcements = append(s.announcements, member)
-		case from == originPushed:
+		case from == originPushed || len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.
 			s.outbox = append(s.outbox, member)
 		}
 	}
