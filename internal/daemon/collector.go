@@ -12,7 +12,7 @@ import (
 // equal to the live heap, which is too little for a busy node with a small heap and too much for one with a large index.
 // So it follows the allocation rate instead. journal/daemon-memory.md has the measurements.
 const (
-	collectionInterval = 500 * time.Millisecond
+	collectionInterval = 4 * time.Second
 	// maxCollectionInterval applies while the headroom is smaller than the memory to mark, as on a node with hundreds of connections.
 	maxCollectionInterval = 4 * time.Second
 	minHeadroomBytes      = 2 << 20

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	fetchBatchBytes = 1 << 20
+	// fetchBatchBytes leaves room for the header in a pooled buffer of 1 MiB.
+	fetchBatchBytes = 1<<20 - 4*wire.MaxListCount
 	// fetchWindow batches are in transfer or in a disk write at a time.
 	fetchWindow     = 6
 	transferTimeout = 30 * time.Second
@@ -126,10 +127,11 @@ func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, 
 			_, isRequested := slices.BinarySearchFunc(keys, item.Key, record.Key.Compare)
 			return !isRequested
 		})
-		if len(records) == 0 {
-			continue
+		status := s.storeRecords(quota.PriorityRepair, records)
+		if reply.Release != nil {
+			reply.Release()
 		}
-		if status := s.storeRecords(quota.PriorityRepair, records); status != wire.StatusOK {
+		if status != wire.StatusOK {
 			f.mutex.Lock()
 			f.isFull, f.isDiskFailed = f.isFull || status == wire.StatusFull, f.isDiskFailed || status != wire.StatusFull
 			f.mutex.Unlock()

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"iter"
 
+	pool "github.com/libp2p/go-buffer-pool"
+
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -109,8 +111,12 @@ func (s *Service) HandleFetch(sender *identity.Member, class transport.Class, re
 	}
 	batch := wire.StatusOK.NewReply()
 	if !s.Governor.Run(qos.Flow{Class: toJobClass(class), Peer: sender.Position()}, int(request.Bytes), transferTimeout/2, func() {
-		batch.Body = make([]byte, 0, request.Bytes)
-		s.Store.ReadBatch(request.Keys, func(_ int, data []byte) { wire.AppendRecord(&batch, data) })
+		buffer, yielder := pool.Get(int(request.Bytes)), qos.Yielder{Runtime: s.Runtime}
+		batch.Body, batch.Release = buffer[:0], func() { pool.Put(buffer) }
+		s.Store.ReadBatch(request.Keys, func(_ int, data []byte) {
+			yielder.AddBytes(len(data))
+			wire.AppendRecord(&batch, data)
+		})
 	}) {
 		return wire.StatusBusy.NewReply()
 	}

@@ -53,6 +53,9 @@ type Message struct {
 	// Header holds the encoded fields, and Body holds record bytes.
 	Header []byte
 	Body   []byte
+	// Release, if not nil, recycles the slices of a bulk reply, which saves garbage collections. Whoever was handed
+	// the message may call it once, after its last use of them.
+	Release func()
 }
 
 // Handler answers one request. Each request runs in its own task, so a handler may block.

@@ -5,6 +5,8 @@ import (
 	"io"
 	"time"
 
+	pool "github.com/libp2p/go-buffer-pool"
+
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
@@ -13,6 +15,7 @@ type assembly struct {
 	header frameHeader
 	// buffer is nil for a message that is being discarded.
 	buffer         []byte
+	isPooled       bool
 	remainingBytes int
 	startedAt      instant
 }
@@ -77,7 +80,12 @@ func (r *receiver) startMessage(header frameHeader, now instant) error {
 	}
 	message := assembly{header: header, remainingBytes: header.getMessageSize(), startedAt: now}
 	if isDropped, _ := r.transport.applyFilter(r.remote.key); !isDropped && r.admitMessage(header, now) {
-		message.buffer = make([]byte, message.remainingBytes)
+		message.isPooled = header.frameType == frameReply && header.lane.getClass() >= transport.ClassRepair && message.remainingBytes > maxChunkSize
+		if message.isPooled {
+			message.buffer = pool.Get(message.remainingBytes)
+		} else {
+			message.buffer = make([]byte, message.remainingBytes)
+		}
 	}
 	if int(header.payloadSize) < message.remainingBytes {
 		incomplete := message
@@ -210,6 +218,10 @@ func (r *receiver) deliverMessage(assembled *assembly) {
 	}
 	if header.bodySize > 0 {
 		message.Body = assembled.buffer[header.headerSize:]
+	}
+	if assembled.isPooled {
+		buffer := assembled.buffer
+		message.Release = func() { pool.Put(buffer) }
 	}
 	if header.frameType == frameReply {
 		r.completeCall(header.callID, message, nil)

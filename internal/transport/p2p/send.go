@@ -31,6 +31,8 @@ type batch struct {
 	copied     []byte
 	references []reference
 	size       int
+	// releases has the Release functions of the messages that end in this batch.
+	releases []func()
 }
 
 type reference struct {
@@ -70,7 +72,9 @@ func (b *batch) addChunk(item *outgoing, size int, now instant) {
 	start, end := item.sentBytes, item.sentBytes+size
 	b.addBytes(first[min(start, len(first)):min(end, len(first))])
 	b.addBytes(second[max(start-len(first), 0):max(end-len(first), 0)])
-	item.sentBytes = end
+	if item.sentBytes = end; item.message.Release != nil && end == len(first)+len(second) {
+		b.releases = append(b.releases, item.message.Release)
+	}
 }
 
 func (b *batch) writeTo(writer io.Writer) error {
@@ -92,6 +96,9 @@ func (b *batch) writeTo(writer io.Writer) error {
 }
 
 func (b *batch) recycle() {
+	for _, release := range b.releases {
+		release()
+	}
 	clear(b.references)
 	*b = batch{copied: b.copied[:0], references: b.references[:0]}
 	batchPool.Put(b)
