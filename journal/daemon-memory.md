@@ -25,11 +25,12 @@ the collector run continuously.
 
 ## Choice
 
-After each collection, the daemon sets the headroom to half a second of the measured allocation rate, between 2 and 64 MiB, and at
+After each collection, the daemon sets the headroom to 4 s of the measured allocation rate, between 2 and 64 MiB, and at
 least an eighth of the live heap. After 5 s without a collection it returns spare memory to the system. It is the only setting
 that meets both memory targets: no fixed `GOGC` does.
 
-Where that is less than the memory to mark, the headroom grows towards it, to at most 4 s of allocation. [peak.md](peak.md) has the case that needed this.
+The first choice was half a second. Two cases raised it: nodes with hundreds of connections to mark ([peak.md](peak.md)), and reads that waited for collections
+during a join wave ([background-budget.md](background-budget.md)).
 
 A wrong guess: I expected a visible CPU gain from fewer collections, and `GOGC=400` seemed to give 5%. The 2 s headroom collects
 ten times less often than the default, triples the busy memory, and shows no gain above the noise. So at this load the collector is a small

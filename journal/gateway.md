@@ -93,4 +93,4 @@ tree takes 0.4 to 0.5 s. Keeping the check's own network reads out of the govern
 | Check reads steer the governor | 5.2, 7.5, 8.5, 1.1 | 8.4, 13.8, 4.5, 1.6 |
 | They do not | 2.9, 3.4, 1.5, 1.0 | 2.1, 2.7, 0.7, 0.6 |
 
-That change is proposed for package `replication`. The first table was measured without it.
+That change is `ReadForCheck` in package `replication`. The first table was measured before it.

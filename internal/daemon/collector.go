@@ -13,10 +13,8 @@ import (
 // So it follows the allocation rate instead. journal/daemon-memory.md has the measurements.
 const (
 	collectionInterval = 4 * time.Second
-	// maxCollectionInterval applies while the headroom is smaller than the memory to mark, as on a node with hundreds of connections.
-	maxCollectionInterval = 4 * time.Second
-	minHeadroomBytes      = 2 << 20
-	maxHeadroomBytes      = 64 << 20
+	minHeadroomBytes   = 2 << 20
+	maxHeadroomBytes   = 64 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
 	liveHeapDivisor = 8
 	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
@@ -44,7 +42,7 @@ func readHeapSample() heapSample {
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
 func computeHeadroom(previous, current heapSample) (headroom float64, percent int) {
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), time.Microsecond).Seconds()
-	headroom = min(max(bytesPerSecond*collectionInterval.Seconds(), current.live+current.roots), bytesPerSecond*maxCollectionInterval.Seconds())
+	headroom = bytesPerSecond * collectionInterval.Seconds()
 	headroom = max(min(headroom, maxHeadroomBytes), minHeadroomBytes, current.live/liveHeapDivisor)
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
 }

@@ -57,6 +57,10 @@ func Run(ctx context.Context, options Options) error {
 	}
 	logger := slog.New(slog.NewTextHandler(options.LogOutput, &slog.HandlerOptions{Level: config.LogLevel}))
 	startCollectorTuning()
+	// Background jobs must leave the Go scheduler processors for reads, or those wait up to 10 ms for a preemption.
+	if processorCount := tuning.Background.GetSlotCount() + 2; runtime.GOMAXPROCS(0) < processorCount {
+		runtime.GOMAXPROCS(processorCount)
+	}
 	if err := startProfiler(config.Debug.PprofListen, logger); err != nil {
 		return err
 	}

@@ -135,6 +135,7 @@ func (s *Service) load(fileSystem vfs.FS) (established record.RangeSet, err erro
 			}
 		}
 		if file == s.tableFile {
+			s.isRestarted = len(state.Members) > 0
 			s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool { return !slices.Contains(state.Unsettled, position) })
 		}
 		established, s.signedEvictions = established.Add(state.Established...), append(s.signedEvictions, state.SignedEvictions...)

@@ -84,7 +84,9 @@ type Service struct {
 	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.
 	reachingSince, reachingUntil sched.Instant
 	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
-	nextRaiseAt  sched.Instant
+	nextRaiseAt sched.Instant
+	// isRestarted is true from a start with a saved table until the first lease.
+	isRestarted  bool
 	isTableDirty bool
 }
 

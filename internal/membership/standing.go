@@ -93,6 +93,13 @@ func (s *Service) extendLease(sentAt sched.Instant) {
 			s.restartCatchUp(standing)
 			standing.LeasedAt, standing.LeaseExpiry = now, expiry
 		})
+		// The panel has just confirmed that the saved record is the latest. Raising its sequence makes any older copy of this disk
+		// find a newer record at its start, and so forget what it has established.
+		if s.isRestarted {
+			s.isRestarted = false
+			s.signSelf(*standing.Self)
+			s.publishView()
+		}
 	}
 }
 

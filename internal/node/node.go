@@ -99,7 +99,13 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		n.membership.ForgetEstablished()
 	}
 	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
-	n.store.SetThrottle(func(bytes int) { governor.Pace(qos.ClassMaintenance, bytes) })
+	n.store.SetThrottle(func(bytes int) {
+		class := qos.ClassMaintenance
+		if n.store.GetStats().UnreclaimedBytes > 0 {
+			class = qos.ClassRepair // A compaction is the last step of pruning, and small.
+		}
+		governor.Pace(class, bytes)
+	})
 	guard := &prune.Guard{}
 	n.replication = replication.New(replication.Config{
 		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: n.store,
@@ -117,7 +123,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	return n, nil
 }
 
-func (n *Node) getDiskFailure() error { return cmp.Or(n.store.GetStats().Failure, n.log.GetFailure()) }
+func (n *Node) getDiskFailure() error { return cmp.Or(n.store.GetFailure(), n.log.GetFailure()) }
 
 // WriteRecord implements api.Node.
 func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
@@ -129,7 +135,7 @@ func (n *Node) ReadRecord(key record.Key) ([]byte, error) { return n.replication
 
 // CheckCopies implements api.Node.
 func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
-	return n.prune.CheckCopies(keys, n.replication.ReadRecord)
+	return n.prune.CheckCopies(keys, n.replication.ReadForCheck)
 }
 
 // ListEntries implements api.Node.

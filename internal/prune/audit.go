@@ -72,14 +72,14 @@ func (s *Service) runAudit(current audit) auditResult {
 	timeout, quorum, challengedCount := s.Network.ProofLifetime(), placement.ProofQuorum, placement.GroupSize
 	if s.Options.SerialAudits {
 		timeout, quorum = serialAuditTimeout, placement.GroupSize
-	} else if s.Options.ChallengeSix {
+	} else if !s.Options.ChallengeAll {
 		challengedCount = placement.ProofQuorum
 	}
-	s.Governor.Run(qos.Flow{Class: qos.ClassAudit}, current.byteCount, sched.Forever, func() {
+	s.Governor.Run(qos.Flow{Class: qos.ClassAudit}, current.byteCount, sched.Forever, func(yielder *qos.Yielder) {
 		s.Runtime.FillRandom(nonce[:])
 		r, challengedAt = s.newRound(current.view, current.group, nonce, keys, timeout), s.Runtime.WallTime()
 		r.send(challengedCount)
-		held, digests = s.computeDigests(nonce, keys)
+		held, digests = s.computeDigests(nonce, keys, yielder)
 	})
 	if held.Count() < len(keys) {
 		return auditResult{reason: "local copies are damaged", hasProgressed: true}
@@ -175,7 +175,7 @@ func (s *Service) pushMissing(current audit, r *round, proved proof.Bitmap) bool
 
 func (s *Service) push(member *identity.Member, keys []record.Key, byteCount int) wire.Status {
 	batch := wire.MethodPush.NewRequest()
-	s.Governor.Run(qos.Flow{Class: qos.ClassHandoff}, byteCount, sched.Forever, func() {
+	s.Governor.Run(qos.Flow{Class: qos.ClassHandoff}, byteCount, sched.Forever, func(*qos.Yielder) {
 		batch.Body = make([]byte, 0, byteCount)
 		s.Store.ReadBatch(keys, func(_ int, data []byte) { wire.AppendRecord(&batch, data) })
 	})

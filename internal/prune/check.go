@@ -16,6 +16,7 @@ import (
 // CheckCopies implements api.Node. readRecord supplies the bytes that the proofs are verified against.
 func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]byte, error)) []api.CopyCheck {
 	const concurrency, readTimeout, roundTimeout = 16, 15 * time.Second, 4 * time.Second
+	const timeoutText = "not checked: the request timed out"
 	type checkedRecord struct {
 		record.Entry
 		digest proof.Digest
@@ -27,7 +28,7 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 	checked, tasks, startedAt := make([]checkedRecord, len(sorted)), sched.NewTaskGroup(s.Runtime, concurrency), s.Runtime.Now()
 	for index, key := range sorted {
 		current := &checked[index]
-		current.Key, current.result = key, api.CopyCheck{Key: key, Provers: []placement.Position{}, Error: "not checked: the request ran out of time"}
+		current.Key, current.result = key, api.CopyCheck{Key: key, Provers: []placement.Position{}, Error: timeoutText}
 		if s.Runtime.Now().Sub(startedAt) > readTimeout {
 			continue
 		}
@@ -43,6 +44,11 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 	find := func(key record.Key) *checkedRecord {
 		index, _ := slices.BinarySearchFunc(sorted, key, record.Key.Compare)
 		return &checked[index]
+	}
+	setError := func(keys []record.Key, text string) {
+		for _, key := range keys {
+			find(key).result.Error = text
+		}
 	}
 	var readable []record.Entry
 	for _, current := range checked {
@@ -60,9 +66,16 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 			for index, key := range batch {
 				digests[index] = find(key).digest
 			}
+			if s.Runtime.Now().Sub(startedAt) > readTimeout+2*roundTimeout {
+				setError(batch, timeoutText)
+				return
+			}
 			r := s.newRound(view, cell.Group, nonce, batch, roundTimeout)
 			r.send(placement.GroupSize)
 			r.collect(digests, placement.GroupSize)
+			if r.hasUnfinishedWork && len(r.proofs) < placement.WriteQuorum {
+				setError(batch, timeoutText)
+			}
 			for _, received := range r.proofs {
 				for index, key := range batch {
 					if result := &find(key).result; received.Held.Get(index) {

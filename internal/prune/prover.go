@@ -30,9 +30,9 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	var held proof.Bitmap
 	var digests []proof.Digest
 	flow := qos.Flow{Class: qos.ClassAudit, Peer: sender.Position()}
-	if !s.Governor.Run(flow, byteCount, s.Network.ProofLifetime()/2, func() {
+	if !s.Governor.Run(flow, byteCount, s.Network.ProofLifetime()/2, func(yielder *qos.Yielder) {
 		s.Guard.CancelAudits(request.Keys...)
-		held, digests = s.computeDigests(request.Nonce, request.Keys)
+		held, digests = s.computeDigests(request.Nonce, request.Keys, yielder)
 	}) {
 		return wire.Encode(wire.StatusBusy, &wire.Busy{RetryAfter: busyRetryDelay})
 	}
@@ -53,7 +53,7 @@ func (s *Service) checkStanding(keys record.Range, id placement.GroupID) (placem
 	switch group, isSameGroup := standing.MatchGroup(keys, id); {
 	case !isSameGroup:
 		return nil, wire.StatusViewMismatch
-	case s.Store.GetStats().Failure != nil:
+	case s.Store.GetFailure() != nil:
 		return nil, wire.StatusDiskFailed
 	case !standing.MayVote(s.Runtime.Now(), keys):
 		return nil, wire.StatusNotVoting
@@ -77,9 +77,8 @@ func (s *Service) measureRecords(keys []record.Key) int {
 }
 
 // computeDigests reads every byte of each of keys that the store holds intact.
-func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key) (proof.Bitmap, []proof.Digest) {
+func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key, yielder *qos.Yielder) (proof.Bitmap, []proof.Digest) {
 	held, digests, digester := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), proof.NewDigester(nonce)
-	yielder := qos.Yielder{Runtime: s.Runtime}
 	s.Store.ReadBatch(keys, func(index int, data []byte) {
 		yielder.AddBytes(len(data))
 		held.Set(index)

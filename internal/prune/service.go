@@ -36,9 +36,9 @@ type Options struct {
 	// BatchCount and BatchBytes bound an audit. See journal/audit-batches.md.
 	BatchCount int `toml:"batch_count"`
 	BatchBytes int `toml:"batch_bytes"`
-	// ChallengeSix challenges the seventh member only if one of the best six fails or is late. It saves an eighth of the
-	// reads, and is off because a late member then delays the batch. Turn it on where disks are the limit. See journal/audit-batches.md.
-	ChallengeSix bool `toml:"challenge_six"`
+	// ChallengeAll challenges the seventh member at once, instead of only when one of six fails or is late. It saves that delay,
+	// and is off because it reads a seventh more. Turn it on if members often stall for seconds. See journal/audit-batches.md.
+	ChallengeAll bool `toml:"challenge_all"`
 	// HoldFile names a file in the data directory. No audit starts while it exists. Benchmarks use it to time the prune phase alone.
 	HoldFile string `toml:"hold_file"`
 	// SerialAudits runs one audit at a time and waits up to 30 s for every member. FixedOrder always starts at the lowest key.

@@ -8,16 +8,28 @@ import (
 )
 
 const (
-	controlInterval = 250 * time.Millisecond
+	// startBytesPerSecond is the rate at which background work begins on a node that serves reads.
+	startBytesPerSecond = 128 << 20
 	// minBytesPerSecond is guaranteed to background work however slow reads are.
 	minBytesPerSecond = 2 << 20
-	maxBytesPerSecond = 64 << 30
+	// foregroundTimeout is how long after its last read a node stops limiting background work.
+	foregroundTimeout = 5 * time.Second
+
+	// contendedBytesPerSecond is the rate of jobs that lose all their time. It is guaranteed however busy the processors are.
+	contendedBytesPerSecond = 24 << 20
+	// Contention starts at startContention with each burst of background work, and is smoothed over contentionWindowBytes.
+	startContention       = 0.15
+	contentionWindowBytes = 64 << 20
+
+	// The latency limit changes after latencyInterval and minReadCount reads, or after maxLatencyInterval.
+	latencyInterval    = 100 * time.Millisecond
+	maxLatencyInterval = time.Second
+	minReadCount       = 10
 	// latencySlack is added to twice the idle latency to give the threshold of a slow read.
-	latencySlack = 4 * time.Millisecond
+	latencySlack = 8 * time.Millisecond
 	// maxSlowFraction of the reads in an interval may be slow.
 	maxSlowFraction = 0.02
-	decreaseFactor  = 0.7
-	increaseFactor  = 1.2
+	increaseFactor  = 1.25
 )
 
 // ReadSource separates latencies that have different idle values.
@@ -32,28 +44,50 @@ const (
 	sourceCount
 )
 
-// budget is a byte rate that decreases multiplicatively after an interval with slow reads, and increases otherwise.
+// budget limits the byte rate of background work on a node that serves reads, by two signals.
+//
+// Read latency covers the disk and the link, and drives a multiplicative decrease and increase. A node sees too few reads
+// to notice within one wave of joins that the processors are saturated. The time that jobs lose when they yield shows that at once,
+// and the rate is inversely proportional to it. journal/background-budget.md has the alternatives.
 type budget struct {
-	bytesPerSecond float64
-	// throughput is the decaying peak of the rate actually spent. A decrease starts from it, so that it takes effect at once.
-	throughput float64
-	// idleLatency follows the latency quickly while there is no background work, and slowly otherwise.
-	idleLatency [sourceCount]time.Duration
+	lastReadAt, lastSpentAt sched.Instant
+	// contention is the smoothed fraction of the jobs' run time that they lost to other threads.
+	contention float64
 
-	intervalStart        sched.Instant
-	spentBytes           int
-	readCount, slowCount int
+	latencyBytesPerSecond float64
+	// idleLatency follows the latency quickly while there is no background work, and slowly otherwise.
+	idleLatency                      [sourceCount]time.Duration
+	intervalStart                    sched.Instant
+	spentBytes, readCount, slowCount int
 }
 
 // spend charges bytes and returns the current rate in bytes per second.
 func (b *budget) spend(now sched.Instant, bytes int) float64 {
-	b.adjust(now)
+	if now.Sub(b.lastSpentAt) > foregroundTimeout {
+		b.contention = startContention
+	}
+	if b.lastSpentAt = now; !b.isServingReads(now) {
+		return math.Inf(1)
+	}
+	b.adjustToLatency(now)
 	b.spentBytes += bytes
-	return b.bytesPerSecond
+	return min(b.latencyBytesPerSecond, contendedBytesPerSecond/b.contention)
 }
 
-func (b *budget) observe(source ReadSource, now sched.Instant, latency time.Duration) {
-	b.adjust(now)
+func (b *budget) isServingReads(now sched.Instant) bool {
+	return b.lastReadAt != 0 && now.Sub(b.lastReadAt) < foregroundTimeout
+}
+
+func (b *budget) observeJob(bytes int, runTime, lostTime time.Duration) {
+	weight := min(float64(bytes)/contentionWindowBytes, 1)
+	b.contention += weight * (lostTime.Seconds()/max(runTime, time.Microsecond).Seconds() - b.contention)
+}
+
+func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.Duration) {
+	if !b.isServingReads(now) {
+		b.latencyBytesPerSecond, b.intervalStart = startBytesPerSecond, now
+	}
+	b.lastReadAt = now
 	idleLatency := &b.idleLatency[source]
 	if *idleLatency == 0 {
 		*idleLatency = latency
@@ -63,28 +97,26 @@ func (b *budget) observe(source ReadSource, now sched.Instant, latency time.Dura
 		b.slowCount++
 	}
 	smoothing := time.Duration(16)
-	if b.throughput > minBytesPerSecond/2 && latency > *idleLatency {
+	if now.Sub(b.lastSpentAt) < maxLatencyInterval && latency > *idleLatency {
 		smoothing = 512
 	}
 	*idleLatency += (min(latency, 2*threshold) - *idleLatency) / smoothing
+	b.adjustToLatency(now)
 }
 
-func (b *budget) adjust(now sched.Instant) {
+// adjustToLatency reduces the rate by the excess fraction of slow reads, at most by half, and otherwise raises it while it is used.
+// Slow reads without background work are not its fault, and have no effect.
+func (b *budget) adjustToLatency(now sched.Instant) {
 	elapsed := now.Sub(b.intervalStart)
-	if b.bytesPerSecond == 0 {
-		b.bytesPerSecond, b.intervalStart = maxBytesPerSecond, now
-		return
-	} else if elapsed < controlInterval {
+	if elapsed < latencyInterval || b.readCount < minReadCount && elapsed < maxLatencyInterval {
 		return
 	}
-	intervalCount := float64(elapsed) / float64(controlInterval)
-	retained := math.Pow(0.5, intervalCount)
-	b.throughput = max(retained*b.throughput, float64(b.spentBytes)/elapsed.Seconds())
-	// Slow reads without background work are not its fault.
-	if float64(b.slowCount) > maxSlowFraction*float64(b.readCount) && b.throughput > minBytesPerSecond {
-		b.bytesPerSecond = max(minBytesPerSecond, decreaseFactor*min(b.bytesPerSecond, b.throughput))
-	} else {
-		b.bytesPerSecond = min(maxBytesPerSecond, b.bytesPerSecond*math.Pow(increaseFactor, intervalCount))
+	excess := float64(b.slowCount)/float64(max(b.readCount, 1)) - maxSlowFraction
+	ceiling := max(startBytesPerSecond, 2*float64(b.spentBytes)/elapsed.Seconds())
+	if excess <= 0 {
+		b.latencyBytesPerSecond = min(ceiling, increaseFactor*b.latencyBytesPerSecond)
+	} else if b.spentBytes > 0 {
+		b.latencyBytesPerSecond = max(minBytesPerSecond, b.latencyBytesPerSecond*(1-min(excess, 0.5)))
 	}
 	b.intervalStart, b.spentBytes, b.readCount, b.slowCount = now, 0, 0, 0
 }

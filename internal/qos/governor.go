@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	defaultSlotCount = 2
+	defaultSlotCount = 1
 	// maxQueuedPerFlow bounds the waiting jobs of one peer in one class.
 	maxQueuedPerFlow = 8
 	// minJobBytes charges a job for its seek and its signature.
 	minJobBytes = 16 << 10
+	// ReceiveCost is the work of receiving and storing a byte, relative to that of reading and hashing or sending one.
+	ReceiveCost = 3
 )
 
 // Class is a kind of background work.
@@ -42,6 +44,9 @@ type Options struct {
 	// so never turn it on in production. See journal/background-budget.md.
 	Unthrottled bool `toml:"unthrottled"`
 }
+
+// GetSlotCount returns SlotCount or its default.
+func (o Options) GetSlotCount() int { return cmp.Or(max(o.SlotCount, 0), defaultSlotCount) }
 
 // Flow is the unit of fairness: the jobs of one class on behalf of one peer. Local jobs have the zero Peer.
 type Flow struct {
@@ -75,7 +80,7 @@ type Governor struct {
 
 // NewGovernor returns a governor. getDiskFill returns the used fraction of the quota and must not block.
 func NewGovernor(runtime sched.Runtime, options Options, getDiskFill func() float64) *Governor {
-	options.SlotCount = cmp.Or(options.SlotCount, defaultSlotCount)
+	options.SlotCount = options.GetSlotCount()
 	return &Governor{runtime: runtime, options: options, getDiskFill: getDiskFill}
 }
 
@@ -95,26 +100,32 @@ func (g *Governor) getWeight(class Class) float64 {
 
 // Run runs work, which reads or writes about bytes, once it is admitted. It returns false, without running work,
 // if flow belongs to a peer that has too many jobs waiting, or if the job was not admitted within timeout.
-func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func()) bool {
+func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func(*Yielder)) bool {
+	yielder := &Yielder{governor: g}
 	if g.options.Unthrottled {
-		work()
+		work(yielder)
 		return true
 	}
 	queued := g.enqueue(flow, max(bytes, minJobBytes))
 	if queued == nil || !queued.admitted.Wait(timeout) && g.cancel(queued) {
 		return false
 	}
-	work()
+	startedAt := g.runtime.Now()
+	work(yielder)
+	runTime := g.runtime.Now().Sub(startedAt)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if yielder.hasYielded {
+		g.budget.observeJob(bytes, runTime, yielder.lostTime)
+	}
 	g.runningCount--
 	g.dispatch()
 	return true
 }
 
-// Pace blocks until the budget allows a local job of class to move bytes. The job takes no slot.
+// Pace blocks until the budget allows a local job of class to move bytes. The job does not keep its slot.
 func (g *Governor) Pace(class Class, bytes int) {
-	g.Run(Flow{Class: class}, bytes, sched.Forever, func() {})
+	g.Run(Flow{Class: class}, bytes, sched.Forever, func(*Yielder) {})
 }
 
 func (g *Governor) enqueue(flow Flow, bytes int) *job {
@@ -186,5 +197,5 @@ func (g *Governor) armTimer(delay time.Duration) {
 func (g *Governor) ObserveRead(source ReadSource, now sched.Instant, latency time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.budget.observe(source, now, latency)
+	g.budget.observeRead(source, now, latency)
 }

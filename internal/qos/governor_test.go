@@ -23,7 +23,7 @@ func newTestGovernor(t *testing.T, diskFill float64) *testGovernor {
 	scheduler := simsched.New(1)
 	t.Cleanup(scheduler.Close)
 	process := scheduler.NewProcess("node")
-	return &testGovernor{NewGovernor(process, Options{}, func() float64 { return diskFill }), scheduler, process, map[Flow]int{}, map[Flow]int{}}
+	return &testGovernor{NewGovernor(process, Options{SlotCount: 2}, func() float64 { return diskFill }), scheduler, process, map[Flow]int{}, map[Flow]int{}}
 }
 
 // saturate submits jobs of 10 ms from taskCount tasks without end.
@@ -31,7 +31,7 @@ func (g *testGovernor) saturate(flow Flow, taskCount int) {
 	for range taskCount {
 		g.process.Go(func() {
 			for {
-				if g.Run(flow, testJobBytes, sched.Forever, func() { sched.Sleep(g.process, 10*time.Millisecond) }) {
+				if g.Run(flow, testJobBytes, sched.Forever, func(*Yielder) { sched.Sleep(g.process, 10*time.Millisecond) }) {
 					g.doneCounts[flow]++
 				} else {
 					g.refusedCounts[flow]++
@@ -83,7 +83,7 @@ func TestBudgetFollowsReadLatency(t *testing.T) {
 		g.scheduler.RunFor(time.Second)
 		return g.doneCounts[flow] - before
 	}
-	if idle, slow, recovered := countJobs(time.Millisecond, 0), countJobs(time.Second, 4*time.Second), countJobs(time.Millisecond, 10*time.Second); idle < 190 || slow > 20 || slow == 0 || recovered < 190 {
+	if idle, slow, recovered := countJobs(time.Millisecond, time.Second), countJobs(time.Second, 4*time.Second), countJobs(time.Millisecond, 10*time.Second); idle < 190 || slow > 20 || slow == 0 || recovered < 190 {
 		t.Errorf("jobs per second: %d with fast reads, %d with slow reads, %d afterwards; expected 200, a few and 200", idle, slow, recovered)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
-	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/store"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -81,14 +80,19 @@ func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Me
 }
 
 // ReadRecord implements api.Node.
-func (s *Service) ReadRecord(key record.Key) ([]byte, error) {
+func (s *Service) ReadRecord(key record.Key) ([]byte, error) { return s.readRecord(key, false) }
+
+// ReadForCheck is ReadRecord for a check of copies, whose own latency must not slow the proofs that it waits for.
+func (s *Service) ReadForCheck(key record.Key) ([]byte, error) { return s.readRecord(key, true) }
+
+func (s *Service) readRecord(key record.Key, isBackground bool) ([]byte, error) {
 	if data, found := s.cache.get(key); found {
 		return data, nil
 	}
 	startedAt := s.Runtime.Now()
 	for attemptIndex := 0; ; attemptIndex++ {
 		standing := s.Membership.GetStanding()
-		read := readAttempt{service: s, view: standing.View, key: key, deadline: getAttemptDeadline(startedAt, attemptIndex, 0)}
+		read := readAttempt{service: s, view: standing.View, key: key, isBackground: isBackground, attempt: attempt{deadline: s.getAttemptDeadline(startedAt, 0)}}
 		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askLastResorts() {
 			s.cache.add(key, read.data)
 			return read.data, nil
@@ -106,11 +110,12 @@ func (s *Service) ReadRecord(key record.Key) ([]byte, error) {
 // readAttempt is one search for a record in one view. Its ask methods return true once data is set.
 type readAttempt struct {
 	attempt
-	service  *Service
-	view     *membership.View
-	key      record.Key
-	deadline sched.Instant
-	fanout   *rpc.Fanout
+	service *Service
+	view    *membership.View
+	key     record.Key
+	fanout  *rpc.Fanout
+	// isBackground keeps the attempt's latency from the governor.
+	isBackground bool
 
 	data []byte
 	// isListed reports that some member has or wants the record, which rules out "not found".
@@ -176,7 +181,7 @@ func (r *readAttempt) askGroup() bool {
 		case !ok:
 			hedgeDelay *= 2
 		case r.accept(reply):
-			if now := s.Runtime.Now(); len(r.data) <= smallRecordSize {
+			if now := s.Runtime.Now(); len(r.data) <= smallRecordSize && !r.isBackground {
 				s.hedgeDelay.add(reply.Elapsed)
 				s.Governor.ObserveRead(qos.SourceNetwork, now, now.Sub(startedAt))
 			}
@@ -251,7 +256,7 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 	switch _, isSameGroup := standing.MatchGroup(keys, request.Group); {
 	case !isSameGroup || latest.View != standing.View:
 		return wire.StatusViewMismatch.NewReply()
-	case !standing.MayVoteAbsent(now, keys) || !latest.MayVoteAbsent(s.Runtime.Now(), keys) || s.Store.GetStats().Failure != nil:
+	case !standing.MayVoteAbsent(now, keys) || !latest.MayVoteAbsent(s.Runtime.Now(), keys) || s.Store.GetFailure() != nil:
 		return wire.StatusNotHeld.NewReply()
 	}
 	return wire.StatusAbsent.NewReply()

@@ -74,7 +74,7 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	if !request.Range.IsValid() || request.PartCount < 0 || request.PartCount > splitCount {
 		return wire.StatusMalformed.NewReply()
 	}
-	if s.Store.GetStats().Failure != nil {
+	if s.Store.GetFailure() != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
 	standing := s.Membership.GetStanding()
@@ -82,7 +82,9 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	_, isSameGroup := standing.MatchGroup(request.Range, request.Group)
 	reply.Agrees, reply.EvictedCount = isSameGroup, s.Membership.CountUnsettledEvictions(request.Range)
 	if !s.hasWanted(request.Range) {
-		reply.Complete, reply.Established = standing.MayVoteAbsent(s.Runtime.Now(), request.Range), standing.Established.Covers(request.Range)
+		// Without a lease, the node may not know yet that its disk was rolled back.
+		now := s.Runtime.Now()
+		reply.Complete, reply.Established = standing.MayVoteAbsent(now, request.Range), standing.HasLease(now) && standing.Established.Covers(request.Range)
 	}
 	reply.Parts = s.summarize(request.Range, request.PartCount)
 	return wire.Encode(wire.StatusOK, &reply)
@@ -110,8 +112,8 @@ func (s *Service) HandleFetch(sender *identity.Member, class transport.Class, re
 		return wire.StatusMalformed.NewReply()
 	}
 	batch := wire.StatusOK.NewReply()
-	if !s.Governor.Run(qos.Flow{Class: toJobClass(class), Peer: sender.Position()}, int(request.Bytes), transferTimeout/2, func() {
-		buffer, yielder := pool.Get(int(request.Bytes)), qos.Yielder{Runtime: s.Runtime}
+	if !s.Governor.Run(qos.Flow{Class: toJobClass(class), Peer: sender.Position()}, int(request.Bytes), transferTimeout/2, func(yielder *qos.Yielder) {
+		buffer := pool.Get(int(request.Bytes))
 		batch.Body, batch.Release = buffer[:0], func() { pool.Put(buffer) }
 		s.Store.ReadBatch(request.Keys, func(_ int, data []byte) {
 			yielder.AddBytes(len(data))
@@ -132,6 +134,6 @@ func (s *Service) HandlePush(batch transport.Message) transport.Message {
 	if !s.Membership.GetStanding().Retained.Covers(record.Span(records[0].Key, records[len(records)-1].Key)) {
 		return wire.StatusViewMismatch.NewReply()
 	}
-	s.Governor.Pace(qos.ClassHandoff, len(batch.Body))
+	s.Governor.Pace(qos.ClassHandoff, qos.ReceiveCost*len(batch.Body))
 	return s.storeRecords(quota.PriorityRepair, records).NewReply()
 }

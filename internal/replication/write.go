@@ -26,9 +26,10 @@ const (
 	// requestTimeout bounds a read or write whose peers are slow but respond.
 	requestTimeout = 25 * time.Second
 	// retryTimeout bounds the retries of a read or write, which outlast view changes and short catch-ups.
-	retryTimeout    = 5 * time.Second
-	firstRetryDelay = 5 * time.Millisecond
-	maxRetryDelay   = 500 * time.Millisecond
+	retryTimeout        = 5 * time.Second
+	firstAttemptTimeout = 4 * time.Second
+	firstRetryDelay     = 5 * time.Millisecond
+	maxRetryDelay       = 500 * time.Millisecond
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
 	// maxForwardCount bounds the forwarded attempts of one write.
@@ -48,6 +49,7 @@ const (
 type attempt struct {
 	group    placement.Group
 	statuses [placement.GroupSize]wire.Status // parallel to group; zero without a reply
+	deadline sched.Instant
 	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.
 	tableSync sched.Signal
 }
@@ -83,11 +85,11 @@ func (a *attempt) describe(expected wire.Status) string {
 	return strings.Join(parts, "; ")
 }
 
-// getAttemptDeadline ends the first attempt early enough for a retry, because its requests may have been lost
-// on connections that work again. A large write is not repeated while it may still be in transfer.
-func getAttemptDeadline(startedAt sched.Instant, attemptIndex, size int) sched.Instant {
-	if attemptIndex == 0 && size <= smallRecordSize {
-		return startedAt.Add(retryTimeout * 4 / 5)
+// getAttemptDeadline ends an attempt early enough for a retry, because its requests may have been lost on connections
+// that work again. Each attempt gets longer, and a large write is not repeated while it may still be in transfer.
+func (s *Service) getAttemptDeadline(startedAt sched.Instant, size int) sched.Instant {
+	if now := s.Runtime.Now(); size <= smallRecordSize {
+		return min(now.Add(firstAttemptTimeout+now.Sub(startedAt)), startedAt.Add(requestTimeout))
 	}
 	return startedAt.Add(requestTimeout)
 }
@@ -95,7 +97,11 @@ func getAttemptDeadline(startedAt sched.Instant, attemptIndex, size int) sched.I
 // waitToRetry returns false if the request that started at startedAt must give up after its failed attempt.
 func (s *Service) waitToRetry(failed *attempt, startedAt sched.Instant, attemptIndex int) bool {
 	delay := min(firstRetryDelay<<min(attemptIndex, 10), maxRetryDelay)
-	if s.Runtime.Now().Sub(startedAt)+delay > retryTimeout {
+	now, timeout := s.Runtime.Now(), retryTimeout
+	if now >= failed.deadline {
+		timeout = requestTimeout
+	}
+	if now.Sub(startedAt)+delay > timeout {
 		return false
 	}
 	if failed.tableSync != nil && attemptIndex == 0 {
@@ -118,7 +124,8 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		current := &attempt{group: view.Ring.FindGroup(item.Key)}
 		header := wire.Write{Key: item.Key, Group: current.group.ComputeID()}
 		if len(receipts) < placement.WriteQuorum {
-			receipts = s.collectReceipts(view, current, header, item.Data, getAttemptDeadline(startedAt, attemptIndex, len(item.Data)))
+			current.deadline = s.getAttemptDeadline(startedAt, len(item.Data))
+			receipts = s.collectReceipts(view, current, header, item.Data)
 		}
 		if len(receipts) >= placement.WriteQuorum {
 			result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
@@ -139,7 +146,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 }
 
 // collectReceipts sends data to the whole group, and returns on a quorum of receipts or once none can be expected.
-func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte, deadline sched.Instant) []wire.Receipt {
+func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte) []wire.Receipt {
 	request := wire.Encode(wire.MethodWrite, &header)
 	request.Body = data
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
@@ -150,10 +157,10 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	s.copyToJoiners(view, current.group, header.Key, data)
 	receipts := make([]wire.Receipt, 0, placement.WriteQuorum)
 	for len(receipts) < placement.WriteQuorum {
-		reply, ok := fanout.ReceiveUnlessStalled(deadline.Sub(s.Runtime.Now()))
+		reply, ok := fanout.ReceiveUnlessStalled(current.deadline.Sub(s.Runtime.Now()))
 		if !ok && current.tableSync == nil {
 			// A member may only look stalled, and a retry in the same view would queue the same bytes behind these.
-			reply, ok = fanout.Receive(min(time.Second, deadline.Sub(s.Runtime.Now())))
+			reply, ok = fanout.Receive(min(time.Second, current.deadline.Sub(s.Runtime.Now())))
 		}
 		if !ok {
 			break
@@ -269,7 +276,7 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 		return wire.StatusViewMismatch.NewReply()
 	case header.Mode == wire.WriteForward && isSameGroup:
 		header.Mode = wire.WriteSigned
-		receipts := s.collectReceipts(standing.View, &attempt{group: group}, *header, data, s.Runtime.Now().Add(requestTimeout))
+		receipts := s.collectReceipts(standing.View, &attempt{group: group, deadline: s.Runtime.Now().Add(requestTimeout)}, *header, data)
 		return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
 	case header.Mode == wire.WriteForward:
 		return wire.StatusViewMismatch.NewReply()

@@ -102,7 +102,7 @@ func (s *simulation) drawTuning() {
 	s.tuning.Replication.CacheBytes = drawOne(s, 0, -1, -1, -1)
 	s.tuning.Replication.WritePath = drawOne(s, "", "", "", "", replication.WritePathForward)
 	s.tuning.Prune.BatchCount = drawOne(s, 0, 0, 2)
-	s.tuning.Prune.ChallengeSix = s.drawChance(0.1)
+	s.tuning.Prune.ChallengeAll = s.drawChance(0.1)
 }
 
 // drawPositionNear returns a position that shares between 2 and 255 leading bits with center.
