@@ -24,7 +24,7 @@ const (
 // scanEntries yields the stored entries in keys.
 func (s *Service) scanEntries(keys record.Range) iter.Seq[record.Entry] {
 	return func(yield func(record.Entry) bool) {
-		var page []record.Entry
+		page := make([]record.Entry, 0, scanPageSize)
 		for ok := true; ok; keys, ok = keys.After(page[len(page)-1].Key) {
 			page = s.Store.AppendEntries(page[:0], keys, scanPageSize)
 			for _, entry := range page {
