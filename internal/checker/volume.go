@@ -11,7 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const volumeBytes = 512 << 20
+const (
+	volumeBytes = 512 << 20
+	// maxFillAttempts allows for a node that frees blocks while its volume is being filled.
+	maxFillAttempts = 10
+)
 
 // Linux ioctl requests on a mounted filesystem, and the argument of the last.
 const (
@@ -152,11 +156,13 @@ func (v *volume) fillSpace(ctx context.Context) error {
 		return err
 	}
 	defer root.Close()
-	// On ext4, an allocation that fails for lack of space keeps the blocks that it got.
-	_, fillErr := runCommand(ctx, "fallocate", "--length", fmt.Sprint(volumeBytes), v.getBallastPath())
 	var usage unix.Statfs_t
-	if err := unix.Statfs(v.mountPoint, &usage); err != nil || usage.Bavail > 16 {
-		return errors.Join(fmt.Errorf("fill %s: %d blocks are still free", v.mountPoint, usage.Bavail), err, fillErr)
+	for range maxFillAttempts {
+		// On ext4, an allocation that fails for lack of space keeps the blocks that it got.
+		_, err = runCommand(ctx, "fallocate", "--length", fmt.Sprint(volumeBytes), v.getBallastPath())
+		if err := unix.Statfs(v.mountPoint, &usage); err != nil || usage.Bavail <= 16 {
+			return err
+		}
 	}
-	return nil
+	return errors.Join(fmt.Errorf("fill %s: %d blocks are still free after %d attempts", v.mountPoint, usage.Bavail, maxFillAttempts), err)
 }
