@@ -46,6 +46,8 @@ Seeds change with the code and the scenarios, so the table names the scenario.
 | 13 | **P7.** An absent vote on a saved record | A source was wiped between its summary and its key list, and its empty list counted as covered | A member of the group must show as many records as it summarized |
 | 14 | No lease after 5 of 12 left and the rest lost power | No disk had the departures yet, so the leavers counted as silent panel members | Peers save their table before they answer a leaver's last message |
 | 15 | One member that claims to have signed an eviction stopped a join for good | Each claim made the node raise its incarnation, which restarts a join. A first fix, one raise per lease duration, helped only shorter joins | A joining node that gets its lease ignores the claim |
+| 16 | Malformed gossip split the views for good, and pruning stopped | An absent reach re-encoded as an empty list kept its signature and its digest, but made an active member eligible for no key | Active members ignore the field |
+| 17 | **P3.** "Not found" for a record that a minority wrote in its last leased seconds | A newcomer took keys over on that side only and gave the fifth receipt. The other side had 3 complete members of the old group, none with the record, and completed from them after the evictions | The ping of bug 12 also precedes each step of a take-over |
 
 No seed has violated P1, P4 or P5.
 
@@ -58,11 +60,12 @@ No seed has violated P1, P4 or P5.
 | A leaver's disk had a record, or the bytes of a deleted one, after its exit | A write or a rewrite was probably in progress. The node gave no receipt and is gone, so its disk is not checked. |
 | A canceled leave never finished | That is the documented behaviour below 7 active members. The scenario repeats the request. |
 | 3 members gone for good and no group quorum: no absent votes | That is the fix of bug 2. The scenario revokes them when the alarm asks for it. |
+| A write was refused just after a full filesystem got space | A save of the member table was still using the reserve, for a few milliseconds. The scenario waits a second. |
 | Every peer that a node knew left while it was cut off | It cannot find the network. The scenario restarts it with new bootstrap peers. |
 
 Two failures were defects of the simulator: the replaying double returned a genuine proof when a challenge was retried with the same nonce,
 and damage to the live copy of a record was hidden by a discarded duplicate whose tombstone was not synced yet.
 
-Bug 12 is narrowed, not closed. A partition that starts between a newcomer's ping and its announcement still gives the two sides different panels.
+Bugs 12 and 17 are narrowed, not closed. A partition that starts between a newcomer's ping and its announcement still gives the two sides different groups and panels.
 In a large network the panel is a sample, so about a tenth of the newcomers on one half of an even split would pass the ping; that figure is computed, not simulated.
-Evicting by the panel that the member had when it fell silent would close both.
+Evicting by the panel that the member had when it fell silent would close bug 12.

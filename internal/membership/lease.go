@@ -67,8 +67,9 @@ func (s *Service) syncWithAnyMember() {
 	}
 }
 
-// IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not become active otherwise:
-// it would enter the panels on its side of a partition only, and help to evict members whose own panels still grant them leases.
+// IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not take over keys or become active
+// otherwise. It would enter the groups and panels on its side of a partition only, and give receipts that the other side's catch-ups
+// cannot see, or help to evict members whose own panels still grant them leases.
 func (s *Service) IsPanelReachable() bool {
 	panel, replyCount := s.GetStanding().findPanel(s.position, 1), 0
 	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)

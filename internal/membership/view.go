@@ -45,7 +45,10 @@ func newView(self *identity.Member, members []*identity.Member) *View {
 		case identity.StateJoining:
 			view.JoiningCount++
 		}
-		if member.State == identity.StateActive || len(member.Reach) > 0 {
+		// A peer can re-encode an absent reach as an empty list without breaking the signature, so the length decides, not nil.
+		if member.State == identity.StateActive {
+			holders = append(holders, placement.Holder{Position: member.Position()})
+		} else if len(member.Reach) > 0 {
 			holders = append(holders, placement.Holder{Position: member.Position(), Reach: member.Reach})
 		}
 	}

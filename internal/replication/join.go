@@ -125,7 +125,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 		})
 	}
 	isStepDue := len(j.running) == 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
-	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount {
+	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount && s.Membership.IsPanelReachable() {
 		j.publishedAtBytes = s.fetchedBytes.Load()
 		s.Membership.ChangeState(self, identity.StateJoining, j.copied)
 	}

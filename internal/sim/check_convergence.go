@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
@@ -33,13 +34,14 @@ func (s *simulation) checkConvergence() {
 	s.fail(CheckConvergence, "%v after the last fault, %s", timeout, s.describeDivergence())
 }
 
-// restartOrphans gives current bootstrap peers to each node that knows only members that are gone for good, as its operator would have to.
+// restartOrphans gives a working bootstrap peer to each node that knows none of the voting members, as its operator would have to.
 func (s *simulation) restartOrphans() {
+	voting := s.selectMembers((*member).isVoting)
 	for _, m := range s.selectMembers((*member).isServing) {
-		if !slices.ContainsFunc(m.run.node.ListMembers(), func(known api.Member) bool {
-			peer := s.membersByPosition[known.Position]
-			return peer != m && !peer.isRetired
+		if len(voting) > 0 && !slices.ContainsFunc(m.run.node.ListMembers(), func(known api.Member) bool {
+			return slices.Contains(voting, s.membersByPosition[known.Position])
 		}) {
+			m.extraBootstrap = []transport.Peer{voting[0].getPeer()}
 			s.counts["restarted orphans"]++
 			s.stopNode(m, false)
 			s.startNode(m)

@@ -276,6 +276,7 @@ func (s *simulation) joinAmongFullDisks() {
 		for _, fs := range filesystems {
 			fs.SetLimit(math.MaxInt64)
 		}
+		s.sleep(time.Second) // A node refuses records until a save that is using its reserve has finished.
 	})
 }
 

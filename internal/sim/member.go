@@ -24,6 +24,8 @@ type member struct {
 	address       string
 	capacityBytes int64
 	disk          *disk
+	// extraBootstrap is configured in addition to three random members.
+	extraBootstrap []transport.Peer
 	// run is nil while the node is stopped.
 	run *nodeRun
 	// double, if set, answers requests in place of the node, whose handler it may call.
@@ -69,6 +71,8 @@ func (m *member) isServing() bool {
 	return m.run != nil && m.run.node != nil && !m.run.process.IsPaused()
 }
 
+func (m *member) isVoting() bool { return m.isServing() && m.run.node.GetStatus().Voting }
+
 // isStaying reports whether the member must be active once faults have stopped.
 func (m *member) isStaying() bool { return !m.isLeaving && !m.isRetired }
 
@@ -111,7 +115,7 @@ func (s *simulation) startNode(m *member) {
 	s.attachDisk(m)
 	config := node.Config{
 		Network: s.networkFile, Key: m.key, Certificate: m.certificate, Addresses: []string{m.address},
-		CapacityBytes: m.capacityBytes, Logger: s.newLogger(m), Tuning: s.tuning,
+		CapacityBytes: m.capacityBytes, Logger: s.newLogger(m), Tuning: s.tuning, Bootstrap: slices.Clone(m.extraBootstrap),
 	}
 	for _, peer := range s.drawAdjacent(s.selectMembers((*member).isStaying), 3) {
 		if peer != m {
