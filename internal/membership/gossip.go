@@ -20,6 +20,7 @@ const (
 	gossipInterval = 20 * time.Millisecond
 	// gossipPageSize keeps typical records far below the header limit, and the largest possible ones below it too.
 	gossipPageSize = 192
+	dialInterval   = 8 * time.Millisecond
 	controlTimeout = 5 * time.Second
 )
 
@@ -63,9 +64,18 @@ func (s *Service) push(targets, members []*identity.Member) {
 		request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: copyMembers(page)})
 		for _, target := range targets {
 			if target.Position() != s.position {
+				s.spaceDials(target)
 				s.client.Send(target, transport.ClassControl, request, controlTimeout, func(rpc.Reply) {})
 			}
 		}
+	}
+}
+
+// spaceDials waits briefly if a request to peer needs a handshake. A starting node dials about 35 members,
+// and doing so at once takes every core for long enough to delay reads.
+func (s *Service) spaceDials(peer *identity.Member) {
+	if !s.client.IsConnected(peer) {
+		sched.Sleep(s.runtime, dialInterval)
 	}
 }
 

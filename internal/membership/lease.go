@@ -128,6 +128,7 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
 	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed()})
 	for _, member := range silent {
+		s.spaceDials(member)
 		fanout.Send(member, request)
 	}
 	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())

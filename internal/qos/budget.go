@@ -9,14 +9,14 @@ import (
 
 const (
 	// startBytesPerSecond is the rate at which background work begins on a node that serves reads.
-	startBytesPerSecond = 128 << 20
+	startBytesPerSecond = 256 << 20
 	// minBytesPerSecond is guaranteed to background work however slow reads are.
 	minBytesPerSecond = 2 << 20
 	// foregroundTimeout is how long after its last read a node stops limiting background work.
 	foregroundTimeout = 5 * time.Second
 
 	// contendedBytesPerSecond is the rate of jobs that lose all their time. It is guaranteed however busy the processors are.
-	contendedBytesPerSecond = 24 << 20
+	contendedBytesPerSecond = 30 << 20
 	// Contention starts at startContention with each burst of background work, and is smoothed over contentionWindowBytes.
 	startContention       = 0.15
 	contentionWindowBytes = 64 << 20
@@ -83,11 +83,15 @@ func (b *budget) observeJob(bytes int, runTime, lostTime time.Duration) {
 	b.contention += weight * (lostTime.Seconds()/max(runTime, time.Microsecond).Seconds() - b.contention)
 }
 
-func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.Duration) {
+func (b *budget) noteRead(now sched.Instant) {
 	if !b.isServingReads(now) {
 		b.latencyBytesPerSecond, b.intervalStart = startBytesPerSecond, now
 	}
 	b.lastReadAt = now
+}
+
+func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.Duration) {
+	b.noteRead(now)
 	idleLatency := &b.idleLatency[source]
 	if *idleLatency == 0 {
 		*idleLatency = latency

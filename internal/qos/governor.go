@@ -81,7 +81,9 @@ type Governor struct {
 // NewGovernor returns a governor. getDiskFill returns the used fraction of the quota and must not block.
 func NewGovernor(runtime sched.Runtime, options Options, getDiskFill func() float64) *Governor {
 	options.SlotCount = options.GetSlotCount()
-	return &Governor{runtime: runtime, options: options, getDiskFill: getDiskFill}
+	governor := &Governor{runtime: runtime, options: options, getDiskFill: getDiskFill}
+	governor.budget.noteRead(runtime.Now()) // A newcomer gets no reads yet, but the nodes that it copies from do.
+	return governor
 }
 
 // getWeight gives audits a share that grows with disk pressure, because only they free space.
