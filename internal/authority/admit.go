@@ -18,6 +18,9 @@ type Applicant struct {
 	Position *placement.Position
 }
 
+// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
+const pendingCertificateCount = 1000
+
 // Admit returns one certificate per applicant, or an error and no new certificate. A key that is already admitted gets
 // its existing certificate. members, which may be nil, is a node's member table: members that it shows
 // as leaving or departed do not count for balance.
@@ -25,8 +28,10 @@ func (a *Authority) Admit(applicants []Applicant, members []api.Member) ([]ident
 	// countsForBalance has an entry for every position in use.
 	countsForBalance := map[placement.Position]bool{}
 	issued := map[identity.PublicKey]identity.Certificate{}
-	for _, certificate := range a.ledger.Certificates {
-		countsForBalance[certificate.Position], issued[certificate.PublicKey] = true, certificate
+	for index, certificate := range a.ledger.Certificates {
+		// A table lacks both the nodes that have not started yet and those that departed long ago.
+		isRecent := members == nil || index >= len(a.ledger.Certificates)-pendingCertificateCount
+		countsForBalance[certificate.Position], issued[certificate.PublicKey] = isRecent, certificate
 	}
 	for _, member := range members {
 		if certificate, ok := issued[member.PublicKey]; !ok || certificate.Position != member.Position {

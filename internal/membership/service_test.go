@@ -222,3 +222,20 @@ func TestLapsedLeaseDiscardsReconciliation(t *testing.T) {
 		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(0), standing.CatchingUp)
 	}
 }
+
+func TestNewcomerAdoptsEvictionWhoseVotesNoLongerVerify(t *testing.T) {
+	n := startTestNetwork(t, 24)
+	n.processes[0].Crash()
+	// The signer stands for a panel that has been replaced since. The members at 1 to 4 have never heard of the eviction.
+	evicted := n.file.Founders[0]
+	evicted.Evictions = []identity.EvictionVote{{Signer: placement.Position{1}}}
+	for _, service := range n.services[5:] {
+		service.storeMembers([]*identity.Member{&evicted}, originPulled)
+	}
+	n.scheduler.RunFor(8 * time.Second) // Less than the departure timeout, so that no fresh eviction is possible.
+	for index := 1; index < 5; index++ {
+		if actual := n.getState(index, 0); actual != identity.StateDeparted {
+			t.Errorf("member %d has the evicted founder as %s, expected departed", index, actual)
+		}
+	}
+}

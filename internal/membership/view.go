@@ -89,6 +89,9 @@ func searchMembers(members []*identity.Member, position placement.Position) (int
 	})
 }
 
+// Accepts reports whether the local node takes new copies of keys. A node that has departed prunes nothing, so it takes none.
+func (v *View) Accepts(keys record.Range) bool { return v.Self.IsPresent() && v.Retained.Covers(keys) }
+
 // GetMember returns the present member at position, or nil.
 func (v *View) GetMember(position placement.Position) *identity.Member {
 	if index, found := searchMembers(v.members, position); found {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -23,6 +24,8 @@ const (
 	minStepBytes = 16 << 20
 	// concurrentPieceCount overlaps the comparisons of one piece with the transfer of another.
 	concurrentPieceCount = 2
+	// maxPruneWait bounds the wait for the surplus of one piece, which members that are down can block.
+	maxPruneWait = 15 * time.Minute
 )
 
 type pieceResult struct {
@@ -42,6 +45,8 @@ type join struct {
 	// copied has the keys that the node has fetched; it is a superset of the published reach.
 	copied  record.RangeSet
 	running []record.Range
+	// unprunedCount is the number of large pieces whose surplus still exists. They count towards concurrentPieceCount.
+	unprunedCount atomic.Int32
 	// failed has the pieces to skip until retryAt.
 	failed       record.RangeSet
 	retryAt      sched.Instant
@@ -112,22 +117,57 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	case now >= j.waitUntil:
 		missing = standing.Retained.Subtract(j.copied)
 	}
-	for len(j.running) < concurrentPieceCount {
+	for len(j.running)+int(j.unprunedCount.Load()) < concurrentPieceCount {
 		available := missing.Subtract(j.failed.Add(j.running...))
 		if len(available) == 0 {
 			break
 		}
 		piece := j.choosePiece(standing, available)
 		j.running = append(j.running, piece.Range)
-		s.Runtime.Go(func() {
-			j.results.Push(pieceResult{assigned: piece.Range, copied: s.copyPiece(standing, piece)})
-			j.changed.Notify()
-		})
+		s.Runtime.Go(func() { j.runPiece(standing, piece) })
 	}
-	isStepDue := len(j.running) == 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
+	isStepDue := len(j.running) == 0 || j.unprunedCount.Load() > 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
 	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount && s.Membership.IsPanelReachable() {
 		j.publishedAtBytes = s.fetchedBytes.Load()
 		s.Membership.ChangeState(self, identity.StateJoining, j.copied)
+	}
+}
+
+// runPiece copies a prefix of piece. After a large one it holds back further pieces until the displaced member has pruned it:
+// a node that returns with its disk fetches little, and would otherwise release surplus far faster than hard disks can prove it.
+func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
+	s := j.service
+	result := pieceResult{assigned: piece.Range, copied: s.copyPiece(standing, piece)}
+	var storedBytes int64
+	for _, piece.Range = range result.copied {
+		_, storedBytes = s.Store.CountRange(piece.Range)
+	}
+	isLarge := storedBytes > s.getStepBytes()/16
+	if isLarge {
+		j.unprunedCount.Add(1)
+	}
+	j.results.Push(result)
+	j.changed.Notify()
+	if isLarge {
+		s.waitUntilPruned(piece, storedBytes/8)
+		j.unprunedCount.Add(-1)
+		j.changed.Notify()
+	}
+}
+
+func (s *Service) getStepBytes() int64 { return cmp.Or(s.Options.StepBytes, defaultStepBytes) }
+
+// waitUntilPruned returns once this node has taken piece over and the member that it displaced has at most remainingBytes of it.
+func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) {
+	deadline := s.Runtime.Now().Add(s.Network.Scale(maxPruneWait))
+	for delay := firstSyncRetryDelay; s.Runtime.Now() < deadline; delay = min(2*delay, s.getMaxRetryDelay()) {
+		sched.Sleep(s.Runtime, delay)
+		standing := s.Membership.GetStanding()
+		displaced := slices.DeleteFunc(slices.Clone(piece.Group), standing.Ring.FindGroup(piece.Range.First).Contains)
+		if standing.Self.GetState() != identity.StateJoining ||
+			standing.Self.Reach.Covers(piece.Range) && s.measurePiece(standing, placement.Cell{Range: piece.Range, Group: displaced}) <= remainingBytes {
+			return
+		}
 	}
 }
 
@@ -170,7 +210,7 @@ func (j *join) choosePiece(standing *membership.Standing, available record.Range
 // copyPiece fetches a prefix of piece that has at most a step's share of records, and returns it. It returns nil on failure.
 func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) record.RangeSet {
 	const maxPartCount = 1024
-	partCount := s.measurePiece(standing, piece)/max(cmp.Or(s.Options.StepBytes, defaultStepBytes)/concurrentPieceCount, 1) + 1
+	partCount := s.measurePiece(standing, piece)/max(s.getStepBytes()/concurrentPieceCount, 1) + 1
 	piece.Range.Last = piece.Range.Interpolate(1, int(min(partCount, maxPartCount)))
 	s.mutex.Lock()
 	for _, position := range piece.Group {

@@ -131,7 +131,7 @@ func (s *Service) HandlePush(batch transport.Message) transport.Message {
 	if err != nil || len(records) == 0 {
 		return wire.StatusMalformed.NewReply()
 	}
-	if !s.Membership.GetStanding().Retained.Covers(record.Span(records[0].Key, records[len(records)-1].Key)) {
+	if !s.Membership.GetStanding().Accepts(record.Span(records[0].Key, records[len(records)-1].Key)) {
 		return wire.StatusViewMismatch.NewReply()
 	}
 	s.Governor.Pace(qos.ClassHandoff, qos.ReceiveCost*len(batch.Body))

@@ -272,7 +272,7 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 	}
 	group, isSameGroup := standing.MatchGroup(record.Span(header.Key), header.Group)
 	switch {
-	case !standing.Retained.Contains(header.Key):
+	case !standing.Accepts(record.Span(header.Key)):
 		return wire.StatusViewMismatch.NewReply()
 	case header.Mode == wire.WriteForward && isSameGroup:
 		header.Mode = wire.WriteSigned
