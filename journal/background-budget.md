@@ -13,7 +13,7 @@ Identical runs differed by about 15% in time and 3 ms in p99, so small differenc
 | Disk, 2.5 GB/s | 3.27 GB written once | 1.27 s |
 | CPU, 32 cores | 28 GB hashed at 1.48 GB/s, 3.27 GB of TLS at 0.85 GB/s | 0.70 s |
 
-The real cost is higher: an unthrottled wave takes 80 CPU-seconds, which is 2.5 s on 32 cores. About a quarter of it is the foreground load, which the roofline counts as free.
+The real cost is higher: an unthrottled wave takes 80 CPU-seconds, which is 2.5 s on 32 cores. About a fifth of it is the foreground load, which the roofline counts as free.
 An old node's profile: SHA-256 27 to 30%, system calls 24% (sockets, page cache, fsync), memmove 6 to 11%, CRC 5%.
 
 ## First run
@@ -27,7 +27,7 @@ An old node's profile: SHA-256 27 to 30%, system calls 24% (sockets, page cache,
 | Newcomers copy cells in a shared order, and the pruner waits up to 2 s for a pending take-over (`take-over.md`) | Failed audits 262 to 28; bytes proved 27.7 to 21.1 GB. No gain in time: the budget hid it. |
 | Challenge 6 members first (`audit-batches.md`) | Bytes proved 20.0 to 17.9 GB. Unthrottled 4.33 to 3.41 s, together with one slot instead of two. |
 | Gossip also goes to both ring neighbours | Removed a random tail of up to 7 s. Random forwarding missed about 2% of nodes per record, and they waited for a heartbeat. |
-| Pooled hand-off buffers, and 4 s of allocation between collections | A trace showed 7 collections in 3 s with mark phases up to 98 ms, and 2.5 s of goroutine time in assists. Unthrottled p99 34 to 19 and 23 ms. |
+| Pooled hand-off buffers, and 4 s of allocation between collections | A trace showed 7 collections in 3 s with mark phases up to 98 ms, and 2.5 s of goroutine time in assists. Unthrottled p99 went from 34 to 19 and 23 ms, but those runs also put all processes in one scheduling group. |
 | At least slots + 2 Go processors | With 2 processors and 2 slots, reads waited for Go's 10 ms preemption. 10.1 to 8.3 s at a similar p99. |
 | Compaction paced as repair while it holds unreclaimed space | Its median wait had been 440 ms, at the very end of the wave. Not measured apart. |
 | Dials of a starting node 8 ms apart, and a budget for newcomers that serve no reads yet | Slow reads in the first 750 ms fell from 153 to 270 down to 30 to 83. This is what made the runs valid. |
