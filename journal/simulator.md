@@ -51,6 +51,17 @@ Seeds change with the code and the scenarios, so the table names the scenario.
 
 No seed has violated P1, P4 or P5.
 
+## Campaigns
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| Four earlier commits | About 70,000 in all, each stopped for a fix | Bugs 5 to 14 |
+| 9862062 | 1 to 100,000 | 9 failed: bug 15 (3 seeds), bug 16 (2), bug 17 (1), and 3 cases of the next section (isolated nodes twice, a refused write once). Each passes at that commit with the fixes applied, although a fix also changes the schedule. 10 "not found" answers were outside the threat model. |
+| ecb288b, with all fixes | 13,000 from 100,001 on | None failed |
+
+The 100,000 seeds took 26 minutes and 4.9 CPU-hours in 16 low-priority processes. They checked 3.1 million acknowledged writes, 5.0 million reads,
+23 million proofs and 4.7 million deletions in 39 days of virtual time. `go test ./internal/sim` takes 53 s on 2 cores of the same busy machine.
+
 ## Failures that were not fixed in the product
 
 | Failure | Decision |
