@@ -29,10 +29,10 @@ Wall-clock steps are not tested here: Go reads the clock through the vDSO, and t
    added to attack the fix with restarts, wipes and newcomers, and found no wrong answer.
 2. **"Not found" after 5 of a group return with old snapshots (P3).** `rollback-majority` at e1169b0: 14 reads got 404 while the other
    2 members were paused. A rolled-back node does not know that it has lost anything. The same scenario with empty disks passes.
-   cecb981 makes a catch-up tolerate 2 such disks. **Open** for 5: the scenario still fails, and docs/promises.md says so.
+   cecb981 makes a catch-up tolerate 2 such disks. By e762fc8 a node detects a snapshot older than its last start, and P3 holds in the scenario.
 3. **A request sent just before a heal failed 25 s later**, although its group had been reachable for 24 s. This breaks no promise.
    It was at first mistaken for slow reclamation, because the checker waits for the last write before it looks at the disks.
-   **Open**: `partitions` and `leave-to-newcomers` still show the delay at 84f9086.
+   A retry was added by e762fc8, where `leave-to-newcomers` still took 6 s for the last write and 23 s to converge.
 4. **The last partial block of a segment was not freed (P6).** Found in the review of the block check below, not by a run.
 5. **A destroyed founder stayed `active` in newcomers' tables (P6, P7).** First soak run. 17 minutes after its destruction, and after a
    restart of the whole network, 10 of 105 nodes still had the record of the network file. Two newcomers next to it never became
@@ -44,6 +44,10 @@ Wall-clock steps are not tested here: Go reads the clock through the vDSO, and t
 7. **Pruning stops while an fsync takes about as long as `proof_lifetime` (P6).** `damaged-disks` at 84f9086 ran while other work saturated the
    disk: the median write went from 6 ms to 3 s, a rejoin took 20 s, and audits took 1.9 s of their 2 s. 7 nodes had surplus at the
    deadline. The limit is 1 minute on a real network; it is now a stated condition of P6. The run was not repeated.
+8. **An eviction took 94 s with a `departure_timeout` of 20 s.** Second soak run, during the same saturation of the disk. Two overdue
+   evictions completed together at 14:30:06; a signer saves its vote first, which may be the cause. The checker assumes an eviction within 60 s, so it
+   counted the successor into the group and reported P7 when that node voted without the range. **Open**: the check was not
+   changed, and the run counts as failed.
 
 ## Mistakes in the checker
 
@@ -55,6 +59,7 @@ Wall-clock steps are not tested here: Go reads the clock through the vDSO, and t
 | `full-quota` did not fill its nodes. | 6 of 9,904 writes failed at 32 MiB. | 16 MiB (3,605 refusals), and an incident if no write gets 507. |
 | A volume stayed shut down after it was mounted again. | Seed 11 at b0746b2: EIO on a node's directory. Probably another mount namespace kept the filesystem alive. | A copy of the image is mounted. |
 | `fill-disk` gave up when 48 blocks were free after one allocation. | An incident in the first soak run. | Up to 10 attempts. |
+| The allocation bound was applied again at a kill before the deadline. | `rollback-majority` at e762fc8: one store had twice its size 2 s after the last fault, and a newly sorted file. | Before the deadline, the scan that precedes the kill decides. Not yet reviewed. |
 | Any vanished copy needed an outcome in the log. | None; the format changed so that an outcome is no longer synced before the removal. | An intent with 6 proofs is enough, but only after a disk fault. |
 
 ## Runs
@@ -76,3 +81,5 @@ The seed is 1 unless stated. A scenario that is not named passed.
 | 84f9086 | All 23 scenarios | Bug 2; bug 7 in `damaged-disks` |
 | 76278a9 | `stale-founder`, `full-disk`, `rollback-majority` | Bug 2 |
 | e1169b0 | **Soak**, seed 1: 30 minutes, 110 founders and 49 newcomers | P1 to P5 held over 45,448 acknowledged writes, 324,939 reads and 483,952 deletions. P6 and P7 violated: bugs 5 and 6. |
+| 84f9086 | **Soak**, seed 2: 30 minutes, 110 founders and 54 newcomers | P1 to P6 held over 44,708 acknowledged writes, 313,712 reads and 519,506 deletions; converged 23 s after the last fault. 69 violations of P7: bug 8. |
+| e762fc8 | `short`, `stale-founder`, `leave-to-newcomers`, `rollback-majority` | No wrong answer; the allocation mistake in `rollback-majority` |

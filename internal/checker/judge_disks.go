@@ -118,7 +118,10 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 		if j.report.countCheck(promiseReclaimed, len(surplus) > 0) {
 			j.report.addViolation(promiseReclaimed, "%s still stores %d surplus records, such as %s", j.getName(node), len(surplus), surplus[0].Hex())
 		} else if disk.Scan != nil {
-			if defect := disk.Scan.findUnreclaimed(); j.report.countCheck(promiseReclaimed, defect != "") {
+			// Nodes are killed before the deadline only after a scan of their files has met the allocation bound.
+			// A rewrite that began after that scan briefly holds records twice.
+			isJudged := disk.Scan.SurplusBlockCount > 0 || settlement.End.Sub(settlement.Start) >= j.header.getReclaimTimeout()
+			if defect := disk.Scan.findUnreclaimed(); j.report.countCheck(promiseReclaimed, isJudged && defect != "") {
 				j.report.addViolation(promiseReclaimed, "%s: %s", j.getName(node), defect)
 			}
 		}

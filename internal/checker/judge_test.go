@@ -74,7 +74,7 @@ func newTestRun() *testRun {
 	r.Inventories = append(r.Inventories,
 		Inventory{Interval: getTestInterval(78, 79), Node: r.nodes[1], Source: SourceReturn, ReturnedAt: getTestTime(77), Keys: []Hash{r.key}},
 		Inventory{Interval: getTestInterval(10, 11), Node: r.nodes[7], Source: SourceGateway, Keys: []Hash{r.key}})
-	r.Settlement = &Settlement{Interval: getTestInterval(77, 100), Members: r.nodes}
+	r.Settlement = &Settlement{Interval: getTestInterval(70, 100), Members: r.nodes}
 	return r
 }
 
