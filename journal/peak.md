@@ -1,0 +1,76 @@
+# 15,000 uploads a second on 1,000 nodes
+
+## Setup
+
+1,000 node processes with `hour` = 2m, spread evenly over virtual machines with 8 cores (AMD EPYC), and one load generator per 3,750 uploads/s on further machines.
+
+```sh
+fenwick devnet create --dir net --hosts HOSTS --nodes 1000 --spares 32 --hour 2m
+fenwick devnet start --dir net --host HOST --wait      # on each machine; every node voted after 2 s on 32 machines
+fenwick bench peak --gateway SHARE --token TOKEN --network net/network.json --records 250000 --upload-rate 3750 --read-rate 500   # four of these
+```
+
+700 random nodes are the entry nodes. A script applies the faults of `churn` to the other 300, on one schedule in every run: 50 nodes are paused at any time, for 2 to 16 s each,
+and one is killed every 2.4 s. Half of those are replaced by a spare, and half return after 30 to 90 s. The faults start up to 6 s after the load and last 116 to 118 s.
+A latency is the worst of the generators'. "Node cores" is the CPU time of all node processes, from the kernel.
+
+Not comparable with other hardware: traffic passes through user-space tunnels, which took 19 to 29 more cores and gave round trips of 2 ms or more; an fsync takes under 1 ms,
+on ext4 without a journal; the machines' speeds differ. Each row below is **one run**.
+
+## Result
+
+Commit ed318ac, default settings, 2 minutes. The closed-loop rate is that of the preload, without faults.
+
+| Machines (cores) | Preloaded | Closed-loop uploads/s | Offered | Acknowledged/s | Upload p50 / p99, ms | Read p99, ms | Node cores | Deletions on entry nodes | Valid |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 (64) | 150,000 | 4,200 | 3,000 | 2,997 | 35 / 914 | 194 | 41 | 71,258 | No: read p99 |
+| 16 (128) | 440,000 | 14,000 | 7,500 | 7,490 | 22 / 698 | 77 | 70 | 176,086 | Yes |
+| 32 (256) | 1,000,000 | 28,300 | 15,100 | 15,075 | 30 / 716 | 106 | 138 | 389,398 | No: read p99 of 104 and 106 in two generators |
+| 64 (512) | 1,000,000 | 64,500 | 15,000 | 14,984 | 14 / 472 | 39 | 157 | 404,721 | Yes |
+
+"Acknowledged/s" is the uploads scheduled in the 120 s that succeeded. The benchmark's own `upload_per_second` is up to 2% lower, because its clock runs until the last failure returns.
+In every run all acknowledged records were read back, no read failed, and placement and prune logs of the 700 entry nodes passed. A node used 47 to 62 MiB resident.
+
+0.10 to 0.17% of the uploads got a 503. Those that I read had 4 of 5 receipts and members not responding. Some are expected: with 6% of the nodes down at random, 0.6% of the groups have 3 members down.
+
+## Bottlenecks
+
+Runs of 30 s on 32 machines, with 20,000 records preloaded and 15,000 uploads/s offered. Shares are of CPU profiles of 16 or 32 nodes.
+
+| Build | Node cores | Upload p50 / p99, ms | Read p99, ms | Garbage collection | Handshakes |
+| --- | --- | --- | --- | --- | --- |
+| 9862062; the shares are from a 40 s run of 84f9086 | 151 | 46 / 774 | 285 | 13% | 10% |
+| 84f9086 with `peers.max_connections = 512` | 147 | 40 / 672 | 210 | | |
+| 658d6aa: larger headroom for the collector | 134 | 30 / 591 | 143 | 3% | 11% |
+| ed318ac: also a second forward | 132 | 27 / 554 | 153 | 3% | 6.5% |
+| The same with 512 connections | 129 | 26 / 541 | 142 | | |
+
+1. **The collector.** Its headroom was half a second of allocation. A node here allocates little, but holds 256 connections with their buffers and stacks, and marked them all twice a second.
+   The headroom now grows towards the memory to mark, up to 4 s of allocation. It cost 8 MiB per busy node, and nothing when idle.
+2. **The fallback from forwarding.** A paused forwarder or a view mismatch led to a direct write, with up to 7 handshakes. The entry node now forwards once more first.
+   The profile shows the gain; that in cores and latency is within the noise.
+
+A wrong guess: I blamed the limit of 256 connections, which leaves 13% of the groups without a connected member. Doubling it gained 2 to 3%, so it stays.
+
+The rest is flat: fsync 13%, Ed25519 about 11%, then socket calls and scheduling. A node sees about 100 replica writes a second, so nearly each one has its own fsync and wake-ups.
+The closed-loop rates suggest that the cost per upload falls as writes begin to share them.
+
+## Fan-out against forwarding
+
+Runs of 30 s, except the last row.
+
+| `replication.write_path` | Connection limit | Machines | Acknowledged/s | Upload p50 / p99, ms | Read p99, ms | Node cores | Resident MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Default | 256 | 32 | 14,989 | 27 / 554 | 153 | 132 | 50 |
+| `forward` | 256 | 32 | 14,989 | 25 / 541 | 129 | 129 | 49 |
+| `fanout` (84f9086) | 256 | 32 | about 1,000 | collapsed | collapsed | 185 | 61 |
+| `fanout` (84f9086), few connections open at the start | 1,100 | 32 | about 7,400 | 9,178 / failed | failed | 178 | 67 |
+| `fanout`, after a preload of 400,000 that opened the connections | 1,100 | 64 | 14,992 | 8 / 30 | 26 | 125 | 76 |
+| Default, 2 minutes, 1 million preloaded | 256 | 64 | 14,984 | 14 / 472 | 39 | 157 | 61 |
+
+Fan-out is the better path once a node is connected to everyone: it needs no signatures, and a paused member costs nothing. Forwarding waits 200 to 400 ms to notice a paused forwarder,
+which about 5% of the writes meet, and that is its p99. Without the connections, fan-out costs up to 7 handshakes per write and collapses; both such runs were interrupted.
+
+The default stays: fan out to a group whose members are all connected, and forward otherwise. It is the only one of these that can work at 40,000 nodes.
+A network of about 1,000 nodes under steady load gets a far lower p99 from `write_path = "fanout"` and `max_connections` above its size, if its load starts gradually.
+Not tried: a hedge to a second forwarder after the usual latency, which should remove most of the default's tail.
