@@ -80,3 +80,12 @@ and damage to the live copy of a record was hidden by a discarded duplicate whos
 Bugs 12 and 17 are narrowed, not closed. A partition that starts between a newcomer's ping and its announcement still gives the two sides different groups and panels.
 In a large network the panel is a sample, so about a tenth of the newcomers on one half of an even split would pass the ping; that figure is computed, not simulated.
 Evicting by the panel that the member had when it fell silent would close bug 12.
+
+## Bug 17 again: a cut between the ping and the announcement
+
+A scenario aimed at that window ("cut at a take-over": the newcomer and its 4 nearest members, at its first announcement) gave a false "not found" in 99 of 150 seeds with 16 founders.
+The other side knows the newcomer as joining, so it can count it: a group quorum no longer completes a cell while its silent members, unsettled evictions and silent joining members
+are 5 or more, with a joining member among them. The same 150 seeds then pass.
+
+The other option was to withhold a newcomer's receipts until 5 of the old group have seen its take-over. That stops writes with 2 of the new group and the displaced member down, and was not built.
+What remains is a newcomer that the other side has never heard of; `docs/protocol.md` states that limit.

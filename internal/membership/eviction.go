@@ -185,12 +185,12 @@ func (s *Service) checkEviction(evicted, known *identity.Member) error {
 
 // CountUnsettledEvictions returns how many evicted members would be among the nearby members of keys if they returned, and may have
 // taken the only copies of records with them. An eviction is settled by a return, by a revocation, or once this node
-// has its whole range complete well after it.
-func (s *Service) CountUnsettledEvictions(keys record.Range) (count int) {
+// has its whole range complete well after it. hasJoining reports that one of them was joining.
+func (s *Service) CountUnsettledEvictions(keys record.Range) (count int, hasJoining bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if len(s.unsettled) == 0 {
-		return 0
+		return 0, false
 	}
 	// Joins may have displaced a holder from the group while it was silent, so the group alone is too narrow.
 	view := s.GetStanding().View
@@ -198,10 +198,10 @@ func (s *Service) CountUnsettledEvictions(keys record.Range) (count int) {
 	for _, evicted := range s.unsettled {
 		if last := len(nearFirst) - 1; len(nearFirst) < 2*placement.GroupSize || keys.Contains(record.Key(evicted)) ||
 			placement.IsNearer(keys.First, evicted, nearFirst[last].Position()) || placement.IsNearer(keys.Last, evicted, nearLast[last].Position()) {
-			count++
+			count, hasJoining = count+1, hasJoining || s.entries[evicted].member.State == identity.StateJoining
 		}
 	}
-	return count
+	return count, hasJoining
 }
 
 // settleEvictions waits three departure timeouts, so that it does not forget the first members of a group that is still being evicted.

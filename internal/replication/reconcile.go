@@ -66,10 +66,12 @@ func (t sourceTally) hasNearbyQuorum() bool {
 	return t.coveredCount >= minNearbyCount && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < placement.WriteQuorum)
 }
 
+func (t sourceTally) countUncovered() int { return t.askedCount - t.coveredCount + t.evictedCount }
+
 // isLossPossible reports that, without a group quorum, all holders of a saved record could be among the members not covered.
 // It assumes that two holders have lost the record, because a rolled-back disk, or an empty one that has caught up since, is not recognizable.
 func (t sourceTally) isLossPossible() bool {
-	uncoveredCount := t.askedCount - t.coveredCount + t.evictedCount
+	uncoveredCount := t.countUncovered()
 	return !t.hasGroupQuorum() && t.evictedCount > 0 && (uncoveredCount >= completeQuorum || uncoveredCount+t.wipedCount >= placement.WriteQuorum)
 }
 
@@ -98,9 +100,11 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	} else if standing.CatchingUp && cell.Group.Contains(self) {
 		sync.tally.wipedCount++
 	}
-	sync.tally.evictedCount = s.Membership.CountUnsettledEvictions(cell.Range)
+	var hasEvictedJoiner bool
+	sync.tally.evictedCount, hasEvictedJoiner = s.Membership.CountUnsettledEvictions(cell.Range)
 	sync.coverMembers(members)
 	hasQuorum := sync.tally.hasGroupQuorum()
+	isSplitPossible := hasQuorum && class == transport.ClassRepair && sync.checkForSplit(standing.View, hasEvictedJoiner)
 	if !hasQuorum {
 		sync.coverMembers(s.listOutsideSources(standing.View, cell))
 		// By now the silent members would have been evicted, unless the network is too small. Members that merely
@@ -117,12 +121,31 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	case sync.fetcher.isFull:
 		s.setAlarm(alarmFull, "the disk is too full to hold every record of this node's range")
 		return syncFull
-	case sync.tally.isLossPossible():
-		s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members near keys %s to %s were evicted together; "+
-			"reads of missing keys there are unavailable until those members return or are revoked", sync.tally.evictedCount, cell.Range.First, cell.Range.Last))
+	case sync.tally.isLossPossible() || isSplitPossible:
+		s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members near keys %s to %s were evicted or fell silent together; "+
+			"reads of missing keys there are unavailable until those members return or are revoked", sync.tally.countUncovered(), cell.Range.First, cell.Range.Last))
 		return syncIncomplete
 	}
 	return syncComplete
+}
+
+// checkForSplit reports whether a write quorum could exist among the members not covered, in spite of a group quorum.
+// Behind a partition, a joining member may have taken the cell over and given receipts without this side's knowledge.
+func (c *cellSync) checkForSplit(view *membership.View, hasEvictedJoiner bool) bool {
+	var joiners []*identity.Member
+	for future := range view.GetFutureRing().SplitCells(record.RangeSet{c.cell.Range}) {
+		for _, member := range view.GetMembers(future.Group) {
+			if !c.cell.Group.Contains(member.Position()) && !slices.Contains(joiners, member) {
+				joiners = append(joiners, member)
+			}
+		}
+	}
+	uncoveredCount := c.tally.countUncovered()
+	if uncoveredCount+len(joiners) < placement.WriteQuorum {
+		return false
+	}
+	c.coverMembers(joiners)
+	return c.tally.countUncovered() >= placement.WriteQuorum && (hasEvictedJoiner || c.tally.countUncovered() > uncoveredCount)
 }
 
 // listOutsideSources returns the members outside the group of cell that may hold its records.

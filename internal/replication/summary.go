@@ -80,7 +80,8 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	standing := s.Membership.GetStanding()
 	reply := wire.SummarizeReply{CatchingUp: standing.CatchingUp}
 	_, isSameGroup := standing.MatchGroup(request.Range, request.Group)
-	reply.Agrees, reply.EvictedCount = isSameGroup, s.Membership.CountUnsettledEvictions(request.Range)
+	reply.Agrees = isSameGroup
+	reply.EvictedCount, _ = s.Membership.CountUnsettledEvictions(request.Range)
 	if !s.hasWanted(request.Range) {
 		// Without a lease, the node may not know yet that its disk was rolled back.
 		now := s.Runtime.Now()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -13,6 +15,7 @@ var networkFaults = []fault{
 	{"minority partition", func(s *simulation) { s.partitionMembers(s.impairSome(), s.drawOutage(), s.network.Partition) }},
 	{"even partition", (*simulation).splitEvenly},
 	{"growth of one side of a partition", (*simulation).growOneSide},
+	{"cut at a take-over", (*simulation).cutAtTakeOver},
 	{"one-way cut", (*simulation).cutOneWay},
 	{"pairwise cuts", (*simulation).cutPairs},
 	{"loss and delay", (*simulation).degradeNetwork},
@@ -52,6 +55,46 @@ func (s *simulation) growOneSide() {
 	s.operator.Go(func() { s.addMembers(len(side)) })
 	s.filterPackets(timeout+s.drawDuration(2*timeout), func(packet *simnet.Packet) {
 		packet.IsDropped = packet.IsDropped || isOnSide(packet.From) != isOnSide(packet.To)
+	})
+}
+
+// cutAtTakeOver cuts off a newcomer and its 4 nearest members at the moment at which it announces a take-over.
+// Those 5 are a write quorum until their leases end, and the others may evict them without knowing of the take-over.
+func (s *simulation) cutAtTakeOver() {
+	others := s.selectMembers((*member).isStaying)
+	if len(s.selectMembers(func(m *member) bool { return !m.isRetired })) >= maxMemberCount {
+		return
+	}
+	newcomer, timeout := s.admitMember(placement.Position(s.drawBytes())), s.networkFile.DepartureTimeout()
+	slices.SortFunc(others, func(a, b *member) int {
+		if placement.IsNearer(record.Key(newcomer.certificate.Position), a.certificate.Position, b.certificate.Position) {
+			return -1
+		}
+		return 1
+	})
+	side, isCut := s.impair(append(others[:placement.WriteQuorum-1], newcomer)...), false
+	s.startNode(newcomer)
+	s.operator.Go(func() {
+		if !s.waitUntil(timeout, 10*time.Millisecond, func() bool { return isCut }) {
+			return
+		}
+		var written []*trackedRecord
+		for range 8 {
+			tracked := s.createRecord()
+			if written = append(written, tracked); newcomer.isServing() {
+				newcomer.run.process.Go(func() { s.writeRecord(newcomer, tracked) })
+			}
+		}
+		s.readRepeatedly(written, 2*timeout, timeout/8)
+	})
+	s.filterPackets(2*timeout, func(packet *simnet.Packet) {
+		if !isCut && packet.Request == nil && getMethod(packet) == wire.MethodGossip && packet.From == newcomer.certificate.PublicKey {
+			gossip, err := wire.Decode[wire.Gossip](packet.Message)
+			isCut = err == nil && slices.ContainsFunc(gossip.Members, func(announced identity.Member) bool {
+				return announced.Certificate == newcomer.certificate && (len(announced.Reach) > 0 || announced.State == identity.StateActive)
+			})
+		}
+		packet.IsDropped = packet.IsDropped || isCut && slices.Contains(side, s.membersByKey[packet.From]) != slices.Contains(side, s.membersByKey[packet.To])
 	})
 }
 
