@@ -46,7 +46,7 @@ Runs of 30 s on 32 machines, with 20,000 records preloaded and 15,000 uploads/s 
 | The same with 512 connections | 129 | 26 / 541 | 142 | | |
 
 1. **The collector.** Its headroom was half a second of allocation. A node here allocates little, but holds 256 connections with their buffers and stacks, and marked them all twice a second.
-   The headroom now grows towards the memory to mark, up to 4 s of allocation. It cost 8 MiB per busy node, and nothing when idle.
+   The headroom now grows towards the memory to mark, up to 4 s of allocation. It cost 8 MiB per busy node; an idle node keeps the minimum of 2 MiB.
 2. **The fallback from forwarding.** A paused forwarder or a view mismatch led to a direct write, with up to 7 handshakes. The entry node now forwards once more first.
    The profile shows the gain; that in cores and latency is within the noise.
 

@@ -10,8 +10,9 @@ import (
 const (
 	// startBytesPerSecond is the rate at which background work begins on a node that serves reads.
 	startBytesPerSecond = 256 << 20
-	// minBytesPerSecond is guaranteed to background work however slow reads are.
-	minBytesPerSecond = 2 << 20
+	// minBytesPerSecond is guaranteed to background work however slow reads are. It proves the surplus of one 32 GiB step
+	// of a join within 30 minutes. See journal/take-over.md.
+	minBytesPerSecond = 24 << 20
 	// foregroundTimeout is how long after its last read a node stops limiting background work.
 	foregroundTimeout = 5 * time.Second
 

@@ -83,7 +83,8 @@ func TestBudgetFollowsReadLatency(t *testing.T) {
 		g.scheduler.RunFor(time.Second)
 		return g.doneCounts[flow] - before
 	}
-	if idle, slow, recovered := countJobs(time.Millisecond, time.Second), countJobs(time.Second, 4*time.Second), countJobs(time.Millisecond, 10*time.Second); idle < 190 || slow > 20 || slow == 0 || recovered < 190 {
-		t.Errorf("jobs per second: %d with fast reads, %d with slow reads, %d afterwards; expected 200, a few and 200", idle, slow, recovered)
+	const minJobCount = minBytesPerSecond / testJobBytes
+	if idle, slow, recovered := countJobs(time.Millisecond, time.Second), countJobs(time.Second, 4*time.Second), countJobs(time.Millisecond, 10*time.Second); idle < 190 || slow > minJobCount+1 || slow < minJobCount-1 || recovered < 190 {
+		t.Errorf("jobs per second: %d with fast reads, %d with slow reads, %d afterwards; expected 200, %d and 200", idle, slow, recovered, minJobCount)
 	}
 }

@@ -1,0 +1,47 @@
+# The join wave on home links and hard-disk operation rates
+
+## Setup
+
+48 virtual machines with 2 cores (AMD EPYC), one node each: 32 founders and 16 newcomers. Round trips between nodes take 80 ms, and each machine is capped at 100 Mbit/s each way
+and 150 disk operations per second. The load generator has its own machine, with no added delay.
+
+```sh
+fenwick devnet create --dir net --hosts HOSTS --nodes 32 --spares 16 --hour 1h --capacity 8GiB [--tuning LINE]
+fenwick bench home --network net/network.json --token TOKEN --gateway THIRTY_URLS --newcomer SIXTEEN_URLS [--records 600000]
+```
+
+After the preload, the link and disk caps are applied, `node-0` and `node-16` are paused and the page caches are emptied. 12 or 22 s later every newcomer runs `fenwick devnet add`.
+The load is the default, 500 reads/s and 125 uploads/s. The three runs of a round ran at the same time on separate machines. The caps were lifted for the final checks. Every run was valid, and no request failed.
+
+## Results
+
+"Floor" is `minBytesPerSecond` in `internal/qos`, the least rate of the adaptive budget. It is now 24 MiB/s: see [take-over.md](take-over.md).
+Rounds 1 and 2 are commit ecb288b, and rounds 3 and 4 are 114cec8. Read-ahead was the machines' 8 MiB in round 1, and Linux's usual 128 KiB afterwards.
+
+| Background budget | Round | Records | Time to reclaim, s | Of which pruning, s | Worst 10 s read p99, ms | Link fraction |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Adaptive, floor 24 MiB/s** | 4 | 300,000 | 25.3 | 0.0 | 222 | 0.64 |
+| | 4 | 300,000 | 24.0 | 0.7 | 198 | 0.69 |
+| | 3 | 600,000 | 43.9 | 1.1 | 194 | 0.77 |
+| Adaptive, floor 2 MiB/s | 1 | 300,000 | 24.6 | 0.4 | 227 | 0.66 |
+| | 2 | 300,000 | 26.8 | 0.1 | 190 | 0.62 |
+| | 3 | 600,000 | 44.2 | 0.3 | 211 | 0.72 |
+| `fixed_bytes_per_second` of 32 MiB | 1 | 300,000 | 38.7 | 1.5 | 180 | 0.44 |
+| | 4 | 300,000 | 35.7 | 1.4 | 168 | 0.46 |
+| `unthrottled` | 1 | 300,000 | 25.1 | 0.2 | 284 | 0.64 |
+| | 2 | 300,000 | 25.9 | 0.5 | 258 | 0.64 |
+| | 3 | 600,000 | 43.9 | 0.2 | 308 | 0.75 |
+| Adaptive, floor 2 MiB/s, 4 pieces of a join at a time instead of 2 | 2 | 300,000 | 26.5 | 1.1 | 186 | 0.67 |
+
+- The read bound of 500 ms holds everywhere, even unthrottled. This workload is limited by the newcomers' links, so it does not show the failure of unthrottled audits.
+- The adaptive budget is as fast as none, and its worst read p99 is 57 to 114 ms lower in the same round.
+- I chose the fixed budget to just fill the link, since a received byte is charged 3 times. That was wrong: the newcomers' proofs come out of the same budget, and the wave took about 1.5 times as long.
+- **The link target of 0.7 is missed at 300,000 records and met at 600,000.** From about 3 s to 20 s the newcomers fetch 10.2 MB/s of the 12.4 available. The rest is the first 2 to 3 s,
+  and the last 4 to 6 s, in which some newcomers have finished and others have not. Neither the budget nor more concurrent pieces shortens that, so the number of pieces stays 2.
+
+## Not comparable
+
+- The disk cap counts operations. It has no seek time and no limit on bytes, so a read below the cap is as fast as an SSD's.
+- The caches are emptied once, and a node's data then fits in memory, so repeated proofs and the newcomers' proofs are warm. [take-over.md](take-over.md) keeps the cache cold.
+- The foreground load uses more than the intended half of the disk: the kernel counted 96 writes and 13 reads per second on each old node before the wave, about 3 operations per durable write where the benchmark assumes 2.
+- No variant has three runs at one size and commit.
