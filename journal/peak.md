@@ -14,7 +14,7 @@ fenwick bench peak --gateway SHARE --token TOKEN --network net/network.json --re
 and one is killed every 2.4 s. Half of those are replaced by a spare, and half return after 30 to 90 s. The faults start up to 6 s after the load and last 116 to 118 s.
 A latency is the worst of the generators'. "Node cores" is the CPU time of all node processes, from the kernel.
 
-Not comparable with other hardware: traffic passes through user-space tunnels, which took 19 to 29 more cores and gave round trips of 2 ms or more; an fsync takes under 1 ms,
+Not comparable with other hardware: traffic passes through user-space tunnels, which took 0.5 to 0.6 more cores per machine and gave round trips of 2 ms or more; an fsync takes under 1 ms,
 on ext4 without a journal; the machines' speeds differ. Each row below is **one run**.
 
 ## Result
