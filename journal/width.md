@@ -77,3 +77,32 @@ Not solved:
 - A save still rewrites the whole table, 21 MB at least every 5 minutes.
 - A newcomer has no old tombstones. A node that returns with a very old table can give it dead members, until an exchange with an older node corrects them.
 - The authority counts a certificate that a gateway's table lacks as a live member when it balances positions.
+
+## 50, 200 and 1,000 nodes
+
+![CPU, memory and traffic per idle node](../docs/width.svg)
+
+Commit ecb288b, one run each, on a busy machine. The smaller runs are `fenwick bench churn --nodes N --records N000 --read-rate 2N --upload-rate N/2 --duration 4m`, side by side.
+
+| | 50 | 200 | 1,000 |
+| --- | --- | --- | --- |
+| Start, s | 0.7 | 2.8 | 23 |
+| Idle and empty: % of a core / PSS MiB / bytes sent per second | 0.46 / 9.1 / 1,033 | 0.45 / 10.7 / 1,049 | 0.39 / 11.3 / 1,168 |
+| Idle after the upload | 0.47 / 17.5 / 1,137 | 0.79 / 26.7 / 1,151 | not reached |
+| Under churn: % of a core per node | 2.0 | 2.4 | not reached |
+| Read p99, ms | 13.9 | 17.2 | not reached |
+| Final reclaim, scaled minutes | 0.03 | 11.3 | not reached |
+| Valid | yes | yes | **no** |
+
+The CPU target is missed at every size. At 200 nodes every node connects to every other during the upload, which probably explains the memory: a heap profile of another run showed about 45 KB per connection,
+and a 200-node network had 20.2 MiB about three minutes after its upload, when idle connections have closed. The 11 minutes are the eviction of the last node killed.
+A 300-node run at 6a2d761 was valid too: read p99 20 ms, 11.7 scaled minutes, 17.9 MiB after the upload. 0.2% of the uploads failed at 200 and 300 nodes; the one error that was printed had 4 receipts and silent members.
+
+**The full-size run collapsed during its upload.** 2,048 closed-loop clients started on 1,000 nodes, while other jobs used the machine and a 200-node network idled on it.
+The load average rose from 250 to 8,200 in three and a half minutes, the disk hardly grew, leases lapsed, and after about five minutes a write failed with "has no lease".
+The logs were not kept and no profile was taken, so the cause is not established, and the run was not repeated.
+
+- 300 nodes confined to 8 cores, a similar density, kept their leases for the 40 s observed under the same 2,048 clients (301 acquisitions). TLS handshakes took 7-17% of the CPU.
+- 300 nodes confined to 4 cores took over a minute to start, with the old heartbeats as well as with partial rounds.
+- A guess that fits: above the limit of 256 connections, CPU starvation feeds itself. A forwarding member looks stalled, the entry node dials all 7 members instead,
+  those connections displace others, and the handshakes slow everything further. To test it, repeat with `--keep`, a system-wide profile and fewer upload clients. If it holds, bound the concurrent dials of data requests.
