@@ -76,7 +76,7 @@ Not solved:
 
 - A save still rewrites the whole table, 21 MB at least every 5 minutes.
 - A newcomer has no old tombstones. A node that returns with a very old table can give it dead members, until an exchange with an older node corrects them.
-- The authority counts a certificate that a gateway's table lacks as a live member when it balances positions.
+- The authority counts the latest 1,000 certificates as live members when it balances positions, even if a gateway's table lacks them.
 
 ## 50, 200 and 1,000 nodes
 

@@ -40,6 +40,9 @@ type PeersConfig struct {
 	MaxConnections int      `toml:"max_connections"`
 }
 
+// minUploadLimit is the least rate that carries heartbeats and gossip.
+const minUploadLimit Size = 16_000
+
 // GatewayConfig is the [gateway] table.
 type GatewayConfig struct {
 	Listen string `toml:"listen"`
@@ -73,6 +76,8 @@ func (c Config) Validate() error {
 		return errors.New("peers.listen is empty, expected at least one multiaddress")
 	case c.Peers.UploadLimit < 0 || c.Peers.MaxConnections < 0:
 		return fmt.Errorf("peers.upload_limit is %d and peers.max_connections is %d, expected no negative value", c.Peers.UploadLimit, c.Peers.MaxConnections)
+	case c.Peers.UploadLimit > 0 && c.Peers.UploadLimit < minUploadLimit:
+		return fmt.Errorf("peers.upload_limit is %s per second, expected 0 for no limit or at least %s", c.Peers.UploadLimit, minUploadLimit)
 	}
 	if err := errors.Join(ValidateAddresses("peers.listen", c.Peers.Listen), ValidateAddresses("peers.advertise", c.Peers.Advertise)); err != nil {
 		return err

@@ -47,6 +47,7 @@ func TestReadConfigNamesTheCause(t *testing.T) {
 		``:                      "capacity is 0 B",
 		`capacity = 1048575`:    "expected at least 1.0 MiB",
 		`capacity = "1,5 TB"`:   "ambiguous",
+		`capacity = "40Mb"`:     "may mean bits",
 		`capacity = "-2TB"`:     `size "-2TB" is not valid`,
 		`capacity = "9 EiB"`:    "below 8 EiB",
 		"\ncapacity = 2TB":      "line 2",

@@ -3,6 +3,7 @@ package datadir
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -12,10 +13,16 @@ import (
 // It implements pflag.Value.
 type Size int64
 
+// bitUnitPattern matches units such as "Mb". All in lower case, they are taken as bytes.
+var bitUnitPattern = regexp.MustCompile(`[KMGT]i?b\s*$`)
+
 // Set parses text.
 func (s *Size) Set(text string) error {
 	if strings.Contains(text, ",") {
 		return fmt.Errorf("size %q is ambiguous: use a decimal point and no thousands separator", text)
+	}
+	if bitUnitPattern.MatchString(text) {
+		return fmt.Errorf("size %q is ambiguous: it may mean bits; give bytes, as in \"5MB\" for 40 megabits", text)
 	}
 	byteCount, err := humanize.ParseBytes(strings.TrimSpace(text))
 	if err != nil || byteCount > math.MaxInt64 {
