@@ -189,7 +189,8 @@ func TestConnectionsAreReused(t *testing.T) {
 	server.Start()
 	defer server.Close()
 	c := must(client.New(server.URL))
-	for _, key := range []client.Key{storedKey, {}, storedKey, {}} {
+	countNewConnections := func(key client.Key) int64 {
+		initialCount := connectionCount.Load()
 		barrier.Store(new(sync.WaitGroup))
 		barrier.Load().Add(concurrency)
 		var calls sync.WaitGroup
@@ -197,10 +198,18 @@ func TestConnectionsAreReused(t *testing.T) {
 			calls.Go(func() { _, _ = c.Get(t.Context(), key) })
 		}
 		calls.Wait()
+		return connectionCount.Load() - initialCount
 	}
-	// Without reuse it is 4 * concurrency. net/http discards a connection whose writer goroutine lags by 50 ms.
-	if actual := connectionCount.Load(); actual >= 2*concurrency {
-		t.Errorf("4 rounds of %d requests opened %d connections, expected about %d", concurrency, actual, concurrency)
+	// net/http discards a connection whose writer goroutine lags by 50 ms, so a round may have to replace some.
+	// A client that cannot keep all of them opens some in every round.
+	const maxRoundCount = 20
+	for _, key := range []client.Key{storedKey, {}} {
+		countNewConnections(key)
+		for round := 1; countNewConnections(key) > 0; round++ {
+			if round == maxRoundCount {
+				t.Fatalf("each of %d rounds of %d requests for %s opened a connection, expected a round with none", maxRoundCount, concurrency, key)
+			}
+		}
 	}
 }
 
