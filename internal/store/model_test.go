@@ -20,14 +20,17 @@ import (
 )
 
 var (
-	seedCount = flag.Int("seeds", 20, "number of seeds for TestModel")
+	seedCount = flag.Int("seeds", 40, "number of seeds for TestModel")
 	firstSeed = flag.Uint64("first-seed", 0, "first seed for TestModel")
 )
 
 // faultyOperations lists the operations into which each error is injected.
 var faultyOperations = map[syscall.Errno][]memfs.Operation{
 	syscall.EMFILE: {memfs.OperationOpen, memfs.OperationCreate, memfs.OperationSyncDirectory},
-	syscall.ENOSPC: {memfs.OperationCreate, memfs.OperationWrite, memfs.OperationRename, memfs.OperationPunchHole, memfs.OperationAllocate},
+	syscall.ENOSPC: {
+		memfs.OperationCreate, memfs.OperationWrite, memfs.OperationSync, memfs.OperationSyncDirectory, memfs.OperationStat,
+		memfs.OperationRename, memfs.OperationRemove, memfs.OperationTruncate, memfs.OperationPunchHole, memfs.OperationAllocate,
+	},
 	syscall.EIO: {
 		memfs.OperationCreate, memfs.OperationWrite, memfs.OperationSync, memfs.OperationSyncDirectory,
 		memfs.OperationRename, memfs.OperationRemove, memfs.OperationTruncate, memfs.OperationPunchHole,
@@ -58,6 +61,8 @@ type model struct {
 	// faultRate is the probability that an operation fails with faultErr.
 	faultRate float64
 	faultErr  syscall.Errno
+	// hasFailedUnlink reports an injected failure of an unlink in the current process.
+	hasFailedUnlink bool
 
 	process     *simsched.Process
 	account     *quota.Account
@@ -87,7 +92,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		options:       Options{ArrivalOrder: random.IntN(8) == 0, SegmentBytes: minSegmentBytes << random.IntN(5), MaxOpenFiles: 1 + random.IntN(8)},
 		capacityBytes: []int64{4 << 20, 1 << 30}[random.IntN(2)],
 	}
-	m.isPunchUnsupported = random.IntN(5) == 0 && m.capacityBytes == 1<<30 // Without holes, compaction needs spare space.
+	m.isPunchUnsupported = random.IntN(5) == 0
 	sizes := []int{0}
 	for range 20 + random.IntN(1200) {
 		if random.IntN(50) == 0 {
@@ -113,6 +118,7 @@ func (m *model) intercept(operation memfs.Operation, _ string) error {
 	case operation == memfs.OperationPunchHole && m.isPunchUnsupported:
 		return syscall.EOPNOTSUPP
 	case m.random.Float64() < m.faultRate && slices.Contains(faultyOperations[m.faultErr], operation):
+		m.hasFailedUnlink = m.hasFailedUnlink || operation == memfs.OperationRemove
 		return m.faultErr
 	}
 	return nil
@@ -121,6 +127,7 @@ func (m *model) intercept(operation memfs.Operation, _ string) error {
 // runProcess opens the store, runs workers on it, and ends the process in a random way at a random time.
 func (m *model) runProcess() {
 	m.process, m.store, m.workerCount, m.isStopping, m.faultRate = m.scheduler.NewProcess("store"), nil, 0, false, 0
+	m.hasFailedUnlink = false
 	m.process.Go(m.openAndStartWorkers)
 	if m.random.IntN(6) == 0 {
 		m.scheduler.RunFor(time.Duration(m.random.Int64N(int64(150 * time.Millisecond)))) // often within recovery
@@ -316,7 +323,10 @@ func (m *model) stopAndCheckSpace() {
 		if stats.DamagedCount != 0 || stats.PendingRewriteBytes != 0 && m.capacityBytes == 1<<30 {
 			m.t.Errorf("stats at rest = %+v, expected no damaged record and no pending rewrite", stats)
 		}
-		checkSpace(m.t, m.store, m.fs, m.capacityBytes)
+		// Two limits of docs/storage.md: compaction without holes needs spare space, and a failed unlink leaves a file uncharged.
+		if !m.hasFailedUnlink && (!m.isPunchUnsupported || m.capacityBytes == 1<<30) {
+			checkSpace(m.t, m.store, m.fs, m.capacityBytes)
+		}
 	}
 	if m.random.IntN(2) == 0 {
 		m.scheduler.Run(time.Minute, func(sched.Runtime) {
