@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -101,5 +102,53 @@ func TestFiveProversDeleteNothing(t *testing.T) {
 	}
 
 	cluster.runDevnet("restart", founders[0].Name, founders[1].Name)
+	waitForPlacement(t, keys, nodes)
+}
+
+// TestFailedAuditsDeleteNothing covers the count of proofs per key. In TestFiveProversDeleteNothing no audit need start,
+// because 2 members do not respond. Here all 7 respond, and 2 have no space for any record.
+func TestFailedAuditsDeleteNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 7, "20m")
+	founders, records, source := cluster.listNodes(), make([]record.Record, 8), rand.NewChaCha8([32]byte{7})
+	for index := range records {
+		data := make([]byte, 1<<20+1)
+		_, _ = source.Read(data) // ChaCha8.Read never returns an error.
+		records[index] = record.New(data)
+	}
+	keys := listKeys(records)
+	writeRecords(t, founders[0], records)
+	waitForPlacement(t, keys, founders)
+
+	cluster.runDevnet("restart", "--empty", "--capacity", "1MiB", founders[0].Name, founders[1].Name)
+	requireNoError(t, cluster.WaitUntilVoting(createContext(t), founders))
+	cluster.runDevnet("add")
+	nodes := cluster.listNodes()
+	requireNoError(t, cluster.WaitUntilVoting(createContext(t), nodes[7:]))
+	expected := computePlacement(keys, nodes)
+	pruners := slices.DeleteFunc(slices.Clone(founders[2:]), func(node devnet.Node) bool { return len(expected[node.Name]) == len(keys) })
+	if len(pruners) == 0 {
+		t.Fatal("no founder with records has surplus, expected at least one")
+	}
+	for _, node := range pruners {
+		initial, err := node.FetchStatus(t.Context())
+		requireNoError(t, err)
+		expectedFailureCount := initial.Counters.FailedAuditCount + 2
+		waitUntil(t, func() error {
+			status, err := node.FetchStatus(t.Context())
+			if err != nil {
+				return err
+			}
+			if status.RecordCount != int64(len(keys)) {
+				t.Fatalf("%s holds %d records while 5 members can prove them, expected all %d", node.Name, status.RecordCount, len(keys))
+			}
+			if status.Counters.FailedAuditCount < expectedFailureCount {
+				return fmt.Errorf("%s has %d failed audits, expected at least %d", node.Name, status.Counters.FailedAuditCount, expectedFailureCount)
+			}
+			return nil
+		})
+	}
+
+	cluster.runDevnet("restart", "--capacity", "1GiB", founders[0].Name, founders[1].Name)
 	waitForPlacement(t, keys, nodes)
 }
