@@ -238,7 +238,11 @@ def verify_digest(gateway, nonce, pair):
 def list_files(path):
     if not path.is_dir():
         return [path]
-    return sorted(file for file in path.iterdir() if file.suffix == ".log" and not file.name.startswith("."))
+    entries = [entry for entry in path.iterdir() if not entry.name.startswith(".") and not entry.name.endswith(".log.tmp")]
+    files = sorted(entry for entry in entries if entry.suffix == ".log")
+    if entries and not files:
+        raise InvalidLog(f"directory {path} has {len(entries)} entries but no *.log file")
+    return files
 
 
 def main():

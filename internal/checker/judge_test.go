@@ -38,6 +38,14 @@ func (r *testRun) addFault(effect Effect, start, end float64, nodes ...Hash) {
 	r.Faults = append(r.Faults, Fault{Interval: getTestInterval(start, end), Certain: getTestInterval(start, end), Effect: effect, Nodes: nodes})
 }
 
+// failReadAfterJoins makes nodes[3:] the group that saved the record, and fails the read while downCount of them, 2 in the current group, are stopped.
+func (r *testRun) failReadAfterJoins(downCount int) {
+	r.Nodes[1].JoinedAt, r.Nodes[2].JoinedAt = r.Nodes[0].JoinedAt, r.Nodes[0].JoinedAt
+	r.getWrite().Replicas = r.nodes[3:8]
+	r.getRead().Status, r.getRead().Gateway = 503, r.nodes[3]
+	r.addFault(EffectStopped, 59, 62, r.nodes[5:5+downCount]...)
+}
+
 func newTestRun() *testRun {
 	data := newCorpus(1).generateRecord(0)
 	r := &testRun{History: &History{Header: Header{Seed: 1, Hour: time.Minute}}, key: sha256.Sum256(data)}
@@ -124,6 +132,8 @@ func TestJudge(t *testing.T) {
 			r.getRead().Status = 503
 			r.addFault(EffectStopped, 59, 62, r.nodes[5:8]...)
 		}, "P2"},
+		{"unavailable with 4 of the saving group down", func(r *testRun) { r.failReadAfterJoins(4) }, "P2"},
+		{"unavailable with 5 of the saving group down", func(r *testRun) { r.failReadAfterJoins(5) }, ""},
 		{"unavailable with 3 full", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectFull, 50, 62, r.nodes[2:5]...) }, "P2"},
 		{"unavailable at a gateway that is cut off", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectPartitioned, 59, 62, r.nodes[9]) }, ""},
 		{"no reply from a killed gateway", func(r *testRun) { r.getRead().Status = 0; r.addFault(EffectStopped, 60.5, 62, r.nodes[9]) }, ""},

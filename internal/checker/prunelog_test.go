@@ -129,6 +129,10 @@ func TestVerifiersAgree(t *testing.T) {
 			checkBoth(t, testCase.isValid, log.writeFiles(t))
 		})
 	}
+	t.Run("directory without a log file", func(t *testing.T) {
+		checkBoth(t, true, t.TempDir())
+		checkBoth(t, false, filepath.Dir(networkPath))
+	})
 	t.Run("copies of one file", func(t *testing.T) {
 		longer, forked := buildLog(), buildLog()
 		longer.appendEntry('O', buildOutcome(2, 0b001))
