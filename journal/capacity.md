@@ -14,7 +14,7 @@ has 2 TB per node, so the alternatives had to be compared in a model, which also
 | Fluid rates, recomputed every minute | Estimated 10^10 flow updates | Not built |
 | `placement.NewRing` on the whole table for each change | Measured 2.4 ms × 17 million member records: 11 hours | No |
 | `placement.ChoosePosition` for each admission | Measured 8.5 ms × up to 720,000: 1.7 hours | No. The model keeps the gap scores incrementally |
-| Events per key range of one step, with a `placement.Ring` of only the neighbourhood | Measured: about 5 CPU-minutes | Chosen |
+| Events per key range of one step, with a `placement.Ring` of only the neighbourhood | Measured: about 5 CPU-minutes with 32 GiB steps | Chosen |
 
 A test compares every range's group with `Ring.FindGroup` on the whole table, reach included, and the next admission with `ChoosePosition`, throughout a run with churn.
 Others check a single join and a single return against arithmetic. The daemon's schedulers are blocking code that works on records, so the model
@@ -23,6 +23,7 @@ imitates their order and does not call them.
 ## Take-over
 
 Hard disks, 100 Mbit/s. "Churn" is 2,000 nodes at 5% per hour with 90% returning, and gives the share of surplus that took over 30 minutes.
+The "wait" rows of this table allow one unpruned step, a rule that the model no longer has; the next section has the daemon's.
 
 | Option | One join | One return after 8 h | Churn | Churn at 1 Gbit/s |
 | --- | --- | --- | --- | --- |
@@ -45,21 +46,37 @@ Hard disks, 100 Mbit/s. "Churn" is 2,000 nodes at 5% per hour with 90% returning
 - Instant activation has a second defect. Joining nodes hold copies that count for nothing, so at 5% churn the disks fill. In an early run 99% of the nodes were full
   and 82% still joining after churn had stopped, with nothing left to prune. The gradual take-over settled in the same scenario.
 
-The best option waits for proofs with 16 GiB steps and a limit of 15 minutes. It doubles gossip, and raises the share of joining nodes from 22% to 35%.
-At 40,000 nodes for 30 days it cuts the late share from 59% to 2.7% (hard disks, 100 Mbit/s, 5% churn), from 63% to 0.15% (the same at 1%), from 3.7% to 0.12% (SSDs, 100 Mbit/s, 5%) and from
-15% to 0.02% (SSDs, 300 Mbit/s, 5%), with the same fewest live copies. Up to 100 Mbit/s, and on SSDs, the highest safe churn is unchanged. **On hard disks with faster
-links it falls**: at 1 Gbit/s from 7-10% to 2-3% per hour, and at 300 Mbit/s by up to two steps, because take-overs slow down while repair does not.
-It exists only in the model (`--step 16GiB --step-timeout 15m`); the daemon has the plain gradual take-over.
+The best option waits with 16 GiB steps and a limit of 15 minutes, and the daemon adopted it. At 40,000 nodes for 30 days it cut the late share from 59% to 2.7% (hard disks,
+100 Mbit/s, 5% churn) and from 63% to 0.15% (at 1%), but lowered the highest safe churn of hard disks at 1 Gbit/s from 7-10% to 2-3% per hour.
+
+## The daemon's rule
+
+**Wrong guess: the daemon's take-over is the option above.** The model held a copied step back until the previous one was pruned, so one step was unpruned at a time.
+The daemon publishes a piece as soon as it is copied and starts another while fewer than two are in progress, so a returning node has two unpruned. It also waits for surplus that is not provable yet.
+The model now does the same, by default.
+
+| Rule, with a limit of 15 min | One return after 8 h | Churn | Churn at 1 Gbit/s | Nodes joining | Safe churn at 1 Gbit/s |
+| --- | --- | --- | --- | --- | --- |
+| No waiting, 32 GiB | 2.6 h | 61% | 96% | 22% | 7-10% |
+| One unpruned step of 16 GiB | 3 min | 2.4% | 60% | 35% | 2-3% |
+| One of 32 GiB | 7 min | 15% | | 33% | |
+| **Two of 16 GiB: the daemon** | 6 min | 11% | 58% | 32% | 3-5% |
+| Two of 8 GiB | 3 min | 3% | 32% | 32% | Under 5% with 90% returning |
+
+The gigabit figures of the last two rows are from 1,000 nodes. The late share follows the unpruned bytes per joining node. Two steps of 8 GiB recover most of the difference, for twice
+the gossip and more full disks at 1 Gbit/s (0.23% of nodes against 0.013%). Checking a paused take-over every 5 s, as the daemon does, instead of every 60 s moves the late share from 11.3% to 11.6%.
+
+At 40,000 nodes the daemon's rule leaves 12% late at 5% churn (10 days) and 1.2% at 1% (30 days). So hard disks keep the promise for single events, and not after sustained churn.
 
 ## Departure timeout
 
-From 10 minutes to 2 hours, traffic falls from 37 to 23 Mbit/s, while the keys under 5 copies rise from 0.076% to 0.19% and the unwritable ones from 0.0004% to 0.04%.
-Two minutes gains little (0.064%) and would evict nodes for a reboot. Ten minutes stays. The result depends on the assumed distribution of downtimes.
+From 10 minutes to 2 hours, traffic falls from 36 to 24 Mbit/s, while the keys under 5 copies rise from 0.071% to 0.17% and the unwritable ones from none to 0.04%.
+Two minutes gains little (0.055%) and would evict nodes for a reboot. Ten minutes stays. The result depends on the assumed distribution of downtimes.
 
 ## Repair order
 
-Keys under 5 live copies at 100 Mbit/s, for three seeds: fewest copies first 0.076%, 0.062% and 0.062%; oldest first 0.096%, 0.076% and 0.080%. At 50 Mbit/s two of
-three seeds collapse under either order. The gain is small because a node lacks only two or three ranges at a time. The daemon ranks cells by responsive
+Keys under 5 live copies at 100 Mbit/s, for three seeds: fewest copies first 0.071%, 0.050% and 0.051%; oldest first 0.094%, 0.070% and 0.075%. At 50 Mbit/s, without waiting, two of
+three seeds collapsed under either order. The gain is small because a node lacks only two or three ranges at a time. The daemon ranks cells by responsive
 group members, not by copies, so its gain lies somewhere between none and this.
 
 ## Calibration
@@ -69,4 +86,4 @@ group members, not by copies, so its gain lies somewhere between none and this.
 - On 32 real nodes the volumes of an eviction, a return and a wave of 16 joins agreed with the model within 0.5% (docs/capacity.md).
 - In that run the provers read 9.0 bytes per byte pruned, where the model has 7, because audits were repeated when a group changed under them.
 - `fenwick bench churn` with 100 nodes made 51,313 deletions for 26 departures, or 1,974 each; three seeds of the model gave 1,967, 2,017 and 2,172.
-- Not checked: any time, on real hard disks or capped links; and the 1,000-process run.
+- Not checked: any time, on real hard disks or capped links; and 1,000 processes, whose run failed before its churn phase (width.md).

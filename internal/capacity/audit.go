@@ -8,10 +8,6 @@ import (
 
 func (k *keyRange) isProvable() bool { return k.proverCount >= placement.ProofQuorum }
 
-func (k *keyRange) hasProvableSurplus() bool {
-	return k.isProvable() && slices.ContainsFunc(k.replicas, func(current replica) bool { return current.isSurplus })
-}
-
 // startAudit starts the audit of pruner's oldest provable surplus range. A node audits one range at a time.
 func (m *model) startAudit(pruner *node) {
 	if pruner.isAuditing {

@@ -89,7 +89,7 @@ func (m *model) admitNode() { m.returnNode(&node{point: m.ring.assignPoint(), de
 // returnNode brings member online. Unless it is still a member, it starts a take-over with whatever its disk holds.
 func (m *model) returnNode(member *node) {
 	member.epoch++
-	member.isOnline, member.previousStep, member.resumeAt, member.uplinkFreeAt, member.diskFreeAt = true, nil, 0, 0, 0
+	member.isOnline, member.unprunedSteps, member.pausedUntil, member.resumeAt, member.uplinkFreeAt, member.diskFreeAt = true, nil, 0, 0, 0, 0
 	m.online = append(m.online, member)
 	wasEvicted := !member.isMember
 	if wasEvicted {
@@ -108,7 +108,7 @@ func (m *model) returnNode(member *node) {
 }
 
 func (m *model) activateNode(member *node) {
-	member.isActive, member.previousStep = true, nil
+	member.isActive, member.unprunedSteps, member.pausedUntil = true, nil, 0
 	m.activeCount++
 	m.countMemberRecord(memberRecordBytes)
 	if m.isMeasuring() {

@@ -79,20 +79,22 @@ type Config struct {
 	StepBytes int64 `json:"step_bytes"`
 	// StepInterval is the least time per step of a gradual take-over.
 	StepInterval time.Duration `json:"step_interval_ns"`
-	// StepTimeout is the longest time for which a step is held back while the surplus of the previous one is being audited.
+	// StepTimeout is the longest time for which an unpruned step counts towards maxUnprunedStepCount.
+	// Zero disables the wait.
 	StepTimeout time.Duration `json:"step_timeout_ns"`
 
 	Seed uint64 `json:"seed"`
 }
 
 // NewConfig returns the target network of 40,000 nodes, with its records and uploads scaled to nodeCount nodes.
+// StepBytes and StepTimeout are the piece size and maxPruneWait of package replication.
 func NewConfig(nodeCount int) Config {
 	return Config{
 		NodeCount: nodeCount, CapacityBytes: 2e12, RecordCount: 750_000 * int64(nodeCount), MeanRecordBytes: 200e3, UploadsPerSecond: 0.375 * float64(nodeCount),
 		LinkMegabits: 100, Disk: DiskHDD, ClientShare: 0.2,
 		ChurnDuration: 30 * 24 * time.Hour, ChurnPerHour: 0.05, ReturnShare: 0.9, MedianDowntime: 30 * time.Minute,
-		DepartureTimeout: 10 * time.Minute, RepairOrder: RepairFewestCopies, Activation: ActivationGradual, StepBytes: 32 << 30,
-		Seed: 1,
+		DepartureTimeout: 10 * time.Minute, RepairOrder: RepairFewestCopies, Activation: ActivationGradual,
+		StepBytes: 16 << 30, StepTimeout: 15 * time.Minute, Seed: 1,
 	}
 }
 

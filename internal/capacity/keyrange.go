@@ -44,6 +44,17 @@ func (k *keyRange) findIndex(member *node) int {
 	return -1
 }
 
+// findFarthestMember returns the group member that a nearer one would displace, or nil if the group is not full.
+func (k *keyRange) findFarthestMember() *node {
+	groupCount := 0
+	for index := range k.replicas {
+		if groupCount += countIf(k.replicas[index].isInGroup); groupCount == placement.GroupSize {
+			return k.replicas[index].node
+		}
+	}
+	return nil
+}
+
 func (k *keyRange) setRanking(ranking []*node) {
 	for rank, member := range ranking {
 		index := rank

@@ -39,9 +39,9 @@ type node struct {
 
 	held, missing, surplus []*keyRange // each in order of insertion
 
-	// previousStep is the range that a joining node took over last, at previousStepAt.
-	previousStep   *keyRange
-	previousStepAt seconds
+	// unprunedSteps is the take-over steps whose surplus existed at the last check; pausedUntil is the time of the next check.
+	unprunedSteps []step
+	pausedUntil   seconds
 
 	fetching     *keyRange
 	fetchRate    float64

@@ -105,26 +105,48 @@ func TestOneJoinMatchesArithmetic(t *testing.T) {
 	}
 	diskRate := 0.8 * diskBytesPerSecond[DiskHDD]
 	// Each step costs one read of a range. After an instant activation the nearest neighbors read about 6/7 of everything.
-	requireNear(t, "gradual reclaim time", results[ActivationGradual].ReclaimTime.MaxSeconds, 32<<30/diskRate, 0.25)
+	requireNear(t, "gradual reclaim time", results[ActivationGradual].ReclaimTime.MaxSeconds, 16<<30/diskRate, 0.25)
 	instant := results[ActivationInstant]
 	requireNear(t, "instant reclaim time", instant.ReclaimTime.MaxSeconds, 6.0/7*instant.ReclaimedBytes/diskRate, 0.2)
 }
 
 func TestReturnWithDisk(t *testing.T) {
-	runOutage := func(downtime, stepInterval time.Duration) Result {
+	runOutage := func(downtime time.Duration, alter func(*Config)) Result {
 		return runConfig(t, 100, func(config *Config) {
-			config.ChurnDuration, config.OutageCount, config.MedianDowntime, config.StepInterval = 0, 1, downtime, stepInterval
+			config.ChurnDuration, config.OutageCount, config.MedianDowntime = 0, 1, downtime
+			alter(config)
 		})
 	}
-	if short := runOutage(9*time.Minute, 0); short.TransferredBytes != 0 || short.FewestLiveCopies != 6 {
+	if short := runOutage(9*time.Minute, func(*Config) {}); short.TransferredBytes != 0 || short.FewestLiveCopies != 6 {
 		t.Errorf("an outage below the departure timeout moves %g bytes and leaves %d copies, expected 0 and 6", short.TransferredBytes, short.FewestLiveCopies)
 	}
-	unpaced, paced := runOutage(8*time.Hour, 0), runOutage(8*time.Hour, 8*time.Minute)
+	unpaced := runOutage(8*time.Hour, func(config *Config) { config.StepTimeout = 0 })
 	missedShare := 8 * 3600 * 15_000 / 30e9
 	requireNear(t, "transferred bytes", unpaced.TransferredBytes, unpaced.ReclaimedBytes*(1+missedShare), 1e-6)
-	if unpaced.ReclaimTime.LateShare == 0 || paced.ReclaimTime.LateShare > 0 {
-		t.Errorf("reclaim times are %v without pacing and %v with it, expected only the first to exceed 30 min", unpaced.ReclaimTime, paced.ReclaimTime)
+	if unpaced.ReclaimTime.LateShare == 0 {
+		t.Errorf("reclaim times are %v without pacing, expected some above 30 min", unpaced.ReclaimTime)
 	}
+	for name, alter := range map[string]func(*Config){
+		"default":       func(*Config) {},
+		"step interval": func(config *Config) { config.StepTimeout, config.StepInterval = 0, 4*time.Minute },
+	} {
+		paced := runOutage(8*time.Hour, alter)
+		requireNear(t, name+": reclaimed bytes", paced.ReclaimedBytes, unpaced.ReclaimedBytes, 1e-9)
+		if paced.ReclaimTime.LateShare > 0 {
+			t.Errorf("%s: reclaim times are %v, expected none above 30 min", name, paced.ReclaimTime)
+		}
+	}
+}
+
+func TestStepTimeoutBoundsTakeOverTime(t *testing.T) {
+	// An audit of 16 GiB takes 3 minutes, so every step times out, and a return without missed uploads fetches nothing.
+	const stepTimeout = 2 * time.Minute
+	result := runConfig(t, 100, func(config *Config) {
+		config.ChurnDuration, config.OutageCount, config.MedianDowntime = 0, 1, 8*time.Hour
+		config.UploadsPerSecond, config.StepTimeout = 0, stepTimeout
+	})
+	stepCount := result.ReclaimedBytes / float64(result.Config.StepBytes)
+	requireNear(t, "take-over time", result.TakeOverTime.MaxSeconds, stepCount/2*stepTimeout.Seconds(), 0.06)
 }
 
 func TestPermanentChurnMovesTwoDisksPerDeparture(t *testing.T) {

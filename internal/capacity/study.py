@@ -17,10 +17,10 @@ CHURN_PERCENTS = [0.1, 0.2, 0.5, 1, 2, 3, 5, 7, 10]
 LINKS = [20, 50, 100, 300, 1000]
 RETURN_SHARES = [0, 0.5, 0.9, 0.99]
 POLICIES = {
-    "instant": "--activation instant --step-timeout 0",
-    "gradual": "--step-timeout 0",
-    "gradual, 8 min per step": "--step 32GiB --step-timeout 0 --step-interval 8m",
-    "gradual, waits for proofs": "--step 16GiB --step-timeout 15m",
+    "waits for pruning (default)": "",
+    "waits, 8 GiB steps": "--step 8GiB",
+    "gradual, no waiting": "--step 32GiB --step-timeout 0",
+    "instant": "--step 32GiB --activation instant",
 }
 # Eight mean lifetimes at 5% churn per hour, of which the last four are measured.
 STEADY = "--nodes 2000 --duration 320h"
@@ -161,19 +161,18 @@ def study_timeout():
 
 
 def study_repair_order():
-    compare_runs({f"{order}, {link} Mbit/s, seed {seed}": f"{STEADY} --link {link} --repair-order {order} --seed {seed}"
-                  for link in [50, 100] for order in ["fewest-copies", "oldest"] for seed in [1, 2, 3]})
+    compare_runs({f"{order}, seed {seed}": f"{STEADY} --repair-order {order} --seed {seed}"
+                  for order in ["fewest-copies", "oldest"] for seed in [1, 2, 3]})
 
 
 def study_target():
     compare_runs({
-        "HDD, 100 Mbit/s": "",
-        "SSD, 100 Mbit/s": "--disk ssd",
-        "SSD, 300 Mbit/s": "--disk ssd --link 300",
-        "SSD, 1 Gbit/s, none return": "--disk ssd --link 1000 --returning 0",
+        "HDD, 100 Mbit/s": "--duration 240h",
+        "SSD, 100 Mbit/s": "--duration 240h --disk ssd",
+        "SSD, 300 Mbit/s": "--duration 240h --disk ssd --link 300",
+        "SSD, 1 Gbit/s, none return": "--duration 240h --disk ssd --link 1000 --returning 0",
         "HDD, 100 Mbit/s, 1% churn": "--churn 0.01",
-        "HDD, 100 Mbit/s, half return": "--returning 0.5",
-        "HDD, 100 Mbit/s, 1,000 nodes": "--nodes 1000",
+        "HDD, 100 Mbit/s, 1,000 nodes": "--duration 240h --nodes 1000",
     })
 
 

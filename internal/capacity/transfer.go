@@ -8,8 +8,19 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
 
-// proofPollSeconds is how often a joining node checks whether the audits of its previous step have ended.
-const proofPollSeconds = 60
+const (
+	// maxUnprunedStepCount is the number of unpruned steps at which a take-over pauses, as in package replication.
+	maxUnprunedStepCount = 2
+	// prunePollSeconds is how often a paused take-over checks its steps.
+	prunePollSeconds = 60
+)
+
+// step is a range that a joining node took over from the group member displaced.
+type step struct {
+	keys      *keyRange
+	displaced *node
+	deadline  seconds
+}
 
 // startFetch starts the next download of member, or ends its take-over. A node downloads one range at a time.
 func (m *model) startFetch(member *node) {
@@ -18,6 +29,9 @@ func (m *model) startFetch(member *node) {
 	}
 	if len(member.missing) == 0 && !member.isActive {
 		m.activateNode(member)
+		return
+	}
+	if m.pauseTakeOver(member) {
 		return
 	}
 	keys := m.chooseMissingRange(member)
@@ -45,22 +59,38 @@ func (m *model) isTakingSteps(member *node) bool {
 	return !member.isActive && m.config.Activation == ActivationGradual
 }
 
+// pauseTakeOver reports whether member has to wait for one of its steps to be pruned or to time out, and if so schedules the next check.
+func (m *model) pauseTakeOver(member *node) bool {
+	if m.now < member.pausedUntil {
+		return true
+	}
+	member.unprunedSteps = slices.DeleteFunc(member.unprunedSteps, func(taken step) bool {
+		index := taken.keys.findIndex(taken.displaced)
+		return m.now >= taken.deadline || index < 0 || !taken.keys.replicas[index].isHeld || !taken.displaced.isOnline
+	})
+	if len(member.unprunedSteps) < maxUnprunedStepCount {
+		return false
+	}
+	member.pausedUntil = m.now + prunePollSeconds
+	m.schedule(member.pausedUntil, member, func() { m.wake(member) })
+	return true
+}
+
 // finishFetch stores the downloaded range, if member still needs it. For a joining node that is a take-over step.
 func (m *model) finishFetch(member *node) {
-	if member.previousStep != nil && m.now < member.previousStepAt+m.config.StepTimeout.Seconds() && member.previousStep.hasProvableSurplus() {
-		m.schedule(m.now+proofPollSeconds, member, func() { m.finishFetch(member) })
-		return
-	}
 	keys := member.fetching
 	member.fetching = nil
 	m.wake(member)
 	if index := keys.findIndex(member); index < 0 || !keys.replicas[index].isMissing || keys.liveCount == 0 {
 		return
 	}
+	farthest := keys.findFarthestMember()
 	m.storeCopy(keys, member)
 	m.refreshRange(keys)
 	if m.isTakingSteps(member) {
-		member.previousStep, member.previousStepAt = keys, m.now
+		if farthest != nil && farthest != keys.findFarthestMember() {
+			member.unprunedSteps = append(member.unprunedSteps, step{keys: keys, displaced: farthest, deadline: m.now + m.config.StepTimeout.Seconds()})
+		}
 		m.countMemberRecord(memberRecordBytes)
 	}
 }
