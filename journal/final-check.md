@@ -1,0 +1,94 @@
+# Final check
+
+The problem: repeat the promise check on the final code, review every fault test that was changed, and use the product from its docs alone.
+This check was made apart from the writing of the code and of those tests.
+
+## Promises
+
+| Promise | Result |
+| --- | --- |
+| P1: acknowledged only after 5 of 7 have the record durably | No violation in any run |
+| P2: readable while at most 2 of the group are down | No violation in the scenarios or the simulator. See the soak below. |
+| P3: exact bytes or an explicit error | Never wrong bytes. **Violated in the simulator**: "not found" for a saved record after a cut at a take-over. |
+| P4: no deletion without 6 of 7 fresh proofs | No violation in any run |
+| P5: every deletion is logged first, and an outsider can check it | No violation in any run |
+| P6: surplus is reclaimed within 30 minutes | No violation in the scenarios. **Violated in the simulator**: some runs do not converge, and a leaver can exit with a surplus copy. |
+| P7: a returning node catches up before it votes | No violation in the scenarios. **Violated in the simulator**, with the same fault as P3. |
+
+The docs promise more: each receipt and proof survives a kill, every saved record ends on all 7 members, the allocation bound, no node exits by itself,
+and an empty data directory is refused. The scenarios check each of these. The promises about input, access and the CLI are under "Use from the docs".
+
+## Runs
+
+| Commit | Command | Result |
+| --- | --- | --- |
+| d29c460 | `fenwick-check run` on each of the 24 files of `test/faults/scenarios`, once, each on its own idle 8-core machine | All passed: 84,385 acknowledged writes, 193,728 reads and 175,317 deletions. P4 is untested in the two scenarios that delete nothing. `partitions` and `leave-to-newcomers` took 22 and 20 s to converge, the others at most 3.3 s. |
+| d29c460 | `internal/sim/campaign.sh`, seeds from 1, on those machines; 99,600 had ended when the logs were read | **48 violations**: 35 `not-found`, 3 `catch-up`, 10 `convergence`. 13 further "not found" answers were excused as outside the threat model. Each replayed from its seed. |
+| e5962a8 | `go test ./internal/sim -run TestSeeds -sim.first 500001 -sim.count 2000` | Passed. At a failure rate of 1 in 2,000, such a run shows little. |
+| e762fc8 | `fenwick-check run test/faults/soak.toml --seed 1`, on the shared machine | **Failed**, with incidents. For 12 minutes a 1,000-process benchmark took the load average above 4,000, and nodes did not answer for up to 100 s. |
+
+All 38 `not-found` and `catch-up` failures contain the fault "cut at a take-over", 5 of them with no other fault, in networks of ordinary size.
+A fix changes the schedule, so a failed seed that passes afterwards is no evidence. That fault was therefore added to every round in a copy of the source,
+with 0 to 2 random faults in place of 1 to 4, and run on new seeds from 600,001:
+
+| Code | Failed seeds |
+| --- | --- |
+| 370ccf3 | 15 of 1,000 |
+| A first, uncommitted fix: recently activated members do not carry a lease, and the split guard needs 4 uncovered holders | 4 of 2,100 |
+
+The logs of those 4 suggest three causes, none confirmed. In 2, two of the cut-off holders were lost and revoked, which leaves 3 uncovered. In 1, the cut-off side still voted after its eviction.
+In 1, a node voted absent 1 ms after an evicted holder had begun to return. The `convergence` failures were not diagnosed here.
+
+## Changed tests
+
+| Change | Verdict | Evidence and action |
+| --- | --- | --- |
+| `TestFiveProversDeleteNothing` no longer waits for two failed audits | **Weaker; supplemented** | With 2 members stalled no audit starts. The test passed with the quorum per key lowered to 5 in `proof` and `prunelog`. In the new `TestFailedAuditsDeleteNothing` all 7 respond and 2 have no space; it waits for two failed audits, and fails on that mutation. |
+| The store's model no longer combined a full quota with missing hole punching, nor injected ENOSPC into unlink, stat, truncate and fsync | **Weaker; replaced** | With both restored, 2 of 2,000 seeds fail (1748 and 1928), on space only. Dropping the faults had also dropped the durability checks under them. The faults are back, and so are the 40 default seeds. Only the space assertion is skipped, without holes at a small quota and after a failed unlink; 2,000 seeds pass. Both defects remain, and `docs/storage.md` states them. |
+| Connection reuse: fewer than 128 connections, not exactly 64 | **Weaker; replaced** | It passed with an idle pool of 48. The test now requires a round that opens no connection, and fails with that pool. |
+| Checker, P6: no block of only surplus, not no surplus byte | Accepted | P6 defines reclaimed by blocks. The new bound is tighter than the old one below 24 MiB per store, and looser above that for records over 4 KiB. |
+| Checker, P2 and P7: `mayBeStranded` | Accepted | Stricter than P2's wording, which excuses at 3. Judged again without it, the second soak has 264,133 P2 checks in place of 263,248, and no further violation. It had no unit test; there are now two, at 4 and 5 down. Its use in P7 was undocumented. |
+| Checker: the scan before the kill decides the allocation bound | Accepted | An early kill happens only after that scan has met the same bound. Surplus blocks are still judged on the final disk. |
+| Checker: an intent without an outcome, after a disk fault | Accepted | P5 asks for the proofs first, and 6 are still required. Without a fault the outcome is required too, except in a collected deployment. |
+| Checker: "does not vote" is judged at the deadline; records saved after the final kill began are not required on all 7 | Accepted | An early end still needs every member to vote, and P1 still covers those records. |
+| `full-quota` at 16 MiB; retried interceptions and `fill-disk` | Stricter | The faults now take place. |
+| Simulator: exited members' disks are ignored | **Weaker; hides a defect** | With a check of leavers' disks, 4 of seeds 500,001 to 500,600 fail. A leaver can exit with a surplus copy (bug 6 of `fault-tests.md`). The process checker still requires an empty leaver. |
+| Simulator: "not found" with a liar and fewer than 5 honest holders, all impaired | **Weaker; stated** | It follows the threat model, but counts any test double as a liar, even a slow or busy one. |
+| Simulator: revokes on the possible-loss alarm, and restarts a node that knows no voting member | **Weaker; stated** | Convergence then needs an operator, which P6 does not allow for. The restart took place in 1 of 2,000 seeds. |
+| Simulator: smaller networks, lighter churn, fewer second rounds | Accepted | No fault was dropped, and more were added. Each seed covers less. |
+
+The first versions of the five-prover test and of the store's model were never committed, so they were rebuilt from their descriptions.
+The two replacements and the new test have had no second review.
+
+## Use from the docs
+
+From a fresh clone of e762fc8, on a devnet of 12 nodes and a busy machine. "Test" means that the line rests on that test and was not repeated by hand.
+
+| Requirement | Shown by |
+| --- | --- |
+| The demo in under a minute on 2 cores | 13.5 s under `taskset -c 0,1` |
+| All tests pass, and CI calls them | `.ci/run` calls the README's command. It was not run as part of this check. |
+| Real files, 12 to 18 nodes, exact placement and logs | `TestGrowthMovesEveryFileToItsNearestNodes` |
+| 2 down, 3 down, 5 provers | `TestGroupToleratesTwoFailuresButNotThree`, and the two tests above |
+| Tampered logs name the entry and the reason | `TestVerifyTamperedLog`; observed for one altered byte, in both verifiers |
+| Bad input | `TestBadInputIsRefusedAndLosesNothing`. Observed: oversized upload, wrong hash, malformed key, CID and JSON, bad sizes and addresses, swapped files, a directory in use; MD5, binary and empty manifests |
+| Docs, journal entries, `baseline` tag, `bench reclaim` | Present; the benchmark was not rerun here |
+| Volunteer: three commands, one commented file | Active 4 s after the start, with a byte order mark and CRLF in `config.toml` |
+| systemd unit | `systemd-analyze verify` objects only to the uninstalled binary. It was never run under systemd. |
+| `go install` and the release archive run the demo elsewhere | Both observed. `.ci/run` cross-compiles; the arm64 and macOS binaries were not run. |
+| NAT; an unreachable node says so | Tests in `test/nat`. NAT-PMP does not work on Linux. |
+| Quota, upload limit, `leave` | `full-quota`; 117 MiB left in 0.7 s with progress and an empty store. Only the limit's configuration was tried. |
+| `status` and the dashboard say why pruning is blocked | With 2 members paused, both named them. The page was viewed in Chromium, with every required part. |
+| Metrics | `promtool check metrics` 2.42 passes |
+| Archivist: `put`, rerun, `sha256sum -c` | 420 files, with an empty one, 4 MiB, and a newline and a backslash in names: 0.5 s, and 0.2 s again. A larger file points to `import`. The progress bar was not viewed. |
+| `check` | Plain, `--tag`, a bag, UTF-16, and upper case with a byte order mark and CRLF |
+| `import`, `export` | 202 MiB in 3.2 s with 115 MiB of memory, and back in 1.5 s with 44 MiB. The CID equals that of Kubo 0.40.1. |
+| Gateway | Range, ETag, caching, `Repr-Digest`, OpenAPI and `?format=raw` with curl; an identical copy with rclone |
+| Scripts, other sites, tokens | HTML is served as sandboxed text; a foreign `Origin` or `Host` is refused; `TestStoredScriptDoesNotRunInBrowser`, `TestAccessPolicy` |
+| Auditor | 12 logs fetched, 708 deletions verified with their digests by both verifiers, and `show --key` |
+
+Found on the way:
+
+- `--upload-limit 40Mb` meant 40 MB, and `5` meant 5 bytes a second. Both are refused since f536238.
+- The Python verifier called an unrelated directory valid. It now refuses it, as the product does.
+- `prune-log verify` ignores `$FENWICK_GATEWAY`, and the docs now say so.
