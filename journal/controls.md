@@ -1,0 +1,22 @@
+# Controls: the three known failures
+
+Each switch is meant to bring back one known failure, to show that the benchmarks can see it. Commit d29c460 on a dedicated 32-core VM, **one run each**:
+
+```sh
+fenwick bench reclaim --records 60000 --baseline 1s --timeout 12s --tuning prune.serial_audits=true    # likewise the others
+```
+
+| Benchmark | Tuning | Time to reclaim, s | Read p99, ms | Failure visible |
+| --- | --- | --- | --- | --- |
+| `reclaim` | Default | 2.40 | 15.8 (void) | |
+| `reclaim` | `prune.serial_audits=true` | Not finished at the timeout of 12 s | 6.8 | Yes |
+| `reclaim` | `background.unthrottled=true` | 1.68 | 75.6 (void) | Yes |
+| `starvation` | Default | 5.24 | 10.7 (void) | |
+| `starvation` | `prune.fixed_order=true` | 4.90 | 7.2 | **No** |
+
+- **Serial audits** wait up to 30 s for a paused member. At the timeout `node-1` still had 2,842 surplus records.
+- **Unthrottled** work saves 30% of the time and multiplies read p99 by 4.8. At full size it gave 24 to 34 ms ([background-budget.md](background-budget.md)).
+- **A fixed order alone did not starve anything.** The unprovable records lie in one cell, and probably the other cells are audited concurrently wherever the scan starts; that was not confirmed.
+  So this control does not yet show that `starvation` can see the failure. The next step is to combine it with a single audit at a time and a short timeout.
+
+Both default runs were void by read p99 too. A wave this short consists mostly of the newcomers' start, where the slow reads concentrate.
