@@ -91,12 +91,28 @@ func (s *Service) IsPanelReachable() bool {
 // heartbeatTally counts the panel's replies to one round of heartbeats.
 type heartbeatTally struct {
 	panelSize, replyCount, grantCount, leasedGrantCount int
+	// recentCount and recentGrantCount are the parts of panelSize and leasedGrantCount that have only just become active.
+	recentCount, recentGrantCount int
 }
 
 // isLeaseGranted holds for more than a third of the panel with leases of their own, or two thirds in any state.
-// Either set intersects the two thirds that an eviction needs.
+// Either set intersects the two thirds that an eviction needs. The third must also hold without the recently
+// activated members, because the other side of a partition may not count those in the panel.
 func (t heartbeatTally) isLeaseGranted() bool {
-	return 3*t.leasedGrantCount > t.panelSize || 3*t.grantCount >= 2*t.panelSize
+	return 3*t.leasedGrantCount > t.panelSize && 3*(t.leasedGrantCount-t.recentGrantCount) > t.panelSize-t.recentCount || 3*t.grantCount >= 2*t.panelSize
+}
+
+// selectRecent returns those of members that became active within the last departure timeout.
+func (s *Service) selectRecent(members []*identity.Member) (recent []*identity.Member) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	now := s.runtime.Now()
+	for _, member := range members {
+		if known := s.entries[member.Position()]; known != nil && known.activatedAt != 0 && now.Sub(known.activatedAt) < s.network.DepartureTimeout() {
+			recent = append(recent, member)
+		}
+	}
+	return recent
 }
 
 // runFullRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.
@@ -131,7 +147,8 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 		s.spaceDials(member)
 		fanout.Send(member, request)
 	}
-	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())
+	recent := s.selectRecent(panel)
+	tally, deadline := heartbeatTally{panelSize: len(panel), recentCount: len(recent)}, sentAt.Add(s.getHeartbeatInterval())
 	if isPartial {
 		deadline = sentAt.Add(s.getHeartbeatInterval() / partialTimeoutDivisor)
 	}
@@ -165,6 +182,9 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 			tally.grantCount++
 			if reply.Leased {
 				tally.leasedGrantCount++
+			}
+			if reply.Leased && slices.Contains(recent, message.Peer) {
+				tally.recentGrantCount++
 			}
 		}
 		if tally.isLeaseGranted() && s.GetStanding().Self.Incarnation == standing.Self.Incarnation {

@@ -26,6 +26,8 @@ const (
 	concurrentPieceCount = 2
 	// maxPruneWait bounds the wait for the surplus of one piece, which members that are down can block.
 	maxPruneWait = 15 * time.Minute
+	// minWaitedBytes keeps tiny steps from costing a prune round each.
+	minWaitedBytes = 1 << 20
 )
 
 type pieceResult struct {
@@ -47,6 +49,8 @@ type join struct {
 	running []record.Range
 	// unprunedCount is the number of large pieces whose surplus still exists. They count towards concurrentPieceCount.
 	unprunedCount atomic.Int32
+	// isPruneBlocked is set once a wait has timed out. Further waits would only delay the join, which the pruning may depend on.
+	isPruneBlocked atomic.Bool
 	// failed has the pieces to skip until retryAt.
 	failed       record.RangeSet
 	retryAt      sched.Instant
@@ -142,14 +146,16 @@ func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
 	for _, piece.Range = range result.copied {
 		_, storedBytes = s.Store.CountRange(piece.Range)
 	}
-	isLarge := storedBytes > s.getStepBytes()/16
+	isLarge := storedBytes > max(s.getStepBytes()/16, minWaitedBytes) && !j.isPruneBlocked.Load()
 	if isLarge {
 		j.unprunedCount.Add(1)
 	}
 	j.results.Push(result)
 	j.changed.Notify()
 	if isLarge {
-		s.waitUntilPruned(piece, storedBytes/8)
+		if !s.waitUntilPruned(piece, storedBytes/8) {
+			j.isPruneBlocked.Store(true)
+		}
 		j.unprunedCount.Add(-1)
 		j.changed.Notify()
 	}
@@ -157,8 +163,8 @@ func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
 
 func (s *Service) getStepBytes() int64 { return cmp.Or(s.Options.StepBytes, defaultStepBytes) }
 
-// waitUntilPruned returns once this node has taken piece over and the member that it displaced has at most remainingBytes of it.
-func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) {
+// waitUntilPruned returns true once this node has taken piece over and the member that it displaced has at most remainingBytes of it.
+func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) bool {
 	deadline := s.Runtime.Now().Add(s.Network.Scale(maxPruneWait))
 	for delay := firstSyncRetryDelay; s.Runtime.Now() < deadline; delay = min(2*delay, s.getMaxRetryDelay()) {
 		sched.Sleep(s.Runtime, delay)
@@ -166,9 +172,10 @@ func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) {
 		displaced := slices.DeleteFunc(slices.Clone(piece.Group), standing.Ring.FindGroup(piece.Range.First).Contains)
 		if standing.Self.GetState() != identity.StateJoining ||
 			standing.Self.Reach.Covers(piece.Range) && s.measurePiece(standing, placement.Cell{Range: piece.Range, Group: displaced}) <= remainingBytes {
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (j *join) collectResults(now sched.Instant) {

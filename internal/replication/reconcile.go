@@ -121,6 +121,8 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	case sync.fetcher.isFull:
 		s.setAlarm(alarmFull, "the disk is too full to hold every record of this node's range")
 		return syncFull
+	case isSplitPossible && sync.tally.evictedCount == 0:
+		return syncIncomplete // Silent members may still answer, so this needs no operator yet.
 	case sync.tally.isLossPossible() || isSplitPossible:
 		s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members near keys %s to %s were evicted or fell silent together; "+
 			"reads of missing keys there are unavailable until those members return or are revoked", sync.tally.countUncovered(), cell.Range.First, cell.Range.Last))
@@ -132,6 +134,7 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 // checkForSplit reports whether a write quorum could exist among the members not covered, in spite of a group quorum.
 // Behind a partition, a joining member may have taken the cell over and given receipts without this side's knowledge.
 func (c *cellSync) checkForSplit(view *membership.View, hasEvictedJoiner bool) bool {
+	const minHolderCount = placement.WriteQuorum - 1 // One holder may have been revoked since.
 	var joiners []*identity.Member
 	for future := range view.GetFutureRing().SplitCells(record.RangeSet{c.cell.Range}) {
 		for _, member := range view.GetMembers(future.Group) {
@@ -141,11 +144,11 @@ func (c *cellSync) checkForSplit(view *membership.View, hasEvictedJoiner bool) b
 		}
 	}
 	uncoveredCount := c.tally.countUncovered()
-	if uncoveredCount+len(joiners) < placement.WriteQuorum {
+	if uncoveredCount+len(joiners) < minHolderCount {
 		return false
 	}
 	c.coverMembers(joiners)
-	return c.tally.countUncovered() >= placement.WriteQuorum && (hasEvictedJoiner || c.tally.countUncovered() > uncoveredCount)
+	return c.tally.countUncovered() >= minHolderCount && (hasEvictedJoiner || c.tally.countUncovered() > uncoveredCount)
 }
 
 // listOutsideSources returns the members outside the group of cell that may hold its records.
