@@ -91,15 +91,15 @@ func (s *Service) IsPanelReachable() bool {
 // heartbeatTally counts the panel's replies to one round of heartbeats.
 type heartbeatTally struct {
 	panelSize, replyCount, grantCount, leasedGrantCount int
-	// recentCount and recentGrantCount are the parts of panelSize and leasedGrantCount that have only just become active.
-	recentCount, recentGrantCount int
+	// recentGrantCount is the part of leasedGrantCount from members that have only just become active.
+	recentGrantCount int
 }
 
 // isLeaseGranted holds for more than a third of the panel with leases of their own, or two thirds in any state.
-// Either set intersects the two thirds that an eviction needs. The third must also hold without the recently
-// activated members, because the other side of a partition may not count those in the panel.
+// Either set intersects the two thirds that an eviction needs. The third leaves out the recently
+// activated members that granted, because the other side of a partition may not count those in the panel.
 func (t heartbeatTally) isLeaseGranted() bool {
-	return 3*t.leasedGrantCount > t.panelSize && 3*(t.leasedGrantCount-t.recentGrantCount) > t.panelSize-t.recentCount || 3*t.grantCount >= 2*t.panelSize
+	return 3*(t.leasedGrantCount-t.recentGrantCount) > t.panelSize-t.recentGrantCount || 3*t.grantCount >= 2*t.panelSize
 }
 
 // selectRecent returns those of members that became active within the last departure timeout.
@@ -148,7 +148,7 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 		fanout.Send(member, request)
 	}
 	recent := s.selectRecent(panel)
-	tally, deadline := heartbeatTally{panelSize: len(panel), recentCount: len(recent)}, sentAt.Add(s.getHeartbeatInterval())
+	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())
 	if isPartial {
 		deadline = sentAt.Add(s.getHeartbeatInterval() / partialTimeoutDivisor)
 	}

@@ -108,7 +108,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	s, self := j.service, standing.Self
 	j.collectResults(now)
 	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 && s.Membership.IsPanelReachable() {
-		s.Membership.ChangeState(self, identity.StateActive, nil)
+		s.takeOver(standing, standing.Retained.Subtract(self.Reach), identity.StateActive, nil)
 		return
 	}
 	// Keys that other joining members will take are not copied, unless those members take much longer than this node.
@@ -133,7 +133,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	isStepDue := len(j.running) == 0 || j.unprunedCount.Load() > 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
 	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount && s.Membership.IsPanelReachable() {
 		j.publishedAtBytes = s.fetchedBytes.Load()
-		s.Membership.ChangeState(self, identity.StateJoining, j.copied)
+		s.takeOver(standing, j.copied.Subtract(self.Reach), identity.StateJoining, j.copied)
 	}
 }
 

@@ -67,6 +67,8 @@ type Service struct {
 	wanted map[record.Key]struct{}
 	// missedWrites has the members that did not confirm a write and have not been told so.
 	missedWrites []placement.Position
+	// unconfirmed has the cells, with their old groups, that this node has taken over but gives no receipts in yet.
+	unconfirmed []*placement.Cell
 	// formerHolders has the members of the groups from which this node copied keys that it has not completed yet.
 	formerHolders []placement.Position
 	alarms        map[alarmKind]string
