@@ -8,12 +8,12 @@ This check was made apart from the writing of the code and of those tests.
 | Promise | Result |
 | --- | --- |
 | P1: acknowledged only after 5 of 7 have the record durably | No violation in any run |
-| P2: readable while at most 2 of the group are down | No violation in the scenarios or the simulator. See the soak below. |
+| P2: readable while at most 2 of the group are down | No violation in any run |
 | P3: exact bytes or an explicit error | Never wrong bytes. **Violated in the simulator**: "not found" for a saved record after a cut at a take-over. |
 | P4: no deletion without 6 of 7 fresh proofs | No violation in any run |
 | P5: every deletion is logged first, and an outsider can check it | No violation in any run |
 | P6: surplus is reclaimed within 30 minutes | No violation in the scenarios. **Violated in the simulator**: some runs do not converge, and a leaver can exit with a surplus copy. |
-| P7: a returning node catches up before it votes | No violation in the scenarios. **Violated in the simulator**, with the same fault as P3. |
+| P7: a returning node catches up before it votes | No violation in the scenarios. **Violated in the simulator**, with the same fault as P3, and reported in the soak. |
 
 The docs promise more: each receipt and proof survives a kill, every saved record ends on all 7 members, the allocation bound, no node exits by itself,
 and an empty data directory is refused. The scenarios check each of these. The promises about input, access and the CLI are under "Use from the docs".
@@ -25,7 +25,12 @@ and an empty data directory is refused. The scenarios check each of these. The p
 | d29c460 | `fenwick-check run` on each of the 24 files of `test/faults/scenarios`, once, each on its own idle 8-core machine | All passed: 84,385 acknowledged writes, 193,728 reads and 175,317 deletions. P4 is untested in the two scenarios that delete nothing. `partitions` and `leave-to-newcomers` took 22 and 20 s to converge, the others at most 3.3 s. |
 | d29c460 | `internal/sim/campaign.sh`, seeds from 1, on those machines; 99,600 had ended when the logs were read | **48 violations**: 35 `not-found`, 3 `catch-up`, 10 `convergence`. 13 further "not found" answers were excused as outside the threat model. Each replayed from its seed. |
 | e5962a8 | `go test ./internal/sim -run TestSeeds -sim.first 500001 -sim.count 2000` | Passed. At a failure rate of 1 in 2,000, such a run shows little. |
-| e762fc8 | `fenwick-check run test/faults/soak.toml --seed 1`, on the shared machine | **Failed**, with incidents. For 12 minutes a 1,000-process benchmark took the load average above 4,000, and nodes did not answer for up to 100 s. |
+| e762fc8 | `fenwick-check run test/faults/soak.toml --seed 1`, on the shared machine | **Failed**: 83 violations of P7 and 3 incidents. P1 to P6 held over 37,925 acknowledged writes, 290,931 reads and 371,880 deletions on 159 nodes, and it converged 1.5 s after the last fault. |
+
+During 12 minutes of the soak, a 1,000-process benchmark raised the load average to over 4,000, and nodes did not answer for up to 100 s. All 3 incidents are timeouts in that period.
+The 12 printed P7 violations are one return of one node, at its end. A destroyed member was evicted after 71 s, with a `departure_timeout` of 20 s, and the checker assumes at most 60 s.
+The node voted 2 s before that eviction, without the cell that the eviction then gave it. This is bug 8 of `fault-tests.md` again. A signer must have reached its own panel for a whole
+timeout, so the overload probably delayed the eviction. The check was not changed, and the run was not repeated.
 
 All 38 `not-found` and `catch-up` failures contain the fault "cut at a take-over", 5 of them with no other fault, in networks of ordinary size.
 A fix changes the schedule, so a failed seed that passes afterwards is no evidence. That fault was therefore added to every round in a copy of the source,
