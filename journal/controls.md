@@ -16,7 +16,7 @@ fenwick bench reclaim --records 60000 --baseline 1s --timeout 12s --tuning prune
 
 - **Serial audits** wait up to 30 s for a paused member. At the timeout `node-1` still had 2,842 surplus records.
 - **Unthrottled** work saves 30% of the time and multiplies read p99 by 4.8. At full size it gave 24 to 34 ms ([background-budget.md](background-budget.md)).
-- **A fixed order alone did not starve anything.** The unprovable records lie in one cell, and probably the other cells are audited concurrently wherever the scan starts; that was not confirmed.
-  So this control does not yet show that `starvation` can see the failure. The next step is to combine it with a single audit at a time and a short timeout.
+- **A fixed order alone did not starve anything.** The switch audits only the first cell of the scheduler's list, so the blocked cell should hold up the rest. Why it did not is not established.
+  So this control does not yet show that `starvation` can see the failure. The next step is to check that the blocked cell is first in that list on the nodes that hold it.
 
 Both default runs were void by read p99 too. A wave this short consists mostly of the newcomers' start, where the slow reads concentrate.
