@@ -60,13 +60,26 @@ The model now does the same, by default.
 | No waiting, 32 GiB | 2.6 h | 61% | 96% | 22% | 7-10% |
 | One unpruned step of 16 GiB | 3 min | 2.4% | 60% | 35% | 2-3% |
 | One of 32 GiB | 7 min | 15% | | 33% | |
-| **Two of 16 GiB: the daemon** | 6 min | 11% | 58% | 32% | 3-5% |
+| **Two of 16 GiB: the default** | 6 min | 11% | 58% | 32% | 3-5% |
 | Two of 8 GiB | 3 min | 3% | 32% | 32% | Under 5% with 90% returning |
 
 The gigabit figures of the last two rows are from 1,000 nodes. The late share follows the unpruned bytes per joining node. Two steps of 8 GiB recover most of the difference, for twice
 the gossip and more full disks at 1 Gbit/s (0.23% of nodes against 0.013%). Checking a paused take-over every 5 s, as the daemon does, instead of every 60 s moves the late share from 11.3% to 11.6%.
 
-At 40,000 nodes the daemon's rule leaves 12% late at 5% churn (10 days) and 1.2% at 1% (30 days). So hard disks keep the promise for single events, and not after sustained churn.
+At 40,000 nodes this rule leaves 12% late at 5% churn (10 and 30 days) and 1.2% at 1% (30 days). So hard disks keep the promise for single events, and not after sustained churn.
+
+## No waiting after a timeout
+
+The daemon then gained one more rule (`isPruneBlocked`): once a wait has timed out, the rest of that take-over does not wait. The committed model lacks it. A trial version
+set a flag in `pauseTakeOver` when a step reached its deadline unpruned, recorded no further steps, and cleared the flag at the next return after an eviction. 1,000 nodes, one seed:
+
+| Late share | One return | 1% churn | 5% churn | 5% at 1 Gbit/s | 5% on SSDs |
+| --- | --- | --- | --- | --- | --- |
+| Every step waits (1% and SSDs: 40,000 nodes) | 0 | 1.2% | 12% | 58% | 0.094% |
+| No waiting after a timeout | 0 | 14% | 41% | 89% | 0.12% |
+
+A busy hard disk causes a timeout as readily as a blocked audit does, so the rule gives up much of the gain. In return 23% of nodes are joining instead of 31%, and no disk fills at 1 Gbit/s.
+Not tried: giving up only when the displaced member has pruned nothing during the wait. Not done: adding the rule to the model and repeating the study.
 
 ## Departure timeout
 
