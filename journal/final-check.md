@@ -40,8 +40,9 @@ with 0 to 2 random faults in place of 1 to 4, and run on new seeds from 600,001:
 | --- | --- |
 | 370ccf3 | 15 of 1,000 |
 | A first, uncommitted fix: recently activated members do not carry a lease, and the split guard needs 4 uncovered holders | 4 of 2,100 |
+| 7d2033a | 0 of 3,600 |
 
-The logs of those 4 suggest three causes, none confirmed. In 2, two of the cut-off holders were lost and revoked, which leaves 3 uncovered. In 1, the cut-off side still voted after its eviction.
+The logs of the 4 seeds that failed the first fix suggest three causes, none confirmed. In 2, two of the cut-off holders were lost and revoked, which leaves 3 uncovered. In 1, the cut-off side still voted after its eviction.
 In 1, a node voted absent 1 ms after an evicted holder had begun to return. The `convergence` failures were not diagnosed here.
 
 ## Changed tests
