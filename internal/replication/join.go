@@ -49,8 +49,6 @@ type join struct {
 	running []record.Range
 	// unprunedCount is the number of large pieces whose surplus still exists. They count towards concurrentPieceCount.
 	unprunedCount atomic.Int32
-	// isPruneBlocked is set once a wait has timed out. Further waits would only delay the join, which the pruning may depend on.
-	isPruneBlocked atomic.Bool
 	// failed has the pieces to skip until retryAt.
 	failed       record.RangeSet
 	retryAt      sched.Instant
@@ -146,16 +144,14 @@ func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
 	for _, piece.Range = range result.copied {
 		_, storedBytes = s.Store.CountRange(piece.Range)
 	}
-	isLarge := storedBytes > max(s.getStepBytes()/16, minWaitedBytes) && !j.isPruneBlocked.Load()
+	isLarge := storedBytes > max(s.getStepBytes()/16, minWaitedBytes)
 	if isLarge {
 		j.unprunedCount.Add(1)
 	}
 	j.results.Push(result)
 	j.changed.Notify()
 	if isLarge {
-		if !s.waitUntilPruned(piece, storedBytes/8) {
-			j.isPruneBlocked.Store(true)
-		}
+		s.waitUntilPruned(piece, storedBytes/8)
 		j.unprunedCount.Add(-1)
 		j.changed.Notify()
 	}
@@ -163,8 +159,8 @@ func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
 
 func (s *Service) getStepBytes() int64 { return cmp.Or(s.Options.StepBytes, defaultStepBytes) }
 
-// waitUntilPruned returns true once this node has taken piece over and the member that it displaced has at most remainingBytes of it.
-func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) bool {
+// waitUntilPruned returns, at the latest after maxPruneWait, once this node has taken piece over and the member that it displaced has at most remainingBytes of it.
+func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) {
 	deadline := s.Runtime.Now().Add(s.Network.Scale(maxPruneWait))
 	for delay := firstSyncRetryDelay; s.Runtime.Now() < deadline; delay = min(2*delay, s.getMaxRetryDelay()) {
 		sched.Sleep(s.Runtime, delay)
@@ -172,10 +168,9 @@ func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) bo
 		displaced := slices.DeleteFunc(slices.Clone(piece.Group), standing.Ring.FindGroup(piece.Range.First).Contains)
 		if standing.Self.GetState() != identity.StateJoining ||
 			standing.Self.Reach.Covers(piece.Range) && s.measurePiece(standing, placement.Cell{Range: piece.Range, Group: displaced}) <= remainingBytes {
-			return true
+			return
 		}
 	}
-	return false
 }
 
 func (j *join) collectResults(now sched.Instant) {
