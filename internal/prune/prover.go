@@ -3,6 +3,7 @@ package prune
 import (
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/batchhash"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
@@ -78,11 +79,12 @@ func (s *Service) measureRecords(keys []record.Key) int {
 
 // computeDigests reads every byte of each of keys that the store holds intact.
 func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key, yielder *qos.Yielder) (proof.Bitmap, []proof.Digest) {
-	held, digests, digester := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), proof.NewDigester(nonce)
-	s.Store.ReadBatch(keys, func(index int, data []byte) {
-		yielder.AddBytes(len(data))
-		held.Set(index)
-		digests[index] = digester.Compute(data)
+	held, digests, hasher := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), batchhash.NewHMAC(nonce, yielder.AddBytes)
+	s.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) {
+		for position, digest := range hasher.ComputeSums(contents) {
+			held.Set(indexes[position])
+			digests[indexes[position]] = digest
+		}
 	})
 	return held, digests
 }

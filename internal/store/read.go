@@ -94,6 +94,15 @@ type batchItem struct {
 // ReadBatch calls visit, in disk order, with the index in keys and the checksum-verified bytes of each intact record.
 // It skips absent and damaged records. data is valid only during visit, which may block and may call the store.
 func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte)) {
+	s.ReadChunks(keys, func(indexes []int, contents [][]byte) {
+		for position, index := range indexes {
+			visit(index, contents[position])
+		}
+	})
+}
+
+// ReadChunks is ReadBatch with one call of visit for each buffer of records. contents is parallel to indexes.
+func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte)) {
 	var items []batchItem
 	runInBatches(s.mutex.RLocker(), len(keys), func(index int) {
 		if entry, owner := s.findCopy(keys[index]); owner != nil && !entry.isDamaged() {
@@ -104,29 +113,65 @@ func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte))
 		}
 	})
 	slices.SortFunc(items, func(a, b batchItem) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
+	var current chunk
 	for len(items) > 0 {
-		count, span := 1, items[0].getExtent()
-		for ; count < len(items) && items[count].owner == items[0].owner; count++ {
-			next := items[count].getExtent()
-			if int64(next.start)-int64(span.end) > maxReadGap || next.end-span.start > bufferSize {
+		var byteCount int64
+		for current.spans = current.spans[:0]; len(items) > 0; {
+			next := takeSpan(items, bufferSize-byteCount)
+			if byteCount > 0 && byteCount+next.getLength() > bufferSize {
 				break
 			}
-			span.end = next.end
+			current.spans, items, byteCount = append(current.spans, next), items[len(next.items):], byteCount+next.getLength()
 		}
-		useBuffer(span.getLength(), func(buffer []byte) { s.readSpan(keys, items[:count], span, buffer, visit) })
-		items = items[count:]
+		useBuffer(byteCount, func(buffer []byte) {
+			s.readChunk(keys, &current, buffer)
+			visit(current.indexes, current.contents)
+		})
 	}
 }
 
-// readSpan visits items, which lie in span of one segment, with one read into buffer.
-func (s *Store) readSpan(keys []record.Key, items []batchItem, span extent, buffer []byte, visit func(index int, data []byte)) {
-	readErr := s.readAt(items[0].owner, buffer, span.start)
-	for _, item := range items {
-		key, end := keys[item.keyIndex], item.getExtent().end-span.start
-		if encoded := buffer[item.offset-span.start : end : end]; readErr == nil && item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
-			visit(int(item.keyIndex), encoded[entryHeaderSize:])
-		} else if data, err := s.Get(key); err == nil { // Get follows a moved record and flags a damaged one.
-			visit(int(item.keyIndex), data)
+// span is the items that one read covers.
+type span struct {
+	extent
+	items []batchItem
+}
+
+// chunk is the spans that share a buffer, and their intact records.
+type chunk struct {
+	spans    []span
+	indexes  []int
+	contents [][]byte
+}
+
+// takeSpan returns the first of items, and those after it that lie close together within maxBytes.
+func takeSpan(items []batchItem, maxBytes int64) span {
+	count, covered := 1, items[0].getExtent()
+	for ; count < len(items) && items[count].owner == items[0].owner; count++ {
+		next := items[count].getExtent()
+		if int64(next.start)-int64(covered.end) > maxReadGap || int64(next.end-covered.start) > maxBytes {
+			break
 		}
+		covered.end = next.end
+	}
+	return span{covered, items[:count]}
+}
+
+// readChunk reads the spans of current into buffer, and lists their intact records.
+func (s *Store) readChunk(keys []record.Key, current *chunk, buffer []byte) {
+	current.indexes, current.contents = current.indexes[:0], current.contents[:0]
+	for _, covered := range current.spans {
+		readErr := s.readAt(covered.items[0].owner, buffer[:covered.getLength()], covered.start)
+		for _, item := range covered.items {
+			key, end := keys[item.keyIndex], item.getExtent().end-covered.start
+			encoded := buffer[item.offset-covered.start : end : end]
+			data, err := encoded[entryHeaderSize:], readErr
+			if err != nil || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
+				data, err = s.Get(key) // Get follows a moved record and flags a damaged one.
+			}
+			if err == nil {
+				current.indexes, current.contents = append(current.indexes, int(item.keyIndex)), append(current.contents, data)
+			}
+		}
+		buffer = buffer[covered.getLength():]
 	}
 }

@@ -48,7 +48,7 @@ var mutations = []struct {
 					digests[index] = proof.NewDigester(request.Nonce).Compute(key[:])
 				}
 			}`},
-		{"prune/prover.go", "digester.Compute(data)", "digester.Compute(keys[index][:])"},
+		{"prune/prover.go", "digests[indexes[position]] = digest", "_, digests[indexes[position]] = digest, proof.NewDigester(nonce).Compute(keys[indexes[position]][:])"},
 	}},
 	{"no exclusion rule", sim.CheckExclusion, []edit{
 		{"prune/guard.go", "entry.canceled.Set(index)", "_ = index"},

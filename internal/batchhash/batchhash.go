@@ -1,0 +1,107 @@
+// Package batchhash computes the SHA-256 or HMAC-SHA256 of many messages at once. With AVX-512 it hashes 16 of them in parallel,
+// which is about three times as fast as the processor's SHA instructions. See journal/batch-hashing.md.
+package batchhash
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"hash"
+	"slices"
+)
+
+const (
+	// minBusyLaneCount is the mean number of lanes in use below which crypto/sha256 is about as fast.
+	minBusyLaneCount = 6
+	// chunkSize is the most bytes of one message between two calls of a Hasher's progress function.
+	chunkSize = 128 << 10
+)
+
+// Sum is a SHA-256 or an HMAC-SHA256.
+type Sum = [sha256.Size]byte
+
+// Hasher computes one function of messages. It is not safe for concurrent use.
+type Hasher struct {
+	serial hash.Hash
+	// outer is nil for plain SHA-256.
+	inner, outer *prefix
+	// reportProgress is called with the bytes hashed since its last call.
+	reportProgress func(byteCount int)
+
+	order []int
+	sums  []Sum
+}
+
+// NewSHA256 returns a Hasher that calls reportProgress, unless it is nil, during its work.
+func NewSHA256(reportProgress func(byteCount int)) *Hasher {
+	return &Hasher{serial: sha256.New(), inner: &emptyPrefix, reportProgress: reportProgress}
+}
+
+// NewHMAC is NewSHA256 for the HMAC with key.
+func NewHMAC(key [32]byte, reportProgress func(byteCount int)) *Hasher {
+	hasher := &Hasher{serial: hmac.New(sha256.New, key[:]), reportProgress: reportProgress}
+	if hasLanes {
+		hasher.inner, hasher.outer = newKeyPrefix(key, 0x36), newKeyPrefix(key, 0x5c)
+	}
+	return hasher
+}
+
+// newKeyPrefix returns the padded key of RFC 2104.
+func newKeyPrefix(key [32]byte, pad byte) *prefix {
+	var block [blockSize]byte
+	copy(block[:], key[:])
+	for index := range block {
+		block[index] ^= pad
+	}
+	return new(newPrefix(&block))
+}
+
+// ComputeSums returns the sum of each of messages. The result is valid until the next call.
+func (h *Hasher) ComputeSums(messages [][]byte) []Sum {
+	h.sums = slices.Grow(h.sums[:0], len(messages))[:len(messages)]
+	order, remainingBytes := h.sortBySize(messages)
+	// Lanes finish together if they start with the longest messages, and if none of those is much more than its share.
+	for ; len(order) > 0 && (!hasLanes || minBusyLaneCount*getPaddedSize(messages[order[0]]) > remainingBytes); order = order[1:] {
+		h.hashSerially(messages[order[0]], &h.sums[order[0]])
+		remainingBytes -= getPaddedSize(messages[order[0]])
+	}
+	if len(order) == 0 {
+		return h.sums
+	}
+	hashMessages(h.inner, order, func(index int) []byte {
+		h.addProgress(len(messages[index]))
+		return messages[index]
+	}, h.sums)
+	if h.outer != nil {
+		hashMessages(h.outer, order, func(index int) []byte { return h.sums[index][:] }, h.sums)
+	}
+	return h.sums
+}
+
+func getPaddedSize(message []byte) int { return len(message) + blockSize }
+
+// sortBySize returns the indexes of messages by descending size, and the sum of their padded sizes.
+func (h *Hasher) sortBySize(messages [][]byte) (order []int, byteCount int) {
+	h.order = h.order[:0]
+	for index, message := range messages {
+		h.order, byteCount = append(h.order, index), byteCount+getPaddedSize(message)
+	}
+	if hasLanes {
+		slices.SortFunc(h.order, func(a, b int) int { return len(messages[b]) - len(messages[a]) })
+	}
+	return h.order, byteCount
+}
+
+func (h *Hasher) hashSerially(message []byte, sum *Sum) {
+	h.serial.Reset()
+	for chunk := range slices.Chunk(message, chunkSize) {
+		h.serial.Write(chunk)
+		h.addProgress(len(chunk))
+	}
+	h.serial.Sum(sum[:0])
+}
+
+func (h *Hasher) addProgress(byteCount int) {
+	if h.reportProgress != nil {
+		h.reportProgress(byteCount)
+	}
+}
