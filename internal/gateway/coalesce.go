@@ -6,6 +6,8 @@ import (
 	"net/http"
 
 	pool "github.com/libp2p/go-buffer-pool"
+
+	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 const (
@@ -22,7 +24,9 @@ type coalescingListener struct{ net.Listener }
 func (l coalescingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
-		return &coalescingConn{TCPConn: tcp}, nil
+		if direct, isDirect := rawio.NewConn(tcp); isDirect {
+			return &coalescingConn{TCPConn: tcp, direct: direct}, nil
+		}
 	}
 	return connection, err
 }
@@ -30,12 +34,15 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 // coalescingConn appends writes to pending while that is not nil. In HTTP/1, only the handler's goroutine writes.
 type coalescingConn struct {
 	*net.TCPConn
+	direct  *rawio.Conn
 	pending []byte
 }
 
+func (c *coalescingConn) Read(buffer []byte) (int, error) { return c.direct.Read(buffer) }
+
 func (c *coalescingConn) Write(data []byte) (int, error) {
 	if c.pending == nil {
-		return c.TCPConn.Write(data)
+		return c.direct.Write(data)
 	}
 	c.pending = append(c.pending, data...)
 	return len(data), nil
@@ -57,7 +64,7 @@ func writeCoalesced(w http.ResponseWriter, r *http.Request, body []byte) {
 	connection.pending = pool.Get(responseHeaderBytes + len(body))[:0]
 	_, _ = w.Write(body)
 	_ = http.NewResponseController(w).Flush()
-	if _, err := connection.TCPConn.Write(connection.pending); err != nil {
+	if _, err := connection.direct.Write(connection.pending); err != nil {
 		connection.Close() // net/http has not seen the error, and would reuse the connection.
 	}
 	pool.Put(connection.pending)

@@ -150,7 +150,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	request := wire.Encode(wire.MethodWrite, &header)
 	request.Body = data
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
-	fanout.Observe = s.noteMissedWrite
+	fanout.Observe, fanout.Quorum = s.noteMissedWrite, min(placement.WriteQuorum, len(current.group))
 	for _, member := range view.GetMembers(current.group) {
 		fanout.Send(member, request)
 	}

@@ -2,11 +2,13 @@ package rpc
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 // Fanout is a set of concurrent requests whose replies one task receives. It may be dropped with requests pending.
@@ -14,15 +16,23 @@ type Fanout struct {
 	client  *Client
 	class   transport.Class
 	timeout time.Duration
-	replies *sched.Queue[Reply]
 	pending []*identity.Member
 	// Observe, if set before the first Send, sees every reply, also after the fanout was dropped. It must not block.
 	Observe func(Reply)
+	// Quorum, if set before the first Send, delays the wake-up of a waiting Receive until that many replies have arrived,
+	// one has not succeeded, or the timeout expires. It must be at most the number of requests.
+	Quorum int
+
+	signal     sched.Signal
+	mutex      sync.Mutex // protects the fields below
+	replies    []Reply
+	replyCount int
+	hasFailure bool
 }
 
 // NewFanout returns an empty set of requests that each have class and timeout.
 func (c *Client) NewFanout(class transport.Class, timeout time.Duration) *Fanout {
-	return &Fanout{client: c, class: class, timeout: timeout, replies: sched.NewQueue[Reply](c.runtime)}
+	return &Fanout{client: c, class: class, timeout: timeout, signal: c.runtime.NewSignal()}
 }
 
 // Send adds a request. It never blocks.
@@ -44,7 +54,27 @@ func (f *Fanout) deliver(reply Reply) {
 	if f.Observe != nil {
 		f.Observe(reply)
 	}
-	f.replies.Push(reply)
+	f.mutex.Lock()
+	f.replies = append(f.replies, reply)
+	f.replyCount++
+	f.hasFailure = f.hasFailure || reply.GetStatus() != wire.StatusOK
+	shouldWake := f.hasFailure || f.replyCount >= f.Quorum
+	f.mutex.Unlock()
+	if shouldWake {
+		f.signal.Notify()
+	}
+}
+
+func (f *Fanout) takeReply() (Reply, bool) {
+	f.signal.Wait(0) // A notification for a reply that was already taken must not end the next wait.
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.replies) == 0 {
+		return Reply{}, false
+	}
+	reply := f.replies[0]
+	f.replies[0], f.replies = Reply{}, f.replies[1:]
+	return reply, true
 }
 
 // CountPending returns the number of requests whose reply has not been received.
@@ -55,7 +85,10 @@ func (f *Fanout) Receive(timeout time.Duration) (Reply, bool) {
 	if len(f.pending) == 0 {
 		return Reply{}, false
 	}
-	reply, ok := f.replies.Pop(timeout)
+	reply, ok := f.takeReply()
+	for isNotified := true; !ok && isNotified; reply, ok = f.takeReply() {
+		isNotified = f.signal.Wait(timeout)
+	}
 	if ok {
 		index := slices.Index(f.pending, reply.Peer)
 		f.pending = slices.Delete(f.pending, index, index+1)

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/rawio"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -23,6 +24,9 @@ const RequestTimeout = 35 * time.Second
 
 // maxIdleCount keeps the connections that a burst opened from using up the file descriptors.
 const maxIdleCount = 3072
+
+// maxCopiedBodySize is the largest body that is sent in one write with its header.
+const maxCopiedBodySize = 32 << 10
 
 // StatusError is a response whose status code is not 2xx.
 type StatusError struct {
@@ -96,13 +100,24 @@ func (c *connection) exchange(request Request) (*http.Response, error) {
 		return nil, err
 	}
 	// A server may refuse a request and close before it has read the body, so a response takes precedence over a write error.
-	_, writeError := (&net.Buffers{c.header, request.Body}).WriteTo(c.Conn)
+	writeError := c.writeRequest(request.Body)
 	response, err := http.ReadResponse(c.reader, nil)
 	if err != nil {
 		return nil, errors.Join(writeError, err)
 	}
 	response.Close = response.Close || writeError != nil
 	return response, nil
+}
+
+func (c *connection) writeRequest(body []byte) error {
+	if len(body) <= maxCopiedBodySize {
+		c.header, body = append(c.header, body...), nil
+	}
+	_, err := c.Write(c.header)
+	if err == nil && len(body) > 0 {
+		_, err = c.Write(body)
+	}
+	return err
 }
 
 func (p *ConnectionPool) acquire(baseURL string) (current *connection, isReused bool, err error) {
@@ -131,6 +146,9 @@ func (p *ConnectionPool) acquire(baseURL string) (current *connection, isReused 
 	}
 	if err != nil {
 		return nil, false, err
+	}
+	if direct, isDirect := rawio.NewConn(socket); isDirect {
+		socket = direct
 	}
 	return &connection{Conn: socket, base: base, reader: bufio.NewReaderSize(socket, 8<<10)}, false, nil
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -42,7 +40,7 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 			measurement.addSample(scheduledAt, startDelay, time.Since(start)-scheduledAt, err)
 		}
 	}
-	runSchedule(ctx, start, rate, func(scheduledAt time.Duration) {
+	err := runSchedule(ctx, start, rate, func(scheduledAt time.Duration) {
 		select {
 		case schedule <- scheduledAt:
 		default:
@@ -58,6 +56,9 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 			}
 		}
 	})
+	if err != nil {
+		measurement.addSample(0, 0, 0, err)
+	}
 	close(schedule)
 	workers.Wait()
 	measurement.Elapsed = time.Since(start)
@@ -66,7 +67,12 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 
 // runSchedule calls dispatch at start and then rate times a second, with the scheduled offset from start, until ctx is done.
 // If it runs late it catches up, so every request that was due before it saw the end of ctx is dispatched.
-func runSchedule(ctx context.Context, start time.Time, rate float64, dispatch func(scheduledAt time.Duration)) {
+func runSchedule(ctx context.Context, start time.Time, rate float64, dispatch func(scheduledAt time.Duration)) error {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.close()
 	for index, isDone := 0, rate <= 0; !isDone; {
 		isDone = ctx.Err() != nil
 		getOffset := func() time.Duration { return time.Duration(float64(index) / rate * float64(time.Second)) }
@@ -74,11 +80,10 @@ func runSchedule(ctx context.Context, start time.Time, rate float64, dispatch fu
 			dispatch(getOffset())
 		}
 		if remaining := getOffset() - time.Since(start); remaining > 0 && !isDone {
-			// The sleep is in the kernel, because an idle Go scheduler rounds its timers up to a whole millisecond.
-			timeout := unix.NsecToTimeval(int64(min(remaining, maxSleep)))
-			_, _ = unix.Select(0, nil, nil, nil, &timeout) // the loop resumes an interrupted sleep
+			timer.sleep(min(remaining, maxSleep))
 		}
 	}
+	return nil
 }
 
 // RunClosedLoop has clientCount clients call operation back to back, until ctx is done or it has been called requestLimit times.

@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	targetBatchTime = 2 * time.Millisecond
 	// maxCopiedSize is the largest slice that is copied next to its frame header. Larger ones are encrypted where they are.
 	maxCopiedSize = 8 << 10
-	// maxUncoalescedCount is the number of requests in flight on a connection up to which a writer starts without yielding.
+	// maxUncoalescedCount is the number of reads and writes in flight to and from a peer up to which a message is sent at once.
 	maxUncoalescedCount = 2
 	// maxSignalBytes bounds the queued frames without payload.
 	maxSignalBytes = 1 << 20
@@ -114,17 +116,63 @@ func (c *connection) queueSignalLocked(header frameHeader) {
 	c.startWriterLocked()
 }
 
-func (c *connection) queueLocked(item *outgoing, now instant) {
+func (c *connection) pushLocked(item *outgoing, now instant) {
 	c.queue.push(item)
 	c.lastUsedAt = now
+}
+
+func (c *connection) queueLocked(item *outgoing, now instant) {
+	c.pushLocked(item, now)
 	c.startWriterLocked()
+}
+
+// isBusyLocked reports whether so many foreground requests are in flight that a writer is likely to find several messages.
+func (c *connection) isBusyLocked() bool {
+	count := 0
+	for _, class := range [...]transport.Class{transport.ClassRead, transport.ClassWrite} {
+		count += c.remote.outbound[class].count + c.remote.inbound[class].count
+	}
+	return count > maxUncoalescedCount
+}
+
+// claimWriterLocked makes sure that the queue is written. If it returns true, the caller must call writeInline after it has
+// released the mutex. That saves the thread wake-up of a new goroutine, and is for a queue of a few small messages.
+func (c *connection) claimWriterLocked(isSmall bool) bool {
+	if !isSmall || c.isWriting || c.closeCause != nil || c.socket.direct == nil {
+		c.startWriterLocked()
+		return false
+	}
+	c.isWriting = true
+	return true
+}
+
+// writeInline writes one batch on the calling goroutine, and starts a writer for whatever remains. It never blocks.
+func (c *connection) writeInline() {
+	batch := batchPool.Get().(*batch)
+	c.remote.mutex.Lock()
+	c.fillBatchLocked(batch, readClock())
+	c.remote.mutex.Unlock()
+	isFlushed, err := false, c.encryptBatch(batch)
+	if err == nil {
+		isFlushed, err = c.socket.tryFlush()
+	}
+	if err != nil {
+		go c.closeWithCause(err) // That runs the callbacks of other calls, which may need a mutex that the caller holds.
+		return
+	}
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	if c.isWriting = false; !isFlushed || c.queue.backlogged != 0 || len(c.signals) > 0 || c.hasReceivedGoAway {
+		c.hasUnflushedBytes = !isFlushed
+		c.startWriterLocked()
+	}
 }
 
 // startWriterLocked makes sure that a writer runs. An idle connection has none.
 func (c *connection) startWriterLocked() {
 	if !c.isWriting && c.closeCause == nil {
 		c.isWriting = true
-		go c.runWriter(c.callCount+c.requestCount > maxUncoalescedCount)
+		go c.runWriter(c.isBusyLocked())
 	}
 }
 
@@ -137,8 +185,10 @@ func (c *connection) runWriter(shouldYield bool) {
 	for now := readClock(); ; {
 		c.remote.mutex.Lock()
 		c.adaptBatchSizeLocked(writeTime)
-		batch := c.collectBatchLocked(now)
-		if batch.size == 0 {
+		batch := batchPool.Get().(*batch)
+		if c.hasUnflushedBytes {
+			c.hasUnflushedBytes = false
+		} else if c.fillBatchLocked(batch, now); batch.size == 0 {
 			c.isWriting, c.writeStartedAt = false, 0
 			isDrained := c.hasSentGoAway && c.hasReceivedGoAway
 			c.remote.mutex.Unlock()
@@ -150,7 +200,11 @@ func (c *connection) runWriter(shouldYield bool) {
 		}
 		c.writeStartedAt = now
 		c.remote.mutex.Unlock()
-		if err := c.writeBatch(batch); err != nil {
+		err := c.encryptBatch(batch)
+		if err == nil {
+			err = c.socket.flush()
+		}
+		if err != nil {
 			c.closeWithCause(err)
 			return
 		}
@@ -168,25 +222,22 @@ func (c *connection) adaptBatchSizeLocked(writeTime time.Duration) {
 	}
 }
 
-func (c *connection) writeBatch(batch *batch) error {
+// encryptBatch moves batch to the socket's buffer.
+func (c *connection) encryptBatch(batch *batch) error {
 	// TLS adds 22 bytes to each record, and starts a connection with records of about 1 KB.
-	c.socket.reserve(batch.size + batch.size/32 + 64)
-	err := batch.writeTo(c.secured)
-	batch.recycle()
-	if err != nil {
-		return err
-	}
-	return c.socket.flush()
+	c.socket.reserve(batch.size + batch.size/32 + 128)
+	defer batch.recycle()
+	return batch.writeTo(c.secured)
 }
 
-// collectBatchLocked takes the next frames from the queue. If the upload limiter holds some back, it schedules another attempt.
-func (c *connection) collectBatchLocked(now instant) *batch {
-	batch, limiter := batchPool.Get().(*batch), c.transport.limiter
+// fillBatchLocked takes the next frames from the queue. If the upload limiter holds some back, it schedules another attempt.
+func (c *connection) fillBatchLocked(batch *batch, now instant) {
+	limiter := c.transport.limiter
 	if len(c.signals) > 0 {
 		size := min(len(c.signals), maxBatchSize/frameHeaderSize*frameHeaderSize)
 		batch.addBytes(c.signals[:size])
 		if c.signals = c.signals[size:]; len(c.signals) > 0 {
-			return batch
+			return
 		}
 		c.signals = nil
 	}
@@ -225,7 +276,6 @@ func (c *connection) collectBatchLocked(now instant) *batch {
 		// The jitter gives each throttled connection the same chance to be first.
 		c.retryTimer.Reset(retryDelay + rand.N(limiterBurst/2))
 	}
-	return batch
 }
 
 // dequeueLocked removes item from the queue and releases what it held.

@@ -4,12 +4,13 @@ import (
 	"context"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/sec"
+
+	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 // socket is the connection below TLS. After the handshake it buffers writes, so that a batch of TLS records costs one system call.
 type socket struct {
 	net.Conn
+	// direct is Conn, or nil for a relayed connection, which has no descriptor.
+	direct *rawio.Conn
+	// beforeRead, if not nil, runs when TLS has no buffered record left.
+	beforeRead func()
 	// mutex protects the fields below: TLS also writes from the reading and the closing goroutine.
 	mutex       sync.Mutex
 	isBuffering bool
@@ -30,13 +35,20 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	// A relayed connection has no descriptor. The options affect only latency, so a connection is used even if one is refused.
-	if tcpConn, isTCP := conn.(syscall.Conn); isTCP {
-		if raw, err := tcpConn.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
-		}
+	direct, isDirect := rawio.NewConn(conn)
+	if !isDirect {
+		return &socket{Conn: conn}
 	}
-	return &socket{Conn: conn}
+	// The options affect only latency, so a connection is used even if one is refused.
+	_ = direct.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
+	return &socket{Conn: direct, direct: direct}
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.beforeRead != nil {
+		s.beforeRead()
+	}
+	return s.Conn.Read(buffer)
 }
 
 func (s *socket) startBuffering() {
@@ -66,15 +78,31 @@ func (s *socket) Write(data []byte) (int, error) {
 	return s.buffer.Write(data)
 }
 
-// flush writes the buffered bytes. Calls must not overlap.
+// flush writes the buffered bytes. Calls of flush and tryFlush must not overlap.
 func (s *socket) flush() error {
 	s.mutex.Lock()
 	buffer := s.buffer
 	s.buffer = pool.Buffer{}
 	s.mutex.Unlock()
 	defer buffer.Reset()
+	if buffer.Len() == 0 {
+		return nil
+	}
 	_, err := s.Conn.Write(buffer.Bytes())
 	return err
+}
+
+// tryFlush writes the buffered bytes that a direct socket accepts without waiting, and reports whether that was all of them.
+func (s *socket) tryFlush() (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, err := s.direct.TryWrite(s.buffer.Bytes())
+	if count < s.buffer.Len() {
+		s.buffer.Next(count)
+		return false, err
+	}
+	s.buffer.Reset()
+	return true, err
 }
 
 // securedConn is an authenticated connection together with the socket below it.

@@ -79,6 +79,7 @@ type Transport struct {
 	closed    chan struct{}
 
 	handler       atomic.Pointer[transport.Handler]
+	inlineHandler atomic.Pointer[transport.InlineHandler]
 	filter        atomic.Pointer[Filter]
 	lastReclaimAt atomic.Int64
 	// evictionMutex keeps concurrent evictions from retiring more connections than necessary.
@@ -162,17 +163,20 @@ func (t *Transport) Serve(handler transport.Handler) { t.handler.Store(&handler)
 
 // Call implements transport.Transport.
 func (t *Transport) Call(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) {
-	if err := t.startCall(peer, class, request, timeout, done); err != nil {
+	if claimed, err := t.startCall(peer, class, request, timeout, done); err != nil {
 		done(transport.Message{}, err)
+	} else if claimed != nil {
+		claimed.writeInline()
 	}
 }
 
-func (t *Transport) startCall(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) error {
+// startCall returns the connection, if any, on which the caller must call writeInline.
+func (t *Transport) startCall(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) (*connection, error) {
 	if err := checkMessageSize(request); err != nil {
-		return err
+		return nil, err
 	}
 	if class >= transport.ClassCount {
-		return fmt.Errorf("traffic class %d is not below %d", class, transport.ClassCount)
+		return nil, fmt.Errorf("traffic class %d is not below %d", class, transport.ClassCount)
 	}
 	now, size := readClock(), getMessageSize(request)
 	call := &call{size: size, done: done}
@@ -184,16 +188,18 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 	hasNewAddresses := r.updateAddressesLocked(peer.Addresses)
 	switch usage := r.outbound[class]; {
 	case t.isClosed():
-		return errTransportClosed
+		return nil, errTransportClosed
 	case !usage.hasRoom(size):
-		return fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
+		return nil, fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
 	case call.isDropped:
 		r.addCallLocked(call, now)
 	case r.current != nil:
 		r.addCallLocked(call, now)
-		r.current.assignCallLocked(call, now)
+		if r.current.sendCallLocked(call, now) {
+			return r.current, nil
+		}
 	case now < r.redialAt:
-		return r.dialError
+		return nil, r.dialError
 	default:
 		r.addCallLocked(call, now)
 		if r.dialCount == 0 || hasNewAddresses && r.dialCount < maxPeerDialCount {
@@ -201,7 +207,7 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 			go t.dial(r, r.addresses)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // IsConnected implements transport.Transport.
