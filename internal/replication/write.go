@@ -221,7 +221,9 @@ func (s *Service) forwardWrite(item record.Record) []wire.Receipt {
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
 		request := wire.Encode(wire.MethodWrite, &header)
 		request.Body = item.Data
-		reply := s.Client.Call(members[0], transport.ClassWrite, request, retryTimeout)
+		// Under overload, giving up on a forwarder that is merely slow would double the load.
+		timeout := min(max(retryTimeout, 4*s.Client.GetWriteLatency()), requestTimeout/3)
+		reply := s.Client.Call(members[0], transport.ClassWrite, request, timeout)
 		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
 			return s.verifyReceipts(&header, members, forwarded.Receipts)
 		}

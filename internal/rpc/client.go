@@ -19,6 +19,8 @@ import (
 const (
 	// probeDelay is the silence, beyond the round-trip time, after which a peer with unanswered requests is pinged.
 	probeDelay = 50 * time.Millisecond
+	// maxProbeDelay bounds the growth of that silence under load.
+	maxProbeDelay = 4 * time.Second
 	// minStallTimeout is the part of a ping's allowed time that does not depend on the round-trip time.
 	minStallTimeout = 150 * time.Millisecond
 	// maxTrackedPeerCount bounds the health table, which is cleared when it is full.
@@ -68,10 +70,12 @@ type Client struct {
 
 	sentBytes, receivedBytes atomic.Int64
 
-	mutex sync.Mutex // protects peers, their fields and roundTrip
+	mutex sync.Mutex // protects the fields below and those of peers
 	peers map[identity.PublicKey]*peerHealth
 	// roundTrip is smoothed over all peers, and is assumed for a peer that has never replied.
 	roundTrip time.Duration
+	// writeLatency is smoothed over the replies to writes.
+	writeLatency time.Duration
 }
 
 // NewClient returns a client for the node with the key self.
@@ -116,6 +120,13 @@ func (c *Client) GetTraffic() (sentBytes, receivedBytes int64) {
 	return c.sentBytes.Load(), c.receivedBytes.Load()
 }
 
+// GetWriteLatency returns the smoothed time from a request of transport.ClassWrite to its reply.
+func (c *Client) GetWriteLatency() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writeLatency
+}
+
 // IsConnected reports whether a request to peer needs no handshake.
 func (c *Client) IsConnected(peer *identity.Member) bool {
 	return peer.Certificate.PublicKey == c.self || c.transport.IsConnected(peer.Certificate.PublicKey)
@@ -133,7 +144,7 @@ func (c *Client) Send(peer *identity.Member, class transport.Class, request tran
 	if health.waitingSince == 0 {
 		health.waitingSince = sentAt
 	}
-	needsProbe := c.startProbe(health, sentAt, health.waitingSince)
+	needsProbe := c.startProbe(health, class, sentAt, health.waitingSince)
 	c.mutex.Unlock()
 	if needsProbe {
 		c.sendProbe(peer, health)
@@ -154,6 +165,8 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 			c.receivedBytes.Add(measureMessage(message))
 			if class <= transport.ClassRead && health.unansweredSince == 0 || wire.Method(request.Kind) == wire.MethodPing {
 				c.sampleRoundTrip(health, now.Sub(sentAt))
+			} else if class == transport.ClassWrite {
+				c.writeLatency += (min(now.Sub(sentAt), 4*c.writeLatency+probeDelay) - c.writeLatency) / 8
 			}
 			health.lastReplyAt, health.waitingSince, health.unansweredSince = now, 0, 0
 		case errors.Is(err, transport.ErrOverloaded):
@@ -195,9 +208,19 @@ func (h *peerHealth) getStallTimeout() time.Duration {
 	return minStallTimeout + 4*h.roundTrip
 }
 
-// startProbe reports whether the caller, which has waited for a reply since waitingSince, must call sendProbe.
-func (c *Client) startProbe(health *peerHealth, now, waitingSince sched.Instant) bool {
-	if health.isProbing || now.Sub(max(waitingSince, health.lastReplyAt, health.probeSentAt)) < probeDelay+health.roundTrip {
+// startProbe reports whether the caller, which has waited for a reply of class since waitingSince, must call sendProbe.
+//
+// The silence before a ping grows with the usual latency of writes, and doubles with each ping that the peer answers while the
+// request stays pending. At a fixed rate, the pings for slow requests take the CPU that those need. See journal/width.md.
+func (c *Client) startProbe(health *peerHealth, class transport.Class, now, waitingSince sched.Instant) bool {
+	delay := probeDelay
+	if waitingSince != 0 {
+		delay = max(delay, health.lastReplyAt.Sub(waitingSince))
+		if class == transport.ClassWrite {
+			delay = max(delay, 2*c.writeLatency)
+		}
+	}
+	if health.isProbing || now.Sub(max(waitingSince, health.lastReplyAt, health.probeSentAt)) < min(delay, maxProbeDelay)+health.roundTrip {
 		return false
 	}
 	health.isProbing, health.probeSentAt = true, now
@@ -224,10 +247,12 @@ type Health struct {
 }
 
 // GetHealth returns the health of peer. It pings a stalled peer, to notice its recovery.
-func (c *Client) GetHealth(peer *identity.Member) Health { return c.checkHealth(peer, 0) }
+func (c *Client) GetHealth(peer *identity.Member) Health {
+	return c.checkHealth(peer, transport.ClassControl, 0)
+}
 
 // checkHealth also pings peer if it has been silent for a while since waitingSince, unless that is zero.
-func (c *Client) checkHealth(peer *identity.Member, waitingSince sched.Instant) Health {
+func (c *Client) checkHealth(peer *identity.Member, class transport.Class, waitingSince sched.Instant) Health {
 	if peer.Certificate.PublicKey == c.self {
 		return Health{}
 	}
@@ -240,7 +265,7 @@ func (c *Client) checkHealth(peer *identity.Member, waitingSince sched.Instant) 
 			result.Delay = max(result.Delay, now.Sub(health.unansweredSince))
 			result.IsStalled = health.unansweredSince == 1 || result.Delay > health.getStallTimeout()
 		}
-		needsProbe = c.startProbe(health, now, waitingSince)
+		needsProbe = c.startProbe(health, class, now, waitingSince)
 	}
 	c.mutex.Unlock()
 	if needsProbe {

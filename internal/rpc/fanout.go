@@ -100,12 +100,12 @@ func (f *Fanout) Receive(timeout time.Duration) (Reply, bool) {
 func (f *Fanout) ReceiveUnlessStalled(timeout time.Duration) (Reply, bool) {
 	startedAt := f.client.runtime.Now()
 	for remaining := timeout; ; {
-		if reply, ok := f.Receive(min(remaining, probeDelay)); ok {
+		if reply, ok := f.Receive(min(remaining, max(probeDelay, (timeout-remaining)/4))); ok {
 			return reply, true
 		}
 		isAnyResponsive := false
 		for _, peer := range f.pending {
-			isAnyResponsive = !f.client.checkHealth(peer, startedAt).IsStalled || isAnyResponsive
+			isAnyResponsive = !f.client.checkHealth(peer, f.class, startedAt).IsStalled || isAnyResponsive
 		}
 		if remaining = timeout - f.client.runtime.Now().Sub(startedAt); !isAnyResponsive || remaining <= 0 {
 			return f.Receive(0)
