@@ -5,11 +5,17 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
 const (
-	sweepInterval = 15 * time.Second
+	sweepInterval = 5 * time.Second
 	idleTimeout   = 2 * time.Minute
+	// After maxIdleSweepCount sweeps without a read or a write, a node keeps only maxIdleConnections, which covers its panel
+	// and its neighbors. A connection holds about 45 KB. Counting sweeps keeps a pause of the process from looking idle.
+	maxIdleSweepCount  = 3
+	maxIdleConnections = 48
 	// firstUseTimeout is how long a new connection is spared from eviction while its first request is on the way.
 	firstUseTimeout = 2 * time.Second
 	// drainTimeout closes a retired connection whose peer sends no frameGoAway.
@@ -46,9 +52,23 @@ func (c *connection) isIdleLocked() bool {
 	return c.callCount == 0 && c.requestCount == 0 && c.streamCount.Load() == 0
 }
 
+// noteTraffic is called for each received message.
+func (t *Transport) noteTraffic(class transport.Class) {
+	if (class == transport.ClassRead || class == transport.ClassWrite) && t.idleSweepCount.Load() != 0 {
+		t.idleSweepCount.Store(0)
+	}
+}
+
+func (t *Transport) getConnectionLimit() int {
+	if t.idleSweepCount.Load() >= maxIdleSweepCount {
+		return min(t.config.MaxConnections, maxIdleConnections)
+	}
+	return t.config.MaxConnections
+}
+
 // evictConnections retires the idle connections that have been unused for idleTimeout,
-// and then the least recently used idle ones above MaxConnections.
-func (t *Transport) evictConnections(now instant) {
+// and then the least recently used idle ones above limit.
+func (t *Transport) evictConnections(now instant, limit int) {
 	t.evictionMutex.Lock()
 	defer t.evictionMutex.Unlock()
 	type candidate struct {
@@ -68,7 +88,7 @@ func (t *Transport) evictConnections(now instant) {
 		return true
 	})
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastUsedAt, b.lastUsedAt) })
-	excessCount := len(open) - t.config.MaxConnections
+	excessCount := len(open) - limit
 	for _, candidate := range candidates {
 		if excessCount <= 0 && now-candidate.lastUsedAt < idleTimeout {
 			return
@@ -85,7 +105,8 @@ func (t *Transport) sweep(now instant) {
 	}) {
 		go c.closeWithCause(errRetired) // Closing a relayed connection can wait for the relay.
 	}
-	t.evictConnections(now)
+	t.idleSweepCount.Add(1)
+	t.evictConnections(now, t.getConnectionLimit())
 	for _, r := range t.listRemotes() {
 		t.removeIfUnused(r)
 	}

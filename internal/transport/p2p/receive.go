@@ -164,6 +164,7 @@ func (r *receiver) admitMessage(header frameHeader, now instant) bool {
 	r.remote.mutex.Lock()
 	defer r.remote.mutex.Unlock()
 	r.lastUsedAt = now
+	r.transport.noteTraffic(header.lane.getClass())
 	if header.frameType == frameReply {
 		return r.findCallLocked(header.callID) != nil
 	}

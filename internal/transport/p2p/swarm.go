@@ -87,7 +87,7 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 	}
 	c.remote.mutex.Unlock()
 	if isNew {
-		t.evictConnections(readClock())
+		t.evictConnections(readClock(), t.config.MaxConnections)
 	}
 }
 

@@ -82,6 +82,8 @@ type Transport struct {
 	inlineHandler atomic.Pointer[transport.InlineHandler]
 	filter        atomic.Pointer[Filter]
 	lastReclaimAt atomic.Int64
+	// idleSweepCount counts the sweeps since the last message of a read or a write.
+	idleSweepCount atomic.Int32
 	// evictionMutex keeps concurrent evictions from retiring more connections than necessary.
 	evictionMutex sync.Mutex
 
