@@ -33,7 +33,7 @@ func main() {
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the report as JSON")
-	root.AddCommand(newRunCommand(), newRecordCommand(), newVerifyCommand())
+	root.AddCommand(newRunCommand(), newRecordCommand(), newFollowCommand(), newVerifyCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := root.ExecuteContext(ctx)
 	stop()
@@ -163,6 +163,43 @@ func newRecordCommand() *cobra.Command {
 	flags.BoolVar(&readBack, "read-back", true, "read every saved record at the end")
 	addLoadFlags(command, &load)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("gateways"), command.MarkFlagRequired("history")))
+	return command
+}
+
+func newFollowCommand() *cobra.Command {
+	var (
+		load        = checker.Load{WritesPerSecond: 50, ReadsPerSecond: 200}
+		seed        uint64
+		directory   string
+		shouldJudge bool
+	)
+	command := &cobra.Command{
+		Use:   "follow --dir DIR",
+		Short: "Check a local cluster whose faults another program injects and reports on standard input",
+		Long: "Check a local cluster whose faults another program injects and reports on standard input.\n\n" +
+			"Example: fenwick bench churn --check 'fenwick-check follow --dir evidence'",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := os.MkdirAll(directory, 0o755); err != nil {
+				return err
+			}
+			if err := checker.Follow(command.Context(), os.Stdin, os.Stdout, seed, load, directory, logger); err != nil || !shouldJudge {
+				return err
+			}
+			report, err := checker.VerifyFollowed(directory)
+			if err != nil {
+				return err
+			}
+			return printReport(command, report)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "dir", "", "directory for the evidence")
+	flags.Uint64Var(&seed, "seed", 1, "seed of the records and the requests")
+	flags.IntVar(&load.WritesPerSecond, "writes", load.WritesPerSecond, "writes per second")
+	flags.IntVar(&load.ReadsPerSecond, "reads", load.ReadsPerSecond, "reads per second")
+	flags.BoolVar(&shouldJudge, "judge", true, "judge the evidence; with false, that is left to the verify command")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
 }
 

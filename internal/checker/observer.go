@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
@@ -22,6 +23,9 @@ type observer struct {
 	recorder *recorder
 	// detectReturns treats a refused connection as a restart. It is for histories that have no fault timeline.
 	detectReturns bool
+	// isStaggered spreads the polls of a wide cluster evenly over time. inventoryInterval applies if it exceeds the default.
+	isStaggered       bool
+	inventoryInterval time.Duration
 }
 
 // observation is the observer's state for one node. Its mutex is held for the length of a poll.
@@ -30,6 +34,19 @@ type observation struct {
 	keys        map[Hash]bool
 	inventoryAt time.Time
 	refusedAt   time.Time
+	// delay precedes each poll.
+	delay time.Duration
+}
+
+func (o *observer) newObservation() *observation {
+	if !o.isStaggered {
+		return &observation{}
+	}
+	return &observation{delay: rand.N(sampleInterval * 3 / 4), inventoryAt: time.Now().Add(-rand.N(o.getInventoryInterval()))}
+}
+
+func (o *observer) getInventoryInterval() time.Duration {
+	return max(o.inventoryInterval, inventoryInterval)
 }
 
 // pollNodes samples every gateway of the roster until stop is closed.
@@ -40,11 +57,12 @@ func (o *observer) pollNodes(ctx context.Context, stop <-chan struct{}) {
 	for {
 		for _, target := range o.roster.listGateways() {
 			if observations[target.position] == nil {
-				observations[target.position] = &observation{}
+				observations[target.position] = o.newObservation()
 			}
 			if state := observations[target.position]; state.mutex.TryLock() {
 				polls.Go(func() {
 					defer state.mutex.Unlock()
+					time.Sleep(state.delay)
 					o.pollNode(ctx, target, state)
 				})
 			}
@@ -71,7 +89,7 @@ func (o *observer) pollNode(ctx context.Context, target gateway, state *observat
 	if isVoting && !state.refusedAt.IsZero() && o.recordReturn(ctx, target, state.refusedAt) {
 		state.refusedAt = time.Time{}
 	}
-	if err != nil || time.Since(state.inventoryAt) < inventoryInterval {
+	if err != nil || time.Since(state.inventoryAt) < o.getInventoryInterval() {
 		return
 	}
 	if inventory, err := o.client.fetchInventory(ctx, target, SourceGateway); err == nil {

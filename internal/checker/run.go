@@ -20,6 +20,8 @@ const (
 	HistoryFileName     = "history.jsonl"
 	DisksDirectoryName  = "disks"
 	DevnetDirectoryName = "devnet"
+	// NetworkFileName is the copy that Follow makes.
+	NetworkFileName = "network.json"
 )
 
 // localClockSkew covers the rounding of logged times, since all processes of a run share one clock.

@@ -35,12 +35,17 @@ func (h *harness) waitUntilSettled(ctx context.Context) (Settlement, error) {
 			return settlement, err
 		}
 	}
+	settlement.NotVoting = h.listNotVoting(ctx, members)
+	return settlement, ctx.Err()
+}
+
+func (h *harness) listNotVoting(ctx context.Context, members []process) (positions []Hash) {
 	for _, node := range members {
 		if status, err := h.observer.client.fetchStatus(ctx, node.getGateway().url); err != nil || !status.Voting {
-			settlement.NotVoting = append(settlement.NotVoting, node.Position)
+			positions = append(positions, node.Position)
 		}
 	}
-	return settlement, ctx.Err()
+	return positions
 }
 
 // findPendingWork returns a reason why the cluster has not converged, or nil.
