@@ -205,6 +205,7 @@ func addFaultFlags(flags *pflag.FlagSet, churn *bench.Churn, defaults bench.Chur
 	flags.Float64Var(&churn.ChurnFraction, "churn", 0.05, "fraction of the nodes that departs in each scaled hour")
 	flags.Float64Var(&churn.PausedFraction, "paused", 0.05, "fraction of the nodes that is paused at any time")
 	flags.DurationVar(&churn.IdleDuration, "idle", defaults.IdleDuration, "length of each idle measurement; 0 skips them")
+	flags.StringVar(&churn.CheckCommand, "check", "", "`command` of a history checker, split at spaces, such as 'fenwick-check follow --dir evidence'")
 }
 
 func addBenchChurnFlags(flags *pflag.FlagSet) benchmarkBuilder {

@@ -5,13 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// MaxChurnReadMilliseconds bounds read p99 under churn.
-const MaxChurnReadMilliseconds = 100
+const (
+	// MaxChurnReadMilliseconds bounds read p99 under churn.
+	MaxChurnReadMilliseconds = 100
+	// overloadRecordsPerNode are uploaded through random entry nodes, by more clients than the machine can serve.
+	overloadRecordsPerNode = 20
+	orderedClientCount     = 1024
+)
 
 // Churn runs a wide cluster under continuous departures, joins and pauses.
 type Churn struct {
@@ -23,6 +32,8 @@ type Churn struct {
 	ChurnFraction, PausedFraction float64
 	// IdleDuration, unless zero, is the length of the two idle measurements: before and after the records are uploaded.
 	IdleDuration time.Duration
+	// CheckCommand, unless empty, is the command line of a history checker that follows the faults.
+	CheckCommand string
 }
 
 // Validate implements Benchmark.
@@ -41,7 +52,7 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		if err := b.measureIdle(ctx, c, "idle_empty_"); err != nil {
 			return err
 		}
-		if err := s.preloadMixed(ctx, b.RecordCount); err != nil {
+		if err := b.uploadRecords(ctx, c); err != nil {
 			return err
 		}
 		if err := c.waitUntilSteady(ctx); err != nil {
@@ -51,8 +62,12 @@ func (b Churn) run(ctx context.Context, s *session) error {
 			return err
 		}
 		foreground := s.newMixedTraffic(b.Rates)
+		var err error
+		if c.checker, err = c.startChecker(ctx, strings.Fields(b.CheckCommand), b.Hour); err != nil {
+			return err
+		}
 		var lastFaultAt time.Time
-		_, _, err := s.runTraffic(ctx, "", foreground, func() error {
+		_, _, err = s.runTraffic(ctx, "", foreground, func() error {
 			_, err := c.measureUsage(ctx, "", func() error {
 				err := b.runFaults(ctx, c)
 				lastFaultAt = time.Now()
@@ -67,14 +82,43 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		}
 		_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
 			nodes := c.listRunning()
-			_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronized, requireMemberCount(len(nodes)), checkReclaimed))
+			_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronized, checkVoting, requireMemberCount(len(nodes)), checkReclaimed))
 			if err == nil {
 				s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
 			}
 			return err
 		})
-		return err
+		if err != nil {
+			return err
+		}
+		return c.checker.finishLoad()
 	})
+}
+
+// uploadRecords uploads most records in key order, through members of their groups, and the last ones as an overload.
+func (b Churn) uploadRecords(ctx context.Context, c *cluster) error {
+	s, nodes := c.session, c.listRunning()
+	overloadCount := min(b.RecordCount, overloadRecordsPerNode*len(nodes))
+	ring, gateways := placement.NewRingOf(listPositions(nodes)), map[placement.Position]string{}
+	for _, current := range nodes {
+		gateways[current.position] = current.gateway
+	}
+	if orderedCount := b.RecordCount - overloadCount; orderedCount > 0 {
+		s.printProgress("uploading %d records in key order", orderedCount)
+		measurement, err := s.workload.PreloadInKeyOrder(ctx, s.driver, min(orderedClientCount, preloadClientsPerNode*len(nodes)), orderedCount, load.DrawMixedSize,
+			func(key record.Key) string { return gateways[ring.FindGroup(key)[rand.IntN(placement.GroupSize)]] })
+		if err != nil {
+			return fmt.Errorf("preload: %w", err)
+		}
+		s.report.Add("ordered_upload_per_second", measurement.ComputeRate())
+		s.driver.CloseIdle()
+	}
+	startedAt := time.Now()
+	if err := s.preloadMixed(ctx, overloadCount); err != nil {
+		return err
+	}
+	s.report.Add("overload_upload_per_second", float64(overloadCount)/time.Since(startedAt).Seconds())
+	return nil
 }
 
 // runFaults injects faults for Duration, and reports the highest surplus of each scaled hour. It returns with no node paused or due to return.

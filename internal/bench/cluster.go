@@ -32,6 +32,8 @@ type clusterOptions struct {
 type cluster struct {
 	session *session
 	devnet  *devnet.Cluster
+	// checker is nil unless a history checker follows the faults.
+	checker *historyChecker
 
 	mutex  sync.Mutex // protects the fields below, and the pid of each node
 	nodes  []*node
@@ -62,6 +64,7 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 		return err
 	}
 	defer func() { err = errors.Join(err, c.devnet.Down(), s.workload.CheckAnswers()) }()
+	defer func() { err = errors.Join(err, c.checker.waitForVerdict()) }()
 	defer s.driver.CloseIdle()
 	s.workload = load.NewWorkload(s.options.Seed)
 	descriptions, err := c.devnet.ListNodes()

@@ -95,12 +95,12 @@ func (f *faultInjector) repeatPauses() error {
 		if victim == nil {
 			return nil
 		}
-		if err := f.cluster.pauseNodes(victim); err != nil {
+		if err := f.cluster.checker.applyAction("pause", f.cluster.pauseNodes, victim); err != nil {
 			return err
 		}
 		f.pauseCount.Add(1)
 		_ = sleep(f.ctx, duration) // the end of the faults ends the pause too
-		if err := f.cluster.resumeNodes(victim); err != nil {
+		if err := f.cluster.checker.applyAction("return", f.cluster.resumeNodes, victim); err != nil {
 			return err
 		}
 		f.admitWhenVoting(victim)
@@ -117,21 +117,35 @@ func (f *faultInjector) repeatDepartures() error {
 		}
 		isReturning := f.departureCount.Add(1)%2 == 0
 		f.tasks.Go(func() error {
-			if err := f.cluster.killNodes(victim); err != nil {
-				return err
-			}
 			if isReturning {
-				_ = sleep(f.ctx, absence) // the end of the faults ends the absence too
-				err := f.cluster.restartNodes(f.runContext, victim)
-				f.admitWhenVoting(victim)
-				return err
+				return f.interruptNode(victim, absence)
 			}
-			newcomers, err := f.cluster.addNodes(f.runContext, nil)
-			if err == nil {
-				f.admitWhenVoting(newcomers[0])
-			}
-			return err
+			return f.replaceNode(victim)
 		})
 	}
 	return nil
+}
+
+func (f *faultInjector) interruptNode(victim *node, absence time.Duration) error {
+	c := f.cluster
+	if err := c.checker.applyAction("kill", c.killNodes, victim); err != nil {
+		return err
+	}
+	_ = sleep(f.ctx, absence) // the end of the faults ends the absence too
+	defer f.admitWhenVoting(victim)
+	return c.checker.applyAction("return", func(nodes ...*node) error { return c.restartNodes(f.runContext, nodes...) }, victim)
+}
+
+func (f *faultInjector) replaceNode(victim *node) error {
+	c := f.cluster
+	if err := c.checker.applyAction("destroy", c.killNodes, victim); err != nil {
+		return err
+	}
+	join := timelineAction{Kind: "join", Start: time.Now()}
+	newcomers, err := c.addNodes(f.runContext, nil)
+	if err != nil {
+		return err
+	}
+	defer f.admitWhenVoting(newcomers[0])
+	return c.checker.sendAction(join, newcomers)
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 )
 
-var fenwickExecutable string
+var fenwickExecutable, checkerExecutable string
 
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "fenwick-bench-test-")
@@ -25,8 +25,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(directory)
-	fenwickExecutable = filepath.Join(directory, "fenwick")
-	if output, err := exec.Command("go", "build", "-o", fenwickExecutable, "../../cmd/fenwick").CombinedOutput(); err != nil {
+	fenwickExecutable, checkerExecutable = filepath.Join(directory, "fenwick"), filepath.Join(directory, "fenwick-check")
+	if output, err := exec.Command("go", "build", "-o", directory, "../../cmd/fenwick", "../../cmd/fenwick-check").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build fenwick: %v: %s", err, output))
 	}
 	m.Run()
@@ -80,6 +80,16 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChurnWithHistoryChecker(t *testing.T) {
+	churn := Churn{NodeCount: 12, RecordCount: 300, Hour: time.Minute, Duration: 2 * time.Second, PausedFraction: 0.1}
+	churn.CheckCommand = checkerExecutable + " follow --writes 20 --reads 20 --dir " + t.TempDir()
+	_, err := runBenchmark(t, churn)
+	requireError(t, err, "")
+	churn.CheckCommand = "false"
+	_, err = runBenchmark(t, churn)
+	requireError(t, err, "history checker: exit status 1")
 }
 
 func TestLoadChecksDeploymentThroughGateways(t *testing.T) {

@@ -52,7 +52,10 @@ func NewGenerator(seed uint64) *Generator {
 
 // GenerateRecord returns the next record, reusing the capacity of buffer.
 func (g *Generator) GenerateRecord(sizes SizeDistribution, buffer []byte) record.Record {
-	serial := g.serial.Add(1)
+	return g.deriveRecord(g.serial.Add(1), sizes, buffer)
+}
+
+func (g *Generator) deriveRecord(serial uint64, sizes SizeDistribution, buffer []byte) record.Record {
 	var counter [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[:], serial)
 	size := sizes(rand.New(rand.NewPCG(g.seed, serial*0x9e3779b97f4a7c15)))

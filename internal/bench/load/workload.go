@@ -60,7 +60,11 @@ func (w *Workload) sendRequest(verb string, key record.Key, send func(gateway st
 	if err == nil {
 		return nil
 	}
-	err = fmt.Errorf("%s %s through %s: %w", verb, key, chosen.gateway, err)
+	return w.noteError(fmt.Errorf("%s %s through %s: %w", verb, key, chosen.gateway, err))
+}
+
+// noteError returns err, and counts it if it is a wrong answer.
+func (w *Workload) noteError(err error) error {
 	if errors.Is(err, ErrWrongAnswer) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
