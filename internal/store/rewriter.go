@@ -30,6 +30,7 @@ func (s *Store) runRewriter() {
 func (r *rewriter) runPass() (time.Duration, error) {
 	job, timeout := r.chooseJob()
 	if job == nil {
+		r.reclaimSignal.Notify() // Small holes wait for a compaction, which later writes to the segment may have made unnecessary.
 		return timeout, nil
 	}
 	isFinished, err := r.advanceJob(job)
