@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -156,6 +157,10 @@ func (s *simulation) runFaultRound() {
 
 // drawFaults returns one to five faults, usually with churn among them so that there is something to prune.
 func (s *simulation) drawFaults() (selected []fault) {
+	all := slices.Concat(lightChurnFaults, heavyChurnFaults, processFaults, diskFaults, networkFaults, peerFaults)
+	if len(s.options.ForcedFaults) > 0 {
+		return s.drawForcedFaults(all)
+	}
 	if s.drawChance(0.04) {
 		s.round.isReadOnly = true
 		return []fault{{"joins among full disks", (*simulation).joinAmongFullDisks}}
@@ -168,8 +173,22 @@ func (s *simulation) drawFaults() (selected []fault) {
 	} else if s.drawChance(0.6) {
 		selected = append(selected, drawOne(s, lightChurnFaults...))
 	}
-	all := slices.Concat(lightChurnFaults, heavyChurnFaults, processFaults, diskFaults, networkFaults, peerFaults)
 	for range drawOne(s, 1, 1, 2, 2, 3, 4) {
+		selected = append(selected, drawOne(s, all...))
+	}
+	return selected
+}
+
+// drawForcedFaults returns the faults that Options.ForcedFaults names, and up to two others of all.
+func (s *simulation) drawForcedFaults(all []fault) (selected []fault) {
+	for _, name := range s.options.ForcedFaults {
+		index := slices.IndexFunc(all, func(candidate fault) bool { return candidate.name == name })
+		if index < 0 {
+			panic(fmt.Sprintf("no fault has the name %q", name))
+		}
+		selected = append(selected, all[index])
+	}
+	for range s.random.IntN(3) {
 		selected = append(selected, drawOne(s, all...))
 	}
 	return selected

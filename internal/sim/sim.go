@@ -55,8 +55,10 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("check %s failed at %v: %s", v.Check, v.Time, v.Detail)
 }
 
-// Options select what a run prints.
+// Options select what a run prints, and which faults it must include.
 type Options struct {
+	// ForcedFaults has the names of faults that are added to every round, which then draws fewer at random.
+	ForcedFaults []string
 	// Log, if set, receives the faults, the deletions and the nodes' logs.
 	Log io.Writer
 	// LogMessages adds every message, disk operation and client call to Log.

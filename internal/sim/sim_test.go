@@ -21,6 +21,15 @@ var (
 	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
 )
 
+var forcedFaults []string
+
+func init() {
+	flag.Func("sim.fault", "name of a fault to add to every round; may be repeated", func(name string) error {
+		forcedFaults = append(forcedFaults, name)
+		return nil
+	})
+}
+
 func getSeedCount() uint64 {
 	if testing.Short() {
 		return cmp.Or(*seedCount, 8)
@@ -39,7 +48,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < getSeedCount(); index = nextIndex.Add(1) - 1 {
-				result := Run(*firstSeed+index, Options{})
+				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults})
 				mutex.Lock()
 				for name, count := range result.Counts {
 					totals[name] += count
@@ -67,7 +76,7 @@ func TestReplay(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("-sim.seed is not set")
 	}
-	if result := Run(*replaySeed, Options{Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
+	if result := Run(*replaySeed, Options{ForcedFaults: forcedFaults, Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
 		t.Error(result.Violation)
 	}
 }
