@@ -409,6 +409,21 @@ func TestFailedFsyncIsStickyAndFailedWriteIsNot(t *testing.T) {
 	m.requireValid(2)
 }
 
+func TestReadErrorAtStartKeepsTheChainValid(t *testing.T) {
+	m := newMachine(t, 1)
+	requireNoError(t, m.logBatch(1))
+	m.stop(false)
+	m.failOperation(memfs.OperationRead, syscall.EIO)
+	m.start()
+	m.fs.SetInterceptor(nil)
+	if err := m.logBatch(1); !errors.Is(err, ErrFailed) || !errors.Is(m.log.GetFailure(), syscall.EIO) {
+		t.Fatalf("an append gives %v and GetFailure() = %v, expected ErrFailed and EIO", err, m.log.GetFailure())
+	}
+	m.restart()
+	requireNoError(t, m.logBatch(1))
+	m.requireValid(2)
+}
+
 func TestReservationRefusesMisuse(t *testing.T) {
 	m := newMachine(t, 1)
 	intent := newIntent(1, 2)

@@ -26,10 +26,12 @@ func (l *Log) recoverTail() error {
 		}
 		source := newFSSource(l.fs, id)
 		content, err := source.readPrefix(maxFileSize + 1)
-		var file *parsedFile
-		if err == nil {
-			file, err = source.parseContent(content)
+		if err != nil {
+			// The file may be intact and unsealed, and a successor would make the chain invalid for good.
+			_ = l.recordFailure(fmt.Errorf("read %s: %w", source.name, err))
+			return nil
 		}
+		file, err := source.parseContent(content)
 		switch {
 		case errors.Is(err, ErrUnsupportedVersion):
 			return fmt.Errorf("%s: %w", source.name, err)
