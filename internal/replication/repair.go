@@ -46,8 +46,13 @@ func (s *Service) runRepair() {
 	)
 	period := comparisonTimeoutCount * s.Network.DepartureTimeout()
 	nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, period))
-	for {
+	for previous := s.Membership.GetStanding(); ; {
 		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
+		// The node gains keys when a neighbor leaves its groups. The successors there may hold records that no other member has.
+		if standing.Self == previous.Self && len(standing.Responsibility.Subtract(previous.Responsibility)) > 0 {
+			s.isRepairHinted.Store(true)
+		}
+		previous = standing
 		if !standing.HasLease(now) {
 			s.repairSignal.Wait(sched.Forever)
 			continue
