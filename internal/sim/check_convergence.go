@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -34,13 +33,12 @@ func (s *simulation) checkConvergence() {
 	s.fail(CheckConvergence, "%v after the last fault, %s", timeout, s.describeDivergence())
 }
 
-// restartOrphans gives a working bootstrap peer to each node that knows none of the voting members, as its operator would have to.
+// restartOrphans gives a working bootstrap peer to each newcomer that has never reached the network, because all of its
+// bootstrap peers were gone by then. No voting member knows it and it knows none, so only its operator can correct that.
 func (s *simulation) restartOrphans() {
 	voting := s.selectMembers((*member).isVoting)
 	for _, m := range s.selectMembers((*member).isServing) {
-		if len(voting) > 0 && !slices.ContainsFunc(m.run.node.ListMembers(), func(known api.Member) bool {
-			return slices.Contains(voting, s.membersByPosition[known.Position])
-		}) {
+		if len(voting) > 0 && !slices.ContainsFunc(voting, func(other *member) bool { return m.knows(other) || other.knows(m) }) {
 			m.extraBootstrap = []transport.Peer{voting[0].getPeer()}
 			s.counts["restarted orphans"]++
 			s.stopNode(m, false)
@@ -70,8 +68,10 @@ func (s *simulation) describeDivergence() string {
 		}
 	}
 	for _, tracked := range s.records {
-		// A member that has exited may keep a record that arrived in its last moment, for which it gave no receipt.
-		holders := slices.DeleteFunc(s.listHolders(tracked.Key), func(m *member) bool { return m.isRetired })
+		holders := s.listHolders(tracked.Key)
+		if index := slices.IndexFunc(holders, func(m *member) bool { return m.isRetired }); index >= 0 {
+			return fmt.Sprintf("%v has left with a copy of %.8s", holders[index], tracked.Key)
+		}
 		if len(holders) == 0 && tracked.savedAt == 0 {
 			continue
 		}
@@ -93,7 +93,7 @@ func (s *simulation) describeDivergence() string {
 			return fmt.Sprintf("%v has status %+v, expected it to vote, synchronized, among %d members, with all space reclaimed", m, status, len(staying))
 		}
 	}
-	for _, m := range staying {
+	for _, m := range s.members {
 		if tracked := s.findUnreclaimed(m); tracked != nil {
 			return fmt.Sprintf("the store files of %v still have the %d bytes of the deleted record %.8s", m, len(tracked.Data), tracked.Key)
 		}

@@ -32,16 +32,28 @@ var peerFaults = []fault{
 // installDouble puts a test double in front of m's node.
 func (s *simulation) installDouble(m *member, forge forgery) {
 	s.logEvent("put a test double on %v", m)
-	s.hasDishonestPeers, s.round.isDishonest[m] = true, true
 	m.double = func(honest transport.Handler, sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 		answer := func() transport.Message { return honest(sender, class, request) }
 		reply, isForged := forge(m, class, request, answer)
 		if !isForged {
 			return answer()
 		}
-		s.forgingMember = m
+		if s.forgingMember = m; isPossessionClaim(request, reply) {
+			s.hasDishonestPeers, s.round.isDishonest[m] = true, true
+		}
 		return reply
 	}
+}
+
+// isPossessionClaim reports whether reply is a receipt, an absent vote, a summary or a key list. The receiver can verify none of them.
+func isPossessionClaim(request, reply transport.Message) bool {
+	switch wire.Method(request.Kind) {
+	case wire.MethodWrite, wire.MethodSummarize, wire.MethodList:
+		return wire.Status(reply.Kind) == wire.StatusOK
+	case wire.MethodRead:
+		return wire.Status(reply.Kind) == wire.StatusAbsent
+	}
+	return false
 }
 
 // misbehave has one or two members misbehave, often during a join so that they are challenged.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/node"
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -72,6 +73,11 @@ func (m *member) isServing() bool {
 }
 
 func (m *member) isVoting() bool { return m.isServing() && m.run.node.GetStatus().Voting }
+
+// knows reports whether the table of m, which is serving, has a record of other in any state.
+func (m *member) knows(other *member) bool {
+	return slices.ContainsFunc(m.run.node.ListMembers(), func(known api.Member) bool { return known.Position == other.certificate.Position })
+}
 
 // isStaying reports whether the member must be active once faults have stopped.
 func (m *member) isStaying() bool { return !m.isLeaving && !m.isRetired }

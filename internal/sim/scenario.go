@@ -30,7 +30,7 @@ type round struct {
 	isReadOnly bool
 	isHealed   bool
 	// isImpaired has the members that any fault has affected, hasLostData those that count towards maxLossCount,
-	// and isDishonest those that have had a test double.
+	// and isDishonest those whose test double has forged a claim of possession.
 	isImpaired, hasLostData, isDishonest map[*member]bool
 	filters                              []*packetFilter
 	callCounts                           map[*simsched.Process]int
