@@ -79,7 +79,7 @@ func (s *Service) collectEviction(position placement.Position) {
 			evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
 		}
 	}
-	if isEvictionQuorum(len(evicted.Evictions), len(panel)) {
+	if view.isPanelQuorum(len(evicted.Evictions), len(panel)) {
 		s.logger.Info("evicted a member", "position", position, "vote_count", len(evicted.Evictions))
 		s.storeMembers([]*identity.Member{&evicted}, originLocal)
 	}
@@ -110,6 +110,8 @@ func (s *Service) decideEviction(request *wire.Evict) *identity.Member {
 		return nil
 	case !known.member.IsPresent():
 		return known.member
+	case s.GetStanding().IsActivationUnconfirmed:
+		return nil
 	case now >= s.reachingUntil || now.Sub(max(known.lastHeardAt, s.reachingSince)) < s.network.DepartureTimeout():
 		return nil
 	case s.hasSignedEviction(known.member):
@@ -216,5 +218,33 @@ func (s *Service) settleEvictions() {
 	s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool {
 		return now.Sub(s.entries[position].lastHeardAt) > 3*s.network.DepartureTimeout()
 	})
-	s.isTableDirty = s.isTableDirty || len(s.unsettled) < count
+	s.changeCount += count - len(s.unsettled)
+}
+
+// runEvictedProbes offers the table to the evicted members between this node and the next present one, so that each has one such node.
+// Every member that they know may have left while they were cut off, and they could then never find the network again.
+func (s *Service) runEvictedProbes() {
+	for {
+		sched.Sleep(s.runtime, sched.AddJitter(s.runtime, s.network.LeaseDuration()))
+		for evicted, count := s.listEvictedSuccessors(), 0; len(evicted) > 0 && count < gossipFanout; count++ {
+			index := sched.DrawInt(s.runtime, len(evicted))
+			s.SyncTable(evicted[index])
+			evicted = slices.Delete(evicted, index, index+1)
+		}
+	}
+}
+
+func (s *Service) listEvictedSuccessors() (evicted []*identity.Member) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	ownIndex, _ := searchMembers(s.members, s.position)
+	for offset := 1; offset < len(s.members); offset++ {
+		member := s.members[(ownIndex+offset)%len(s.members)]
+		if member.IsPresent() {
+			break
+		} else if len(member.Evictions) > 0 {
+			evicted = append(evicted, member)
+		}
+	}
+	return evicted
 }

@@ -87,12 +87,13 @@ func copyMembers(members []*identity.Member) []identity.Member {
 	return copies
 }
 
-// AnnounceSelf pushes the node's record to its panel, and returns once they have answered or stalled.
+// AnnounceSelf pushes the node's record to its panel, and returns once they have saved it or stalled. If a restart of the whole
+// network forgot a departure, the member would count as silent in every panel.
 func (s *Service) AnnounceSelf() {
 	view := s.GetStanding().View
 	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
 	for _, member := range view.findPanel(s.position, 1) {
-		fanout.Send(member, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*view.Self}}))
+		fanout.Send(member, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*view.Self}, IsSaveRequired: true}))
 	}
 	for ok := true; ok; {
 		_, ok = fanout.ReceiveUnlessStalled(controlTimeout)
@@ -104,12 +105,18 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 	if len(request.Members) > gossipPageSize || len(request.Requested) > gossipPageSize {
 		return wire.StatusMalformed.NewReply()
 	}
-	members, _ := s.merge(request.Members, originPushed, nil)
-	// A leaver exits on this reply. If a restart of the whole network forgot its departure, it would count as silent in every panel.
-	if sender := s.FindSender(senderKey); sender != nil && sender.State == identity.StateDeparted {
-		if err := s.SaveTable(); err != nil {
-			s.logger.Warn("cannot save the member table", "error", err)
+	members, err := s.merge(request.Members, originPushed, nil)
+	var reply wire.Gossip
+	if request.IsSaveRequired {
+		if err != nil || s.FindSender(senderKey) == nil {
+			return wire.StatusRefused.NewReply()
 		}
+		if err := s.saveChanges(); err != nil {
+			s.logger.Warn("cannot save the member table", "error", err)
+			return wire.StatusDiskFailed.NewReply()
+		}
+		standing := s.GetStanding()
+		reply.Unconfirmed, reply.IsActivationUnconfirmed = standing.Unconfirmed, standing.IsActivationUnconfirmed
 	}
 	s.mutex.RLock()
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
@@ -119,7 +126,8 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 		}
 	}
 	s.mutex.RUnlock()
-	return wire.Encode(wire.StatusOK, &wire.Gossip{Members: members})
+	reply.Members = members
+	return wire.Encode(wire.StatusOK, &reply)
 }
 
 // listEntries returns the entries of buckets, which have no tombstones.

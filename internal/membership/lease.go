@@ -71,12 +71,13 @@ func (s *Service) syncWithAnyMember() {
 // otherwise. It would enter the groups and panels on its side of a partition only, and give receipts that the other side's catch-ups
 // cannot see, or help to evict members whose own panels still grant them leases.
 func (s *Service) IsPanelReachable() bool {
-	panel, replyCount := s.GetStanding().findPanel(s.position, 1), 0
+	view := s.GetStanding().View
+	panel, replyCount := view.findPanel(s.position, 1), 0
 	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
 	for _, member := range panel {
 		fanout.Send(member, wire.MethodPing.NewRequest())
 	}
-	for !isEvictionQuorum(replyCount, len(panel)) {
+	for !view.isPanelQuorum(replyCount, len(panel)) {
 		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
 		if !ok {
 			return false
@@ -91,28 +92,12 @@ func (s *Service) IsPanelReachable() bool {
 // heartbeatTally counts the panel's replies to one round of heartbeats.
 type heartbeatTally struct {
 	panelSize, replyCount, grantCount, leasedGrantCount int
-	// recentGrantCount is the part of leasedGrantCount from members that have only just become active.
-	recentGrantCount int
 }
 
 // isLeaseGranted holds for more than a third of the panel with leases of their own, or two thirds in any state.
-// Either set intersects the two thirds that an eviction needs. The third leaves out the recently
-// activated members that granted, because the other side of a partition may not count those in the panel.
+// Either set intersects the two thirds that an eviction needs.
 func (t heartbeatTally) isLeaseGranted() bool {
-	return 3*(t.leasedGrantCount-t.recentGrantCount) > t.panelSize-t.recentGrantCount || 3*t.grantCount >= 2*t.panelSize
-}
-
-// selectRecent returns those of members that became active within the last departure timeout.
-func (s *Service) selectRecent(members []*identity.Member) (recent []*identity.Member) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	now := s.runtime.Now()
-	for _, member := range members {
-		if known := s.entries[member.Position()]; known != nil && known.activatedAt != 0 && now.Sub(known.activatedAt) < s.network.DepartureTimeout() {
-			recent = append(recent, member)
-		}
-	}
-	return recent
+	return 3*t.leasedGrantCount > t.panelSize || 3*t.grantCount >= 2*t.panelSize
 }
 
 // runFullRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.
@@ -147,7 +132,6 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 		s.spaceDials(member)
 		fanout.Send(member, request)
 	}
-	recent := s.selectRecent(panel)
 	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())
 	if isPartial {
 		deadline = sentAt.Add(s.getHeartbeatInterval() / partialTimeoutDivisor)
@@ -183,9 +167,6 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 			if reply.Leased {
 				tally.leasedGrantCount++
 			}
-			if reply.Leased && slices.Contains(recent, message.Peer) {
-				tally.recentGrantCount++
-			}
 		}
 		if tally.isLeaseGranted() && s.GetStanding().Self.Incarnation == standing.Self.Incarnation {
 			s.extendLease(sentAt)
@@ -213,6 +194,8 @@ func (s *Service) finishHeartbeatRound(self *identity.Member, sentAt sched.Insta
 		next := *self
 		next.Incarnation++
 		s.signSelf(next)
+		// The eviction may have succeeded, and a restart of the whole network forgotten it. The node has then missed writes.
+		s.updateStanding(func(standing *Standing) { standing.Established = standing.Complete })
 		s.publishView()
 		s.heartbeatSignal.Notify()
 	}
@@ -230,7 +213,8 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	reply := wire.HeartbeatReply{Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
 	s.mutex.Lock()
 	now := s.runtime.Now()
-	reply.Leased = s.GetStanding().HasLease(now)
+	standing := s.GetStanding()
+	reply.Leased = standing.HasLease(now) && !standing.IsActivationUnconfirmed
 	if known := s.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey &&
 		known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
 		known.lastHeardAt = now

@@ -32,10 +32,12 @@ var errNewerFormat = errors.New("newer format")
 
 // savedState is the content of both state files. The table file has no SignedEvictions, and the votes file has nothing else.
 type savedState struct {
-	Members         []savedMember        `cbor:"1,keyasint,omitempty"`
-	Established     record.RangeSet      `cbor:"2,keyasint,omitempty"`
-	SignedEvictions []wire.Evict         `cbor:"3,keyasint,omitempty"`
-	Unsettled       []placement.Position `cbor:"4,keyasint,omitempty"`
+	Members                 []savedMember        `cbor:"1,keyasint,omitempty"`
+	Established             record.RangeSet      `cbor:"2,keyasint,omitempty"`
+	SignedEvictions         []wire.Evict         `cbor:"3,keyasint,omitempty"`
+	Unsettled               []placement.Position `cbor:"4,keyasint,omitempty"`
+	Unconfirmed             record.RangeSet      `cbor:"5,keyasint,omitempty"`
+	IsActivationUnconfirmed bool                 `cbor:"6,keyasint,omitempty"`
 }
 
 type savedMember struct {
@@ -107,11 +109,11 @@ func replaceFile(fileSystem vfs.FS, account *quota.Account, name string, content
 	return err
 }
 
-// load fills the table from the network file and the saved state, and returns the established keys.
+// load fills the table from the network file and the saved state, and returns the state of the table file.
 // Peers can supply the table again, so a damaged file is skipped.
-func (s *Service) load(fileSystem vfs.FS) (established record.RangeSet, err error) {
+func (s *Service) load(fileSystem vfs.FS) (table savedState, err error) {
 	if err := errors.Join(fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
-		return nil, err
+		return table, err
 	}
 	for _, members := range [][]identity.Member{s.network.Founders, s.network.Revocations} {
 		for index := range members {
@@ -124,7 +126,7 @@ func (s *Service) load(fileSystem vfs.FS) (established record.RangeSet, err erro
 	for _, file := range []*stateFile{s.tableFile, s.votesFile} {
 		state, err := file.load()
 		if errors.Is(err, errNewerFormat) {
-			return nil, err
+			return table, err
 		} else if err != nil {
 			s.logger.Warn("skipped a damaged membership file", "error", err)
 			continue
@@ -135,12 +137,12 @@ func (s *Service) load(fileSystem vfs.FS) (established record.RangeSet, err erro
 			}
 		}
 		if file == s.tableFile {
-			s.isRestarted = len(state.Members) > 0
+			table, s.isRestarted = state, len(state.Members) > 0
 			s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool { return !slices.Contains(state.Unsettled, position) })
 		}
-		established, s.signedEvictions = established.Add(state.Established...), append(s.signedEvictions, state.SignedEvictions...)
+		s.signedEvictions = append(s.signedEvictions, state.SignedEvictions...)
 	}
-	return established, nil
+	return table, nil
 }
 
 func (s *Service) requestSave() { s.saveSignal.Notify() }
@@ -148,10 +150,7 @@ func (s *Service) requestSave() { s.saveSignal.Notify() }
 func (s *Service) runSaves() {
 	for {
 		isRequested := s.saveSignal.Wait(sched.AddJitter(s.runtime, s.network.LeaseDuration()))
-		s.mutex.RLock()
-		isDirty := s.isTableDirty
-		s.mutex.RUnlock()
-		if isRequested || isDirty {
+		if changeCount, savedChangeCount := s.getChangeCounts(); isRequested || changeCount > savedChangeCount {
 			if err := s.SaveTable(); err != nil {
 				s.logger.Warn("cannot save the member table", "error", err)
 			}
@@ -160,20 +159,47 @@ func (s *Service) runSaves() {
 	}
 }
 
+func (s *Service) getChangeCounts() (changeCount, savedChangeCount int) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.changeCount, s.savedChangeCount
+}
+
+// saveChanges returns once every earlier change of the table is durable. Concurrent calls share a save.
+func (s *Service) saveChanges() error {
+	requiredCount, _ := s.getChangeCounts()
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	if _, savedChangeCount := s.getChangeCounts(); savedChangeCount >= requiredCount {
+		return nil
+	}
+	return s.SaveTable()
+}
+
 // SaveTable expires and archives old tombstones, and writes the table.
 func (s *Service) SaveTable() error {
 	var archiveErr error
+	var changeCount int
 	err := s.tableFile.save(func() savedState {
 		archiveErr = s.retireTombstones()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.isTableDirty = false
-		state := savedState{Members: make([]savedMember, len(s.members)), Established: s.GetStanding().Established, Unsettled: slices.Clone(s.unsettled)}
+		changeCount = s.changeCount
+		standing := s.GetStanding()
+		state := savedState{
+			Members: make([]savedMember, len(s.members)), Unsettled: slices.Clone(s.unsettled),
+			Established: standing.Established, Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed,
+		}
 		for index, member := range s.members {
 			state.Members[index] = savedMember{Member: member, StoredAtUnix: s.entries[member.Position()].storedAt.Unix()}
 		}
 		return state
 	})
+	if err == nil {
+		s.mutex.Lock()
+		s.savedChangeCount = max(s.savedChangeCount, changeCount)
+		s.mutex.Unlock()
+	}
 	return errors.Join(err, archiveErr)
 }
 

@@ -18,12 +18,18 @@ const (
 	viewDelayPerMember = 50 * time.Microsecond
 )
 
+// buildView requires mutex.
+func (s *Service) buildView() *View {
+	present := slices.DeleteFunc(slices.Clone(s.members), func(member *identity.Member) bool { return !member.IsPresent() })
+	return newView(s.entries[s.position].member, present)
+}
+
 // publishView publishes the table. The caller holds mutex.
 func (s *Service) publishView() {
-	present := slices.DeleteFunc(slices.Clone(s.members), func(member *identity.Member) bool { return !member.IsPresent() })
-	view := newView(s.entries[s.position].member, present)
+	view := s.buildView()
 	s.isViewStale = false
 	s.updateStanding(func(standing *Standing) {
+		s.markUnconfirmed(standing, view)
 		standing.View = view
 		if !view.Self.IsPresent() {
 			standing.LeaseExpiry = 0

@@ -3,6 +3,7 @@
 // Invariants:
 //   - Merging member records is commutative, so every order of gossip gives the same table.
 //   - A signer of an eviction has granted that incarnation no lease for a departure timeout, and never grants it one again.
+//   - A node counts towards no write, lease or eviction quorum until the members that it joins have saved its record.
 //   - Standing.Complete contains only keys that the node has been responsible for, with an unbroken lease, since it reconciled them.
 package membership
 
@@ -53,6 +54,7 @@ type Service struct {
 
 	tableFile, votesFile        *stateFile
 	archive                     *archive
+	saveMutex                   sched.Mutex // serializes saveChanges
 	saveSignal, gossipSignal    sched.Signal
 	heartbeatSignal, viewSignal sched.Signal
 
@@ -86,8 +88,11 @@ type Service struct {
 	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
 	nextRaiseAt sched.Instant
 	// isRestarted is true from a start with a saved table until the first lease.
-	isRestarted  bool
-	isTableDirty bool
+	isRestarted bool
+	// confirming is the unconfirmed keys that the node has not gained anew since the current confirmation round began.
+	confirming record.RangeSet
+	// changeCount counts the changes of the table, of which the first savedChangeCount are durable.
+	changeCount, savedChangeCount int
 }
 
 // New loads the saved table. The service sends nothing until Start.
@@ -103,13 +108,13 @@ func New(config Config) (*Service, error) {
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
 		tableFile: newStateFile(config, "table"), votesFile: newStateFile(config, "votes"), archive: &archive{fs: config.FS, account: config.Account},
-		saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),
+		saveMutex: sched.NewMutex(runtime), saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),
 		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, syncs: map[identity.PublicKey][]sched.Signal{},
 	}
 	for _, peer := range config.Bootstrap {
 		s.bootstrap = append(s.bootstrap, &identity.Member{Certificate: identity.Certificate{PublicKey: peer.PublicKey}, Addresses: peer.Addresses})
 	}
-	established, err := s.load(config.FS)
+	saved, err := s.load(config.FS)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +124,10 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("position %s belongs to public key %s, not to this node", s.position, own.member.Certificate.PublicKey)
 	}
 	s.repairSelf()
-	s.standing.Store(&Standing{CatchingUp: true, Established: established})
+	s.standing.Store(&Standing{
+		View: s.buildView(), CatchingUp: true, Established: saved.Established, Unconfirmed: saved.Unconfirmed,
+		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.entries[s.position].member.GetState() == identity.StateActive,
+	})
 	s.publishView()
 	return s, nil
 }
@@ -130,6 +138,8 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runGossip)
 	s.runtime.Go(s.runSaves)
 	s.runtime.Go(s.runViewUpdates)
+	s.runtime.Go(s.runConfirmations)
+	s.runtime.Go(s.runEvictedProbes)
 }
 
 // HandleRequest answers the methods up to wire.MethodEvict.

@@ -21,13 +21,15 @@ import (
 // testNetwork runs membership services alone, with a departure timeout of 10 s.
 type testNetwork struct {
 	*testing.T
-	scheduler *simsched.Scheduler
-	links     *simnet.Network
-	authority identity.PrivateKey
-	file      *identity.Network
-	keys      []identity.PublicKey
-	services  []*Service
-	processes []*simsched.Process
+	scheduler    *simsched.Scheduler
+	links        *simnet.Network
+	authority    identity.PrivateKey
+	file         *identity.Network
+	keys         []identity.PublicKey
+	certificates []identity.Certificate
+	disks        []*memfs.FS
+	services     []*Service
+	processes    []*simsched.Process
 }
 
 func deriveTestKey(index int) identity.PrivateKey {
@@ -38,11 +40,9 @@ func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
 	n := &testNetwork{T: t, scheduler: simsched.New(1), authority: identity.DeriveKey(identity.Seed{2})}
 	t.Cleanup(n.scheduler.Close)
 	n.links, n.file = simnet.New(n.scheduler), &identity.Network{Authority: n.authority.Public(), Hour: identity.Duration(time.Minute)}
-	for index, position := range placement.SpreadPositions(memberCount) {
-		n.keys = append(n.keys, deriveTestKey(index).Public())
-		n.file.Founders = append(n.file.Founders, identity.NewFounder(n.authority, identity.IssueCertificate(n.authority, n.keys[index], position), nil))
+	for _, position := range placement.SpreadPositions(memberCount) {
+		n.file.Founders = append(n.file.Founders, identity.NewFounder(n.authority, n.admitMember(position), nil))
 	}
-	n.services, n.processes = make([]*Service, memberCount), make([]*simsched.Process, memberCount)
 	for index := range memberCount {
 		n.startMember(index)
 	}
@@ -51,9 +51,16 @@ func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
 	return n
 }
 
-// startMember starts the member at index with an empty disk.
+// admitMember gives the next index to a member at position, which has an empty disk and is not started.
+func (n *testNetwork) admitMember(position placement.Position) identity.Certificate {
+	certificate := identity.IssueCertificate(n.authority, deriveTestKey(len(n.keys)).Public(), position)
+	n.keys, n.certificates, n.disks = append(n.keys, certificate.PublicKey), append(n.certificates, certificate), append(n.disks, memfs.New(1))
+	n.services, n.processes = append(n.services, nil), append(n.processes, nil)
+	return certificate
+}
+
 func (n *testNetwork) startMember(index int) {
-	process, fs := n.scheduler.NewProcess(fmt.Sprint(index)), memfs.New(1)
+	process, fs := n.scheduler.NewProcess(fmt.Sprint(index)), n.disks[index]
 	account, err := quota.Open(fs, 1<<30)
 	if err != nil {
 		n.Fatal(err)
@@ -61,7 +68,7 @@ func (n *testNetwork) startMember(index int) {
 	client := rpc.NewClient(process, n.links.Attach(process, n.keys[index], ""), n.keys[index])
 	service, err := New(Config{
 		Runtime: process, FS: fs, Account: account, Client: client, Logger: slog.New(slog.DiscardHandler), Network: n.file,
-		Key: deriveTestKey(index), Certificate: n.file.Founders[index].Certificate, IsDiskFailed: func() bool { return false },
+		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false },
 	})
 	if err != nil {
 		n.Fatal(err)
@@ -87,7 +94,7 @@ func (n *testNetwork) expectLeases(moment string, first, end int, expected bool)
 }
 
 func (n *testNetwork) getState(observer, subject int) identity.State {
-	return n.services[observer].FindMember(n.file.Founders[subject].Position()).GetState()
+	return n.services[observer].FindMember(n.certificates[subject].Position).GetState()
 }
 
 func TestMinorityLosesItsLeaseBeforeItIsEvicted(t *testing.T) {
@@ -173,6 +180,7 @@ func TestEmptyDiskAdoptsEvictionsAndRevocations(t *testing.T) {
 	n.scheduler.RunFor(30 * time.Second)
 	n.expectLeases("after its revocation", 1, 2, false)
 	n.processes[2].Crash()
+	n.disks[2] = memfs.New(1)
 	n.startMember(2)
 	n.scheduler.RunFor(5 * time.Second)
 	if evicted, revoked := n.getState(2, 0), n.getState(2, 1); evicted != identity.StateDeparted || revoked != identity.StateRevoked {

@@ -3,6 +3,7 @@ package membership
 import (
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -21,7 +22,16 @@ type Standing struct {
 	// Established is the keys that were complete at some time and that the node has been responsible for since.
 	// It survives restarts.
 	Established record.RangeSet
+	// Unconfirmed is the keys that the node has taken over, and whose old groups may not know that yet. It gives no receipt there.
+	Unconfirmed record.RangeSet
+	// IsActivationUnconfirmed is true while the node is active and its panel may not know that yet. Both survive restarts.
+	IsActivationUnconfirmed bool
+	// hasLapsed is true once a lease of this process has lapsed.
+	hasLapsed bool
 }
+
+// IsConfirmed reports whether enough members have saved the node's take-overs and its activation.
+func (s *Standing) IsConfirmed() bool { return len(s.Unconfirmed) == 0 && !s.IsActivationUnconfirmed }
 
 // HasLease reports whether the lease is valid at now.
 func (s *Standing) HasLease(now sched.Instant) bool { return now < s.LeaseExpiry }
@@ -53,13 +63,15 @@ func (s *Service) Subscribe() sched.Signal {
 func (s *Service) updateStanding(change func(*Standing)) {
 	standing := *s.GetStanding()
 	change(&standing)
-	for _, keys := range []*record.RangeSet{&standing.Reconciled, &standing.Complete, &standing.Established} {
+	for _, keys := range []*record.RangeSet{&standing.Reconciled, &standing.Complete, &standing.Established, &standing.Unconfirmed} {
 		*keys = keys.Intersect(standing.Responsibility)
 	}
 	for _, reconciliation := range s.reconciliations {
 		reconciliation.valid = reconciliation.valid.Intersect(standing.Responsibility)
 	}
-	if standing.HasLease(s.runtime.Now()) && len(standing.Responsibility.Subtract(standing.Reconciled)) == 0 {
+	// What a joining node copied before a lapse is stale, although it is not responsible for those keys yet.
+	hasStaleCopies := standing.hasLapsed && standing.Self.GetState() == identity.StateJoining
+	if standing.HasLease(s.runtime.Now()) && !hasStaleCopies && len(standing.Responsibility.Subtract(standing.Reconciled)) == 0 {
 		standing.CatchingUp = false
 	}
 	s.standing.Store(&standing)
@@ -91,7 +103,7 @@ func (s *Service) extendLease(sentAt sched.Instant) {
 		s.logger.Info("acquired a lease")
 		s.updateStanding(func(standing *Standing) {
 			s.restartCatchUp(standing)
-			standing.LeasedAt, standing.LeaseExpiry = now, expiry
+			standing.hasLapsed, standing.LeasedAt, standing.LeaseExpiry = standing.LeasedAt != 0, now, expiry
 		})
 		// The panel has just confirmed that the saved record is the latest. Raising its sequence makes any older copy of this disk
 		// find a newer record at its start, and so forget what it has established.

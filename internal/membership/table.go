@@ -24,8 +24,6 @@ type entry struct {
 	// lastHeardAt is when this node last had a heartbeat from the member, or learned this record.
 	lastHeardAt sched.Instant
 	storedAt    time.Time
-	// activatedAt is when this node last saw the member leave a state other than active, or zero.
-	activatedAt sched.Instant
 	// evictionReporters are the peers that have reported an eviction of the member that this node could not verify.
 	evictionReporters []identity.PublicKey
 }
@@ -72,15 +70,11 @@ func compareMembers(a, b *identity.Member) int {
 // storeMember stores member if it supersedes the known record, and reports whether it did. The caller holds mutex.
 func (s *Service) storeMember(member *identity.Member) bool {
 	position, hasLeft := member.Position(), false
-	var activatedAt sched.Instant
 	if known := s.entries[position]; known != nil {
 		// A node that missed the end of a leave has the member evicted, although it holds no record any more.
 		hasLeft = known.member.State == identity.StateDeparted && known.member.Incarnation == member.Incarnation
 		if compareMembers(member, known.member) <= 0 {
 			return false
-		}
-		if activatedAt = known.activatedAt; known.member.GetState() != identity.StateActive {
-			activatedAt = s.runtime.Now()
 		}
 		s.toggleVersion(known)
 		if len(known.member.Evictions) > 0 {
@@ -88,7 +82,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		}
 		delete(s.positions, known.member.Certificate.PublicKey)
 	}
-	stored := &entry{member: member, lastHeardAt: s.runtime.Now(), storedAt: s.runtime.WallTime(), activatedAt: activatedAt}
+	stored := &entry{member: member, lastHeardAt: s.runtime.Now(), storedAt: s.runtime.WallTime()}
 	if member.GetState() != identity.StateDeparted {
 		digest := sha256.Sum256(member.Signature[:])
 		stored.version = wire.Version(binary.BigEndian.Uint64(digest[:]))
@@ -103,7 +97,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	if len(member.Evictions) > 0 && !hasLeft {
 		s.unsettled = append(s.unsettled, position)
 	}
-	s.isTableDirty = true
+	s.changeCount++
 	return true
 }
 

@@ -45,11 +45,8 @@ func newView(self *identity.Member, members []*identity.Member) *View {
 		case identity.StateJoining:
 			view.JoiningCount++
 		}
-		// A peer can re-encode an absent reach as an empty list without breaking the signature, so the length decides, not nil.
-		if member.State == identity.StateActive {
-			holders = append(holders, placement.Holder{Position: member.Position()})
-		} else if len(member.Reach) > 0 {
-			holders = append(holders, placement.Holder{Position: member.Position(), Reach: member.Reach})
+		if holder, isHolder := toHolder(member); isHolder {
+			holders = append(holders, holder)
 		}
 	}
 	view.Ring = placement.NewRing(holders)
@@ -65,6 +62,15 @@ func newView(self *identity.Member, members []*identity.Member) *View {
 		view.Retained = record.RangeSet{record.FullRange}
 	}
 	return view
+}
+
+// toHolder returns false if member, which is present, is eligible for no key.
+func toHolder(member *identity.Member) (placement.Holder, bool) {
+	if member.State == identity.StateActive {
+		return placement.Holder{Position: member.Position()}, true
+	}
+	// A peer can re-encode an absent reach as an empty list without breaking the signature, so the length decides, not nil.
+	return placement.Holder{Position: member.Position(), Reach: member.Reach}, len(member.Reach) > 0
 }
 
 // deferRing returns a function that builds the ring of the members in states once.
@@ -160,6 +166,13 @@ func appendDistinct(members []*identity.Member, additions ...*identity.Member) [
 		}
 	}
 	return members
+}
+
+// isPanelQuorum reports whether count members of a panel of size may evict a member or admit a take-over. With fewer than 7 active members
+// the panel includes newcomers, which may be known on one side of a partition only. The last 7 active members are known on both,
+// and only one side can lack at most 2 of them.
+func (v *View) isPanelQuorum(count, size int) bool {
+	return isEvictionQuorum(count, size) && (v.ActiveCount >= placement.GroupSize || size-count <= maxUnawareCount)
 }
 
 // findPanel returns, for each panel point of subject, the rankCount nearest other active members that no earlier point selected.

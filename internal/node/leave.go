@@ -46,22 +46,34 @@ func (n *Node) saveLeaveState() {
 func (n *Node) runLeave() {
 	changed := n.membership.Subscribe()
 	for {
-		standing, stats := n.membership.GetStanding(), n.store.GetStats()
+		standing := n.membership.GetStanding()
 		switch {
 		case standing.Self.GetState() != identity.StateLeaving:
 			changed.Wait(sched.Forever)
 		case standing.ActiveCount < placement.GroupSize && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
 			n.membership.ChangeState(standing.Self, identity.StateJoining, nil)
-		case stats.RecordCount > 0 || stats.UnreclaimedBytes > 0 || n.prune.IsAuditing() || !standing.HasLease(n.runtime.Now()):
+		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
-		case n.membership.ChangeState(standing.Self, identity.StateDeparted, nil):
+		case !n.replication.Store.CloseIf(func() bool {
+			return n.isEmpty() && n.membership.ChangeState(standing.Self, identity.StateDeparted, nil)
+		}):
+			changed.Wait(leavePollInterval)
+		default:
+			if err := n.store.SyncDirectory(); err != nil {
+				n.config.Logger.Warn("cannot sync the store directory", "error", err)
+			}
 			n.saveLeaveState()
 			n.membership.AnnounceSelf()
 			n.departed.Notify()
 			return
 		}
 	}
+}
+
+// isEmpty reports whether every record has been pruned, logged and reclaimed. A failed store may have records that are not in its index.
+func (n *Node) isEmpty() bool {
+	return n.getDiskFailure() == nil && n.store.GetStats().RecordCount == 0 && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
 }
 
 // WaitDeparted returns once a graceful leave has finished. At most one task calls it.

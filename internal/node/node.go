@@ -108,7 +108,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	})
 	guard := &prune.Guard{}
 	n.replication = replication.New(replication.Config{
-		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: n.store,
+		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
 		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
 	})
 	n.prune = prune.New(prune.Config{

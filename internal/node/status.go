@@ -18,7 +18,7 @@ func (n *Node) GetStatus() api.Status {
 		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
 	}
 	status.Voting = status.NotVotingReason == ""
-	status.Synchronized = status.Voting && len(standing.Responsibility.Subtract(standing.Complete)) == 0
+	status.Synchronized = status.Voting && standing.IsConfirmed() && len(standing.Responsibility.Subtract(standing.Complete)) == 0
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
 	for _, surplus := range standing.Retained.Complement() {
 		count, bytes := n.store.CountRange(surplus)

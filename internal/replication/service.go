@@ -18,7 +18,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
-	"github.com/fenwick-commons/fenwick/internal/store"
 )
 
 // Options are experiment switches. The zero value is the default.
@@ -42,7 +41,7 @@ type Config struct {
 	Key        identity.PrivateKey
 	Client     *rpc.Client
 	Membership *membership.Service
-	Store      *store.Store
+	Store      *GatedStore
 	Governor   *qos.Governor
 	Options    Options
 	// CancelAudits applies the exclusion rule to ascending keys. It must not block.
@@ -67,8 +66,6 @@ type Service struct {
 	wanted map[record.Key]struct{}
 	// missedWrites has the members that did not confirm a write and have not been told so.
 	missedWrites []placement.Position
-	// unconfirmed has the cells, with their old groups, that this node has taken over but gives no receipts in yet.
-	unconfirmed []*placement.Cell
 	// formerHolders has the members of the groups from which this node copied keys that it has not completed yet.
 	formerHolders []placement.Position
 	alarms        map[alarmKind]string

@@ -26,7 +26,7 @@ type Heartbeat struct {
 type HeartbeatReply struct {
 	_       struct{} `cbor:",toarray"`
 	Granted bool
-	// Leased and DiskFailed describe the replier.
+	// Leased and DiskFailed describe the replier. Leased is false while its activation is unconfirmed.
 	Leased     bool
 	DiskFailed bool
 	// EvictionSigned reports that the replier has voted to evict the sender's incarnation.
@@ -42,6 +42,11 @@ type Gossip struct {
 	_         struct{} `cbor:",toarray"`
 	Members   []identity.Member
 	Requested []Version
+	// IsSaveRequired, in a request, asks the receiver to make its table durable before it replies.
+	IsSaveRequired bool
+	// Unconfirmed and IsActivationUnconfirmed, in the reply to such a request, are those of the replier's membership.Standing.
+	Unconfirmed             record.RangeSet
+	IsActivationUnconfirmed bool
 }
 
 // CompareMembers has the sender's digest of each bucket.

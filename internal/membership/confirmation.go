@@ -1,0 +1,156 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// A node that enters a group or the panels changes their quorums, and a partition or a crash can hide that from other members.
+// Quorums of the old and the new members need not intersect, so the node counts towards none until enough of the old members
+// have saved its record. Members that are unconfirmed themselves are not old members.
+//
+//   - It gives no receipt in a cell while more than maxUnawareCount members of the old group are unaware. Those are too few
+//     to complete a reconciliation, or to vote a record absent, in a view without the node.
+//   - It signs no eviction, and its grants count only in a cold start, until two thirds of its panel are aware. The rest are too few to keep leases.
+const maxUnawareCount = placement.GroupSize - placement.WriteQuorum
+
+// markUnconfirmed records what the node gains when next replaces the view of standing. The caller holds mutex.
+func (s *Service) markUnconfirmed(standing *Standing, next *View) {
+	if previous := standing.Self; previous.GetState() != next.Self.GetState() || !slices.Equal(previous.Reach, next.Self.Reach) {
+		gained := next.Responsibility.Subtract(standing.Responsibility)
+		standing.Unconfirmed, s.confirming = standing.Unconfirmed.Add(gained...), s.confirming.Subtract(gained)
+		standing.IsActivationUnconfirmed = next.Self.GetState() == identity.StateActive
+	}
+}
+
+func (s *Service) runConfirmations() {
+	changed := s.Subscribe()
+	for delay := firstRetryInterval; ; {
+		if standing := s.GetStanding(); standing.IsConfirmed() {
+			changed.Wait(sched.Forever)
+		} else if s.runConfirmationRound() {
+			delay = firstRetryInterval
+		} else {
+			sched.Sleep(s.runtime, delay)
+			delay = min(2*delay, s.getHeartbeatInterval(), maxRetryInterval)
+		}
+	}
+}
+
+// confirmationRound has the replies to one announcement of the node's record.
+type confirmationRound struct {
+	standing *Standing
+	panel    []*identity.Member
+	// replies has the answer of each member that has saved the record.
+	replies map[placement.Position]*wire.Gossip
+	// oldCells divides standing.Unconfirmed by the groups without the node, and without the keys that replies report as unconfirmed.
+	oldCells []placement.Cell
+}
+
+// runConfirmationRound reports whether it confirmed everything that was unconfirmed at its start.
+func (s *Service) runConfirmationRound() bool {
+	s.mutex.Lock()
+	standing := s.GetStanding()
+	s.confirming = standing.Unconfirmed
+	s.mutex.Unlock()
+	round := confirmationRound{standing: standing, replies: map[placement.Position]*wire.Gossip{}}
+	if standing.IsActivationUnconfirmed {
+		round.panel = standing.findPanel(s.position, 1)
+	}
+	round.findOldCells()
+	fanout, asked := s.client.NewFanout(transport.ClassControl, controlTimeout), []*identity.Member(nil)
+	request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*standing.Self}, IsSaveRequired: true})
+	for !s.applyConfirmations(&round) {
+		askedCount := len(asked)
+		asked = appendDistinct(asked, round.panel...)
+		for _, cell := range round.oldCells {
+			asked = appendDistinct(asked, standing.GetMembers(cell.Group)...)
+		}
+		for _, member := range asked[askedCount:] {
+			fanout.Send(member, request)
+		}
+		message, ok := fanout.ReceiveUnlessStalled(controlTimeout)
+		if !ok {
+			return false
+		}
+		reply, _ := rpc.Decode[wire.Gossip](message)
+		// A later step of this node may have overtaken the request. Any other newer record, such as an eviction, confirms nothing.
+		if reply == nil || !reply.Unconfirmed.IsValid() || slices.ContainsFunc(reply.Members, func(newer identity.Member) bool {
+			return newer.Incarnation != standing.Self.Incarnation || !newer.IsPresent()
+		}) {
+			continue
+		}
+		if round.replies[message.Peer.Position()] = reply; len(reply.Unconfirmed) > 0 {
+			round.findOldCells()
+		}
+	}
+	return true
+}
+
+func (r *confirmationRound) findOldCells() {
+	var holders []placement.Holder
+	for _, member := range r.standing.members {
+		holder, isHolder := toHolder(member)
+		if reply := r.replies[holder.Position]; isHolder && reply != nil && len(reply.Unconfirmed) > 0 {
+			if holder.Reach == nil {
+				holder.Reach = record.RangeSet{record.FullRange}
+			}
+			holder.Reach = holder.Reach.Subtract(reply.Unconfirmed)
+			isHolder = len(holder.Reach) > 0
+		}
+		if isHolder && holder.Position != r.standing.Self.Position() {
+			holders = append(holders, holder)
+		}
+	}
+	r.oldCells = slices.Collect(placement.NewRing(holders).SplitCells(r.standing.Unconfirmed))
+}
+
+// listUnawareKeys returns the keys with too many old members that have not replied.
+func (r *confirmationRound) listUnawareKeys() (keys record.RangeSet) {
+	for _, cell := range r.oldCells {
+		unaware := slices.DeleteFunc(slices.Clone(cell.Group), func(position placement.Position) bool { return r.replies[position] != nil })
+		if len(unaware) > maxUnawareCount {
+			keys = keys.Add(cell.Range)
+		}
+	}
+	return keys
+}
+
+func (r *confirmationRound) isPanelAware() bool {
+	awareCount, oldCount := 0, len(r.panel)
+	for _, member := range r.panel {
+		if reply := r.replies[member.Position()]; reply != nil && reply.IsActivationUnconfirmed {
+			oldCount--
+		} else if reply != nil {
+			awareCount++
+		}
+	}
+	// After a replacement of the whole panel, its only old members may be lost ones that nobody could evict otherwise.
+	return 3*awareCount >= 2*oldCount || oldCount-awareCount <= maxUnawareCount
+}
+
+// applyConfirmations publishes what round has confirmed so far, and reports whether it has nothing left to confirm.
+func (s *Service) applyConfirmations(round *confirmationRound) bool {
+	unaware, isPanelAware := round.listUnawareKeys(), round.isPanelAware()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	confirmed := s.confirming.Subtract(unaware)
+	s.confirming = s.confirming.Subtract(confirmed)
+	current := s.GetStanding()
+	isActivationConfirmed := isPanelAware && current.IsActivationUnconfirmed && current.Self == round.standing.Self
+	if len(confirmed) > 0 || isActivationConfirmed {
+		s.updateStanding(func(standing *Standing) {
+			standing.Unconfirmed = standing.Unconfirmed.Subtract(confirmed)
+			standing.IsActivationUnconfirmed = standing.IsActivationUnconfirmed && !isActivationConfirmed
+		})
+		s.requestSave()
+	}
+	return len(unaware) == 0 && isPanelAware
+}
