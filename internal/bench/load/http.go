@@ -6,13 +6,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/rawio"
@@ -22,8 +20,9 @@ import (
 // RequestTimeout exceeds the 30 seconds within which a gateway answers.
 const RequestTimeout = 35 * time.Second
 
-// maxIdleCount keeps the connections that a burst opened from using up the file descriptors.
-const maxIdleCount = 3072
+// maxKeptCount is the number of open connections above which a pool closes those that become idle, to leave file descriptors.
+// It exceeds maxPendingCount, or an open loop that is behind would close and dial connections continuously.
+const maxKeptCount = maxPendingCount + 1024
 
 // maxCopiedBodySize is the largest body that is sent in one write with its header.
 const maxCopiedBodySize = 32 << 10
@@ -40,9 +39,15 @@ func (e *StatusError) Error() string { return fmt.Sprintf("HTTP status %d: %.200
 // http.Transport passes each request through two more goroutines, which takes CPU from the nodes under test.
 // The zero value is ready for concurrent use.
 type ConnectionPool struct {
-	mutex     sync.Mutex
-	idle      map[string][]*connection // by base URL
-	idleCount int
+	servers   sync.Map // of *server, by base URL
+	openCount atomic.Int64
+}
+
+// server has its own mutex, because all requests would queue behind a preempted holder of a shared one.
+type server struct {
+	baseURL string
+	mutex   sync.Mutex // protects idle
+	idle    []*connection
 }
 
 type connection struct {
@@ -62,51 +67,50 @@ type Request struct {
 
 // Send returns the body of a 2xx response, reusing the capacity of buffer.
 func (p *ConnectionPool) Send(request Request, buffer []byte) ([]byte, error) {
-	for {
-		current, isReused, err := p.acquire(request.BaseURL)
+	for target := p.getServer(request.BaseURL); ; {
+		current, isReused, err := p.acquire(target)
 		if err != nil {
 			return nil, err
 		}
-		response, err := current.exchange(request)
+		head, err := current.exchange(request)
 		if err != nil {
-			current.Close()
+			p.closeConnection(current)
 			var networkError net.Error
 			if isTimeout := errors.As(err, &networkError) && networkError.Timeout(); isReused && !isTimeout {
 				continue // the server closed an idle connection
 			}
 			return nil, err
 		}
-		body := bytes.NewBuffer(slices.Grow(buffer[:0], int(min(response.ContentLength, record.MaxSize))+bytes.MinRead+1))
-		_, err = body.ReadFrom(io.LimitReader(response.Body, record.MaxSize+1))
-		if err != nil || response.Close || body.Len() > record.MaxSize {
-			current.Close()
+		body, err := head.readBody(buffer)
+		if err != nil || head.shouldClose || len(body) > record.MaxSize {
+			p.closeConnection(current)
 		} else {
-			p.release(request.BaseURL, current)
+			p.release(target, current)
 		}
-		if err == nil && response.StatusCode/100 != 2 {
-			err = &StatusError{Code: response.StatusCode, Body: string(bytes.TrimSpace(body.Bytes()))}
+		if err == nil && head.statusCode/100 != 2 {
+			err = &StatusError{Code: head.statusCode, Body: string(bytes.TrimSpace(body))}
 		}
-		return body.Bytes(), err
+		return body, err
 	}
 }
 
-func (c *connection) exchange(request Request) (*http.Response, error) {
+func (c *connection) exchange(request Request) (responseHead, error) {
 	c.header = c.header[:0]
 	for _, part := range [...]string{request.Method, " ", c.base.Path, request.Path, " HTTP/1.1\r\nHost: ", c.base.Host,
 		"\r\nContent-Length: ", strconv.Itoa(len(request.Body)), "\r\n", request.Headers, "\r\n"} {
 		c.header = append(c.header, part...)
 	}
 	if err := c.SetDeadline(time.Now().Add(RequestTimeout)); err != nil {
-		return nil, err
+		return responseHead{}, err
 	}
 	// A server may refuse a request and close before it has read the body, so a response takes precedence over a write error.
 	writeError := c.writeRequest(request.Body)
-	response, err := http.ReadResponse(c.reader, nil)
+	head, err := readResponseHead(c.reader)
 	if err != nil {
-		return nil, errors.Join(writeError, err)
+		return head, errors.Join(writeError, err)
 	}
-	response.Close = response.Close || writeError != nil
-	return response, nil
+	head.shouldClose = head.shouldClose || writeError != nil
+	return head, nil
 }
 
 func (c *connection) writeRequest(body []byte) error {
@@ -120,17 +124,28 @@ func (c *connection) writeRequest(body []byte) error {
 	return err
 }
 
-func (p *ConnectionPool) acquire(baseURL string) (current *connection, isReused bool, err error) {
-	p.mutex.Lock()
-	if idle := p.idle[baseURL]; len(idle) > 0 {
-		current, p.idle[baseURL] = idle[len(idle)-1], idle[:len(idle)-1]
-		p.idleCount--
+func (p *ConnectionPool) getServer(baseURL string) *server {
+	found, isKnown := p.servers.Load(baseURL)
+	if !isKnown {
+		found, _ = p.servers.LoadOrStore(baseURL, &server{baseURL: baseURL})
 	}
-	p.mutex.Unlock()
-	if current != nil {
+	return found.(*server)
+}
+
+func (s *server) takeIdle() (current *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.idle) > 0 {
+		current, s.idle = s.idle[len(s.idle)-1], s.idle[:len(s.idle)-1]
+	}
+	return current
+}
+
+func (p *ConnectionPool) acquire(target *server) (current *connection, isReused bool, err error) {
+	if current = target.takeIdle(); current != nil {
 		return current, true, nil
 	}
-	base, err := url.Parse(baseURL)
+	base, err := url.Parse(target.baseURL)
 	if err != nil {
 		return nil, false, err
 	}
@@ -150,31 +165,30 @@ func (p *ConnectionPool) acquire(baseURL string) (current *connection, isReused 
 	if direct, isDirect := rawio.NewConn(socket); isDirect {
 		socket = direct
 	}
+	p.openCount.Add(1)
 	return &connection{Conn: socket, base: base, reader: bufio.NewReaderSize(socket, 8<<10)}, false, nil
 }
 
-func (p *ConnectionPool) release(baseURL string, current *connection) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.idleCount == maxIdleCount {
-		current.Close()
+func (p *ConnectionPool) release(target *server, current *connection) {
+	if p.openCount.Load() > maxKeptCount {
+		p.closeConnection(current)
 		return
 	}
-	p.idleCount++
-	if p.idle == nil {
-		p.idle = map[string][]*connection{}
-	}
-	p.idle[baseURL] = append(p.idle[baseURL], current)
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	target.idle = append(target.idle, current)
+}
+
+func (p *ConnectionPool) closeConnection(current *connection) {
+	current.Close()
+	p.openCount.Add(-1)
 }
 
 // CloseIdle closes the connections that are not in use.
 func (p *ConnectionPool) CloseIdle() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, idle := range p.idle {
-		for _, current := range idle {
-			current.Close()
+	for _, target := range p.servers.Range {
+		for current := target.(*server).takeIdle(); current != nil; current = target.(*server).takeIdle() {
+			p.closeConnection(current)
 		}
 	}
-	p.idle, p.idleCount = nil, 0
 }

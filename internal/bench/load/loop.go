@@ -34,10 +34,12 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 	// Workers are reused, because growing a new goroutine's stack is a large part of a small request's cost.
 	runWorker := func(scheduledAt time.Duration) {
 		defer workers.Done()
+		var part Measurement
+		defer measurement.merge(&part)
 		for ok := true; ok; scheduledAt, ok = <-schedule {
 			startDelay := time.Since(start) - scheduledAt
 			err := operation()
-			measurement.addSample(scheduledAt, startDelay, time.Since(start)-scheduledAt, err)
+			part.addSample(scheduledAt, startDelay, time.Since(start)-scheduledAt, err)
 		}
 	}
 	err := runSchedule(ctx, start, rate, func(scheduledAt time.Duration) {
@@ -96,10 +98,12 @@ func RunClosedLoop(ctx context.Context, clientCount, requestLimit int, operation
 	)
 	for range clientCount {
 		clients.Go(func() {
+			var part Measurement
+			defer measurement.merge(&part)
 			for ctx.Err() == nil && startedCount.Add(1) <= int64(requestLimit) {
 				startedAt := time.Since(start)
 				err := operation()
-				measurement.addSample(startedAt, 0, time.Since(start)-startedAt, err)
+				part.addSample(startedAt, 0, time.Since(start)-startedAt, err)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ type Measurement struct {
 	// Elapsed runs from the start of the loop to the end of its last request.
 	Elapsed    time.Duration
 	ErrorCount int
+	// FirstError is the first error of one of the loop's workers.
 	FirstError error
 
 	mutex   sync.Mutex
@@ -38,6 +40,13 @@ func (m *Measurement) addSample(scheduledAt, startDelay, latency time.Duration, 
 		}
 	}
 	m.samples = append(m.samples, added)
+}
+
+// merge adds the samples of part. Each worker of a loop has its own part, so that requests share no mutex.
+func (m *Measurement) merge(part *Measurement) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.samples, m.ErrorCount, m.FirstError = append(m.samples, part.samples...), m.ErrorCount+part.ErrorCount, cmp.Or(m.FirstError, part.FirstError)
 }
 
 // GetRequestCount returns the number of requests, failed ones included.
