@@ -56,13 +56,10 @@ func (n *Node) runLeave() {
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
 		case !n.replication.Store.CloseIf(func() bool {
-			return n.isEmpty() && n.membership.ChangeState(standing.Self, identity.StateDeparted, nil)
+			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ChangeState(standing.Self, identity.StateDeparted, nil)
 		}):
 			changed.Wait(leavePollInterval)
 		default:
-			if err := n.store.SyncDirectory(); err != nil {
-				n.config.Logger.Warn("cannot sync the store directory", "error", err)
-			}
 			n.saveLeaveState()
 			n.membership.AnnounceSelf()
 			n.departed.Notify()

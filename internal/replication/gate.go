@@ -28,7 +28,7 @@ func (s *GatedStore) Put(priority quota.Priority, records []record.Record) error
 	return s.Store.Put(priority, records)
 }
 
-// CloseIf calls shouldClose, which must not block, unless a Put is in progress. If the result is true, every later Put fails.
+// CloseIf calls shouldClose unless a Put is in progress. Put fails during that call, and for good if the result is true.
 func (s *GatedStore) CloseIf(shouldClose func() bool) (isClosed bool) {
 	if !s.gate.TryLock() {
 		return false
