@@ -106,7 +106,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	s, self := j.service, standing.Self
 	j.collectResults(now)
 	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 && s.Membership.IsPanelReachable() {
-		s.takeOver(standing, standing.Retained.Subtract(self.Reach), identity.StateActive, nil)
+		s.Membership.ChangeState(self, identity.StateActive, nil)
 		return
 	}
 	// Keys that other joining members will take are not copied, unless those members take much longer than this node.
@@ -131,7 +131,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	isStepDue := len(j.running) == 0 || j.unprunedCount.Load() > 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
 	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount && s.Membership.IsPanelReachable() {
 		j.publishedAtBytes = s.fetchedBytes.Load()
-		s.takeOver(standing, j.copied.Subtract(self.Reach), identity.StateJoining, j.copied)
+		s.Membership.ChangeState(self, identity.StateJoining, j.copied)
 	}
 }
 
@@ -167,7 +167,7 @@ func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) {
 		standing := s.Membership.GetStanding()
 		displaced := slices.DeleteFunc(slices.Clone(piece.Group), standing.Ring.FindGroup(piece.Range.First).Contains)
 		if standing.Self.GetState() != identity.StateJoining ||
-			standing.Self.Reach.Covers(piece.Range) && s.measurePiece(standing, placement.Cell{Range: piece.Range, Group: displaced}) <= remainingBytes {
+			standing.Self.Reach.Covers(piece.Range) && s.measurePiece(standing, placement.Cell{Range: piece.Range, Group: displaced}).Bytes <= remainingBytes {
 			return
 		}
 	}
@@ -212,7 +212,9 @@ func (j *join) choosePiece(standing *membership.Standing, available record.Range
 // copyPiece fetches a prefix of piece that has at most a step's share of records, and returns it. It returns nil on failure.
 func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) record.RangeSet {
 	const maxPartCount = 1024
-	partCount := s.measurePiece(standing, piece)/max(s.getStepBytes()/concurrentPieceCount, 1) + 1
+	size := s.measurePiece(standing, piece)
+	// A part with less than one record would cost a comparison and copy nothing.
+	partCount := min(size.Bytes/max(s.getStepBytes()/concurrentPieceCount, 1)+1, max(size.Count, 1))
 	piece.Range.Last = piece.Range.Interpolate(1, int(min(partCount, maxPartCount)))
 	s.mutex.Lock()
 	for _, position := range piece.Group {
@@ -227,8 +229,8 @@ func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell)
 	return record.RangeSet{piece.Range}
 }
 
-// measurePiece returns the size of the records in piece on the first member to answer, or zero.
-func (s *Service) measurePiece(standing *membership.Standing, piece placement.Cell) int64 {
+// measurePiece returns the count and size of the records in piece on the first member to answer, or zero.
+func (s *Service) measurePiece(standing *membership.Standing, piece placement.Cell) wire.Summary {
 	members, _ := s.rankMembers(standing.GetMembers(piece.Group))
 	fanout := s.Client.NewFanout(transport.ClassRepair, summaryTimeout)
 	for _, member := range members[:min(len(members), completeQuorum)] {
@@ -236,8 +238,8 @@ func (s *Service) measurePiece(standing *membership.Standing, piece placement.Ce
 	}
 	for message, ok := fanout.ReceiveUnlessStalled(summaryTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(summaryTimeout) {
 		if reply, _ := rpc.Decode[wire.SummarizeReply](message); reply != nil && len(reply.Parts) == 1 {
-			return max(reply.Parts[0].Bytes, 0)
+			return wire.Summary{Count: max(reply.Parts[0].Count, 0), Bytes: max(reply.Parts[0].Bytes, 0)}
 		}
 	}
-	return 0
+	return wire.Summary{}
 }
