@@ -275,6 +275,7 @@ func (r *receiver) sendInlineReplies() {
 }
 
 func (c *connection) handleRequest(header frameHeader, request transport.Message, deadline instant) {
+	growStack(0)
 	reply := (*c.transport.handler.Load())(c.remote.key, header.lane.getClass(), request)
 	if c.queueReply(header, reply, deadline, true) {
 		c.writeInline()
