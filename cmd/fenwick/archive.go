@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	commandConstructors = append(commandConstructors, newPutCommand, newCheckCommand, newImportCommand, newExportCommand)
+	commandConstructors = append(commandConstructors, newPutCommand, newRestoreCommand, newCheckCommand, newImportCommand, newExportCommand)
 }
 
 // bindArchiveCommand adds the gateway flags to command and makes run its action.
@@ -50,6 +50,25 @@ Exit status: 0 if every file is saved, 1 otherwise.`,
 	addUploadFlags(command, &options)
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, paths []string) error {
 		return archive.Put(command.Context(), gateway, console, paths, options)
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --gateway URL MANIFEST [-o DIRECTORY]",
+		Short: "Write every record of a manifest to its file, after verifying it",
+		Long: `Write each record in MANIFEST to its name under DIRECTORY. MANIFEST is the output of "fenwick put", any other manifest
+that "fenwick check" accepts, or "-". A rerun skips the files that are present. Existing files are never replaced.
+
+Exit status: 0 if every file is present with the right content, 1 otherwise.`,
+		Example: "  fenwick restore --gateway URL photos.sha256 -o restored",
+		Args:    cobra.ExactArgs(1),
+	}
+	var options archive.RestoreOptions
+	command.Flags().StringVarP(&options.OutputDirectory, "output", "o", ".", "`DIRECTORY` under which to write")
+	command.Flags().IntVar(&options.Parallelism, "parallel", archive.DefaultRestoreParallelism, "number of concurrent reads")
+	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
+		return archive.Restore(command.Context(), gateway, console, arguments[0], options)
 	})
 }
 

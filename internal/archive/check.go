@@ -102,6 +102,13 @@ func checkCopies(ctx context.Context, gateway *client.Client, keys []client.Key)
 	return checks, nil
 }
 
+func readManifest(path string, visit func(manifest.Entry) error) error {
+	if path == stdinPath {
+		return manifest.Read(os.Stdin, "stdin", visit)
+	}
+	return manifest.ReadFile(path, visit)
+}
+
 // Check prints the number of freshly proved copies of each record in the manifest at path, in the manifest's order.
 // It returns an error unless every record has options.MinCopies.
 func Check(ctx context.Context, gateway *client.Client, console Console, path string, options CheckOptions) error {
@@ -140,12 +147,7 @@ func Check(ctx context.Context, gateway *client.Client, console Console, path st
 		return submitPending()
 	}
 
-	var err error
-	if path == stdinPath {
-		err = manifest.Read(os.Stdin, "stdin", addEntry)
-	} else {
-		err = manifest.ReadFile(path, addEntry)
-	}
+	err := readManifest(path, addEntry)
 	if err == nil {
 		err = submitPending()
 	}

@@ -1,0 +1,154 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/manifest"
+)
+
+const (
+	// DefaultRestoreParallelism keeps records of the largest size within half of a gateway's read budget.
+	DefaultRestoreParallelism = 32
+	// maxGatewayFailureCount is the number of failed reads, other than "not found", after which a restore stops.
+	maxGatewayFailureCount = 100
+)
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	OutputDirectory string
+	// Parallelism is the number of concurrent reads.
+	Parallelism int
+}
+
+type restorer struct {
+	gateway *client.Client
+	root    *os.Root
+	// pathMutexes, indexed by the hash of a path, keep a repeated entry from finding an incomplete file.
+	pathMutexes [1024]sync.Mutex
+	seed        maphash.Seed
+
+	writtenCount, writtenBytes, presentCount, gatewayFailureCount atomic.Int64
+}
+
+// Restore writes each record of the manifest at path to its name under options.OutputDirectory. It skips a file that already
+// has the record's bytes, and never replaces one. It reports a failed entry, continues, and returns an error at the end.
+func Restore(ctx context.Context, gateway *client.Client, console Console, path string, options RestoreOptions) error {
+	if options.Parallelism < 1 {
+		return fmt.Errorf("number of concurrent reads is %d, expected at least 1", options.Parallelism)
+	}
+	if err := os.MkdirAll(options.OutputDirectory, 0o777); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(options.OutputDirectory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	r := &restorer{gateway: gateway, root: root, seed: maphash.MakeSeed()}
+	progress := startProgress(console, "restore", false, func() int64 { return -1 })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(options.Parallelism)
+	var failedCount atomic.Int64
+	err = readManifest(path, func(entry manifest.Entry) error {
+		group.Go(func() error {
+			defer progress.advance(1)
+			err := r.restoreEntry(ctx, entry)
+			if err == nil || ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			failedCount.Add(1)
+			progress.printMessage("%s  %s: %s", entry.Key, quoteUnprintable(entry.Name), quoteUnprintable(err.Error()))
+			if r.gatewayFailureCount.Load() >= maxGatewayFailureCount {
+				return fmt.Errorf("restore stopped after %d failed reads", maxGatewayFailureCount)
+			}
+			return nil
+		})
+		return context.Cause(ctx)
+	})
+	err = cmp.Or(group.Wait(), err)
+	progress.finish(fmt.Sprintf("%d files written (%s), %d already present,", r.writtenCount.Load(), formatBytes(r.writtenBytes.Load()), r.presentCount.Load()))
+	if err == nil && failedCount.Load() > 0 {
+		return fmt.Errorf("%d of %d files were not restored", failedCount.Load(), progress.doneCount)
+	}
+	return err
+}
+
+// getOutputPath returns the path of entry relative to the output directory. An entry without a file name takes its key.
+func getOutputPath(entry manifest.Entry) (string, error) {
+	if entry.Name == "" || entry.Name == stdinPath {
+		return entry.Key.String(), nil
+	}
+	path := strings.TrimLeft(filepath.Clean(entry.Name), "/")
+	if !filepath.IsLocal(path) {
+		return "", errors.New("name is outside the output directory")
+	}
+	return path, nil
+}
+
+func (r *restorer) restoreEntry(ctx context.Context, entry manifest.Entry) error {
+	path, err := getOutputPath(entry)
+	if err != nil {
+		return err
+	}
+	mutex := &r.pathMutexes[maphash.String(r.seed, path)%uint64(len(r.pathMutexes))]
+	mutex.Lock()
+	defer mutex.Unlock()
+	if info, err := r.root.Lstat(path); err == nil {
+		return r.checkExistingFile(path, info, entry.Key)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	data, err := r.gateway.Get(ctx, entry.Key)
+	if err != nil {
+		if !errors.Is(err, client.ErrNotFound) {
+			r.gatewayFailureCount.Add(1)
+		}
+		return err
+	}
+	return r.createFile(path, data)
+}
+
+func (r *restorer) checkExistingFile(path string, info fs.FileInfo, expected client.Key) error {
+	if info.Mode().IsRegular() && info.Size() <= client.MaxRecordSize {
+		data, err := r.root.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if client.ComputeKey(data) == expected {
+			r.presentCount.Add(1)
+			return nil
+		}
+	}
+	return errors.New("path exists with other content, and is not replaced")
+}
+
+// createFile leaves no file after an error.
+func (r *restorer) createFile(path string, data []byte) error {
+	if err := r.root.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	file, err := r.root.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, r.root.Remove(path))
+	}
+	r.writtenCount.Add(1)
+	r.writtenBytes.Add(int64(len(data)))
+	return nil
+}

@@ -1,0 +1,75 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+var restoreOptions = RestoreOptions{OutputDirectory: "output", Parallelism: 8}
+
+func expectFile(t *testing.T, path, expected string) {
+	t.Helper()
+	if actual, err := os.ReadFile(path); err != nil || string(actual) != expected {
+		t.Errorf("%s has %q and error %v, expected %q", path, actual, err, expected)
+	}
+}
+
+func TestRestoreReversesPutAndResumes(t *testing.T) {
+	f := newFixture(t)
+	writeNumberedFiles(100)
+	must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"input"}, uploadOptions))
+	writeFile("manifest", f.stdout.String())
+	must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
+	expectContains(t, f.stderr.String(), "100 files written", "0 already present")
+	must(0, os.Remove("output/input/0007"))
+	must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
+	expectContains(t, f.stderr.String(), "1 files written", "99 already present")
+	for index := range 100 {
+		path := fmt.Sprintf("input/%04d", index)
+		expectFile(t, "output/"+path, path)
+	}
+}
+
+func TestRestoreStaysInsideOutputDirectoryAndReplacesNothing(t *testing.T) {
+	f := newFixture(t)
+	const content = "content"
+	key := record.ComputeKey([]byte(content)).String()
+	f.node.Store([]byte(content), client.GroupSize)
+	writeFile("output/occupied", "other")
+	must(0, os.Symlink("..", "output/link"))
+	lines := []string{record.ComputeKey(nil).String() + "  missing"}
+	for _, name := range []string{"", "/absolute/name", "repeated", "./repeated", "../escaped", "link/escaped", "occupied"} {
+		lines = append(lines, key+"  "+name)
+	}
+	writeFile("manifest", strings.Join(lines, "\n"))
+	err := Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions)
+	expectContains(t, fmt.Sprint(err), "4 of 8 files were not restored")
+	expectContains(t, f.stderr.String(), "../escaped: name is outside", "link/escaped: ", "occupied: path exists", "missing: ", "3 files written", "1 already present")
+	for _, path := range []string{key, "absolute/name", "repeated"} {
+		expectFile(t, "output/"+path, content)
+	}
+	expectFile(t, "output/occupied", "other")
+	for _, path := range []string{"escaped", "output/missing"} {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("Lstat(%q) returned %v, expected %v", path, err, fs.ErrNotExist)
+		}
+	}
+}
+
+func TestRestoreStopsWhenReadsKeepFailing(t *testing.T) {
+	f := newFixture(t)
+	writeFile("manifest", writeNumberedFiles(3*maxGatewayFailureCount))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer server.Close()
+	err := Restore(t.Context(), must(client.New(server.URL)), f.resetConsole(), "manifest", restoreOptions)
+	expectContains(t, fmt.Sprint(err), "stopped after 100 failed reads")
+}
