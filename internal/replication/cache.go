@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -43,6 +42,7 @@ func (c *recordCache) get(key record.Key) ([]byte, bool) {
 	return c.records.Get(key)
 }
 
+// add may keep data, which must not be part of a much larger buffer.
 func (c *recordCache) add(key record.Key, data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -51,7 +51,7 @@ func (c *recordCache) add(key record.Key, data []byte) {
 		*recent = tag
 		return
 	}
-	c.records.Add(key, bytes.Clone(data)) // data may be part of a larger receive buffer.
+	c.records.Add(key, data)
 	for c.usedBytes += len(data) + cacheEntryOverhead; c.usedBytes > c.capacityBytes; {
 		c.records.RemoveOldest()
 	}

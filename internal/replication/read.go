@@ -148,7 +148,8 @@ func (r *readAttempt) send(member *identity.Member, sizeLimit uint32, isLastReso
 func (r *readAttempt) accept(reply rpc.Reply) bool {
 	switch reply.GetStatus() {
 	case wire.StatusOK:
-		if record.ComputeKey(reply.Body) == r.key {
+		// A header would share the receive buffer, which the cache keeps without counting it.
+		if len(reply.Header) == 0 && record.ComputeKey(reply.Body) == r.key {
 			r.data = reply.Body
 			return true
 		}
