@@ -172,6 +172,20 @@ func TestShortPanelDoesNotSplitTheNetwork(t *testing.T) {
 	}
 }
 
+func TestNewcomersDoNotHideNearbyMembers(t *testing.T) {
+	n := startTestNetwork(t, 20)
+	key := record.Key(n.certificates[5].Position)
+	expected := n.services[5].GetStanding().ListNearby(key, nil)
+	for range 10 {
+		n.addNewcomer(5)
+	}
+	n.scheduler.RunFor(2 * time.Second)
+	nearby := n.services[5].GetStanding().ListNearby(key, nil)
+	if len(nearby) != len(expected)+10 || !slices.Contains(nearby, expected[len(expected)-1]) {
+		t.Errorf("%d members are nearby, expected the %d earlier ones and 10 newcomers", len(nearby), len(expected))
+	}
+}
+
 func TestJoinerCatchesUpAfterLapsedLease(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	newcomer := n.addNewcomer(5)

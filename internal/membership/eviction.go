@@ -198,8 +198,8 @@ func (s *Service) CountUnsettledEvictions(keys record.Range) (count int, hasJoin
 	view := s.GetStanding().View
 	nearFirst, nearLast := view.ListNearby(keys.First, nil), view.ListNearby(keys.Last, nil)
 	for _, evicted := range s.unsettled {
-		if last := len(nearFirst) - 1; len(nearFirst) < 2*placement.GroupSize || keys.Contains(record.Key(evicted)) ||
-			placement.IsNearer(keys.First, evicted, nearFirst[last].Position()) || placement.IsNearer(keys.Last, evicted, nearLast[last].Position()) {
+		if view.ActiveCount <= nearbyActiveCount || keys.Contains(record.Key(evicted)) ||
+			placement.IsNearer(keys.First, evicted, nearFirst[len(nearFirst)-1].Position()) || placement.IsNearer(keys.Last, evicted, nearLast[len(nearLast)-1].Position()) {
 			count, hasJoining = count+1, hasJoining || s.entries[evicted].member.State == identity.StateJoining
 		}
 	}

@@ -14,6 +14,8 @@ const (
 	panelSize = 16
 	// panelSlack is how many ranks from a panel point a signer may be, because views differ.
 	panelSlack = 3
+	// nearbyActiveCount is the number of active members around a key that may hold copies of it.
+	nearbyActiveCount = 2 * placement.GroupSize
 )
 
 // View is an immutable snapshot of the present members.
@@ -127,18 +129,22 @@ func (v *View) MatchGroup(keys record.Range, id placement.GroupID) (placement.Gr
 	return cell.Group, cell.Range == keys && cell.Group.ComputeID() == id
 }
 
-// ListNearby returns the other present members that may hold copies of key, nearest first: twice the size of a group,
-// and more until the list includes every present member of included.
+// ListNearby returns the other present members that may hold copies of key, nearest first: until nearbyActiveCount of them
+// are active and the list includes every present member of included. Newcomers do not count, because any number of them may lie
+// between key and its holders.
 func (v *View) ListNearby(key record.Key, included []placement.Position) []*identity.Member {
 	var nearby []*identity.Member
+	activeCount := 0
 	missing := v.GetMembers(included)
 	for position := range v.getPresentRing().WalkNearest(key) {
 		member := v.GetMember(position)
 		missing = slices.DeleteFunc(missing, func(other *identity.Member) bool { return other == member })
 		if position != v.Self.Position() {
-			nearby = append(nearby, member)
+			if nearby = append(nearby, member); member.State == identity.StateActive {
+				activeCount++
+			}
 		}
-		if len(nearby) >= 2*placement.GroupSize && len(missing) == 0 {
+		if activeCount >= nearbyActiveCount && len(missing) == 0 {
 			break
 		}
 	}
