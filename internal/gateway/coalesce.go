@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
@@ -34,11 +35,25 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 // coalescingConn appends writes to pending while that is not nil. In HTTP/1, only the handler's goroutine writes.
 type coalescingConn struct {
 	*net.TCPConn
-	direct  *rawio.Conn
-	pending []byte
+	direct               *rawio.Conn
+	pending              []byte
+	skipsDisconnectCheck atomic.Bool
 }
 
-func (c *coalescingConn) Read(buffer []byte) (int, error) { return c.direct.Read(buffer) }
+func (c *coalescingConn) Read(buffer []byte) (int, error) {
+	if c.skipsDisconnectCheck.Swap(false) && len(buffer) == 1 {
+		return 0, nil
+	}
+	return c.direct.Read(buffer)
+}
+
+// skipDisconnectCheck is for a handler that does not use the context of r. While a handler runs, net/http reads one byte in
+// another goroutine to notice a disconnect. Ending that read at once saves its interruption, and two thread wake-ups.
+func skipDisconnectCheck(r *http.Request) {
+	if connection, isWrapped := r.Context().Value(connectionContextKey{}).(*coalescingConn); isWrapped {
+		connection.skipsDisconnectCheck.Store(true)
+	}
+}
 
 func (c *coalescingConn) Write(data []byte) (int, error) {
 	if c.pending == nil {

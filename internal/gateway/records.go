@@ -39,6 +39,7 @@ func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error
 		}
 	}
 	return g.consumeBody(w, r, record.MaxSize, func(body []byte) error {
+		skipDisconnectCheck(r)
 		item := record.New(body)
 		if hasKey && item.Key != expectedKey {
 			return newError(schema.CodeHashMismatch, "body of %d bytes has SHA-256 %s, expected %s", len(body), item.Key, expectedKey)
@@ -59,6 +60,7 @@ func (g *Gateway) readRecord(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	skipDisconnectCheck(r)
 	return g.serveRecord(w, r, key, binaryType)
 }
 
