@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	maxPendingCount = 8192
 	// maxSleep bounds the time in which an open loop notices that its context is done.
 	maxSleep = 10 * time.Millisecond
+	// maxSleeperRate is the highest rate at which idle workers wait for the requests of the next maxSleep in threads of their own.
+	maxSleeperRate = 6400
 )
 
 var errTooManyPending = fmt.Errorf("request not sent within %v: %d earlier requests are unanswered", RequestTimeout, maxPendingCount)
@@ -30,6 +34,8 @@ type openLoop struct {
 	measurement Measurement
 	// nextIndex is the first request that is not claimed. None that is scheduled after endAt is ever claimed.
 	nextIndex, endAt atomic.Int64
+	// unattendedIndex is the first request for whose scheduled time no worker sleeps.
+	unattendedIndex atomic.Int64
 	// handoff passes a claimed request to an idle worker. Workers are reused, because growing a new goroutine's stack
 	// is a large part of a small request's cost.
 	handoff     chan time.Duration
@@ -51,11 +57,15 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 	return &l.measurement
 }
 
-// claimRequest returns the scheduled time of the first unclaimed request, and claims it if it is due.
+func (l *openLoop) getScheduledTime(index int64) time.Duration {
+	return time.Duration(float64(index) / l.rate * float64(time.Second))
+}
+
+// claimRequest claims the first unclaimed request if it is due, and returns its scheduled time.
 func (l *openLoop) claimRequest() (scheduledAt time.Duration, isClaimed bool) {
 	for {
 		index := l.nextIndex.Load()
-		scheduledAt = time.Duration(float64(index) / l.rate * float64(time.Second))
+		scheduledAt = l.getScheduledTime(index)
 		if scheduledAt > min(time.Since(l.start), time.Duration(l.endAt.Load())) {
 			return scheduledAt, false
 		}
@@ -72,6 +82,9 @@ func (l *openLoop) runSchedule(ctx context.Context) error {
 		return err
 	}
 	defer timer.close()
+	for l.rate <= maxSleeperRate && l.workerCount < int(l.rate*maxSleep.Seconds()) {
+		l.startWorker(0, false)
+	}
 	for hasEnded := false; l.rate > 0; {
 		if !hasEnded && ctx.Err() != nil {
 			hasEnded = true
@@ -81,7 +94,7 @@ func (l *openLoop) runSchedule(ctx context.Context) error {
 			l.dispatchRequest(scheduledAt)
 		} else if hasEnded {
 			break
-		} else if remaining := scheduledAt - time.Since(l.start); remaining > 0 {
+		} else if remaining := max(scheduledAt, l.getScheduledTime(l.unattendedIndex.Load())) - time.Since(l.start); remaining > 0 {
 			timer.sleep(min(remaining, maxSleep))
 		}
 	}
@@ -96,15 +109,22 @@ func (l *openLoop) dispatchRequest(scheduledAt time.Duration) {
 			l.handoff <- scheduledAt
 			return
 		}
-		l.workerCount++
-		l.workers.Go(func() { l.runWorker(scheduledAt) })
+		l.startWorker(scheduledAt, true)
 	}
 }
 
-func (l *openLoop) runWorker(scheduledAt time.Duration) {
+func (l *openLoop) startWorker(scheduledAt time.Duration, hasRequest bool) {
+	l.workerCount++
+	l.workers.Go(func() { l.runWorker(scheduledAt, hasRequest) })
+}
+
+func (l *openLoop) runWorker(scheduledAt time.Duration, hasRequest bool) {
 	var part Measurement
 	defer l.measurement.merge(&part)
-	for hasRequest := true; hasRequest; scheduledAt, hasRequest = l.waitForRequest() {
+	if !hasRequest {
+		scheduledAt, hasRequest = l.waitForRequest()
+	}
+	for ; hasRequest; scheduledAt, hasRequest = l.waitForRequest() {
 		startDelay, err := time.Since(l.start)-scheduledAt, errTooManyPending
 		if startDelay <= RequestTimeout {
 			err = l.operation()
@@ -116,14 +136,36 @@ func (l *openLoop) runWorker(scheduledAt time.Duration) {
 // waitForRequest returns false when the loop has ended. A worker claims due requests itself, because one goroutine
 // cannot wake workers at the peak read rate: see journal/load-generator.md.
 func (l *openLoop) waitForRequest() (scheduledAt time.Duration, hasRequest bool) {
-	select {
-	case scheduledAt, hasRequest = <-l.handoff:
-	default:
-		if scheduledAt, hasRequest = l.claimRequest(); !hasRequest {
-			scheduledAt, hasRequest = <-l.handoff
+	for shouldRetry := true; shouldRetry; shouldRetry = l.sleepUntilUnattended() {
+		select {
+		case scheduledAt, hasRequest = <-l.handoff:
+			return scheduledAt, hasRequest
+		default:
+		}
+		if scheduledAt, hasRequest = l.claimRequest(); hasRequest {
+			return scheduledAt, true
 		}
 	}
+	scheduledAt, hasRequest = <-l.handoff
 	return scheduledAt, hasRequest
+}
+
+// sleepUntilUnattended sleeps until the first request for which no other worker sleeps, or returns false if that is too far ahead.
+// On a busy machine a thread can wake milliseconds late. The next sleeper then sends its request.
+func (l *openLoop) sleepUntilUnattended() bool {
+	for l.rate <= maxSleeperRate && l.endAt.Load() == math.MaxInt64 {
+		unattendedIndex := l.unattendedIndex.Load()
+		index := max(unattendedIndex, l.nextIndex.Load())
+		remaining := l.getScheduledTime(index) - time.Since(l.start)
+		if remaining > maxSleep {
+			break
+		}
+		if l.unattendedIndex.CompareAndSwap(unattendedIndex, index+1) {
+			rawio.SleepThread(max(remaining, 0))
+			return true
+		}
+	}
+	return false
 }
 
 // RunClosedLoop has clientCount clients call operation back to back, until ctx is done or it has been called requestLimit times.
