@@ -70,7 +70,7 @@ At 40,000 nodes this rule leaves 12% late at 5% churn (10 and 30 days) and 1.2% 
 
 ## No waiting after a timeout
 
-The daemon then gained one more rule (`isPruneBlocked`): once a wait has timed out, the rest of that take-over does not wait. The committed model lacks it. A trial version
+For a while the daemon had one more rule (`isPruneBlocked`): once a wait had timed out, the rest of that take-over did not wait. The committed model never had it. A trial version
 set a flag in `pauseTakeOver` when a step reached its deadline unpruned, recorded no further steps, and cleared the flag at the next return after an eviction. 1,000 nodes, one seed:
 
 | Late share | One return | 1% churn | 5% churn | 5% at 1 Gbit/s | 5% on SSDs |
@@ -79,7 +79,8 @@ set a flag in `pauseTakeOver` when a step reached its deadline unpruned, recorde
 | No waiting after a timeout | 0 | 14% | 41% | 89% | 0.12% |
 
 A busy hard disk causes a timeout as readily as a blocked audit does, so the rule gives up much of the gain. In return 23% of nodes are joining instead of 31%, and no disk fills at 1 Gbit/s.
-Not tried: giving up only when the displaced member has pruned nothing during the wait. Not done: adding the rule to the model and repeating the study.
+Commit d79dadd removed the rule, so the daemon again waits at every step, as the model does, and the tables of docs/capacity.md apply to it.
+Not tried: giving up only when the displaced member has pruned nothing during the wait.
 
 ## Departure timeout
 
