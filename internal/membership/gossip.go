@@ -18,6 +18,10 @@ const (
 	gossipFanout = 4
 	// gossipInterval is the time during which further records accumulate for the next message.
 	gossipInterval = 20 * time.Millisecond
+	// A record from outside the neighborhood is relayed after a random delay of up to relayDelayPerMember for each member, and at most
+	// maxRelayDelay. Records then share messages, and nodes that share a machine do not all verify one at the same moment.
+	relayDelayPerMember = 400 * time.Microsecond
+	maxRelayDelay       = 500 * time.Millisecond
 	// gossipPageSize keeps typical records far below the header limit, and the largest possible ones below it too.
 	gossipPageSize = 192
 	dialInterval   = 8 * time.Millisecond
@@ -44,6 +48,15 @@ func (s *Service) runGossip() {
 		}
 		s.push(targets, append(announcements, outbox...))
 		sched.Sleep(s.runtime, gossipInterval)
+	}
+}
+
+func (s *Service) runRelays() {
+	for {
+		s.relaySignal.Wait(sched.Forever)
+		maxDelay := min(time.Duration(len(s.GetStanding().members)+1)*relayDelayPerMember, maxRelayDelay)
+		sched.Sleep(s.runtime, time.Duration(sched.DrawInt(s.runtime, int(maxDelay))))
+		s.gossipSignal.Notify()
 	}
 }
 

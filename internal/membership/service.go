@@ -57,6 +57,7 @@ type Service struct {
 	saveMutex                   sched.Mutex // serializes saveChanges
 	saveSignal, gossipSignal    sched.Signal
 	heartbeatSignal, viewSignal sched.Signal
+	relaySignal                 sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
 
@@ -109,7 +110,7 @@ func New(config Config) (*Service, error) {
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
 		tableFile: newStateFile(config, "table"), votesFile: newStateFile(config, "votes"), archive: &archive{fs: config.FS, account: config.Account},
 		saveMutex: sched.NewMutex(runtime), saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),
-		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, syncs: map[identity.PublicKey][]sched.Signal{},
+		relaySignal: runtime.NewSignal(), entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, syncs: map[identity.PublicKey][]sched.Signal{},
 	}
 	for _, peer := range config.Bootstrap {
 		s.bootstrap = append(s.bootstrap, &identity.Member{Certificate: identity.Certificate{PublicKey: peer.PublicKey}, Addresses: peer.Addresses})
@@ -136,6 +137,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Start() {
 	s.runtime.Go(s.runHeartbeats)
 	s.runtime.Go(s.runGossip)
+	s.runtime.Go(s.runRelays)
 	s.runtime.Go(s.runSaves)
 	s.runtime.Go(s.runViewUpdates)
 	s.runtime.Go(s.runConfirmations)

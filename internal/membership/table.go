@@ -168,9 +168,11 @@ func (s *Service) storeMembers(members []*identity.Member, from origin) {
 	if !isChanged {
 		return
 	}
-	if s.gossipSignal.Notify(); isUrgent {
+	if isUrgent {
+		s.gossipSignal.Notify()
 		s.publishView()
 	} else {
+		s.relaySignal.Notify()
 		s.deferView()
 	}
 }
