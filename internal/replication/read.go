@@ -26,6 +26,9 @@ const (
 	smallRecordSize = 64 << 10
 	minHedgeDelay   = 2 * time.Millisecond
 	maxHedgeDelay   = 250 * time.Millisecond
+	// minDialHedgeDelay precedes a hedge that needs a handshake. Otherwise a short stall makes each read dial its whole group,
+	// and the handshakes prolong the stall.
+	minDialHedgeDelay = 30 * time.Millisecond
 	// largeHedgeDelay is added to the delay before a second transfer of a large record.
 	largeHedgeDelay = 40 * time.Millisecond
 	// stragglerTimeout bounds the wait for a member that responds to pings but not to the read.
@@ -176,6 +179,9 @@ func (r *readAttempt) askGroup() bool {
 				sizeLimit = smallRecordSize
 			}
 			r.send(unasked[0], sizeLimit, false)
+		}
+		if len(unasked) > 0 && !s.Client.IsConnected(unasked[0]) {
+			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)
 		}
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay, r.deadline.Sub(s.Runtime.Now())))
 		if ok && reply.GetStatus() == wire.StatusTooLarge && !isLarge {
