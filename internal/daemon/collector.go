@@ -20,7 +20,11 @@ const (
 	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
 	runtimeMinHeapBytes = 4 << 20
 	// idleCheckInterval is how long a node goes without a collection before it returns spare memory to the system.
-	idleCheckInterval = 5 * time.Second
+	// After a check that finds none, the next one follows a collection or maxIdleCheckInterval.
+	idleCheckInterval    = 5 * time.Second
+	maxIdleCheckInterval = 30 * time.Second
+	// minRateInterval keeps a collection right after a sample, such as a forced one, from looking like a high allocation rate.
+	minRateInterval = 100 * time.Millisecond
 )
 
 // heapSample is a reading of the runtime's memory metrics, in bytes.
@@ -41,7 +45,7 @@ func readHeapSample() heapSample {
 
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
 func computeHeadroom(previous, current heapSample) (headroom float64, percent int) {
-	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), time.Microsecond).Seconds()
+	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), minRateInterval).Seconds()
 	headroom = bytesPerSecond * collectionInterval.Seconds()
 	headroom = max(min(headroom, maxHeadroomBytes), minHeadroomBytes, current.live/liveHeapDivisor)
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
@@ -56,11 +60,11 @@ func startCollectorTuning() {
 	notifyAfterCollections(collected)
 	go func() {
 		previous, appliedPercent := readHeapSample(), 100
-		for {
+		for checkInterval := idleCheckInterval; ; {
 			isIdle := false
 			select {
 			case <-collected:
-			case <-time.After(idleCheckInterval):
+			case <-time.After(checkInterval):
 				isIdle = true
 			}
 			current := readHeapSample()
@@ -71,8 +75,11 @@ func startCollectorTuning() {
 				debug.SetGCPercent(percent)
 				appliedPercent = percent
 			}
-			if isIdle && current.retained > current.live+2*headroom {
+			if checkInterval = idleCheckInterval; isIdle && current.retained > current.live+2*headroom {
+				runtime.GC() // Pooled buffers survive one collection.
 				debug.FreeOSMemory()
+			} else if isIdle && headroom == minHeadroomBytes {
+				checkInterval = maxIdleCheckInterval
 			}
 		}
 	}()

@@ -26,6 +26,9 @@ const (
 	scrubBatchBytes = 4 << 20
 	scrubBatchCount = scrubBatchBytes >> 10
 	scrubInterval   = 5 * time.Second
+	// A smaller store spreads its batches over minScrubPassTime, with at most maxScrubDelay between two. Both scale with the hour.
+	minScrubPassTime = 6 * time.Hour
+	maxScrubDelay    = 20 * time.Minute
 )
 
 // runMaintenance sends repair hints, replaces damaged records and watches the progress of a catch-up.
@@ -124,7 +127,18 @@ func (s *Service) runScrub() {
 		}
 		if !hasMore {
 			remainder = record.FullRange
-			sched.Sleep(s.Runtime, s.Network.Scale(20*time.Minute))
+			sched.Sleep(s.Runtime, s.Network.Scale(maxScrubDelay))
+		} else if len(keys) < len(entries) || len(entries) == scrubBatchCount {
+			s.spaceScrubBatches()
 		}
+	}
+}
+
+// spaceScrubBatches waits for the part of the delay after a full batch that exceeds scrubInterval.
+func (s *Service) spaceScrubBatches() {
+	recordCount, storedBytes := s.Store.CountRange(record.FullRange)
+	batchCount := max(storedBytes/scrubBatchBytes, recordCount/scrubBatchCount, 1)
+	if delay := s.Network.Scale(min(minScrubPassTime/time.Duration(batchCount), maxScrubDelay)); delay > scrubInterval {
+		sched.Sleep(s.Runtime, sched.AddJitter(s.Runtime, delay-scrubInterval))
 	}
 }

@@ -33,6 +33,12 @@ func (t *Transport) listRemotes() []*remote {
 	return slices.Collect(maps.Values(t.remotes))
 }
 
+func (t *Transport) countRemotes() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.remotes)
+}
+
 // listConnections returns the connections for which isSelected, which runs under the remote's mutex, returns true.
 func (t *Transport) listConnections(isSelected func(*connection) bool) []*connection {
 	var selected []*connection
@@ -113,11 +119,13 @@ func (t *Transport) sweep(now instant) {
 }
 
 func (t *Transport) runSweeper() {
-	ticker := time.NewTicker(sweepInterval)
-	defer ticker.Stop()
 	for {
+		interval := sweepInterval
+		if t.countRemotes() <= maxIdleConnections {
+			interval *= maxIdleSweepCount // Only idleTimeout can apply.
+		}
 		select {
-		case <-ticker.C:
+		case <-time.After(interval):
 			t.sweep(readClock())
 		case <-t.closed:
 			return

@@ -86,7 +86,7 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 		c.remote.adoptLocked(c, isRelayAddress(conn.RemoteMultiaddr()), bytes.Compare(t.publicKey[:], c.remote.key[:]) < 0)
 	}
 	c.remote.mutex.Unlock()
-	if isNew {
+	if isNew && t.countRemotes() > t.config.MaxConnections {
 		t.evictConnections(readClock(), t.config.MaxConnections)
 	}
 }
