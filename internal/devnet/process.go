@@ -27,6 +27,10 @@ const (
 	signalTimeout = time.Minute
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 10 * time.Second
+	// Above maxNodesPerCore, nodes get crowdedTimerSlack. Go's monitor thread wakes every 20 µs while another thread of its process
+	// waits for a core, so a short shortage of cores would otherwise prolong itself. See journal/width.md.
+	maxNodesPerCore   = 8
+	crowdedTimerSlack = time.Millisecond
 )
 
 func (c *Cluster) getLogPath(name string) string { return c.getPath("logs", name+".log") }
@@ -56,20 +60,25 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 		return err
 	}
 	// Every scheduler thread costs memory and idle spinning, and the nodes share the cores.
-	threadCount := max(2, min(runtime.NumCPU(), 2*runtime.NumCPU()/max(1, len(state.listLocalEntries(false)))))
+	nodeCount := max(1, len(state.listLocalEntries(false)))
+	threadCount := max(2, min(runtime.NumCPU(), 2*runtime.NumCPU()/nodeCount))
+	var timerSlack time.Duration
+	if nodeCount > maxNodesPerCore*runtime.NumCPU() {
+		timerSlack = crowdedTimerSlack
+	}
 	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
 	return runParallel(entries, func(node *entry) error {
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
 		}
-		if err := c.spawnNode(node, environment); err != nil {
+		if err := c.spawnNode(node, environment, timerSlack); err != nil {
 			return fmt.Errorf("start %s: %w", node.Name, err)
 		}
 		return nil
 	})
 }
 
-func (c *Cluster) spawnNode(node *entry, environment []string) error {
+func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.Duration) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -91,7 +100,7 @@ func (c *Cluster) spawnNode(node *entry, environment []string) error {
 	command.Env = slices.Concat(environment, node.Environment)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := command.Start(); err != nil {
+	if err := startWithTimerSlack(command, timerSlack); err != nil {
 		return errors.Join(err, os.Remove(pidFile.Name()))
 	}
 	go func() { _ = command.Wait() }() // Reaps the child. Its log has the reason for its exit.
