@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -127,17 +128,20 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	injector := startFaults(ctx, c, b)
 	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
 	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
+	latestMovedBytes, movedBytes := map[placement.Position]int64{}, int64(0)
 	for startedAt, sampleIndex := time.Now(), 0; time.Since(startedAt) < b.Duration; sampleIndex++ {
 		hourIndex := min(int(time.Since(startedAt)/b.Hour), len(peakCounts)-1)
-		if sleep(injector.ctx, min(b.Hour/30, b.Duration-time.Since(startedAt))) != nil {
+		statuses := sampleStatuses(injector.ctx, c.listRunning(), min(b.Hour/30, b.Duration-time.Since(startedAt)))
+		if injector.ctx.Err() != nil {
 			break
 		}
-		// A node that is paused or killed meanwhile does not answer, and is left out of the sample.
-		sampleContext, cancel := context.WithTimeout(ctx, time.Second)
-		statuses, _ := getStatuses(sampleContext, c.listRunning())
-		cancel()
 		for _, status := range statuses {
 			prunedCounts[status.Position] = status.PrunedCount
+			current := status.Counters.FetchedBytes + status.Counters.PushedBytes
+			if previous := latestMovedBytes[status.Position]; current >= previous { // A restart resets the counters.
+				movedBytes -= previous
+			}
+			movedBytes, latestMovedBytes[status.Position] = movedBytes+current, current
 		}
 		surplusCount := sumActivity(nil, statuses).surplusCount
 		peakCounts[hourIndex] = max(peakCounts[hourIndex], surplusCount)
@@ -153,10 +157,27 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	for _, count := range prunedCounts {
 		deletionCount += count
 	}
+	s.report.Add("moved_mb", float64(movedBytes)/1e6)
 	s.report.Add("departure_count", float64(injector.departureCount.Load()))
 	s.report.Add("pause_count", float64(injector.pauseCount.Load()))
 	s.report.AddHeadline("deletion_count", float64(deletionCount))
 	return err
+}
+
+// sampleStatuses asks nodes at even intervals over duration, because a burst of requests would delay the reads.
+// A node that is paused or killed meanwhile has a zero status.
+func sampleStatuses(ctx context.Context, nodes []*node, duration time.Duration) []api.Status {
+	statuses := make([]api.Status, len(nodes))
+	_ = visitNodes(nodes, len(nodes), func(index int, current *node) error {
+		err := sleep(ctx, duration*time.Duration(index+1)/time.Duration(len(nodes)))
+		if err == nil {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			statuses[index], err = current.getStatus(ctx)
+		}
+		return err
+	})
+	return statuses
 }
 
 // measureIdle reports the mean cost of a node while no client and no fault disturbs the cluster.
