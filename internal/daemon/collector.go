@@ -12,14 +12,14 @@ import (
 // equal to the live heap, which is too little for a busy node with a small heap and too much for one with a large index.
 // So it follows the allocation rate instead. journal/daemon-memory.md has the measurements.
 const (
-	collectionInterval = 4 * time.Second
+	collectionInterval = 12 * time.Second
 	minHeadroomBytes   = 2 << 20
 	maxHeadroomBytes   = 64 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
 	liveHeapDivisor = 8
 	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
 	runtimeMinHeapBytes = 4 << 20
-	// idleCheckInterval is how long a node goes without a collection before it returns spare memory to the system.
+	// idleCheckInterval is how long a node allocates little before it returns spare memory to the system.
 	// After a check that finds none, the next one follows a collection or maxIdleCheckInterval.
 	idleCheckInterval    = 5 * time.Second
 	maxIdleCheckInterval = 30 * time.Second
@@ -43,11 +43,15 @@ func readHeapSample() heapSample {
 	return heapSample{time: time.Now(), allocated: get(0), live: get(1), roots: get(2) + get(3), retained: get(4) + get(5)}
 }
 
+func getMinHeadroom(current heapSample) float64 {
+	return max(minHeadroomBytes, current.live/liveHeapDivisor)
+}
+
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
 func computeHeadroom(previous, current heapSample) (headroom float64, percent int) {
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), minRateInterval).Seconds()
 	headroom = bytesPerSecond * collectionInterval.Seconds()
-	headroom = max(min(headroom, maxHeadroomBytes), minHeadroomBytes, current.live/liveHeapDivisor)
+	headroom = max(min(headroom, maxHeadroomBytes), getMinHeadroom(current))
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
 }
 
@@ -75,10 +79,11 @@ func startCollectorTuning() {
 				debug.SetGCPercent(percent)
 				appliedPercent = percent
 			}
+			isIdle = isIdle && headroom == getMinHeadroom(current)
 			if checkInterval = idleCheckInterval; isIdle && current.retained > current.live+2*headroom {
 				runtime.GC() // Pooled buffers survive one collection.
 				debug.FreeOSMemory()
-			} else if isIdle && headroom == minHeadroomBytes {
+			} else if isIdle {
 				checkInterval = maxIdleCheckInterval
 			}
 		}
