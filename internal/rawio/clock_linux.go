@@ -2,7 +2,6 @@ package rawio
 
 import (
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,16 +13,4 @@ func ClockGettime(clock int32, reading *unix.Timespec) error {
 		return errno
 	}
 	return nil
-}
-
-// SleepThread blocks the caller's thread in the kernel for duration, without a Go processor. It resumes after a signal.
-//
-//go:norace
-func SleepThread(duration time.Duration) {
-	timeout := unix.NsecToTimespec(int64(duration))
-	enterBlockingSystemCall()
-	for errno := syscall.EINTR; errno == syscall.EINTR; { // The stack must not grow here.
-		_, _, errno = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), uintptr(unsafe.Pointer(&timeout)), 0)
-	}
-	exitSystemCall()
 }

@@ -7,14 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The runtime keeps these two symbols and their signatures for outside use: see go.dev/issue/67401.
-
-//go:linkname enterBlockingSystemCall runtime.entersyscallblock
-func enterBlockingSystemCall()
-
-//go:linkname exitSystemCall runtime.exitsyscall
-func exitSystemCall()
-
 // Fdatasync is fdatasync(2). It releases the caller's Go processor first, so that the monitor thread sleeps during the call.
 //
 //go:norace

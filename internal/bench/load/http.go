@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"strconv"
 	"sync"
@@ -27,6 +28,13 @@ const maxKeptCount = maxPendingCount + 1024
 // maxCopiedBodySize is the largest body that is sent in one write with its header.
 const maxCopiedBodySize = 32 << 10
 
+// While at most maxThreadWaitCount reads are in flight, each waits in a thread of its own for up to threadWaitTimeout.
+// Go's poller is one thread, which on a busy machine delays every response whenever it is delayed. See journal/load-generator.md.
+const (
+	maxThreadWaitCount = 48
+	threadWaitTimeout  = 50 * time.Millisecond
+)
+
 // StatusError is a response whose status code is not 2xx.
 type StatusError struct {
 	Code int
@@ -41,6 +49,8 @@ func (e *StatusError) Error() string { return fmt.Sprintf("HTTP status %d: %.200
 type ConnectionPool struct {
 	servers   sync.Map // of *server, by base URL
 	openCount atomic.Int64
+	// readCount counts the GET requests that wait for their response.
+	readCount atomic.Int64
 }
 
 // server has its own mutex, because all requests would queue behind a preempted holder of a shared one.
@@ -72,7 +82,7 @@ func (p *ConnectionPool) Send(request Request, buffer []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		head, err := current.exchange(request)
+		head, err := p.exchange(current, request)
 		if err != nil {
 			p.closeConnection(current)
 			var networkError net.Error
@@ -94,7 +104,7 @@ func (p *ConnectionPool) Send(request Request, buffer []byte) ([]byte, error) {
 	}
 }
 
-func (c *connection) exchange(request Request) (responseHead, error) {
+func (p *ConnectionPool) exchange(c *connection, request Request) (responseHead, error) {
 	c.header = c.header[:0]
 	for _, part := range [...]string{request.Method, " ", c.base.Path, request.Path, " HTTP/1.1\r\nHost: ", c.base.Host,
 		"\r\nContent-Length: ", strconv.Itoa(len(request.Body)), "\r\n", request.Headers, "\r\n"} {
@@ -105,6 +115,12 @@ func (c *connection) exchange(request Request) (responseHead, error) {
 	}
 	// A server may refuse a request and close before it has read the body, so a response takes precedence over a write error.
 	writeError := c.writeRequest(request.Body)
+	if direct, isDirect := c.Conn.(*rawio.Conn); isDirect && request.Method == http.MethodGet {
+		defer p.readCount.Add(-1)
+		if p.readCount.Add(1) <= maxThreadWaitCount {
+			direct.WaitReadable(threadWaitTimeout)
+		}
+	}
 	head, err := readResponseHead(c.reader)
 	if err != nil {
 		return head, errors.Join(writeError, err)
