@@ -223,7 +223,8 @@ func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell)
 		}
 	}
 	s.mutex.Unlock()
-	if result := s.syncCell(standing, piece, transport.ClassHandoff); result == syncFailed || result == syncFull {
+	// After an incomplete copy, take-overs would move the absent holders out of the nearby members, which later reconciliations wait for.
+	if s.syncCell(standing, piece, transport.ClassHandoff) != syncComplete {
 		return nil
 	}
 	return record.RangeSet{piece.Range}

@@ -110,7 +110,12 @@ type simulation struct {
 }
 
 // Run runs the scenario of seed until it ends or a check fails.
-func Run(seed uint64, options Options) (result Result) {
+func Run(seed uint64, options Options) Result {
+	return runScript(seed, options, (*simulation).runScenario)
+}
+
+// runScript runs script as the operator, with all checks.
+func runScript(seed uint64, options Options, script func(*simulation)) (result Result) {
 	scheduler := simsched.New(seed)
 	defer scheduler.Close()
 	s := &simulation{
@@ -129,7 +134,7 @@ func Run(seed uint64, options Options) (result Result) {
 	s.network.Intercept, s.network.Observe = s.interceptPacket, s.observeDelivery
 	isFinished := false
 	s.operator.Go(func() {
-		s.runScenario()
+		script(s)
 		isFinished = true
 	})
 	if !scheduler.RunUntil(100*time.Hour, func() bool {
