@@ -8,19 +8,15 @@ import (
 )
 
 const (
-	// startBytesPerSecond is the rate at which background work begins on a node that serves reads.
-	startBytesPerSecond = 256 << 20
-	// minBytesPerSecond is guaranteed to background work however slow reads are. It proves the surplus of one 32 GiB step
+	// maxBytesPerSecond is the rate on a node whose reads are fast. It is more than one slot can use.
+	maxBytesPerSecond = 16 << 30
+	// A rate far above the actual one has no effect, so a decrease starts from twice the actual one, or from minDecreaseBytesPerSecond.
+	minDecreaseBytesPerSecond = 256 << 20
+	// minBytesPerSecond is guaranteed to background work however slow reads and busy the processors are. It proves the surplus of one 32 GiB step
 	// of a join within 30 minutes. See journal/take-over.md.
 	minBytesPerSecond = 24 << 20
 	// foregroundTimeout is how long after its last read a node stops limiting background work.
 	foregroundTimeout = 5 * time.Second
-
-	// contendedBytesPerSecond is the rate of jobs that lose all their time. It is guaranteed however busy the processors are.
-	contendedBytesPerSecond = 30 << 20
-	// Contention starts at startContention with each burst of background work, and is smoothed over contentionWindowBytes.
-	startContention       = 0.15
-	contentionWindowBytes = 64 << 20
 
 	// The latency limit changes after latencyInterval and minReadCount reads, or after maxLatencyInterval.
 	latencyInterval    = 100 * time.Millisecond
@@ -45,17 +41,14 @@ const (
 	sourceCount
 )
 
-// budget limits the byte rate of background work on a node that serves reads, by two signals.
+// budget limits the byte rate of background work on a node that serves reads, by a multiplicative decrease and increase on their latency.
 //
-// Read latency covers the disk and the link, and drives a multiplicative decrease and increase. A node sees too few reads
-// to notice within one wave of joins that the processors are saturated. The time that jobs lose when they yield shows that at once,
-// and the rate is inversely proportional to it. journal/background-budget.md has the alternatives.
+// That protects the disk and the link. A node sees too few reads to notice in time that the processors are saturated, which is
+// left to Yielder. journal/background-budget.md has the alternatives.
 type budget struct {
 	lastReadAt, lastSpentAt sched.Instant
-	// contention is the smoothed fraction of the jobs' run time that they lost to other threads.
-	contention float64
 
-	latencyBytesPerSecond float64
+	bytesPerSecond float64
 	// idleLatency follows the latency quickly while there is no background work, and slowly otherwise.
 	idleLatency                      [sourceCount]time.Duration
 	intervalStart                    sched.Instant
@@ -64,29 +57,21 @@ type budget struct {
 
 // spend charges bytes and returns the current rate in bytes per second.
 func (b *budget) spend(now sched.Instant, bytes int) float64 {
-	if now.Sub(b.lastSpentAt) > foregroundTimeout {
-		b.contention = startContention
-	}
 	if b.lastSpentAt = now; !b.isServingReads(now) {
 		return math.Inf(1)
 	}
 	b.adjustToLatency(now)
 	b.spentBytes += bytes
-	return min(b.latencyBytesPerSecond, contendedBytesPerSecond/b.contention)
+	return b.bytesPerSecond
 }
 
 func (b *budget) isServingReads(now sched.Instant) bool {
 	return b.lastReadAt != 0 && now.Sub(b.lastReadAt) < foregroundTimeout
 }
 
-func (b *budget) observeJob(bytes int, runTime, lostTime time.Duration) {
-	weight := min(float64(bytes)/contentionWindowBytes, 1)
-	b.contention += weight * (lostTime.Seconds()/max(runTime, time.Microsecond).Seconds() - b.contention)
-}
-
 func (b *budget) noteRead(now sched.Instant) {
 	if !b.isServingReads(now) {
-		b.latencyBytesPerSecond, b.intervalStart = startBytesPerSecond, now
+		b.bytesPerSecond, b.intervalStart = maxBytesPerSecond, now
 	}
 	b.lastReadAt = now
 }
@@ -109,7 +94,7 @@ func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.
 	b.adjustToLatency(now)
 }
 
-// adjustToLatency reduces the rate by the excess fraction of slow reads, at most by half, and otherwise raises it while it is used.
+// adjustToLatency reduces the rate by the excess fraction of slow reads, at most by half, and otherwise raises it.
 // Slow reads without background work are not its fault, and have no effect.
 func (b *budget) adjustToLatency(now sched.Instant) {
 	elapsed := now.Sub(b.intervalStart)
@@ -117,11 +102,11 @@ func (b *budget) adjustToLatency(now sched.Instant) {
 		return
 	}
 	excess := float64(b.slowCount)/float64(max(b.readCount, 1)) - maxSlowFraction
-	ceiling := max(startBytesPerSecond, 2*float64(b.spentBytes)/elapsed.Seconds())
 	if excess <= 0 {
-		b.latencyBytesPerSecond = min(ceiling, increaseFactor*b.latencyBytesPerSecond)
+		b.bytesPerSecond = min(maxBytesPerSecond, increaseFactor*b.bytesPerSecond)
 	} else if b.spentBytes > 0 {
-		b.latencyBytesPerSecond = max(minBytesPerSecond, b.latencyBytesPerSecond*(1-min(excess, 0.5)))
+		effective := min(b.bytesPerSecond, max(minDecreaseBytesPerSecond, 2*float64(b.spentBytes)/elapsed.Seconds()))
+		b.bytesPerSecond = max(minBytesPerSecond, effective*(1-min(excess, 0.5)))
 	}
 	b.intervalStart, b.spentBytes, b.readCount, b.slowCount = now, 0, 0, 0
 }

@@ -60,6 +60,7 @@ type job struct {
 	// finishTag is the job's virtual finish time in weighted fair queueing.
 	finishTag float64
 	admitted  sched.Signal
+	yielder   Yielder
 }
 
 // Governor admits background jobs by weighted fair queueing on bytes, within a number of slots and a byte rate.
@@ -103,23 +104,18 @@ func (g *Governor) getWeight(class Class) float64 {
 // Run runs work, which reads or writes about bytes, once it is admitted. It returns false, without running work,
 // if flow belongs to a peer that has too many jobs waiting, or if the job was not admitted within timeout.
 func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func(*Yielder)) bool {
-	yielder := &Yielder{governor: g}
 	if g.options.Unthrottled {
-		work(yielder)
+		work(&Yielder{})
 		return true
 	}
 	queued := g.enqueue(flow, max(bytes, minJobBytes))
 	if queued == nil || !queued.admitted.Wait(timeout) && g.cancel(queued) {
 		return false
 	}
-	startedAt := g.runtime.Now()
-	work(yielder)
-	runTime := g.runtime.Now().Sub(startedAt)
+	queued.yielder.AddBytes(0)
+	g.runtime.RunPreemptibly(func() { work(&queued.yielder) })
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if yielder.hasYielded {
-		g.budget.observeJob(bytes, runTime, yielder.lostTime)
-	}
 	g.runningCount--
 	g.dispatch()
 	return true
@@ -175,6 +171,8 @@ func (g *Governor) dispatch() {
 		rate := g.budget.spend(now, next.bytes)
 		if g.options.FixedBytesPerSecond > 0 {
 			rate = float64(g.options.FixedBytesPerSecond)
+		} else if g.budget.isServingReads(now) {
+			next.yielder = Yielder{runtime: g.runtime, stepBytes: min(next.bytes, yieldBytes)}
 		}
 		g.nextStartAt = now.Add(time.Duration(float64(next.bytes) / rate * float64(time.Second)))
 		next.admitted.Notify()

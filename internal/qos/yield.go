@@ -1,26 +1,37 @@
 package qos
 
-import "time"
+import (
+	"time"
 
-// yieldBytes is about 100 microseconds of hashing.
-const yieldBytes = 128 << 10
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
 
-// Yielder makes a background job give up its processor at short intervals. On a machine whose cores are all busy, a thread
-// that serves a read otherwise waits a whole time slice at each of its wake-ups. See journal/background-budget.md.
+const (
+	// yieldBytes is about 250 microseconds of reading and hashing.
+	yieldBytes = 512 << 10
+	// overloadDelay is the mean interval at which a waiting job checks the load again. Each check costs thread wake-ups.
+	overloadDelay = 4 * time.Millisecond
+)
+
+// Yielder makes a background job wait while the machine is overloaded. A thread that serves a read would otherwise queue
+// at each of its wake-ups. See journal/background-budget.md.
 type Yielder struct {
-	governor *Governor
-	bytes    int
-	// lostTime is how long other threads ran instead of the job.
-	lostTime   time.Duration
-	hasYielded bool
+	runtime sched.Runtime
+	// stepBytes is the work between two checks of the load, or zero if the job never waits.
+	stepBytes int
+	// creditBytes is the work that remains until the next check.
+	creditBytes int
 }
 
-// AddBytes accounts for processed bytes.
+// AddBytes accounts for processed bytes. It never holds the job below minBytesPerSecond.
 func (y *Yielder) AddBytes(bytes int) {
-	if y.bytes += bytes; y.bytes >= yieldBytes && !y.governor.options.Unthrottled {
-		runtime := y.governor.runtime
-		startedAt := runtime.Now()
-		runtime.Yield()
-		y.bytes, y.hasYielded, y.lostTime = 0, true, y.lostTime+runtime.Now().Sub(startedAt)
+	if y.creditBytes -= bytes; y.creditBytes > 0 || y.stepBytes == 0 {
+		return
+	}
+	y.creditBytes = y.stepBytes
+	for remaining := time.Duration(y.stepBytes) * time.Second / minBytesPerSecond; remaining > 0 && y.runtime.IsOverloaded(); {
+		sleptAt := y.runtime.Now()
+		sched.Sleep(y.runtime, min(sched.AddJitter(y.runtime, overloadDelay), remaining))
+		remaining -= y.runtime.Now().Sub(sleptAt)
 	}
 }

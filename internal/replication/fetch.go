@@ -130,7 +130,8 @@ func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, 
 			_, isRequested := slices.BinarySearchFunc(keys, item.Key, record.Key.Compare)
 			return !isRequested
 		})
-		status := s.storeRecords(quota.PriorityRepair, records)
+		var status wire.Status
+		s.Runtime.RunPreemptibly(func() { status = s.storeRecords(quota.PriorityRepair, records) })
 		if reply.Release != nil {
 			reply.Release()
 		}

@@ -36,8 +36,10 @@ type Runtime interface {
 	// Go starts task concurrently.
 	Go(task func())
 	NewSignal() Signal
-	// Yield offers the processor to other tasks and processes, without waiting for any.
-	Yield()
+	// RunPreemptibly runs work so that any thread that wakes up may interrupt it. Its share of the processor is unchanged.
+	RunPreemptibly(work func())
+	// IsOverloaded reports whether the machine has so many runnable threads that one that wakes up would wait long.
+	IsOverloaded() bool
 	// FillRandom fills buffer with bytes that peers cannot predict.
 	FillRandom(buffer []byte)
 }

@@ -31,9 +31,6 @@ func (System) Go(task func()) { go task() }
 // NewSignal implements Runtime.
 func (System) NewSignal() Signal { return make(channelSignal, 1) }
 
-// Yield implements Runtime.
-func (System) Yield() { yieldThread() }
-
 // FillRandom implements Runtime.
 func (System) FillRandom(buffer []byte) {
 	_, _ = rand.Read(buffer) // crypto/rand.Read never returns an error.

@@ -1,12 +1,12 @@
 package sched
 
-import (
-	"runtime"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // On macOS, CLOCK_MONOTONIC continues while the system is suspended.
 const suspendAwareClock = unix.CLOCK_MONOTONIC
 
-func yieldThread() { runtime.Gosched() }
+// RunPreemptibly implements Runtime. macOS has no time slice per thread.
+func (System) RunPreemptibly(work func()) { work() }
+
+// IsOverloaded implements Runtime. macOS reports only averages of the load, which react too slowly.
+func (System) IsOverloaded() bool { return false }

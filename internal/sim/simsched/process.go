@@ -61,8 +61,11 @@ func (p *Process) Post(callback func()) { p.enqueue(step{callback: callback}) }
 // NewSignal implements sched.Runtime.
 func (p *Process) NewSignal() sched.Signal { return &signal{scheduler: p.scheduler} }
 
-// Yield implements sched.Runtime. Simulated computation takes no time, so it does nothing.
-func (p *Process) Yield() {}
+// RunPreemptibly implements sched.Runtime.
+func (p *Process) RunPreemptibly(work func()) { work() }
+
+// IsOverloaded implements sched.Runtime. Simulated computation takes no time.
+func (p *Process) IsOverloaded() bool { return false }
 
 // FillRandom implements sched.Runtime.
 func (p *Process) FillRandom(buffer []byte) {
