@@ -58,6 +58,8 @@ type scheduler struct {
 	cells        []*cellState // ascending by range
 	nextIndex    int
 	runningCount int
+	// hasDeleted reports a deletion since the node last had no surplus.
+	hasDeleted bool
 }
 
 func (s *scheduler) run() {
@@ -74,6 +76,10 @@ func (s *scheduler) run() {
 			s.reportBlockedCells()
 			if len(s.cells) == 0 {
 				timeout = emptyScanInterval
+			}
+			if s.hasDeleted && len(s.cells)+s.runningCount == 0 {
+				s.hasDeleted = false
+				s.service.Store.EndRemovals()
 			}
 		}
 		emptyScanInterval = min(2*emptyScanInterval, maxIdleScanInterval, s.service.Network.DepartureTimeout()/2)
@@ -238,7 +244,7 @@ func (s *scheduler) finishAudit(result auditResult) {
 	state.runningCount, s.runningCount = state.runningCount-1, s.runningCount-1
 	s.service.auditCount.Add(1)
 	if result.deletedCount > 0 {
-		state.failureCount, state.hasPassProgressed = 0, true
+		state.failureCount, state.hasPassProgressed, s.hasDeleted = 0, true, true
 	}
 	if result.reason == "" {
 		state.halvingCount = max(state.halvingCount-1, 0)

@@ -60,7 +60,7 @@ func (s *Store) planCompaction(now sched.Instant) (*rewriteJob, time.Duration) {
 		if !s.needsCompaction(current) {
 			continue
 		}
-		if remaining := min(current.lastRemovalAt.Add(removalPause), current.firstRemovalAt.Add(maxCompactionDelay)).Sub(now); remaining > 0 {
+		if remaining := min(current.lastRemovalAt.Add(removalPause), current.firstRemovalAt.Add(maxCompactionDelay)).Sub(now); remaining > 0 && current.lastRemovalAt > s.removalsEndedAt {
 			timeout = min(timeout, remaining)
 			continue
 		}

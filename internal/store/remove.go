@@ -47,6 +47,15 @@ func (r *Removal) Commit() error {
 	return nil
 }
 
+// EndRemovals tells the store that no further removal is expected soon, so that compactions need not wait for a pause.
+func (s *Store) EndRemovals() {
+	now := s.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removalsEndedAt = now
+	s.rewriteSignal.Notify()
+}
+
 // discardCopy queues the tombstone of a copy that is not indexed. The caller holds the mutex.
 // The next Commit writes it at the latest, so the copy cannot outlive a committed removal of its key.
 func (s *Store) discardCopy(discarded location) {

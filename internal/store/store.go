@@ -78,6 +78,8 @@ type Store struct {
 	// queuedTombstones are not yet durable. pendingDeadBytes counts them and the uncommitted removals.
 	queuedTombstones []location
 	pendingDeadBytes int64
+	// removalsEndedAt is the latest call of EndRemovals.
+	removalsEndedAt sched.Instant
 	// lastBurstAt is the latest bulk write, removal or filled segment. Sorting and merging wait for a pause in those.
 	lastBurstAt         sched.Instant
 	plannedRewriteBytes int64
