@@ -134,6 +134,12 @@ func (r *Ring) FindGroup(key record.Key) Group {
 	return group
 }
 
+// FindPhase returns the index, modulo GroupSize, of the cell of key. The cells of one holder's range have distinct phases, except where the ring wraps.
+func (r *Ring) FindPhase(key record.Key) int {
+	_, low, _ := r.findWindow(key)
+	return r.wrapIndex(low) % GroupSize
+}
+
 // findRun returns key's group and a key up to which the group certainly stays the same.
 func (r *Ring) findRun(key record.Key) (Group, record.Key) {
 	group, low, high := r.findWindow(key)

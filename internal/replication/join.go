@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync/atomic"
@@ -194,13 +193,12 @@ func (j *join) collectResults(now sched.Instant) {
 // choosePiece returns a part of available that has one group now and one in the future.
 //
 // The first pieces are those nearest to the node, which stay in its range even if it does not know every other joining member yet.
-// The others follow an order that all joining members share, so that a group changes once and not once per newcomer.
+// The others follow an order that all joining members share, so that the newcomers of a cell copy it at the same time, and its group changes once.
 func (j *join) choosePiece(standing *membership.Standing, available record.RangeSet) placement.Cell {
-	self := record.Key(standing.Self.Position())
-	future := slices.MinFunc(slices.Collect(standing.GetFutureRing().SplitCells(available)), func(a, b placement.Cell) int {
+	self, ring := record.Key(standing.Self.Position()), standing.GetFutureRing()
+	future := slices.MinFunc(slices.Collect(ring.SplitCells(available)), func(a, b placement.Cell) int {
 		if len(j.copied) > 0 {
-			first, second := a.Group.ComputeID(), b.Group.ComputeID()
-			return bytes.Compare(first[:], second[:])
+			return ring.FindPhase(a.Range.First) - ring.FindPhase(b.Range.First)
 		} else if placement.IsNearer(self, placement.Position(a.Range.Interpolate(1, 2)), placement.Position(b.Range.Interpolate(1, 2))) {
 			return -1
 		}
