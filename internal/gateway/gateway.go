@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 const (
@@ -131,6 +132,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	stop := make(chan struct{})
 	defer close(stop)
 	go g.dashboard.sampleUntil(stop)
+	go rawio.ReserveDescriptors(budgetBytes / minRequestBytes)
 	if err := g.server.Serve(coalescingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve gateway on %s: %w", listener.Addr(), err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/rawio"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -33,6 +34,7 @@ type Workload struct {
 
 // NewWorkload returns a workload with no entry nodes.
 func NewWorkload(seed uint64) *Workload {
+	rawio.ReserveDescriptors(2 * maxPendingCount)
 	return &Workload{Generator: NewGenerator(seed), buffers: sync.Pool{New: func() any { return new([]byte) }}}
 }
 
