@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/rawio"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -34,7 +33,7 @@ type Workload struct {
 
 // NewWorkload returns a workload with no entry nodes.
 func NewWorkload(seed uint64) *Workload {
-	rawio.ReserveDescriptors(2 * maxPendingCount)
+	prepareProcess()
 	return &Workload{Generator: NewGenerator(seed), buffers: sync.Pool{New: func() any { return new([]byte) }}}
 }
 
