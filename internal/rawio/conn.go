@@ -15,6 +15,9 @@ import (
 // maxRawSize bounds the bytes of a system call that keeps its Go processor, and so the delay of a garbage collection.
 const maxRawSize = 256 << 10
 
+// maxUnpolledReadCount is the number of consecutive reads without a wait after which another thread is woken to poll the network.
+const maxUnpolledReadCount = 8
+
 // Conn is a socket. One Read may run concurrently with one Write or TryWrite.
 type Conn struct {
 	net.Conn
@@ -30,6 +33,8 @@ type transfer struct {
 	// attempt returns false to wait until the socket is ready.
 	attempt    func(descriptor uintptr) bool
 	shouldWait bool
+	// unpolledReadCount counts the reads since the last one that had to wait.
+	unpolledReadCount int
 }
 
 // NewConn returns false if conn has no file descriptor.
@@ -51,11 +56,19 @@ func NewConn(conn net.Conn) (*Conn, bool) {
 func (c *Conn) Control(use func(descriptor uintptr)) error { return c.raw.Control(use) }
 
 func (t *transfer) attemptRead(descriptor uintptr) bool {
-	for {
-		if t.count, t.err = readDescriptor(descriptor, t.data); !errors.Is(t.err, syscall.EINTR) {
-			return !errors.Is(t.err, syscall.EAGAIN)
-		}
+	for t.err = syscall.EINTR; errors.Is(t.err, syscall.EINTR); {
+		t.count, t.err = readDescriptor(descriptor, t.data)
 	}
+	if errors.Is(t.err, syscall.EAGAIN) {
+		t.unpolledReadCount = 0
+		return false
+	}
+	// This thread may be the runtime's poller. With the monitor thread asleep, a socket that never runs empty would
+	// then delay every other socket. A new goroutine wakes a thread, which goes on to poll.
+	if t.unpolledReadCount++; t.unpolledReadCount%maxUnpolledReadCount == 0 {
+		go func() {}()
+	}
+	return true
 }
 
 func (t *transfer) attemptWrite(descriptor uintptr) bool {
