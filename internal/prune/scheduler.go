@@ -28,7 +28,8 @@ const (
 	// stalledScanInterval applies while a cell waits for stalled members, which costs pings but no reads.
 	stalledScanInterval = 100 * time.Millisecond
 	// settleDelay postpones the audits of a cell that a joining member is about to take over, which would void their proofs.
-	settleDelay = 2 * time.Second
+	settleDelay    = 10 * time.Second
+	minSettleDelay = 2 * time.Second
 	// fetchingPassCount is the number of failed passes for which a prover that is fetching gets no push.
 	fetchingPassCount = 8
 )
@@ -128,7 +129,7 @@ func (s *scheduler) findCells(view *membership.View) {
 func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cellState {
 	state := &cellState{cell: cell, remainder: record.RangeSet{cell.Range}}
 	if isAboutToChange {
-		state.retryAt = s.service.Runtime.Now().Add(settleDelay)
+		state.retryAt = s.service.Runtime.Now().Add(max(s.service.Network.Scale(settleDelay), minSettleDelay))
 	}
 	options := s.service.Options
 	if count, bytes := s.service.Store.CountRange(cell.Range); !options.FixedOrder &&
