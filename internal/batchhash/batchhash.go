@@ -27,6 +27,7 @@ type Hasher struct {
 	// reportProgress is called with the bytes hashed since its last call.
 	reportProgress func(byteCount int)
 
+	lanes lanes
 	order []int
 	sums  []Sum
 }
@@ -40,19 +41,19 @@ func NewSHA256(reportProgress func(byteCount int)) *Hasher {
 func NewHMAC(key [32]byte, reportProgress func(byteCount int)) *Hasher {
 	hasher := &Hasher{serial: hmac.New(sha256.New, key[:]), reportProgress: reportProgress}
 	if hasLanes {
-		hasher.inner, hasher.outer = newKeyPrefix(key, 0x36), newKeyPrefix(key, 0x5c)
+		hasher.inner, hasher.outer = hasher.newKeyPrefix(key, 0x36), hasher.newKeyPrefix(key, 0x5c)
 	}
 	return hasher
 }
 
 // newKeyPrefix returns the padded key of RFC 2104.
-func newKeyPrefix(key [32]byte, pad byte) *prefix {
+func (h *Hasher) newKeyPrefix(key [32]byte, pad byte) *prefix {
 	var block [blockSize]byte
 	copy(block[:], key[:])
 	for index := range block {
 		block[index] ^= pad
 	}
-	return new(newPrefix(&block))
+	return new(h.lanes.computePrefix(&block))
 }
 
 // ComputeSums returns the sum of each of messages. The result is valid until the next call.
@@ -67,12 +68,12 @@ func (h *Hasher) ComputeSums(messages [][]byte) []Sum {
 	if len(order) == 0 {
 		return h.sums
 	}
-	hashMessages(h.inner, order, func(index int) []byte {
+	h.lanes.hashMessages(h.inner, order, func(index int) []byte {
 		h.addProgress(len(messages[index]))
 		return messages[index]
 	}, h.sums)
 	if h.outer != nil {
-		hashMessages(h.outer, order, func(index int) []byte { return h.sums[index][:] }, h.sums)
+		h.lanes.hashMessages(h.outer, order, func(index int) []byte { return h.sums[index][:] }, h.sums)
 	}
 	return h.sums
 }
@@ -81,7 +82,7 @@ func getPaddedSize(message []byte) int { return len(message) + blockSize }
 
 // sortBySize returns the indexes of messages by descending size, and the sum of their padded sizes.
 func (h *Hasher) sortBySize(messages [][]byte) (order []int, byteCount int) {
-	h.order = h.order[:0]
+	h.order = slices.Grow(h.order[:0], len(messages))
 	for index, message := range messages {
 		h.order, byteCount = append(h.order, index), byteCount+getPaddedSize(message)
 	}

@@ -99,11 +99,11 @@ func (l *lanes) advance() bool {
 }
 
 // hashMessages sets sums[index] to the SHA-256 of start and getMessage(index), for each index in order. A message may overlap its own sum.
-func hashMessages(start *prefix, order []int, getMessage func(index int) []byte, sums []Sum) {
-	var l lanes
+func (l *lanes) hashMessages(start *prefix, order []int, getMessage func(index int) []byte, sums []Sum) {
 	for lane := range laneCount {
-		l.messageIndexes[lane] = -1
+		l.messageIndexes[lane], l.ends[lane] = -1, 0
 	}
+	l.position = 0
 	for isActive := true; isActive; isActive = l.advance() {
 		for lane := range laneCount {
 			if l.ends[lane] != l.position {
@@ -126,9 +126,8 @@ func hashMessages(start *prefix, order []int, getMessage func(index int) []byte,
 	}
 }
 
-// newPrefix returns the prefix that consists of block.
-func newPrefix(block *[blockSize]byte) prefix {
-	var l lanes
+// computePrefix returns the prefix that consists of block.
+func (l *lanes) computePrefix(block *[blockSize]byte) prefix {
 	for lane := range laneCount {
 		l.setState(lane, &emptyPrefix.state)
 		l.setInput(lane, block[:])

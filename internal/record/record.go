@@ -95,11 +95,13 @@ func (k Key) Previous() (Key, bool) {
 // TakeBatch returns the keys and total size of the longest prefix of entries that has at most byteLimit bytes.
 // The prefix has at least one entry, unless entries is empty.
 func TakeBatch(entries []Entry, byteLimit int) (keys []Key, byteCount int) {
-	for _, entry := range entries {
-		if len(keys) > 0 && byteCount+int(entry.Size) > byteLimit {
-			break
-		}
-		keys, byteCount = append(keys, entry.Key), byteCount+int(entry.Size)
+	count := 0
+	for ; count < len(entries) && (count == 0 || byteCount+int(entries[count].Size) <= byteLimit); count++ {
+		byteCount += int(entries[count].Size)
+	}
+	keys = make([]Key, count)
+	for index := range keys {
+		keys[index] = entries[index].Key
 	}
 	return keys, byteCount
 }

@@ -171,6 +171,10 @@ func (s *Store) Has(key record.Key) bool {
 // It is not a snapshot: a key that is stored or removed during the call may or may not appear.
 func (s *Store) AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry {
 	if limit > 0 {
+		if limit > cap(destination)-len(destination)+1 {
+			count, _ := s.CountRange(bounds)
+			destination = slices.Grow(destination, int(min(count, int64(limit))))
+		}
 		s.scanIndex(bounds, func(entry *indexEntry) bool {
 			destination = append(destination, record.Entry{Key: entry.key, Size: entry.getSize(), Damaged: entry.isDamaged()})
 			limit--

@@ -41,6 +41,9 @@ func (w *segmentWriter) getEnd() uint32 { return getSpan(w.entries).end }
 
 // writeEntries appends records without making them durable.
 func (w *segmentWriter) writeEntries(records []record.Record) (err error) {
+	if len(w.entries)+len(records) > cap(w.entries) {
+		w.entries = slices.Grow(w.entries, max(len(records), len(w.entries))) // append would grow a large slice by only a quarter.
+	}
 	size := int64(entryHeaderSize)
 	for _, stored := range records {
 		size += entryHeaderSize + int64(len(stored.Data))
