@@ -1,7 +1,7 @@
 # Fault tests on real processes
 
 The problem: show that P1 to P7 hold, with a checker that cannot share the product's mistakes. `fenwick-check` was written from
-the promises, the CLI and the docs, without reading the node's code. All runs below were on one shared 32-core machine with a load
+the promises, the CLI and the docs, without reading the node's code. Unless stated, the runs below were on one shared 32-core machine with a load
 average of 60 to 300 from other work, so the times are upper bounds and not benchmarks.
 
 ## Design
@@ -40,14 +40,14 @@ Wall-clock steps are not tested here: Go reads the clock through the vDSO, and t
    longer verified after churn. cecb981, made meanwhile, adopts an eviction that 3 peers report. `stale-founder` and an 80-node variant
    did **not** reproduce the bug on the old commit, so they are no evidence of a fix.
 6. **A node stored a write after it had left (P6).** First soak run. An entry node with an old view sent it a record 0.7 s after
-   its departure, just before it exited. It gave no receipt, and kept one surplus copy for good.
+   its departure, just before it exited. It gave no receipt, and kept one surplus copy for good. A departed node now refuses records, and a leaver closes its store first (bug 25 of `simulator.md`).
 7. **Pruning stops while an fsync takes about as long as `proof_lifetime` (P6).** `damaged-disks` at 84f9086 ran while other work saturated the
    disk: the median write went from 6 ms to 3 s, a rejoin took 20 s, and audits took 1.9 s of their 2 s. 7 nodes had surplus at the
    deadline. The limit is 1 minute on a real network; it is now a stated condition of P6. The run was not repeated.
 8. **An eviction took 94 s with a `departure_timeout` of 20 s.** Second soak run, during the same saturation of the disk. Two overdue
    evictions completed together at 14:30:06; a signer saves its vote first, which may be the cause. The checker assumes an eviction within 60 s, so it
-   counted the successor into the group and reported P7 when that node voted without the range. **Open**: the check was not
-   changed, and the run counts as failed.
+   counted the successor into the group and reported P7 when that node voted without the range. The check was not
+   changed, and the run counts as failed. It did not recur in the soaks on machines of their own. Nothing was changed to speed up an eviction on an overloaded machine.
 
 ## Mistakes in the checker
 
@@ -72,7 +72,7 @@ The seed is 1 unless stated. A scenario that is not named passed.
 | c1e9515 | 19 scenarios | Bug 1 in `partitions`; the first and third checker mistakes |
 | ac6773a | 15 scenarios, with the new P6 check | Passed |
 | 70f6eef | `short`, `full-quota`, `frozen-pruner` | Passed |
-| 2c5df1b | 4 minutes of random faults on 110 nodes, seed 2 | Bug 1 |
+| An unpublished commit before 34008d2 | 4 minutes of random faults on 110 nodes, seed 2 | Bug 1 |
 | 62a235a | `partitions`; `record` and `verify` on a 10-node devnet with kills and joins | Passed |
 | e1169b0 | `lost-group`, `rollback-majority`, `leave-to-newcomers` | Bug 2; the second checker mistake |
 | b0746b2 | `go test ./test/faults` on 2 cores | Passed in 46 s |
@@ -83,3 +83,10 @@ The seed is 1 unless stated. A scenario that is not named passed.
 | e1169b0 | **Soak**, seed 1: 30 minutes, 110 founders and 49 newcomers | P1 to P5 held over 45,448 acknowledged writes, 324,939 reads and 483,952 deletions. P6 and P7 violated: bugs 5 and 6. |
 | 84f9086 | **Soak**, seed 2: 30 minutes, 110 founders and 54 newcomers | P1 to P6 held over 44,708 acknowledged writes, 313,712 reads and 519,506 deletions; converged 23 s after the last fault. 69 violations of P7: bug 8. |
 | e762fc8 | `short`, `stale-founder`, `leave-to-newcomers`, `rollback-majority` | No wrong answer; the allocation mistake in `rollback-majority` |
+
+These ran on 8-core machines with no other work:
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| d79dadd | **Soak**, seed 1 | P1 to P7 held over 45,512 acknowledged writes, 316,198 reads and 471,901 deletions on 159 nodes; converged 2.4 s after the last fault. 9 writes failed although at most 2 of their group were down, which breaks no promise. |
+| b4ab024 | **Soak**, seed 2 | P1 to P7 held over 44,738 acknowledged writes, 312,381 reads and 503,815 deletions on 164 nodes; converged after 14 s. 5 such writes failed. |

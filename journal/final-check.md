@@ -3,6 +3,8 @@
 The problem: repeat the promise check on the final code, review every fault test that was changed, and use the product from its docs alone.
 This check was made apart from the writing of the code and of those tests.
 
+The violations and the weakened simulator checks below were addressed afterwards: see "From 48 failures to none" in `simulator.md`.
+
 ## Promises
 
 | Promise | Result |

@@ -49,7 +49,7 @@ Seeds change with the code and the scenarios, so the table names the scenario.
 | 16 | Malformed gossip split the views for good, and pruning stopped | An absent reach re-encoded as an empty list kept its signature and its digest, but made an active member eligible for no key | Active members ignore the field |
 | 17 | **P3.** "Not found" for a record that a minority wrote in its last leased seconds | A newcomer took keys over on that side only and gave the fifth receipt. The other side had 3 complete members of the old group, none with the record, and completed from them after the evictions | The ping of bug 12 also precedes each step of a take-over |
 
-No seed has violated P1, P4 or P5.
+No seed has violated P1 or P4. Bug 23, below, is the only violation of P5.
 
 ## Campaigns
 
@@ -68,16 +68,16 @@ The 100,000 seeds took 26 minutes and 4.9 CPU-hours in 16 low-priority processes
 | --- | --- |
 | "Not found" when a member lied in its summary, 2 others had missed the write, a further disk was wiped and all 3 holders were down (2 of 25,700 seeds) | Outside the threat model, which counts a liar among the 2 that may lack a record. The check counts this case and does not fail. Requiring 4 of the 6 other members for a catch-up would close it, except when the holders are evicted, and would slow every take-over. Not built. |
 | Joins missed the 30 s that 30 scaled minutes are at a one-minute hour | One lost request costs an unscaled timeout of 20 or 30 s. The deadline has a floor of 2 minutes, so it is exact only for hours of 4 minutes or more. |
-| A leaver's disk had a record, or the bytes of a deleted one, after its exit | A write or a rewrite was probably in progress. The node gave no receipt and is gone, so its disk is not checked. |
+| A leaver's disk had a record, or the bytes of a deleted one, after its exit | The disk was at first exempted from the check. That hid bugs 25 to 27, and the check is back. |
 | A canceled leave never finished | That is the documented behaviour below 7 active members. The scenario repeats the request. |
 | 3 members gone for good and no group quorum: no absent votes | That is the fix of bug 2. The scenario revokes them when the alarm asks for it. |
 | A write was refused just after a full filesystem got space | A save of the member table was still using the reserve, for a few milliseconds. The scenario waits a second. |
-| Every peer that a node knew left while it was cut off | It cannot find the network. The scenario restarts it with new bootstrap peers. |
+| Every peer that a node knew left while it was cut off | At first the scenario restarted it with new bootstrap peers. Bug 28 fixes this for a member that the network knows. A newcomer whose bootstrap peers were all gone before its first contact still needs its operator: 5 of 100,000 seeds. |
 
 Two failures were defects of the simulator: the replaying double returned a genuine proof when a challenge was retried with the same nonce,
 and damage to the live copy of a record was hidden by a discarded duplicate whose tombstone was not synced yet.
 
-Bugs 12 and 17 are narrowed, not closed. A partition that starts between a newcomer's ping and its announcement still gives the two sides different groups and panels.
+The first fixes of bugs 12 and 17 narrowed them, and did not close them. A partition that starts between a newcomer's ping and its announcement still gives the two sides different groups and panels.
 In a large network the panel is a sample, so about a tenth of the newcomers on one half of an even split would pass the ping; that figure is computed, not simulated.
 Evicting by the panel that the member had when it fell silent would close bug 12.
 
@@ -88,4 +88,65 @@ The other side knows the newcomer as joining, so it can count it: a group quorum
 are 5 or more, with a joining member among them. The same 150 seeds then pass.
 
 The other option was to withhold a newcomer's receipts until 5 of the old group have seen its take-over. That stops writes with 2 of the new group and the displaced member down, and was not built.
-What remains is a newcomer that the other side has never heard of; `docs/protocol.md` states that limit.
+That left a newcomer that the other side has never heard of. The next section builds that other option after all.
+
+## From 48 failures to none
+
+With the cut at a take-over among the random faults, the final check (`final-check.md`) failed. Each row has the fixes of the rows above it.
+
+| Code | Seeds | Failed | Change, or what failed |
+| --- | --- | --- | --- |
+| d29c460 | 100,800 | 48 | 35 `not-found`, 3 `catch-up`, 10 `convergence` |
+| First fix | 100,800 | 14 | Members active for less than a departure timeout do not carry the lease third; the split guard needs 4 uncovered holders |
+| Second fix | 100,800 | 10 | No receipt until at most 2 of the old group are unaware. Left: 4 `not-found`, 2 `catch-up`, 2 `convergence`, 1 `log-valid`, 1 `availability` |
+| d79dadd | 75,000 | 5 | Recent members are also left out of the panel's size. Left: bug 20 (4 seeds) and bug 29 |
+| A draft of confirmation, and the check of leavers' disks | 30,000 | 8 | 7 deadlocks of the new rule; bug 26 |
+| With bugs 24, 26 and 29 fixed | 45,000 | 3 | Bug 27 |
+| 409fc8c | 48,000 | 1 | Bug 31 |
+| ece19f9 | 102,000 | 1 | Bug 32 |
+| c5da43d | 102,000 | 0 | Bug 32 was still there, so a clean campaign does not show that no bug is left |
+| **e477156** | **100,000, from 4,000,001** | **0** | |
+
+The last campaign took 12 minutes on 32 cores. It checked 3.1 million acknowledged writes, 5.3 million successful reads, 24 million proofs and 5.2 million deletions in 44 days of virtual time.
+The stated exemptions applied to 9 "not found" answers with a liar, 27 revocations after an alarm, and 5 newcomers without a bootstrap peer.
+
+### Confirmation in place of timers
+
+Bugs 12 and 17 and all three fixes above have one cause: a newcomer counts in a quorum before the old members know it.
+
+| Option | Verdict |
+| --- | --- |
+| Leave out members that became active within a departure timeout | Covers only a newcomer on the minority side. With 12 founders, 5 cut off and a newcomer on the other side, 8 of 12 evict while 4 of 11 grant a lease. No campaign showed this; a unit test does. |
+| The same timer for eviction votes | Not built. The minority keeps its leases for as long as the partition lasts, so any timer ends too early. |
+| Evict by the panel that the member had when it fell silent | Not built. Once that panel has left, nobody can evict the member. |
+| The newcomer abstains until the old members have saved its record | Chosen, for receipts, lease grants and eviction votes alike. It replaces the timer and the unsaved take-over check. |
+
+The cost is one round of messages per step of a join, and one fsync of the table on each member asked. Only the newcomer's receipts wait for it. Its effect on write latency was not measured separately.
+
+The draft required 2/3 of the panel's confirmed members. After a replacement of every member, the only confirmed ones were lost, nobody was confirmed and so nobody could evict them.
+"All but 2" is therefore enough too.
+
+### Bugs
+
+| | Scenario and symptom | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| 18 | **P3.** A cut at a take-over, with joins: evicted members kept their leases | Different panels on the two sides | Confirmation of an activation | `TestOneSidedActivationEvictsNoLeaseHolder` |
+| 19 | **P7.** An absent vote after joins and a restart of the whole network | No table on disk had the joins, so the displaced members counted as established | Confirmation needs a saved table | `TestConfirmedTakeOverSurvivesPowerLoss` |
+| 20 | **P7.** A paused newcomer voted with no catch-up | With an empty range its catch-up ended at once, and it then took over what it had copied before the pause | After a lapse it stays catching up until it is active | `TestJoinerCatchesUpAfterLapsedLease` |
+| 21 | A write failed after convergence | Probably a take-over check that waited 5 s for a dropped message, which the status did not show | `synchronized` includes confirmation | None |
+| 22 | Two networks of 7 that had evicted each other, for good | Every member left at once, so panels included newcomers that only one side knew, and both sides had 2/3 | Below 7 active members, all but 2 of the panel | `TestShortPanelDoesNotSplitTheNetwork` |
+| 23 | **P5.** A log file had a successor but no seal | One read error at the start made the node skip an intact file | The log fails until the next start | `TestReadErrorAtStartKeepsTheChainValid` |
+| 24 | **P6.** 8 KiB stayed unreclaimed | Small holes waited for a compaction that a later write made unnecessary | An idle rewriter wakes the reclaimer | None |
+| 25 | **P6.** A leaver exited with a record | A write admitted before the leave finished after the store was found empty | The leaver closes its store between writes | `TestStoreClosesOnlyBetweenPuts` |
+| 26 | **P6.** The same after an I/O error | The failed store's index lacked records that were on its disk | No departure with a failed disk | None |
+| 27 | **P6.** A leaver's deleted segment came back | A power loss after the exit undid the unlink | Sync the directory first | None |
+| 28 | An evicted member never found the network | Every peer that it knew had left, and nobody contacted it | Its predecessor on the ring offers it the table | `TestEvictedMemberIsFoundByMembersThatItDoesNotKnow` |
+| 29 | An unacknowledged record was on 6 members at the deadline | From the log: its only holder returned to the group by an eviction, and the others compared a period later | Compare when a neighbour leaves | None |
+| 30 | Joins missed the deadline with 600 records and steps of 1,000 bytes | Around a record larger than a step, most pieces were empty | No more pieces than records. In that setting, 2 and then 0 of 48 seeds failed. | None |
+| 31 | **P7.** An absent vote with 3 holders down and 2 rolled back | 9 joining members filled the 14 nearest positions, so one holder was never asked | Only active members count towards the 14 | `TestNewcomersDoNotHideNearbyMembers` |
+| 32 | **P7.** The same with 12 newcomers that became active | A take-over was allowed under the possible-loss alarm, and moved the holders out of the 14 | No take-over of such a cell. Joins there now wait for a return or a revocation. | `TestNewcomersDoNotDisplaceAbsentHolders`: 5 of 8 seeds failed before, and none after |
+
+The tests of bugs 18, 19, 20, 22, 28 and 32 were also run with their fix removed, and failed.
+
+Forcing faults into every round (`-sim.fault`) was weaker evidence than expected. Six mixes aimed at the last 10 failures gave 1 failure in 19,800 seeds on the old code, and one mix was not run on it.
+On the new code they gave 2 in 22,700, which found bug 30 and a gap in the fix of bug 27. Scripted tests reproduce these bugs far more often.
