@@ -112,6 +112,7 @@ func addWaveFlags(flags *pflag.FlagSet, sizes *bench.WaveSizes) {
 	addRateFlags(flags, &sizes.Rates, standardRates)
 	flags.DurationVar(&sizes.Hour, "hour", time.Hour, "the network's time scale")
 	flags.DurationVar(&sizes.BaselineDuration, "baseline", 10*time.Second, "how long to measure the load without the wave")
+	flags.BoolVar(&sizes.IsPruningHeld, "hold-pruning", false, "start audits only after the hand-off, so that all surplus competes at once")
 }
 
 func addBenchReclaimFlags(flags *pflag.FlagSet) benchmarkBuilder {

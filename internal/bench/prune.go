@@ -4,16 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
-
-// holdFileName is the file whose presence in a data directory keeps the node from starting audits.
-const holdFileName = "prune-hold"
 
 // Prune measures the prune phase by itself: audits are held back until the hand-off has finished, and there is no other load.
 type Prune struct {
@@ -52,9 +47,7 @@ func (p Prune) createSurplus(ctx context.Context, c *cluster) error {
 	if err := c.waitUntilSteady(ctx); err != nil {
 		return err
 	}
-	if err := visitNodes(oldNodes, maxParallelCalls, func(_ int, old *node) error {
-		return os.WriteFile(filepath.Join(old.dataDirectory, holdFileName), nil, 0o600)
-	}); err != nil {
+	if err := holdPruning(oldNodes); err != nil {
 		return err
 	}
 	if _, err := c.addNodes(ctx, chooseNewcomerPositions(listPositions(oldNodes), p.NewcomerCount)); err != nil {
@@ -87,9 +80,7 @@ func (p Prune) measurePruning(ctx context.Context, c *cluster, oldNodes []*node)
 	var seconds float64
 	usage, err := c.measureUsage(ctx, "", func() error {
 		startedAt := time.Now()
-		if err := visitNodes(oldNodes, maxParallelCalls, func(_ int, old *node) error {
-			return os.Remove(filepath.Join(old.dataDirectory, holdFileName))
-		}); err != nil {
+		if err := releasePruning(oldNodes); err != nil {
 			return err
 		}
 		finalStatuses, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, checkReclaimed)

@@ -24,6 +24,16 @@ type WaveSizes struct {
 	Hour                                  time.Duration
 	// BaselineDuration is how long the load runs by itself before the wave.
 	BaselineDuration time.Duration
+	// IsPruningHeld starts the audits only after the hand-off, so that all surplus competes at once.
+	IsPruningHeld bool
+}
+
+func (w WaveSizes) getClusterOptions() clusterOptions {
+	options := clusterOptions{nodeCount: w.NodeCount, hour: w.Hour}
+	if w.IsPruningHeld {
+		options.holdFile = holdFileName
+	}
+	return options
 }
 
 // Validate implements Benchmark.
@@ -48,7 +58,7 @@ func (r Reclaim) Validate() error {
 
 func (r Reclaim) run(ctx context.Context, s *session) error {
 	var measured *localWave
-	err := s.runOnCluster(ctx, clusterOptions{nodeCount: r.NodeCount, hour: r.Hour}, func(c *cluster) (err error) {
+	err := s.runOnCluster(ctx, r.getClusterOptions(), func(c *cluster) (err error) {
 		if err := s.preloadMixed(ctx, r.RecordCount); err != nil {
 			return err
 		}
@@ -88,7 +98,7 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, paused []*no
 	}
 	measured := &localWave{wave: wave{
 		oldNodes: c.listRunning(), memberCount: sizes.NodeCount + sizes.NewcomerCount, isReclaimed: isReclaimed,
-		startNewcomers: c.newWaveStarter(ctx, newPositions),
+		startNewcomers: c.newWaveStarter(ctx, newPositions), isPruningHeld: sizes.IsPruningHeld,
 	}}
 	measured.computeLeastWork(oldPositions, newPositions, s.workload.Ledger.ListEntries())
 	_, _, err := s.runTraffic(ctx, "", foreground, func() error {

@@ -28,7 +28,7 @@ func (b Starvation) Validate() error {
 
 func (b Starvation) run(ctx context.Context, s *session) error {
 	var measured *localWave
-	err := s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour}, func(c *cluster) error {
+	err := s.runOnCluster(ctx, b.getClusterOptions(), func(c *cluster) error {
 		blocked, err := planBlockedRange(c.listRunning(), b.NewcomerCount)
 		if err != nil {
 			return err

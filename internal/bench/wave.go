@@ -18,6 +18,8 @@ type wave struct {
 	startNewcomers func() ([]*node, time.Time, error)
 	// isReclaimed is the condition that stops the clock, besides every newcomer being active and synchronized.
 	isReclaimed condition
+	// isPruningHeld keeps the old nodes from auditing until the hand-off has ended.
+	isPruningHeld bool
 
 	// The other fields are set by runWave.
 	newcomers, nodes             []*node
@@ -40,6 +42,13 @@ func (s *session) runWave(ctx context.Context, w *wave) error {
 	if err != nil {
 		return err
 	}
+	var heldNodes []*node
+	if w.isPruningHeld {
+		heldNodes = w.oldNodes
+	}
+	if err := holdPruning(heldNodes); err != nil {
+		return err
+	}
 	var startedAt time.Time
 	if w.newcomers, startedAt, err = w.startNewcomers(); err != nil {
 		return err
@@ -52,6 +61,9 @@ func (s *session) runWave(ctx context.Context, w *wave) error {
 	w.handoffSeconds = time.Since(startedAt).Seconds()
 	s.report.AddHeadline("handoff_seconds", w.handoffSeconds)
 	s.printProgress("every newcomer is active and synchronized")
+	if err := releasePruning(heldNodes); err != nil {
+		return err
+	}
 	isFinished := requireAll(requireMemberCount(w.memberCount), func(current *node, status api.Status) error {
 		if slices.Contains(w.newcomers, current) {
 			return checkSynchronized(current, status)
