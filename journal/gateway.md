@@ -94,3 +94,24 @@ tree takes 0.4 to 0.5 s. Keeping the check's own network reads out of the govern
 | They do not | 2.9, 3.4, 1.5, 1.0 | 2.1, 2.7, 0.7, 0.6 |
 
 That change is `ReadForCheck` in package `replication`. The first table was measured before it.
+
+## Sizes and interfaces
+
+`fenwick bench read` and `upload` with `--duration 3s --no-scenarios`, and `--max-bytes 512MiB` for the large uploads. 12 nodes, one run each on a shared machine, in records per second.
+The CLI uses one entry node for `put` and `restore`, and one process per record for `get`. `restore` is the median of 3 runs that write 20,000, 20,000, 1,000 and 64 files to one directory.
+
+| | 1 KiB | 4 KiB | 256 KiB | 4 MiB |
+| --- | --- | --- | --- | --- |
+| Read, HTTP | 140,000 | 147,000 | 26,200 | 1,110 |
+| Read, Go client | 71,600 | 71,600 | 12,700 | 868 |
+| Read, `fenwick get` | 855 | 915 | 831 | 251 |
+| Read, `fenwick restore` | 5,800 | 5,600 | 2,800 | 323 |
+| Upload, HTTP | 24,600 | 22,400 | 578 | 31 |
+| Upload, Go client | 23,500 | 18,400 | 538 | 38 |
+| Upload, `fenwick put` | 15,400 | 13,100 | 482 | 32 |
+
+The worst gap was `get`: a process takes 24 ms of CPU, about two thirds of it in the start of the runtime and in package initializers, of which none takes over 1.1 ms.
+One binary cannot avoid that, and there was no other way to read back the files of a `put`. So `restore` reads a whole manifest in one process. What limits it was not profiled.
+
+The Go client takes 165 µs of CPU per small read, against 46 µs for the generator's connection pool; most of it is `http.Transport`, which stays for its proxy and HTTP/2 support.
+Large uploads wait for the disk, whose measured bandwidth varied between 1.1 and 1.8 GB/s: the disk fraction at 4 MiB was 0.50 in this run and 1.03 in the next.

@@ -55,3 +55,36 @@ Seeding uses writes of 32 KiB, because the store treats larger ones as hand-off 
 
 The development kernel has `tbf` but no `netem`, so namespaces could have limited bandwidth but not added the round trip. The benchmark drives a list of gateways instead,
 and the limits come from the machines that run them. It has so far run only against unshaped nodes on loopback.
+
+## The generator was the tail
+
+These changes are to the instrument. The schedule, the records and the checks are the same, but **latencies and peak rates from before them are not comparable with later ones**. Use `--binary` to compare nodes.
+They replace the choice of `select` above.
+
+### A node killed at 70% of the peak read rate
+
+`bench read --size 4KiB --interface http --duration 3s` had a read p99 of 499 ms with a node killed. The kill was not the cause: the same collapse appeared in the scenarios with a paused node and
+with no fault, while a third of the machine was idle. Each row adds a change. One figure per run, on a shared machine.
+
+| Change | Evidence | Peak, 1,000 reads/s | p99, ms: hot record | Kill | Pause |
+| --- | --- | --- | --- | --- | --- |
+| Before | | 70, 72 | 875, 872 | 713, 687 | 2,293, 1,370 |
+| A mutex per gateway, samples per worker, no garbage per response | About 90 of 512 clients waited for a mutex; collections stopped the process 5% of the time | 121 | 705 | 620 | 391 |
+| Workers claim due requests themselves | One goroutine could not wake 85,000 workers per second; thousands were idle while it was 600 ms late | 124, 105 | 20, 704 | 299, 31 | 29, 25 |
+| The two changes of the next section | | 146, 138 | 295, 335 | 71, 20 | 17, 24 |
+| The file descriptor table grows at the start | Each doubling blocks `socket` for about 20 ms | 142, 142, 147 | 222, 272, 17 | 13, 18, 17 | 47, 18, 19 |
+| A heap ballast of 256 MiB | A collection's backlog started 7,000 dials within 400 ms | 143, 141, 147, 125 | 10, 14, 11, 17 | 11, 16, 14, 25 | 12, 19, 13, **277** |
+
+I expected the descriptor table to end the collapses, and it did not. The last run shows that they are rarer, not gone; its trigger is unknown, and other jobs used the machine. At 100,000 reads/s any stall of 50 ms starts thousands of dials,
+which take the spare capacity for several hundred milliseconds. Opening the connections in advance, or limiting the dial rate, should end that. Neither was done, because both change the offered load.
+
+### Read p99 on a busy machine
+
+2,000 reads/s and 500 uploads/s on the same 32 nodes, beside 42 processes that compute for 2 ms and sleep for 1.5 ms on average. Medians of 8 alternating runs of 3 s.
+
+| Change | p50, ms | p99, ms | Start delay p99, ms |
+| --- | --- | --- | --- |
+| Idle workers sleep in their own threads until the next requests, instead of one scheduling goroutine | 3.0 to 2.1 | 12.8 to 10.3 | 5.4 to 3.2 |
+| Up to 48 reads wait for their response in their own threads, instead of in Go's poller | 2.3 to 1.6 | 12.5 to 9.4 | 3.9 to 2.4 |
+
+Both remove a single thread whose delays were added to every request, which independent clients would not share.

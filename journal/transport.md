@@ -34,7 +34,7 @@ flight, system calls are 47%. In bulk they are 28%, AES 21% and copies 11%.
 | Always start a writer goroutine | | 300 / 110 / 78 µs | Yes |
 | And the writer yields once before its first write | 7.9 µs | 330 / 105 / 54 µs | With more than 2 requests in flight |
 
-- I expected writing from the caller to save a wake-up. It saved nothing: the new goroutine runs next on the same thread. Commit d83b4a1 has that design.
+- I expected writing from the caller to save a wake-up. It saved nothing: the new goroutine runs next on the same thread. Commit d83b4a1 has that design. It came back later: see [wake-ups.md](wake-ups.md).
 - For the same reason the first version coalesced nothing: the writer ran after every single message. Yielding fixed that.
 - Reading 128 or 256 KiB per system call below TLS, which reads about one record at a time: 2,842 and 2,810 µs per MiB against 2,826. The extra copy costs what it saves. Dropped.
 - At light load a call costs 300 µs across processes, and 195 µs with `GOMAXPROCS=1` against 271 µs in the same run. That is threads going to sleep and waking, and it shrinks as load grows.
