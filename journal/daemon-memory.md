@@ -25,12 +25,15 @@ the collector run continuously.
 
 ## Choice
 
-After each collection, the daemon sets the headroom to 4 s of the measured allocation rate, between 2 and 64 MiB, and at
-least an eighth of the live heap. After 5 s without a collection it returns spare memory to the system. It is the only setting
+After each collection, the daemon sets the headroom to 12 s of the measured allocation rate, between 2 and 64 MiB, and at
+least an eighth of the live heap. After 5 s with little allocation it returns spare memory to the system. It is the only setting
 that meets both memory targets: no fixed `GOGC` does.
 
 The first choice was half a second. Two cases raised it: nodes with hundreds of connections to mark ([peak.md](peak.md)), and reads that waited for collections
 during a join wave ([background-budget.md](background-budget.md)).
+
+It went from 4 s to 12 s for 1,000 nodes under churn, where the collector's workers took a tenth of the nodes' CPU time ([width.md](width.md)). The gain was not measured alone.
+The rate is taken over at least 100 ms: a forced collection directly after a sample had looked like a burst, and an idle node was seen with a heap goal of 71 MB.
 
 A wrong guess: I expected a visible CPU gain from fewer collections, and `GOGC=400` seemed to give 5%. The 2 s headroom collects
 ten times less often than the default, triples the busy memory, and shows no gain above the noise. So at this load the collector is a small

@@ -80,9 +80,7 @@ Not solved:
 
 ## 50, 200 and 1,000 nodes
 
-![CPU, memory and traffic per idle node](../docs/width.svg)
-
-Commit ecb288b, one run each, on a busy machine. The smaller runs are `fenwick bench churn --nodes N --records N000 --read-rate 2N --upload-rate N/2 --duration 4m`, side by side.
+These are the first measurements; [Idle cost again](#idle-cost-again) has the current ones. Commit ecb288b, one run each, on a busy machine. The smaller runs are `fenwick bench churn --nodes N --records N000 --read-rate 2N --upload-rate N/2 --duration 4m`, side by side.
 
 | | 50 | 200 | 1,000 |
 | --- | --- | --- | --- |
@@ -98,11 +96,107 @@ The CPU target is missed at every size. At 200 nodes every node connects to ever
 and a 200-node network had 20.2 MiB about three minutes after its upload, when idle connections have closed. The 11 minutes are the eviction of the last node killed.
 A 300-node run at 6a2d761 was valid too: read p99 20 ms, 11.7 scaled minutes, 17.9 MiB after the upload. 0.2% of the uploads failed at 200 and 300 nodes; the one error that was printed had 4 receipts and silent members.
 
-**The full-size run collapsed during its upload.** 2,048 closed-loop clients started on 1,000 nodes, while other jobs used the machine and a 200-node network idled on it.
-The load average rose from 250 to 8,200 in three and a half minutes, the disk hardly grew, leases lapsed, and after about five minutes a write failed with "has no lease".
-The logs were not kept and no profile was taken, so the cause is not established, and the run was not repeated.
+## The collapse at 1,000 nodes
 
-- 300 nodes confined to 8 cores, a similar density, kept their leases for the 40 s observed under the same 2,048 clients (301 acquisitions). TLS handshakes took 7-17% of the CPU.
-- 300 nodes confined to 4 cores took over a minute to start, with the old heartbeats as well as with partial rounds.
-- A guess that fits: above the limit of 256 connections, CPU starvation feeds itself. A forwarding member looks stalled, the entry node dials all 7 members instead,
-  those connections displace others, and the handshakes slow everything further. To test it, repeat with `--keep`, a system-wide profile and fewer upload clients. If it holds, bound the concurrent dials of data requests.
+The first full-size run collapsed during its upload: 2,048 closed-loop clients, a load average of 8,200, and lapsed leases.
+
+**Wrong guess: a handshake storm above 256 connections.** The collapse repeated within seconds on an otherwise quiet machine, with under 100 connections per node,
+and handshakes were 7% of the CPU time. But 300,000 TCP segments a second carried about 150 uploads, by the disk's writes. The cycle was:
+
+1. The disk does about 9,000 fsyncs a second on separate files (5,700, 9,750 and 8,800 with 8, 64 and 500 writers). In random key order each replica costs one, so the limit is 1,300 uploads/s, and a write of one of 2,048 clients waits for seconds.
+2. A waiting write pinged each pending member every 50 ms, to tell a slow one from a stalled one. The pings were answered, so they never stopped, and took all 32 cores.
+3. With no core free, each fsync took longer still, and heartbeats were late.
+
+Closed-loop uploads through random entry nodes, one run each. The first two rates are estimates from the disk's writes, on the shared machine.
+
+| Build | Machine | Uploads/s | TCP segments/s | Runnable threads |
+| --- | --- | --- | --- | --- |
+| d79dadd | Shared | about 150 | 300,000 | 2,500 |
+| Pings back off | Shared | 300 to 500 | 50,000 | 600 |
+| Also a longer wait for a slow forwarder, and fewer wake-ups per message (d443845) | Dedicated | 1,493 | | |
+| The same with a timer slack of 1 ms | Dedicated | 2,608 | | |
+| With the slack (b4ab024) | Shared | 1,721 | | |
+
+- **Pings.** The silence before a ping is now twice the usual latency of writes, and doubles with each answered ping, up to 4 s. When writes are fast, a paused member is noticed as early as before.
+- **Forwarders.** After 5 s an entry node gave up on a forwarder that was only slow, and wrote to all 7 members itself. It now waits 4 times the usual latency, up to 8 s. Not measured alone.
+- **Timer slack.** Go's `sysmon` thread sleeps 20 µs at a time while any other thread of its process is busy, and one that waits for a core counts as busy. On a saturated machine that was 14% of the CPU time; with the slack it is 3%.
+  Only a crowded devnet sets the slack: a lone node does not have the problem, and a program linked with cgo cannot set it for a running thread without privileges.
+  The row without slack also had ten times the contention from the host, so the pair overstates the gain.
+
+**The benchmark's upload** would take 13 minutes at the disk's limit. It now sends 98% of the records in key order, to members of their groups, where they share fsyncs.
+The last 20,000 still come from 2,048 clients through random nodes, so every run tests the overload.
+
+## Read latency under churn
+
+With the collapse gone, read p99 was still far over 100 ms. The run queue, sampled every 40 ms, showed about 50 threads, with bursts of 500 to 2,600 about once a second.
+Runs of 25 to 70 s on 1,000 nodes and a dedicated machine, one each, unless stated:
+
+| Build | Read p99, ms | Generator's delay p99, ms | Node cores |
+| --- | --- | --- | --- |
+| d443845 | 1,232 | 643 | 23.6 |
+| With the timer slack | 232 | 126 | 17.5 |
+| The same with the checker, and 300,000 records | 315 | 170 | 18.9 |
+| aea7a71 with the checker: the four changes below, and other work on the transport and the generator | 103 | 37 | 17.1 |
+| The same with the generator at a higher priority | 37 | 1.0 | 15.8 |
+| The same at full size, for 10 minutes (29630c2) | 38 | 1.3 | 17.5 |
+
+The four were measured only together. Their sizes are shares of the whole machine in profiles of the shared one, of which the nodes used 68 to 69%.
+
+- **Gossip.** Every node verified an eviction's votes and rebuilt its view within the same few milliseconds (3%). A record from outside the neighborhood is now relayed after up to 0.4 ms per member, and at most 500 ms.
+- **Hedges.** By the code, a read that waits 100 ms asks 6 members, most of them unconnected, and the handshakes lengthen the stall. A hedge that needs a handshake now waits 30 ms.
+- **The collector** (7%, in its workers alone) ran every 4 s, and now every 12 s. See [daemon-memory.md](daemon-memory.md).
+- **The benchmark** asked all nodes for their status at once, every 4 s. It now spreads those requests.
+
+**The generator's priority.** Each node is a session of its own, so Linux gives the generator, which needs 0.8 cores, the share of one node during a burst. Its delay counts as latency.
+The valid runs start it in a scheduling group with nice -15, which stands in for clients on other machines. The run of 103 ms also had ten times the contention from the host, so the need for this is not established; no full-size run was made without it.
+
+```sh
+setsid -w bash -c "echo -15 > /proc/self/autogroup; fenwick bench churn --idle 0 --check 'fenwick-check follow --dir evidence --judge=false'"
+fenwick-check verify --history evidence/history.jsonl --network evidence/network.json --disks evidence/disks --clock-skew 2ms
+```
+
+The full-size run took 12.4 minutes, and was valid. It had 251 departures and 3,403 pauses. No read of 1.2 million failed, the hourly peaks of surplus were 6,146, 9,964, 8,135, 11,349 and 7,345 records,
+and the last was gone 11.0 scaled minutes after the last fault, of which the eviction of the last node killed takes 10. The checker, in 96 s, found that P1 to P7 held, over 2,038,476 deletions and 1,499 returns.
+
+Not solved:
+
+- Handshakes take 10% of the machine in the first minute, and each node saves its whole table every 10 s (2%).
+- Some nodes logged "possible data loss" for ranges in which 3 to 5 nearby members were evicted or silent together. Nothing was lost. Nine of the checker's reads got a 503, at most one of them for a saved record; the cause may be the same.
+
+## Idle cost again
+
+![CPU, memory and traffic per idle node](../docs/width.svg)
+
+Commit 9e0cee0 on the shared machine, one run each: `fenwick bench churn --nodes N --records N000 --duration 1s --idle 72s`, with `--idle 24s` at 1,000 nodes.
+The two larger runs were interrupted after their idle measurements. Only the 1,000 nodes have the timer slack.
+
+| % of a core / PSS MiB / bytes sent per second | 50 | 200 | 1,000 |
+| --- | --- | --- | --- |
+| Empty | 0.36 / 8.3 / 1,130 | 0.38 / 9.8 / 1,135 | 0.37 / 10.9 / 1,069 |
+| With 7,000 records per node | 0.41 / 15.8 / 1,107 | 0.46 / 17.1 / 1,125 | 0.46 / 16.6 / 1,108 |
+| The largest node with data, MiB | 19.2 | 23.0 | 21.7 |
+
+The mean meets the memory target; the largest nodes do not. **The CPU target of 0.3% is still missed.** The changes, measured only together:
+
+- After 10 to 15 s without a read or a write, a node keeps 48 connections. A shorter timeout for every connection was rejected: under churn a node uses one of its 256 only once a minute or so.
+- The scrub read a store of 31 MB once in 80 s. That was 31% of the idle CPU time, and collections, mostly of its buffers, another 27%. A pass now takes 6 scaled hours, or 20 scaled minutes per batch if that is less.
+  A store above 17 GB still scrubs continuously at `hour` = 1h, so a full node idles at more than these figures.
+- The connection sweeper and the collector's tuner wake less often when they have nothing to do.
+
+The upload changed too: most of it now opens no connections, so the old 26.7 MiB at 200 nodes had a harder test. With `--idle 30s`, whose window starts 10 s after the upload, a98e89d had 17.0 MiB but 0.70% at 200 nodes, probably from closing connections and returning memory.
+What remains is the empty node's cost: heartbeats, at a time scale that sends them 4 times as often as `hour` = 1h does.
+
+## Uploads that fail under churn
+
+0.1 to 0.2% of the uploads get a 503. In a 70 s run on 1,000 nodes the checker sent 18,591 writes, and 17 failed. I matched the members that each error names with the fault timeline:
+
+| Members that gave no receipt | Writes |
+| --- | --- |
+| 3 or 4 paused or killed | 15 |
+| 2 paused or killed, and 1 resumed during the write and still catching up | 1 |
+| 3 paused or killed for some or all of the write, and the entry node too | 1 |
+
+So all had at least 3 of 7 down, and the write quorum requires the refusal. With 6% of the nodes down, 0.6% of the groups have 3 down at a time; the 5 s of retries outlast most of those.
+
+In the full-size run 452 of the benchmark's 301,141 uploads failed, and 43 of the checker's 31,205. Its 42 replies with status 503 each named at least 3 members that were silent or catching up,
+and by its timeline no write failed with at most 2 of the group down.
