@@ -43,7 +43,7 @@ An old node's profile: SHA-256 27 to 30%, system calls 24% (sockets, page cache,
 | Rate = C / contention, C = 18 / 25 / 35 / 50 MB/s, before the start was fixed | 7.8 / 6.7 / 5.8 / 5.3 | 11.7 / 14.0 / 17.7 / 16.0 |
 | The same with C = 34 MB/s, after the start was fixed (3 runs) | 6.7, 6.8, 7.8 | 9.0, 9.7, 9.3 |
 
-The last is the default, with C = 31 MB/s, together with a gentler decrease on slow reads.
+The last was the default until 63455a9, with C = 31 MB/s, together with a gentler decrease on slow reads.
 
 A well-chosen fixed rate is at least as good on this one machine, because every node gets the same rate, and a wave ends with its slowest node. Decrease-and-increase gives some node
 a bad streak, and that node holds up 7 cells. But the right fixed rate differs by a factor of 50 between this machine and a home link (`home-links.md`), so it cannot be the default.
@@ -62,13 +62,88 @@ Read latency alone is too slow a signal here: a node sees 42 reads a second, and
 - **Batches of 2 MiB** instead of 8: more CPU (174 against about 130 s), no better latency.
 - **No garbage collection at all** (`GOGC=3000`) changed little once the buffers were pooled.
 
+## Waiting for the run queue instead
+
+With that rate the wave took 6.2 to 7.6 s and used 17 of the 32 cores, and p99 had no margin. A trace of the kernel's scheduler in an unlimited wave, on a shared machine, showed why reads are slow:
+190,000 context switches a second, and a p99 of 5.4 ms from a wake-up to running, 11.9 ms in the load generator. A thread that woke on an idle core waited 1.3 ms at p99.
+The kernel of these VMs also packs threads onto few cores, so 45% of the wake-ups queued on a busy core while others were idle.
+
+**The yields did almost nothing.** Each devnet node is its own session, and so its own scheduling group. As I read the scheduler, `sched_yield` then moves a thread back only within its group.
+
+First I tried priorities alone, without a rate limit. Two series, on the same commit:
+
+| Jobs run with | Time, s | Read p99, ms |
+| --- | --- | --- |
+| Yields, as before | 3.5, 4.1 | 22, 29 |
+| A slice of 20 ms, and yields | 5.9, 3.3 | 15, 21 |
+| The same at nice 19 | 6.4, 5.5 | 12, 16 |
+| A slice of 100 ms, no yields | 3.5, 3.5 | 23, 26 |
+| `SCHED_BATCH` and 20 ms | 3.6, 3.7 | 19, 18 |
+| Yields, all processes in one group | 4.2, 3.7 | 17, 14 |
+| One group and 20 ms | 7.2, 6.8 | 10.5, 10.8 |
+| One group and `SCHED_IDLE` | 5.6, 5.0 | 8.1, 6.9 |
+
+No priority is enough, because TLS, page-cache writes and the Go runtime keep the normal one. A long slice together with yields often added a tail of 2 to 3 s, which I did not diagnose; it never appeared without yields.
+
+So the queue itself has to stay short. `/proc/loadavg` has the current number of runnable threads. A job reads it every 512 KiB, and sleeps while it is above a limit,
+but never for longer than the guaranteed 24 MiB/s allows. Unlike `SCHED_IDLE`, a waiting job holds no Go processor and cannot starve. Single runs; those in which the host withheld the cores for over 100 s are left out:
+
+| Limit per core | Sleep, ms | Slice of 20 ms | Time, s | Read p99, ms | Node CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| None | | No | 3.6 | 22.3 | 86 |
+| 0.7 | 2 | No | 8.7 | 5.2 | 131 |
+| 0.85 | 2 | No / yes | 7.8 / 7.8 | 5.7 / 5.2 | 123 / 127 |
+| 1 | 2 | No | 7.2 | 6.5 | 117 |
+| 1.25, checked every 2 MB | 6 | No | 5.2 | 8.1 | 93 |
+| 1.5 | 4 | Yes | 5.5 | 7.1 | 97 |
+| 2 | 6 | No | 4.8 | 11.3 | 90 |
+| **2** | **4** | **Yes** | **4.4** | **7.5** | **84** |
+
+**I expected the best limit to be just under one thread per core.** At 1 only 16 cores were busy: the count includes threads that have just blocked, and those stacked on a packed core.
+
+Then came two changes to the load generator that lower p99 by themselves ([load-generator.md](load-generator.md)), and these to the nodes:
+
+| Change | Gain by itself |
+| --- | --- |
+| Fewer wake-ups per request | [wake-ups.md](wake-ups.md) |
+| 16 hash lanes | [batch-hashing.md](batch-hashing.md) |
+| The pruner waits up to 10 s for a pending take-over, not 2 s | Failed audits from 20 to 31 down to 0 to 5 |
+| A node without surplus compacts at once; newcomers order their cells by index modulo 7 | Time after the hand-off from 0.3 to 0.6 s down to 0.03 to 0.5 s. The two were not separated, and the order did not visibly start pruning earlier. |
+| Slices sized in advance, and the hash lanes reused | The sites had allocated about 1 GB of the wave's 6; the effect on time was not measured |
+
+With all of them, again in single runs:
+
+| Variant | Time, s | Read p99, ms |
+| --- | --- | --- |
+| **Limit 2, the default** | **4.5** | **6.8** |
+| The same while the host withheld the cores for 200 s | 6.9 | 10.8 |
+| Limit 3 | 3.8; 4.6 on the contended host | 9.9; 12.3 |
+| Limit 4, and none | 3.3, 3.7 | 14.3, 16.3 |
+| Limit 3 without the long slice | 3.8 | 13.5 |
+| Limit 3 with two slots | 4.0 | 10.8 |
+| Limit 3 with 12 fetches in flight, not 6 | 3.5 | 10.4 |
+| Limit 3 with hand-off weighted 16, not 4 | 3.6 | 9.7 |
+| Limit 3 with `GOGC=1500` | 4.0 | 10.8 |
+
+A limit of 3 is 17% faster and sits on the latency bound, so the default is 2. Uploads pay for the faster wave: their p99 during it rose from about 22 ms to about 80 ms, probably because their fsyncs queue behind the hand-off's writes.
+
 ## Where the target is missed
 
-The target is twice the roofline, 2.5 s. Without any limit the wave takes 2.5 times the roofline; within the latency bound, about 5 times. p99 reaches 10 ms when about 17 of the 32 cores are busy,
-because each read needs about 8 thread wake-ups and any of them can queue behind work that does not yield. The foreground load takes 5 to 8 of those cores.
+The target is twice the roofline, 2.5 s. The wave needs about 80 CPU-seconds, which alone is 2.5 s on 32 cores, and the latency bound allows about two thirds of the cores.
+The first 0.2 s are the newcomers' start. A system-wide profile of an unlimited wave, on a shared machine and before the wake-ups were reduced:
+
+| Part | Share of CPU |
+| --- | --- |
+| Proofs: hashing 60%, copy from the page cache 20%, CRC and index the rest | 24% |
+| TLS and sockets, bulk and foreground | 20% |
+| Go scheduler, monitor thread and stack growth | 16% |
+| Hand-off: reading, verifying and storing | 12% |
+| Foreground handlers, gateway and load generator | 11% |
+| Gossip, summaries and handshakes | 7% |
+| Other | 10% |
 
 Next, in order of expected gain:
 
-1. Fewer wake-ups per foreground request (answer reads on the connection's goroutine when the page is cached; one commit task instead of a goroutine per write). That frees cores and shortens the tail.
-2. Multi-buffer SHA-256. Proofs hash many independent records, and 16 AVX-512 lanes should be 3 to 4 times as fast as SHA-NI. No maintained Go library offers it as a plain call.
-3. Direct I/O for hand-off writes, which now allocate and copy 3.3 GB of page cache. The newcomer's proofs would then have to read from disk.
+1. One read for all pruners of a record. In this wave 2.3 nodes prune each record, and each has it proved separately. A nonce to which all of them contribute would save over half of the proof work. It changes the log format, and gains nothing for a single join.
+2. Direct I/O for hand-off writes, which allocate and copy 3.3 GB of page cache. The newcomer's proofs would then have to read from disk.
+3. Lanes for large records, by streaming several of them at once.

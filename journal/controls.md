@@ -16,7 +16,12 @@ fenwick bench reclaim --records 60000 --baseline 1s --timeout 12s --tuning prune
 
 - **Serial audits** wait up to 30 s for a paused member. At the timeout `node-1` still had 2,842 surplus records.
 - **Unthrottled** work saves 30% of the time and multiplies read p99 by 4.8. At full size it gave 24 to 34 ms ([background-budget.md](background-budget.md)).
-- **A fixed order alone did not starve anything.** The switch audits only the first cell of the scheduler's list, so the blocked cell should hold up the rest. Why it did not is not established.
-  So this control does not yet show that `starvation` can see the failure. The next step is to check that the blocked cell is first in that list on the nodes that hold it.
+- **A fixed order alone did not starve anything**, also not with instant activation. The blocked cell has 20,000 extra records, so its newcomers finish last, and the other surplus is gone before that cell becomes surplus.
+  So the plain benchmark is a weak test of starvation. `--hold-pruning` starts the audits only after the hand-off, and shows the failure (0aab9d8, shared machine, one run each):
 
-Both default runs were void by read p99 too. A wave this short consists mostly of the newcomers' start, where the slow reads concentrate.
+| `starvation --hold-pruning --records 60000 --baseline 1s --timeout 15s` | Time to reclaim, s | Read p99, ms |
+| --- | --- | --- |
+| Default | 2.71 | 10.9 (void) |
+| `prune.fixed_order=true` | Not finished at the timeout: one node had 24,207 surplus records behind its blocked cell | |
+
+Both default runs of the first table were void by read p99 too. A wave this short consists mostly of the newcomers' start, where the slow reads concentrate.
