@@ -59,14 +59,14 @@ func ReadFile(path string, visit func(Entry) error) error {
 }
 
 // Read calls visit with each entry of a manifest, until visit returns an error. It accepts UTF-8, UTF-16 with a byte
-// order mark, and any line terminator. path labels errors, and selects BagIt's percent-encoding of names.
+// order mark, and any line terminator. path labels errors, and selects BagIt's form of names.
 func Read(input io.Reader, path string, visit func(Entry) error) error {
 	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(nil, maxLineBytes)
 	lines.Split(scanLine)
 	// The form of "sha256sum --tag", "shasum --tag" and "openssl dgst".
 	taggedForm := regexp.MustCompile(`^([A-Za-z][A-Za-z0-9-]{1,15}) ?\((.*)\) ?= *(\S+)\s*$`)
-	lineNumber, entryCount := 1, 0
+	lineNumber, entryCount, isBag := 1, 0, strings.HasSuffix(path, bagManifestName)
 	for ; lines.Scan(); lineNumber++ {
 		// Concatenated files have a byte order mark at the start of a later line.
 		line := strings.TrimLeft(lines.Text(), " \t\ufeff")
@@ -77,8 +77,8 @@ func Read(input io.Reader, path string, visit func(Entry) error) error {
 		if err != nil {
 			return fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
 		}
-		if strings.HasSuffix(path, bagManifestName) {
-			entry.Name = bagUnescaper.Replace(entry.Name)
+		if isBag { // BagIt permits any amount of white space before the name.
+			entry.Name = bagUnescaper.Replace(strings.TrimLeft(entry.Name, " \t"))
 		}
 		if err := visit(entry); err != nil {
 			return err
@@ -117,12 +117,13 @@ func parseLine(line string, taggedForm *regexp.Regexp) (entry Entry, err error) 
 		entry.Name, checksum = match[2], match[3]
 	} else if index := strings.IndexAny(line, " \t"); index >= 0 {
 		checksum, entry.Name = line[:index], line[index+1:]
-		// sha256sum puts a space or "*" (binary mode) before the name. BagIt permits any amount of white space.
-		if name, isBinary := strings.CutPrefix(entry.Name, "*"); isBinary {
-			entry.Name = name
-		} else {
-			entry.Name = strings.TrimLeft(name, " \t")
+		// sha256sum puts a space or "*" (binary mode) before the name, which may itself start with either.
+		if strings.HasPrefix(entry.Name, " ") || strings.HasPrefix(entry.Name, "*") {
+			entry.Name = entry.Name[1:]
 		}
+	}
+	if strings.Trim(entry.Name, " \t") == "" { // A list of keys may have trailing white space.
+		entry.Name = ""
 	}
 	if entry.Key, err = record.ParseKey(checksum); err != nil {
 		if _, err := hex.DecodeString(checksum); err == nil {

@@ -42,6 +42,7 @@ func TestRead(t *testing.T) {
 		expected            []string
 	}{
 		{"sha256sum", "sums", "HEX  a b\nHEX *c\nHEX  *d", []string{"a b", "c", "*d"}},
+		{"leading white space in names", "sums", "HEX   a\nHEX  \tb\nHEX * c\nHEX   \t\n", []string{" a", "\tb", " c", ""}},
 		{"escaped names", "sums", `\HEX  a\nb\\n\r` + "\n", []string{"a\nb\\n\r"}},
 		{"Windows paths", "sums", "\ufeffUPPER *dir\\new%25\r\n\r\n", []string{`dir\new%25`}},
 		{"UTF-16 from PowerShell", "sums", utf16, []string{"a", "é"}},
