@@ -185,25 +185,25 @@ func (s *Service) checkEviction(evicted, known *identity.Member) error {
 	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)
 }
 
-// CountUnsettledEvictions returns how many evicted members would be among the nearby members of keys if they returned, and may have
-// taken the only copies of records with them. An eviction is settled by a return, by a revocation, or once this node
+// ListUnsettledEvictions returns the evicted members that are in included or would be among the nearby members of keys if they returned,
+// and may have taken the only copies of records with them. An eviction is settled by a return, by a revocation, or once this node
 // has its whole range complete well after it. hasJoining reports that one of them was joining.
-func (s *Service) CountUnsettledEvictions(keys record.Range) (count int, hasJoining bool) {
+func (s *Service) ListUnsettledEvictions(keys record.Range, included []placement.Position) (positions []placement.Position, hasJoining bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if len(s.unsettled) == 0 {
-		return 0, false
+		return nil, false
 	}
 	// Joins may have displaced a holder from the group while it was silent, so the group alone is too narrow.
 	view := s.GetStanding().View
 	nearFirst, nearLast := view.ListNearby(keys.First, nil), view.ListNearby(keys.Last, nil)
 	for _, evicted := range s.unsettled {
-		if view.ActiveCount <= nearbyActiveCount || keys.Contains(record.Key(evicted)) ||
+		if view.ActiveCount <= nearbyActiveCount || slices.Contains(included, evicted) || keys.Contains(record.Key(evicted)) ||
 			placement.IsNearer(keys.First, evicted, nearFirst[len(nearFirst)-1].Position()) || placement.IsNearer(keys.Last, evicted, nearLast[len(nearLast)-1].Position()) {
-			count, hasJoining = count+1, hasJoining || s.entries[evicted].member.State == identity.StateJoining
+			positions, hasJoining = append(positions, evicted), hasJoining || s.entries[evicted].member.State == identity.StateJoining
 		}
 	}
-	return count, hasJoining
+	return positions, hasJoining
 }
 
 // settleEvictions waits three departure timeouts, so that it does not forget the first members of a group that is still being evicted.

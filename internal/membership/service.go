@@ -80,7 +80,7 @@ type Service struct {
 	syncs map[identity.PublicKey][]sched.Signal
 	// disputed has the members with an eviction that did not verify in this view.
 	disputed []placement.Position
-	// unsettled has the evicted members whose records may exist only on their disks. See CountUnsettledEvictions.
+	// unsettled has the evicted members whose records may exist only on their disks. See ListUnsettledEvictions.
 	unsettled []placement.Position
 	// signedEvictions has the latest incarnation of each member that this node voted to evict.
 	signedEvictions []wire.Evict

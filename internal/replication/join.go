@@ -221,8 +221,7 @@ func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell)
 		}
 	}
 	s.mutex.Unlock()
-	// After an incomplete copy, take-overs would move the absent holders out of the nearby members, which later reconciliations wait for.
-	if s.syncCell(standing, piece, transport.ClassHandoff) != syncComplete {
+	if result := s.syncCell(standing, piece, transport.ClassHandoff); result == syncFailed || result == syncFull {
 		return nil
 	}
 	return record.RangeSet{piece.Range}

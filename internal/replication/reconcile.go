@@ -84,6 +84,8 @@ type cellSync struct {
 	tally   sourceTally
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
+	// uncovered has the members that were asked and are not counted in tally.coveredCount.
+	uncovered []placement.Position
 	// comparedCount is the number of records that the current member has shown so far, in matching summaries or in lists.
 	comparedCount int64
 }
@@ -100,8 +102,8 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	} else if standing.CatchingUp && cell.Group.Contains(self) {
 		sync.tally.wipedCount++
 	}
-	var hasEvictedJoiner bool
-	sync.tally.evictedCount, hasEvictedJoiner = s.Membership.CountUnsettledEvictions(cell.Range)
+	evicted, hasEvictedJoiner := s.Membership.ListUnsettledEvictions(cell.Range, s.listAbsentHolders(cell.Range))
+	sync.tally.evictedCount = len(evicted)
 	sync.coverMembers(members)
 	hasQuorum := sync.tally.hasGroupQuorum()
 	isSplitPossible := hasQuorum && class == transport.ClassRepair && sync.checkForSplit(standing.View, hasEvictedJoiner)
@@ -124,6 +126,7 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	case isSplitPossible && sync.tally.evictedCount == 0:
 		return syncIncomplete // Silent members may still answer, so this needs no operator yet.
 	case sync.tally.isLossPossible() || isSplitPossible:
+		s.addAbsentHolders(cell.Range, append(evicted, sync.uncovered...))
 		s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members near keys %s to %s were evicted or fell silent together; "+
 			"reads of missing keys there are unavailable until those members return or are revoked", sync.tally.countUncovered(), cell.Range.First, cell.Range.Last))
 		return syncIncomplete
@@ -151,10 +154,41 @@ func (c *cellSync) checkForSplit(view *membership.View, hasEvictedJoiner bool) b
 	return c.tally.countUncovered() >= minHolderCount && (hasEvictedJoiner || c.tally.countUncovered() > uncoveredCount)
 }
 
+// absentHolder is a member that may have the only copies of records in keys.
+type absentHolder struct {
+	position placement.Position
+	keys     record.RangeSet
+}
+
+// addAbsentHolders makes later reconciliations of keys count the members at positions, however many newcomers lie in between by then.
+func (s *Service) addAbsentHolders(keys record.Range, positions []placement.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, position := range positions {
+		index := slices.IndexFunc(s.absentHolders, func(holder absentHolder) bool { return holder.position == position })
+		if index < 0 {
+			index, s.absentHolders = len(s.absentHolders), append(s.absentHolders, absentHolder{position: position})
+		}
+		s.absentHolders[index].keys = s.absentHolders[index].keys.Add(keys)
+	}
+}
+
+func (s *Service) listAbsentHolders(keys record.Range) (positions []placement.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, holder := range s.absentHolders {
+		if len(holder.keys.Intersect(record.RangeSet{keys})) > 0 {
+			positions = append(positions, holder.position)
+		}
+	}
+	return positions
+}
+
 // listOutsideSources returns the members outside the group of cell that may hold its records.
 func (s *Service) listOutsideSources(view *membership.View, cell placement.Cell) (sources []*identity.Member) {
+	absent := s.listAbsentHolders(cell.Range)
 	s.mutex.Lock()
-	included := slices.Concat([]placement.Position(cell.Group), s.formerHolders)
+	included := slices.Concat([]placement.Position(cell.Group), s.formerHolders, absent)
 	s.mutex.Unlock()
 	for _, member := range slices.Concat(view.ListNearby(cell.Range.First, included), view.ListNearby(cell.Range.Last, included)) {
 		if !cell.Group.Contains(member.Position()) && !slices.Contains(sources, member) {
@@ -174,6 +208,7 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 	fanout, request := s.Client.NewFanout(transport.ClassRepair, summaryTimeout), c.buildSummarize(c.cell.Range, 1)
 	for _, member := range members {
 		fanout.Send(member, request)
+		c.uncovered = append(c.uncovered, member.Position())
 	}
 	c.tally.askedCount += len(members)
 	for {
@@ -203,6 +238,7 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 }
 
 func (c *cellSync) countMember(member *identity.Member, reply *wire.SummarizeReply) {
+	c.uncovered = slices.DeleteFunc(c.uncovered, func(position placement.Position) bool { return position == member.Position() })
 	c.tally.evictedCount = max(c.tally.evictedCount, min(reply.EvictedCount, placement.GroupSize))
 	if c.tally.coveredCount++; !c.cell.Group.Contains(member.Position()) {
 		return

@@ -135,6 +135,6 @@ func (s *Service) forgetFormerHolders(standing *membership.Standing) {
 	if standing.Self.State == identity.StateActive {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.formerHolders = nil
+		s.formerHolders, s.absentHolders = nil, nil
 	}
 }

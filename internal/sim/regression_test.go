@@ -38,7 +38,7 @@ func (s *simulation) displaceAbsentHolders() {
 	s.checkConvergence()
 }
 
-func TestNewcomersDoNotDisplaceAbsentHolders(t *testing.T) {
+func TestNewcomersDoNotHideAbsentHolders(t *testing.T) {
 	for _, seed := range []uint64{3, 4} {
 		if result := runScript(seed, Options{}, (*simulation).displaceAbsentHolders); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
