@@ -90,3 +90,8 @@ These ran on 8-core machines with no other work:
 | --- | --- | --- |
 | d79dadd | **Soak**, seed 1 | P1 to P7 held over 45,512 acknowledged writes, 316,198 reads and 471,901 deletions on 159 nodes; converged 2.4 s after the last fault. 9 writes failed although at most 2 of their group were down, which breaks no promise. |
 | b4ab024 | **Soak**, seed 2 | P1 to P7 held over 44,738 acknowledged writes, 312,381 reads and 503,815 deletions on 164 nodes; converged after 14 s. 5 such writes failed. |
+| e477156 | All 24 scenarios | Passed |
+| e477156 | **Soak**, seed 1 | **Failed**: P1 to P5 held; 20 violations of P6, 11 of P7 and 29 incidents. 6 adjacent members were evicted and returned near earlier evictions, and the first fix of bug 32 (`simulator.md`) kept them from becoming active. a8252d0 replaces that fix; the soak was not run again with it. |
+
+That run also showed that a possible-loss alarm can last for good in a network that never revokes its destroyed members, because a node settles evictions only while its range is complete.
+Reads of unwritten keys there are "unavailable". That is not fixed.

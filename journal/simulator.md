@@ -105,9 +105,11 @@ With the cut at a take-over among the random faults, the final check (`final-che
 | 409fc8c | 48,000 | 1 | Bug 31 |
 | ece19f9 | 102,000 | 1 | Bug 32 |
 | c5da43d | 102,000 | 0 | Bug 32 was still there, so a clean campaign does not show that no bug is left |
-| **e477156** | **100,000, from 4,000,001** | **0** | |
+| e477156 | 100,000, from 4,000,001 | 0 | The first fix of bug 32, which then failed the soak |
+| 29630c2 | 100,000, from 6,000,001 | 0 | Also 0 of 16,000 with forced faults |
+| **d58e1ea with the change of a8252d0** | **100,000, from 7,000,001** | **0** | The second fix of bug 32 |
 
-The last campaign took 12 minutes on 32 cores. It checked 3.1 million acknowledged writes, 5.3 million successful reads, 24 million proofs and 5.2 million deletions in 44 days of virtual time.
+The campaign of e477156 took 12 minutes on 32 cores. It checked 3.1 million acknowledged writes, 5.3 million successful reads, 24 million proofs and 5.2 million deletions in 44 days of virtual time.
 The stated exemptions applied to 9 "not found" answers with a liar, 27 revocations after an alarm, and 5 newcomers without a bootstrap peer.
 
 ### Confirmation in place of timers
@@ -144,7 +146,10 @@ The draft required 2/3 of the panel's confirmed members. After a replacement of 
 | 29 | An unacknowledged record was on 6 members at the deadline | From the log: its only holder returned to the group by an eviction, and the others compared a period later | Compare when a neighbour leaves | None |
 | 30 | Joins missed the deadline with 600 records and steps of 1,000 bytes | Around a record larger than a step, most pieces were empty | No more pieces than records. In that setting, 2 and then 0 of 48 seeds failed. | None |
 | 31 | **P7.** An absent vote with 3 holders down and 2 rolled back | 9 joining members filled the 14 nearest positions, so one holder was never asked | Only active members count towards the 14 | `TestNewcomersDoNotHideNearbyMembers` |
-| 32 | **P7.** The same with 12 newcomers that became active | A take-over was allowed under the possible-loss alarm, and moved the holders out of the 14 | No take-over of such a cell. Joins there now wait for a return or a revocation. | `TestNewcomersDoNotDisplaceAbsentHolders`: 5 of 8 seeds failed before, and none after |
+| 32 | **P7.** The same with 12 newcomers that became active | A take-over was allowed under the possible-loss alarm, and moved the holders out of the 14 | Each node remembers the members that its alarm was about. See below. | `TestNewcomersDoNotHideAbsentHolders`: 5 of 8 seeds failed before, and those 5 pass |
+
+The first fix of bug 32 forbade the take-over of such a cell. It has the simpler argument and passed 200,000 seeds, but failed the soak, which revokes nobody: members that returned
+near 3 unsettled evictions stayed joining for good. The simulator hid this, because it revokes on the alarm. The second fix keeps its list in memory only; `docs/promises.md` states what that leaves open.
 
 The tests of bugs 18, 19, 20, 22, 28 and 32 were also run with their fix removed, and failed.
 
