@@ -55,7 +55,9 @@ func (t *Transport) dial(r *remote, addresses []string) {
 			err = errors.New("connection ended directly after the handshake")
 		}
 		var failed []*call
-		if r.dialCount--; err != nil && r.dialCount == 0 {
+		// An inbound connection serves requests shortly before the swarm reports it. Its adoption assigns the waiting calls.
+		isAdoptionPending := slices.ContainsFunc(r.connections, func(c *connection) bool { return !c.isAdopted && c.lastReceivedAt.Load() != 0 })
+		if r.dialCount--; err != nil && r.dialCount == 0 && !isAdoptionPending {
 			err = fmt.Errorf("%w: dial %s at %v: %w", transport.ErrUnreachable, r.key, addresses, err)
 			r.dialError, r.redialAt = err, readClock()+redialDelay
 			failed = r.removeCallsLocked((*call).isWaiting)
