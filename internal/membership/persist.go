@@ -38,6 +38,7 @@ type savedState struct {
 	Unsettled               []placement.Position `cbor:"4,keyasint,omitempty"`
 	Unconfirmed             record.RangeSet      `cbor:"5,keyasint,omitempty"`
 	IsActivationUnconfirmed bool                 `cbor:"6,keyasint,omitempty"`
+	AbsentHolders           []absentHolder       `cbor:"7,keyasint,omitempty"`
 }
 
 type savedMember struct {
@@ -187,7 +188,7 @@ func (s *Service) SaveTable() error {
 		changeCount = s.changeCount
 		standing := s.GetStanding()
 		state := savedState{
-			Members: make([]savedMember, len(s.members)), Unsettled: slices.Clone(s.unsettled),
+			Members: make([]savedMember, len(s.members)), Unsettled: slices.Clone(s.unsettled), AbsentHolders: slices.Clone(s.absentHolders),
 			Established: standing.Established, Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed,
 		}
 		for index, member := range s.members {

@@ -82,6 +82,8 @@ type Service struct {
 	disputed []placement.Position
 	// unsettled has the evicted members whose records may exist only on their disks. See ListUnsettledEvictions.
 	unsettled []placement.Position
+	// absentHolders has the members that a possible-loss alarm was about.
+	absentHolders []absentHolder
 	// signedEvictions has the latest incarnation of each member that this node voted to evict.
 	signedEvictions []wire.Evict
 	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.
@@ -124,6 +126,7 @@ func New(config Config) (*Service, error) {
 	} else if own.member.Certificate != config.Certificate {
 		return nil, fmt.Errorf("position %s belongs to public key %s, not to this node", s.position, own.member.Certificate.PublicKey)
 	}
+	s.absentHolders = saved.AbsentHolders
 	s.repairSelf()
 	s.standing.Store(&Standing{
 		View: s.buildView(), CatchingUp: true, Established: saved.Established, Unconfirmed: saved.Unconfirmed,

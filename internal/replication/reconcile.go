@@ -102,7 +102,7 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	} else if standing.CatchingUp && cell.Group.Contains(self) {
 		sync.tally.wipedCount++
 	}
-	evicted, hasEvictedJoiner := s.Membership.ListUnsettledEvictions(cell.Range, s.listAbsentHolders(cell.Range))
+	evicted, hasEvictedJoiner := s.Membership.ListUnsettledEvictions(cell.Range, s.Membership.ListAbsentHolders(cell.Range))
 	sync.tally.evictedCount = len(evicted)
 	sync.coverMembers(members)
 	hasQuorum := sync.tally.hasGroupQuorum()
@@ -126,7 +126,10 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	case isSplitPossible && sync.tally.evictedCount == 0:
 		return syncIncomplete // Silent members may still answer, so this needs no operator yet.
 	case sync.tally.isLossPossible() || isSplitPossible:
-		s.addAbsentHolders(cell.Range, append(evicted, sync.uncovered...))
+		if err := s.Membership.AddAbsentHolders(cell.Range, append(evicted, sync.uncovered...)); err != nil {
+			s.Logger.Warn("cannot save the absent holders of a cell", "first_key", cell.Range.First, "error", err)
+			return syncFailed
+		}
 		s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members near keys %s to %s were evicted or fell silent together; "+
 			"reads of missing keys there are unavailable until those members return or are revoked", sync.tally.countUncovered(), cell.Range.First, cell.Range.Last))
 		return syncIncomplete
@@ -154,39 +157,9 @@ func (c *cellSync) checkForSplit(view *membership.View, hasEvictedJoiner bool) b
 	return c.tally.countUncovered() >= minHolderCount && (hasEvictedJoiner || c.tally.countUncovered() > uncoveredCount)
 }
 
-// absentHolder is a member that may have the only copies of records in keys.
-type absentHolder struct {
-	position placement.Position
-	keys     record.RangeSet
-}
-
-// addAbsentHolders makes later reconciliations of keys count the members at positions, however many newcomers lie in between by then.
-func (s *Service) addAbsentHolders(keys record.Range, positions []placement.Position) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, position := range positions {
-		index := slices.IndexFunc(s.absentHolders, func(holder absentHolder) bool { return holder.position == position })
-		if index < 0 {
-			index, s.absentHolders = len(s.absentHolders), append(s.absentHolders, absentHolder{position: position})
-		}
-		s.absentHolders[index].keys = s.absentHolders[index].keys.Add(keys)
-	}
-}
-
-func (s *Service) listAbsentHolders(keys record.Range) (positions []placement.Position) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, holder := range s.absentHolders {
-		if len(holder.keys.Intersect(record.RangeSet{keys})) > 0 {
-			positions = append(positions, holder.position)
-		}
-	}
-	return positions
-}
-
 // listOutsideSources returns the members outside the group of cell that may hold its records.
 func (s *Service) listOutsideSources(view *membership.View, cell placement.Cell) (sources []*identity.Member) {
-	absent := s.listAbsentHolders(cell.Range)
+	absent := s.Membership.ListAbsentHolders(cell.Range)
 	s.mutex.Lock()
 	included := slices.Concat([]placement.Position(cell.Group), s.formerHolders, absent)
 	s.mutex.Unlock()

@@ -133,8 +133,9 @@ func (s *Service) repairRange(keys record.Range) bool {
 // forgetFormerHolders drops the sources of a finished join.
 func (s *Service) forgetFormerHolders(standing *membership.Standing) {
 	if standing.Self.State == identity.StateActive {
+		s.Membership.ForgetAbsentHolders()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.formerHolders, s.absentHolders = nil, nil
+		s.formerHolders = nil
 	}
 }

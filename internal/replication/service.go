@@ -68,8 +68,6 @@ type Service struct {
 	missedWrites []placement.Position
 	// formerHolders has the members of the groups from which this node copied keys that it has not completed yet.
 	formerHolders []placement.Position
-	// absentHolders has the members that a possible-loss alarm was about, until the node is active and complete.
-	absentHolders []absentHolder
 	alarms        map[alarmKind]string
 }
 

@@ -81,7 +81,7 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	reply := wire.SummarizeReply{CatchingUp: standing.CatchingUp}
 	_, isSameGroup := standing.MatchGroup(request.Range, request.Group)
 	reply.Agrees = isSameGroup
-	evicted, _ := s.Membership.ListUnsettledEvictions(request.Range, s.listAbsentHolders(request.Range))
+	evicted, _ := s.Membership.ListUnsettledEvictions(request.Range, s.Membership.ListAbsentHolders(request.Range))
 	reply.EvictedCount = len(evicted)
 	if !s.hasWanted(request.Range) {
 		// Without a lease, the node may not know yet that its disk was rolled back.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,14 +11,23 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// displaceAbsentHolders leaves a saved record on three stopped members, and starts two groups of newcomers between them and its key.
-func (s *simulation) displaceAbsentHolders() {
+type displacement struct {
+	seed uint64
+	// wipedCount of the five holders lose their disks. The others are stopped for at least timeoutCount departure timeouts.
+	wipedCount   int
+	timeoutCount float64
+	// shouldRestart restarts every running node before the stopped holders return.
+	shouldRestart bool
+}
+
+// displaceAbsentHolders leaves a saved record on stopped members only, and starts two groups of newcomers between them and its key.
+func (s *simulation) displaceAbsentHolders(plan displacement) {
 	s.startRound()
 	s.createNetwork()
 	s.checkConvergence()
 	tracked := s.createRecord()
 	group := s.listNearest(tracked.Key, s.impair(s.members...))[:groupSize]
-	skipped, wiped, holders := group[:2], group[2:4], group[4:]
+	skipped, wiped, holders := group[:2], group[2:2+plan.wipedCount], group[2+plan.wipedCount:]
 	s.startCall(func(entry *member) { s.writeRecord(entry, tracked) })
 	s.filterPackets(50*time.Millisecond+8*s.network.Conditions.Delay, func(packet *simnet.Packet) {
 		packet.IsDropped = packet.IsDropped || getMethod(packet) == wire.MethodWrite && slices.Contains(skipped, s.membersByKey[packet.To])
@@ -33,15 +43,26 @@ func (s *simulation) displaceAbsentHolders() {
 		s.startNode(s.admitMember(placement.Position(tracked.Key)))
 	}
 	timeout := s.networkFile.DepartureTimeout()
-	s.readRepeatedly([]*trackedRecord{tracked}, 3*timeout/2, timeout/4)
+	s.readRepeatedly([]*trackedRecord{tracked}, time.Duration(plan.timeoutCount*float64(timeout)), timeout/4)
+	if plan.shouldRestart {
+		running := s.selectMembers((*member).isServing)
+		for _, m := range running {
+			s.stopNode(m, false)
+		}
+		s.restartAfter(0, running...)
+		s.readRepeatedly([]*trackedRecord{tracked}, 3*timeout, timeout/4)
+	}
 	s.restartAfter(0, holders...)
 	s.checkConvergence()
 }
 
 func TestNewcomersDoNotHideAbsentHolders(t *testing.T) {
-	for _, seed := range []uint64{3, 4} {
-		if result := runScript(seed, Options{}, (*simulation).displaceAbsentHolders); result.Violation != nil {
-			t.Errorf("seed %d: %v", seed, result.Violation)
-		}
+	for _, testCase := range []displacement{{3, 2, 1.5, false}, {4, 2, 1.5, false}, {3, 2, 1.5, true}, {3, 0, 3, true}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			t.Parallel()
+			if result := runScript(testCase.seed, Options{}, func(s *simulation) { s.displaceAbsentHolders(testCase) }); result.Violation != nil {
+				t.Error(result.Violation)
+			}
+		})
 	}
 }
