@@ -149,7 +149,8 @@ The draft required 2/3 of the panel's confirmed members. After a replacement of 
 | 32 | **P7.** The same with 12 newcomers that became active | A take-over was allowed under the possible-loss alarm, and moved the holders out of the 14 | Each node remembers the members that its alarm was about. See below. | `TestNewcomersDoNotHideAbsentHolders`: 5 of 8 seeds failed before, and those 5 pass |
 
 The first fix of bug 32 forbade the take-over of such a cell. It has the simpler argument and passed 200,000 seeds, but failed the soak, which revokes nobody: members that returned
-near 3 unsettled evictions stayed joining for good. The simulator hid this, because it revokes on the alarm. The second fix keeps its list in memory only; `docs/promises.md` states what that leaves open.
+near 3 unsettled evictions stayed joining for good. The simulator hid this, because it revokes on the alarm. The second fix kept its list in memory only. The independent check then scripted a restart of all running nodes after 14 joins, and got "not found" for a saved record.
+Since c0512f4 the list is in the member table file, and is durable before the take-over. That script fails 36 of 60 seeds when the saved list is ignored, and none with it.
 
 The tests of bugs 18, 19, 20, 22, 28 and 32 were also run with their fix removed, and failed.
 
