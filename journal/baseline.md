@@ -1,7 +1,8 @@
 # The baseline
 
 The baseline is the first commit at which `fenwick bench reclaim` completes validly: **beaaf46**, tagged `baseline`. It is also the first on which the benchmark runs.
-It is valid only at a reduced size, `--records 100000 --baseline 3s`, in 2 of 3 runs. At full size it completes and passes every check but the read p99 bound of 10 ms.
+With the load generator of series 1 to 3 it was valid only at a reduced size, `--records 100000 --baseline 3s`, in 2 of 3 runs; at full size it failed the read p99 bound of 10 ms and no other check.
+With the [current generator](load-generator.md) it is valid at full size too.
 
 ```sh
 git worktree add ../baseline baseline && (cd ../baseline && go build ./cmd/fenwick)
@@ -27,3 +28,52 @@ So the baseline varies from 8.3 to 14 s, and its ratio is approximate.
 
 The last three commits did not alternate with each other. The VM's processors waited for the host's for 49 to 85 s per run in series 3, about 5 s per run of e762fc8, and 104 s in the baseline's slowest run.
 968f7a7 holds a take-over back until the previous piece is pruned, and d29c460 raises the budget's floor from 2 to 24 MiB/s. Either may have cost time or latency; alternating e762fc8 with d29c460 would show it.
+
+## With the current load generator
+
+Two changes to the generator each lower p99 by 20 to 25%, so these latencies cannot be compared with those above. No run was repeated or left out.
+The host wait is the time that the VM's processors waited for the host's. Where one round ran several commands, it is their sum.
+
+| Series | Commit and command | Time to reclaim, s | Read p99, ms | Upload p99, ms | Node CPU, s | Host wait, s | Valid |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | beaaf46 | 10.52, 10.66, 11.02 | 9.3, 8.8, 9.8 | 24, 28, 39 | 143, 144, 154 | 20, 8, 44 | 3 of 3 |
+| 4 | a0466bd | 4.42, 4.31, 4.29 | 7.0, 6.9, 6.9 | 91, 107, 88 | 91, 85, 85 | 54, 169, 28 | 3 of 3 |
+| 4 | a0466bd, `--paused 0` | 4.79, 5.30, 4.71 | 7.0, 7.7, 7.9 | 57, 79, 92 | 96, 100, 93 | The same rounds | 3 of 3 |
+| 4 | a0466bd, `starvation` | 4.41, 5.57, 4.44 | 6.5, 8.2, 7.1 | 51, 90, 91 | 88, 103, 87 | The same rounds | 3 of 3 |
+| 4 | a0466bd, unthrottled | 3.13, 3.94, 3.65 | 75, 53, 49 | 212, 252, 246 | 76, 83, 79 | The same rounds | 0 of 3 |
+| 6 | 91c386b | 8.36, 6.57, 7.94 | 15.7, 6.1, 5.8 | 48, 17, 19 | 134, 107, 113 | 176, 29, 3 | 2 of 3 |
+| 6 | a1d55b5 | 4.59, 4.15, 4.16 | 7.2, 6.6, 6.6 | 43, 52, 162 | 90, 84, 83 | 49, 2, 4 | 3 of 3 |
+
+Series 6 separates the nodes' gain from the generator's. Under one generator, the nodes with the run-queue limit and batch hashing are 1.9 times as fast as those of 91c386b (1.6 times as fast as its best run).
+The gain is in time, not in latency: on a quiet host 91c386b has the lower read p99, and a much lower upload p99. So the margin under 10 ms comes from the generator.
+
+Series 5 alternated beaaf46 with e75ff54. The host waits were 33, 9 and 8 s in the baseline's rounds of 80 s, and 25, 73 and 39 s in the others, of 355 s. Only the runs marked void were void.
+
+| Command | Figure | beaaf46 | e75ff54 |
+| --- | --- | --- | --- |
+| `prune` | Deletions per CPU-second | 23,948, 23,706, 23,995 | 29,147, 27,013, 27,760 |
+| | Deletions per second | 559,221, 535,372, 549,343 | 416,681, 408,473, 396,932 |
+| `prune --cold` | Per CPU-second; per second | | 20,739, 21,674, 21,365; 134,947, 141,435, 133,889 |
+| `prune --size 1KiB` | The same | | 64,474, 63,445, 60,850; 1,018,455, 1,011,056, 993,462 |
+| `prune --size 1MiB`, all **void** | The same | | 143, 138, 140; 1,867, 1,858, 1,904 |
+| | Bytes allocated beyond the records, on the node reported | | 1,155,072, 1,163,264, 1,159,168, for 805, 785 and 814 records |
+| `upload --size 4KiB --interface http --duration 3s` | Per second | 28,254, 31,879, 29,083 | 34,772, 33,501, 32,843 |
+| | Read p99 in ms: kill; pause | | 8.0, 7.9, 7.5; 8.0, 13.9, 8.5 |
+| `read`, likewise | Per second | 168,345, 173,195, 162,170 | 201,432, 199,477, 189,612 |
+| | Read p99 in ms: kill; pause | | 8.9, 10.1, 8.8; 12.6, 9.3, 11.1 |
+| | Read p99 in ms: hot record; behind large reads | | 16.1, 9.4, 9.8; 7.5, 7.5, 7.5 |
+
+Records per second at e75ff54 with `--duration 2s --no-scenarios`, in the same rounds:
+
+| Case | `http` | `client` | `cli` |
+| --- | --- | --- | --- |
+| Upload 1 KiB | 44581, 46060, 40775 | 38755, 39200, 34877 | 23690, 23652, 22771 |
+| Upload 4 KiB | 35591, 32758, 33887 | 33312, 33487, 31042 | 21487, 20855, 21341 |
+| Upload 256 KiB | 1058, 1074, 1053 | 1063, 1079, 1092 | 971, 992, 957 |
+| Upload 4 MiB | 69.9, 68.0, 72.5 | 68.2, 64.5, 70.3 | 62.4, 60.9, 64.6 |
+| Read 1 KiB | 213231, 198024, 210409 | 118880, 107281, 113746 | 1405, 1161, 1381 |
+| Read 4 KiB | 189404, 179938, 190611 | 108816, 107380, 114000 | 1390, 1346, 1423 |
+| Read 256 KiB | 31255, 30574, 29557 | 17929, 16626, 18521 | 1222, 1176, 1234 |
+| Read 4 MiB | 1472, 1303, 1486 | 1172, 1056, 1168 | 330, 285, 360 |
+
+Open: why `prune` is slower in wall time than at the baseline, and what fills the 1.16 MB that fails the space check with 1 MiB records.
