@@ -1,11 +1,119 @@
 # Final check
 
 The problem: repeat the promise check on the final code, review every fault test that was changed, and use the product from its docs alone.
-This check was made apart from the writing of the code and of those tests.
+It was made twice, each time apart from the writing of the code and of those tests. The second check comes first.
 
-The violations and the weakened simulator checks below were addressed afterwards: see "From 48 failures to none" in `simulator.md`.
+## Second check
 
-## Promises
+It began on e75ff54 and found one violation, which c0512f4 fixes. The soaks, the scenarios, the campaign and the mutations were then run on c0512f4.
+
+### Verdicts on c0512f4
+
+| Promise | Result |
+| --- | --- |
+| P1: acknowledged only after 5 of 7 have the record durably | No violation in any run |
+| P2: readable while at most 2 of the group are down | No violation in any run |
+| P3: exact bytes or an explicit error | No violation in any run. **Violated on e75ff54** by a scripted run. 14 "not found" answers in the simulator fall under its exemption for a lying member. |
+| P4: no deletion without 6 of 7 fresh proofs | No violation in any run |
+| P5: every deletion is logged first, and an outsider can check it | No violation in any run |
+| P6: surplus is reclaimed within 30 minutes | No violation in any run. In the simulator, an operator had to revoke members 23 times and to give a bootstrap peer 3 times. |
+| P7: a returning node catches up before it votes | No violation in any run. **Violated on e75ff54** by the same script. |
+
+Still open: the two cases of 404 in `docs/promises.md`, which this check did not try to produce, and a possible-loss alarm that lasts until the authority revokes the destroyed members.
+
+### Runs
+
+Each soak and each scenario had an idle 8-core virtual machine with AVX-512 and Linux 7.3, so batch hashing and cached reads were available. Each ran once per commit.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| c0512f4 | Soak, seed 1 | Passed: 45,441 acknowledged writes, 316,216 reads and 482,275 deletions on 159 nodes; converged in 2.8 s |
+| c0512f4 | Soak, seed 52807 | Passed: 45,081 acknowledged writes, 313,466 reads and 428,699 deletions on 176 nodes; converged in 10.5 s |
+| c0512f4 | All 24 scenarios | Passed: 83,955 acknowledged writes, 193,332 reads and 165,983 deletions. P4 is untested in the two that delete nothing. `partitions` and `leave-to-newcomers` took 21 s of the allowed 30 s to converge, the others at most 1.7 s. |
+| c0512f4 | 100,000 simulator seeds from 42,000,001 | No failure in 3.1 million acknowledged writes, 5.3 million successful reads and 5.2 million deletions |
+| c0512f4 | `go test ./test/mutation -mutate` | All 9 mutations were caught, each by its expected check |
+| e75ff54 | Soak, seed 1, which e477156 had failed | Passed: 45,498 acknowledged writes, 316,219 reads and 478,407 deletions on 159 nodes; converged in 2.9 s |
+| e75ff54 | Soak, seed 70419 | Passed: 45,048 acknowledged writes, 314,866 reads and 565,229 deletions on 186 nodes; converged in 3.8 s |
+| e75ff54 | All 24 scenarios | Passed: 84,258 acknowledged writes, 192,146 reads and 167,022 deletions |
+| e75ff54 | 100,000 simulator seeds from 41,000,001 | No failure; 22 exempt "not found" answers, 23 revocations and 1 bootstrap peer |
+
+A campaign from 7,000,001 was stopped after a minute or two without a failure, because that range had just been used.
+In the four soaks, 4, 0, 10 and 3 writes failed although the checker counted at most 2 of their group as down, which breaks no promise. In the three printed examples, 2 members did not respond and a third had no lease or was catching up.
+
+### The violation
+
+The docs listed it as a case that no test had produced, and none of the random runs above did. A script does: the holders of a saved record stop,
+newcomers join between them and its key, every running node restarts, and a client reads. The list of absent holders was in memory only,
+so the new group voted the record absent and the client got "not found". No record was lost.
+
+| Commit | Holders | Joins | Restart | Failed seeds |
+| --- | --- | --- | --- | --- |
+| e75ff54 | 5 stopped | 14 | Yes | **2 of 20** |
+| The same | 3 stopped, 2 wiped | 14 | Yes | **12 of 20** |
+| The same | Either | 14 | No | 0 of 40 |
+| The same | Either | 4 | Yes | 0 of 40 |
+| The same | 5 stopped | 8 | Yes | 0 of 20 |
+| e75ff54, with a second script | 3 stopped, 2 wiped | 14 | Yes | **5 of 6** |
+| c0512f4, with that script | The same | 14 | Yes | 0 of 25 |
+| c0512f4 | The same | 3 waves of 7, each nearer to the key | Yes | 0 of 25 |
+| c0512f4 | The same | 2 waves of 14, or 4 of 7 | No | 0 of 50 |
+
+The waves tested a guess that the list is lost once the nodes that have it are displaced too. They did not confirm it.
+`TestNewcomersDoNotHideAbsentHolders` now has the restart. Clean random runs say little about a case that needs many joins at one key.
+
+### Tests changed since 91c386b
+
+None is weaker.
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| Simulator: exited members must have no record and no unreclaimed bytes | Stricter | It removes an exemption of the first check. |
+| Simulator: a liar is a member that has forged a receipt, an absent vote, a summary or a key list | Stricter | Before, every test double was one, from its installation. |
+| Simulator: a bootstrap peer only for a node that no voting member knows | Stricter | The old condition is one half of the new one. |
+| Simulator: forced faults and scripts | Added | Without the flag, a seed draws its faults as before. |
+| Checker: `follow`, staggered polls | Added | `run` polls as before. `follow` checks less than `run`: it lists no disk after a kill and scans no file. `docs/promises.md` now says so. |
+| Mutation "proofs answered from the index" | Same | It follows the prover's new code, and `possession` still catches it. |
+| Membership tests keep a disk across restarts | Same | The one test that needs an empty disk replaces it. |
+| `TestComputeHeadroom` | Same | Exact values for an interval of 12 s in place of 4 s |
+| `TestFailedAuditsDeleteNothing` | Accepted | With the quorum per key at 5, it fails on the missing record. |
+| The store's model | Accepted | Only `checkSpace` is skipped, in the two documented cases. Without the fsync, all 40 seeds fail. 500 new seeds pass. |
+| Connection reuse | Accepted | It fails with an idle pool of 63 for 64 callers. |
+
+### Code that the simulator does not run
+
+The review found no wrong answer and no data loss.
+
+| Code | Why it is safe | Evidence |
+| --- | --- | --- |
+| Inline reads | They return only a record whose key, size and checksum match, after the sender and catch-up checks of the ordinary handler. They never vote absent. | A test fails without the checksum. |
+| Inline heartbeats | They call the ordinary handler. | Reading |
+| `rawio` | A short or failed cached read falls back to `Get`. Partial writes resume. `Fdatasync` returns every error. | Reading, and its tests |
+| `batchhash` | Its results are compared with the standard library's. The checker computes its own HMAC for every logged deletion. | 365,000 fuzz cases with AVX-512 |
+| Pooled fetch buffers | A buffer is released after `Put` returns, and `Put` has no timeout. | Reading |
+| `Store.ReadChunks` | It verifies each record, and falls back to `Get` for one that has moved. | **No store test failed without that fallback.** `TestReadChunksFollowsRecordsThatMoveBetweenChunks` now does. |
+
+A stress test of `GetCached` and `ReadChunks` during reclamation on a real filesystem passed, also under the race detector. It was not kept, because it caught two mutations in only 1 of 10 runs.
+
+### Use from the docs
+
+From a fresh clone: the demo passed in 11.8 s on 2 cores, and `go install`, `devnet up`, `status`, `put`, `get` and `down` worked as the README says. `go test ./...` passed on a1d55b5, on 4 cores.
+
+| Input to `restore` | Result |
+| --- | --- |
+| 306 files, with an empty one, 4 MiB, and a newline, a backslash and a trailing space in names | Identical tree in 66 ms; a rerun writes nothing |
+| CRLF with a byte order mark, UTF-16, upper case on stdin | Identical tree |
+| `--tag`, a bag, a bare key, a repeated entry | Restored |
+| `..`, or a symbolic link out of the output directory | Refused; nothing was written outside |
+| An absolute path | Written below the output directory, as documented |
+| An existing file, directory, pipe or dangling link | Reported and kept |
+| A missing record; an MD5, binary or empty manifest; a bad line | The message names the cause, and the exit status is 1. Entries before a bad line are restored. |
+| A name that starts with a space | **Written without the space**, so `sha256sum -c` failed. Fixed in 73f4ba4. |
+
+## First check
+
+It ended at 91c386b. Its violations and the weakened simulator checks were addressed afterwards: see "From 48 failures to none" in `simulator.md`.
+
+### Promises
 
 | Promise | Result |
 | --- | --- |
@@ -20,7 +128,7 @@ The violations and the weakened simulator checks below were addressed afterwards
 The docs promise more: each receipt and proof survives a kill, every saved record ends on all 7 members, the allocation bound, no node exits by itself,
 and an empty data directory is refused. The scenarios check each of these. The promises about input, access and the CLI are under "Use from the docs".
 
-## Runs
+### Runs
 
 | Commit | Command | Result |
 | --- | --- | --- |
@@ -47,7 +155,7 @@ with 0 to 2 random faults in place of 1 to 4, and run on new seeds from 600,001:
 The logs of the 4 seeds that failed the first fix suggest three causes, none confirmed. In 2, two of the cut-off holders were lost and revoked, which leaves 3 uncovered. In 1, the cut-off side still voted after its eviction.
 In 1, a node voted absent 1 ms after an evicted holder had begun to return. The `convergence` failures were not diagnosed here.
 
-## Changed tests
+### Changed tests
 
 | Change | Verdict | Evidence and action |
 | --- | --- | --- |
@@ -66,9 +174,9 @@ In 1, a node voted absent 1 ms after an evicted holder had begun to return. The 
 | Simulator: smaller networks, lighter churn, fewer second rounds | Accepted | No fault was dropped, and more were added. Each seed covers less. |
 
 The first versions of the five-prover test and of the store's model were never committed, so they were rebuilt from their descriptions.
-The two replacements and the new test have had no second review.
+The second check reviewed the two replacements and the new test.
 
-## Use from the docs
+### Use from the docs
 
 From a fresh clone of e762fc8, on a devnet of 12 nodes and a busy machine. "Test" means that the line rests on that test and was not repeated by hand.
 
