@@ -45,3 +45,17 @@ Rounds 1 and 2 are commit ecb288b, and rounds 3 and 4 are 114cec8. Read-ahead wa
 - The caches are emptied once, and a node's data then fits in memory, so repeated proofs and the newcomers' proofs are warm. [take-over.md](take-over.md) keeps the cache cold.
 - The foreground load uses more than the intended half of the disk: the kernel counted 96 writes and 13 reads per second on each old node before the wave, about 3 operations per durable write where the benchmark assumes 2.
 - No variant has three runs at one size and commit.
+
+## After the run-queue limit and confirmed take-overs
+
+The same setup on other machines, one run after the other. All were valid.
+
+| Commit | Data directory | Time to reclaim, s | Worst 10 s read p99, ms | Link fraction |
+| --- | --- | --- | --- | --- |
+| c0512f4 | As above | 27.9, 27.1, 26.7 | 182, 193, 185 | 0.61, 0.60, 0.62 |
+| e75ff54 | On a volume where a write with fsync counts as 8 to 10 operations, not 2 to 3 | 34.0, 30.0, 36.8 | 284, 235, 256 | 0.50, 0.59, 0.55 |
+
+The second row came first, and I took it for a regression before I saw that the volume differed. In its first run one newcomer started 2 s early and one of 8,423 uploads failed; its third had 10% more records.
+
+The first row is still about 2.5 s slower than round 4. The series did not alternate, so the cause is not established. The candidate is the save of the member table that each take-over now requires of the old group:
+the foreground load already uses about 110 of the 150 disk operations per second. The next step is to append those records to a log, in place of rewriting the table.
