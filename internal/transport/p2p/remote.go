@@ -71,7 +71,8 @@ type remote struct {
 	calls      map[uint32]*call
 	lastCallID uint32
 	deadlines  callHeap
-	// timer fires at timerDeadline, which is 0 if it is stopped. It is reset only for an earlier deadline, so most calls never touch it.
+	// timer fires at timerDeadline, which is 0 if it is stopped. It is reset only for an earlier deadline, so overlapping calls
+	// rarely touch it. It stops with the last call, because a needless expiry wakes three threads of an idle process.
 	timer         *time.Timer
 	timerDeadline instant
 
@@ -111,7 +112,10 @@ func (r *remote) armTimerLocked(deadline, now instant) {
 func (r *remote) removeCallLocked(call *call) {
 	delete(r.calls, call.callID)
 	r.outbound[call.lane.getClass()].remove(call.size)
-	heap.Remove(&r.deadlines, call.heapIndex)
+	if heap.Remove(&r.deadlines, call.heapIndex); len(r.deadlines) == 0 {
+		r.timer.Stop()
+		r.timerDeadline = 0
+	}
 	c := call.connection
 	if c == nil {
 		return

@@ -306,7 +306,4 @@ func (t *Transport) removeIfUnused(r *remote) {
 	}
 	r.isRemoved = true
 	delete(t.remotes, r.key)
-	if r.timer != nil {
-		r.timer.Stop()
-	}
 }

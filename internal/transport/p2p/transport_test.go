@@ -288,3 +288,13 @@ func TestCallsSurviveConnectionChurn(t *testing.T) {
 		})
 	}
 }
+
+func TestTimeoutTimerStopsWithTheLastCall(t *testing.T) {
+	client, server := startNode(t, 0, Config{}), startNode(t, 1, Config{})
+	expectError(t, callPeer(client, getPeer(server), time.Hour), nil)
+	r := client.lockRemote(server.publicKey)
+	defer r.mutex.Unlock()
+	if r.timer.Stop() {
+		t.Error("the timer is running although no call is in flight")
+	}
+}
