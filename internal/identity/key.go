@@ -56,6 +56,22 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 	return record.DecodeHex("public key", k[:], text)
 }
 
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (k PublicKey) MarshalBinary() ([]byte, error) { return k[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (k *PublicKey) UnmarshalBinary(data []byte) error {
+	return record.DecodeBinary("public key", k[:], data)
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (s Signature) MarshalBinary() ([]byte, error) { return s[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (s *Signature) UnmarshalBinary(data []byte) error {
+	return record.DecodeBinary("signature", s[:], data)
+}
+
 // MarshalText implements encoding.TextMarshaler.
 func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 

@@ -39,6 +39,14 @@ func (p Position) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (p *Position) UnmarshalText(text []byte) error { return record.DecodeHex("position", p[:], text) }
 
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (p Position) MarshalBinary() ([]byte, error) { return p[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (p *Position) UnmarshalBinary(data []byte) error {
+	return record.DecodeBinary("position", p[:], data)
+}
+
 // Compare returns -1, 0 or 1 as p is less than, equal to or greater than other.
 func (p Position) Compare(other Position) int { return bytes.Compare(p[:], other[:]) }
 

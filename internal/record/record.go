@@ -60,6 +60,17 @@ func DecodeHex(name string, destination, text []byte) error {
 	return nil
 }
 
+// DecodeBinary fills destination from exactly len(destination) bytes. name labels the value in errors.
+//
+// Byte arrays in messages implement the binary marshaling interfaces, because the CBOR library otherwise copies each byte by reflection.
+func DecodeBinary(name string, destination, data []byte) error {
+	if len(data) != len(destination) {
+		return fmt.Errorf("%s has %d bytes, expected %d", name, len(data), len(destination))
+	}
+	copy(destination, data)
+	return nil
+}
+
 // String returns the key in lower-case hexadecimal.
 func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
@@ -68,6 +79,12 @@ func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]),
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *Key) UnmarshalText(text []byte) error { return DecodeHex("key", k[:], text) }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (k Key) MarshalBinary() ([]byte, error) { return k[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (k *Key) UnmarshalBinary(data []byte) error { return DecodeBinary("key", k[:], data) }
 
 // Compare returns -1, 0 or 1 as k is less than, equal to or greater than other.
 func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }

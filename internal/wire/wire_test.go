@@ -86,3 +86,20 @@ func TestRecordBatch(t *testing.T) {
 		t.Error("a truncated batch was accepted")
 	}
 }
+
+func TestByteArraysAreByteStringsOfExactLength(t *testing.T) {
+	type untypedReceipt struct {
+		_                 struct{} `cbor:",toarray"`
+		Signer, Signature []byte
+	}
+	receipt := Receipt{Signer: [32]byte{1, 31: 2}, Signature: [64]byte{3, 63: 4}}
+	untyped := untypedReceipt{Signer: receipt.Signer[:], Signature: receipt.Signature[:]}
+	message := Encode(StatusOK, &untyped)
+	if decoded, err := Decode[Receipt](message); err != nil || *decoded != receipt || !bytes.Equal(Encode(StatusOK, decoded).Header, message.Header) {
+		t.Errorf("receipt decoded as %v with error %v, expected %v and the same encoding", decoded, err, receipt)
+	}
+	untyped.Signer = untyped.Signer[1:]
+	if _, err := Decode[Receipt](Encode(StatusOK, &untyped)); err == nil {
+		t.Error("a position of 31 bytes was accepted")
+	}
+}
