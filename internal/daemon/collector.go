@@ -12,7 +12,7 @@ import (
 // equal to the live heap, which is too little for a busy node with a small heap and too much for one with a large index.
 // So it follows the allocation rate instead. journal/daemon-memory.md has the measurements.
 const (
-	collectionInterval = 12 * time.Second
+	collectionInterval = 30 * time.Second
 	minHeadroomBytes   = 2 << 20
 	maxHeadroomBytes   = 64 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.

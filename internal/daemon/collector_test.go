@@ -15,8 +15,8 @@ func TestComputeHeadroom(t *testing.T) {
 	}{
 		{"idle with a small heap", 2 * mebibyte, 1000, 2 * mebibyte, 50},
 		{"busy with a small heap", 8 * mebibyte, 1000 * mebibyte, 64 * mebibyte, 800},
-		{"moderate load", 8 * mebibyte, 2 * mebibyte, 24 * mebibyte, 300},
-		{"light load with many connections", 16 * mebibyte, 1 * mebibyte, 12 * mebibyte, 75},
+		{"moderate load", 8 * mebibyte, 2 * mebibyte, 60 * mebibyte, 750},
+		{"light load with many connections", 20 * mebibyte, 0.5 * mebibyte, 15 * mebibyte, 75},
 		{"idle with a large index", 256 * mebibyte, 0, 32 * mebibyte, 12},
 		{"busy with a large index", 256 * mebibyte, 1000 * mebibyte, 64 * mebibyte, 25},
 	} {
