@@ -166,15 +166,15 @@ func (s *Service) checkEviction(evicted, known *identity.Member) error {
 	}
 	signers, voteCount := standing.findPanel(evicted.Position(), panelSlack), 0
 	message := evicted.BuildEvictionMessage(s.network.Authority)
+	size := len(standing.findPanel(evicted.Position(), 1))
 	for _, vote := range evicted.Evictions {
 		index := slices.IndexFunc(signers, func(signer *identity.Member) bool { return signer.Position() == vote.Signer })
 		if index >= 0 && signers[index].Certificate.PublicKey.Verify(message, vote.Signature) {
 			signers, voteCount = slices.Delete(signers, index, index+1), voteCount+1
 		}
-	}
-	size := len(standing.findPanel(evicted.Position(), 1))
-	if isEvictionQuorum(voteCount, size) {
-		return nil
+		if isEvictionQuorum(voteCount, size) {
+			return nil
+		}
 	}
 	// The panel may have changed since the votes. Members that accepted the eviction vote again when this node asks them.
 	s.mutex.Lock()
