@@ -20,8 +20,8 @@ const (
 	gossipInterval = 20 * time.Millisecond
 	// A record from outside the neighborhood is relayed after a random delay of up to relayDelayPerMember for each member, and at most
 	// maxRelayDelay. Records then share messages, and nodes that share a machine do not all verify one at the same moment.
-	relayDelayPerMember = 400 * time.Microsecond
-	maxRelayDelay       = 500 * time.Millisecond
+	relayDelayPerMember = 2 * time.Millisecond
+	maxRelayDelay       = 2 * time.Second
 	// gossipPageSize keeps typical records far below the header limit, and the largest possible ones below it too.
 	gossipPageSize = 192
 	dialInterval   = 8 * time.Millisecond
