@@ -33,7 +33,8 @@ const (
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
 	// maxForwardCount bounds the forwarded attempts of one write.
-	maxForwardCount = 2
+	maxForwardCount      = 2
+	minForwardHedgeDelay = 50 * time.Millisecond
 )
 
 // WritePath selects how an entry node reaches a close group.
@@ -221,19 +222,38 @@ func (s *Service) forwardWrite(item record.Record) []wire.Receipt {
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
 		request := wire.Encode(wire.MethodWrite, &header)
 		request.Body = item.Data
-		// Under overload, giving up on a forwarder that is merely slow would double the load.
-		timeout := min(max(retryTimeout, 4*s.Client.GetWriteLatency()), requestTimeout/3)
-		reply := s.Client.Call(members[0], transport.ClassWrite, request, timeout)
+		reply := s.callForwarders(members, request)
 		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
 			return s.verifyReceipts(&header, members, forwarded.Receipts)
 		}
 		if tableSync := s.Membership.SyncTableOnMismatch(reply); tableSync != nil {
 			tableSync.Wait(maxRetryDelay)
-		} else if !s.Client.GetHealth(members[0]).IsStalled {
+		} else if !s.Client.GetHealth(reply.Peer).IsStalled {
 			return nil
 		}
 	}
 	return nil
+}
+
+// callForwarders sends request to the first of members, and returns the first reply. A small record also goes to the second member
+// if that reply is late, because noticing a paused forwarder takes 200 ms or more.
+func (s *Service) callForwarders(members []*identity.Member, request transport.Message) rpc.Reply {
+	// Under overload, a second request for a forwarder that is merely slow would double the load. So both waits follow the usual latency.
+	lateDelay := 4 * s.Client.GetWriteLatency()
+	timeout, hedgeDelay := min(max(retryTimeout, lateDelay), requestTimeout/3), max(minForwardHedgeDelay, lateDelay)
+	fanout := s.Client.NewFanout(transport.ClassWrite, timeout)
+	fanout.Send(members[0], request)
+	if len(members) > 1 && len(request.Body) <= smallRecordSize && hedgeDelay < timeout {
+		if reply, ok := fanout.ReceiveUnlessStalled(hedgeDelay); ok {
+			return reply
+		}
+		fanout.Send(members[1], request)
+		timeout -= hedgeDelay
+	}
+	if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+		return reply
+	}
+	return rpc.Reply{Peer: members[0], Message: wire.StatusNoReply.NewReply()}
 }
 
 // chooseForwarders returns the group of key and its members, best first, or no member if the node writes directly.
