@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -17,6 +18,8 @@ type GatedStore struct {
 	*store.Store
 	// gate is held for reading during each Put, and for writing once the store is closed. No task waits for it.
 	gate sync.RWMutex
+	// putCount counts the calls of Put, each after its records have become visible.
+	putCount atomic.Uint64
 }
 
 // Put is store.Store.Put, but fails once the store is closed.
@@ -25,6 +28,7 @@ func (s *GatedStore) Put(priority quota.Priority, records []record.Record) error
 		return errStoreClosed
 	}
 	defer s.gate.RUnlock()
+	defer s.putCount.Add(1)
 	return s.Store.Put(priority, records)
 }
 

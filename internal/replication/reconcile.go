@@ -116,7 +116,11 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 		}
 		hasQuorum = sync.tally.hasNearbyQuorum()
 	}
-	s.updateWanted(cell.Range, sync.fetcher.unfetched, hasQuorum && sync.tally.coveredCount == sync.tally.askedCount && !sync.fetcher.isFull)
+	isExhaustive := hasQuorum && sync.tally.coveredCount == sync.tally.askedCount && !sync.fetcher.isFull
+	s.updateWanted(cell.Range, sync.fetcher.unfetched, isExhaustive)
+	if !isExhaustive || len(sync.fetcher.unfetched) > 0 {
+		s.partialSyncCount.Add(1)
+	}
 	switch {
 	case !hasQuorum || sync.fetcher.isDiskFailed:
 		return syncFailed

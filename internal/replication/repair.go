@@ -44,6 +44,7 @@ func (s *Service) runRepair() {
 		nextComparisonAt, earliestHintedAt  sched.Instant
 		retryDelay, comparisonRetryInterval = firstSyncRetryDelay, minComparisonInterval
 	)
+	comparer := rangeComparer{service: s}
 	period := comparisonTimeoutCount * s.Network.DepartureTimeout()
 	nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, period))
 	for previous := s.Membership.GetStanding(); ; {
@@ -71,7 +72,7 @@ func (s *Service) runRepair() {
 		}
 		if now = s.Runtime.Now(); now >= nextComparisonAt {
 			interval := period
-			if standing = s.Membership.GetStanding(); s.syncKeys(standing, standing.Complete) {
+			if isPeriodic := now.Sub(comparedAt) > period/2; comparer.compareRange(isPeriodic) {
 				comparisonRetryInterval = minComparisonInterval
 			} else {
 				interval, comparisonRetryInterval = comparisonRetryInterval, min(2*comparisonRetryInterval, s.Network.DepartureTimeout())

@@ -8,6 +8,7 @@ package replication
 
 import (
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -55,11 +56,14 @@ type Service struct {
 	Config
 	cache      *recordCache
 	hedgeDelay latencyEstimate
+	storeEpoch uint64
 	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
 	repairSignal, missedWriteSignal sched.Signal
 
 	fetchedBytes, reconciliationBytes atomic.Int64
-	isRepairHinted                    atomic.Bool
+	// partialSyncCount counts the reconciliations of a cell that left a member uncovered or a key unfetched.
+	partialSyncCount atomic.Int64
+	isRepairHinted   atomic.Bool
 
 	mutex sync.Mutex // protects the fields below
 	// wanted has the keys that a peer listed but no peer could supply.
@@ -76,6 +80,7 @@ func New(config Config) *Service {
 	return &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
 		wanted: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
+		storeEpoch: uint64(sched.DrawInt(config.Runtime, math.MaxInt)),
 	}
 }
 

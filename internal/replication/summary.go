@@ -3,6 +3,7 @@ package replication
 import (
 	"crypto/sha256"
 	"iter"
+	"sync"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
@@ -21,10 +22,14 @@ const (
 	scanPageSize = 512
 )
 
+var scanPagePool = sync.Pool{New: func() any { return new([scanPageSize]record.Entry) }}
+
 // scanEntries yields the stored entries in keys.
 func (s *Service) scanEntries(keys record.Range) iter.Seq[record.Entry] {
 	return func(yield func(record.Entry) bool) {
-		page := make([]record.Entry, 0, scanPageSize)
+		buffer := scanPagePool.Get().(*[scanPageSize]record.Entry)
+		defer scanPagePool.Put(buffer)
+		page := buffer[:0]
 		for ok := true; ok; keys, ok = keys.After(page[len(page)-1].Key) {
 			page = s.Store.AppendEntries(page[:0], keys, scanPageSize)
 			for _, entry := range page {

@@ -160,6 +160,14 @@ type SummarizeReply struct {
 	Parts        []Summary
 }
 
+// StoreVersion changes whenever a node may have stored a record.
+type StoreVersion struct {
+	_ struct{} `cbor:",toarray"`
+	// Epoch is drawn at each start of the node.
+	Epoch    uint64
+	PutCount uint64
+}
+
 // Fetch asks for records with a total size of Bytes.
 type Fetch struct {
 	_     struct{} `cbor:",toarray"`
