@@ -29,16 +29,16 @@ func (s *Service) getHeartbeatInterval() time.Duration {
 }
 
 func (s *Service) runHeartbeats() {
-	monitor := evictionMonitor{service: s}
+	monitor, previous := evictionMonitor{service: s}, partialRound{}
 	for retryInterval, roundIndex := firstRetryInterval, 0; ; roundIndex++ {
 		if !s.GetStanding().HasLease(s.runtime.Now()) {
 			s.syncWithAnyMember()
 		}
 		startedAt, interval := s.runtime.Now(), s.getHeartbeatInterval()
 		var silent []*identity.Member
-		isQuiet := len(monitor.dueAt) == 0 && s.runPartialRound(roundIndex)
+		isQuiet := len(monitor.dueAt) == 0 && s.runPartialRound(roundIndex, &previous)
 		if !isQuiet {
-			silent = s.runFullRound()
+			silent, previous = s.runFullRound(), partialRound{}
 		}
 		monitor.update(silent)
 		s.settleEvictions()
@@ -116,20 +116,34 @@ func (s *Service) runFullRound() (silent []*identity.Member) {
 	return s.runHeartbeatRound(standing, panel, appendDistinct(slices.Clone(panel), standing.listNeighbors(s.position, 1)...), false)
 }
 
-// runPartialRound sends a heartbeat to a part of the panel and to one ring neighbor, and reports whether they all replied and renewed
-// the lease. The part alternates between the smallest majority and the rest, which is at least a lease quorum of the whole panel.
-func (s *Service) runPartialRound(roundIndex int) bool {
-	standing := s.GetStanding()
+// partialRound is a round of heartbeats to members of the panel that all replied.
+type partialRound struct {
+	members []*identity.Member
+	sentAt  sched.Instant
+}
+
+// runPartialRound sends a heartbeat to the next lease quorum of the panel and to one ring neighbor, and reports whether they all replied
+// and renewed the lease. Together with the members of previous, which it replaces, they are more than half of the panel.
+func (s *Service) runPartialRound(roundIndex int, previous *partialRound) bool {
+	standing, current := s.GetStanding(), partialRound{sentAt: s.runtime.Now()}
 	panel, neighbors := standing.findPanel(s.position, 1), standing.listNeighbors(s.position, 1)
-	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(s.runtime.Now()) {
+	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(current.sentAt) {
 		return false
 	}
-	targets := panel[:len(panel)/2+1]
-	if roundIndex%2 == 1 {
-		targets = panel[min(len(targets), len(panel)-(len(panel)/3+1)):]
+	quorum := len(panel)/3 + 1
+	for offset := range quorum {
+		current.members = append(current.members, panel[(roundIndex*quorum+offset)%len(panel)])
 	}
-	targets = appendDistinct(slices.Clone(targets), neighbors[roundIndex%len(neighbors)])
-	return len(s.runHeartbeatRound(standing, panel, targets, true)) == 0 && s.GetStanding().LeaseExpiry > standing.LeaseExpiry
+	targets := appendDistinct(slices.Clone(current.members), neighbors[roundIndex%len(neighbors)])
+	if len(s.runHeartbeatRound(standing, panel, targets, true)) > 0 || s.GetStanding().LeaseExpiry <= standing.LeaseExpiry {
+		return false
+	}
+	reached := slices.DeleteFunc(slices.Clone(panel), func(member *identity.Member) bool {
+		return !slices.Contains(previous.members, member) && !slices.Contains(current.members, member)
+	})
+	s.finishHeartbeatRound(standing.Self, previous.sentAt, 2*len(reached) > len(panel), false)
+	*previous = current
+	return true
 }
 
 // runHeartbeatRound takes ownership of targets, and returns those that gave no healthy reply.
@@ -199,7 +213,7 @@ func (s *Service) finishHeartbeatRound(self *identity.Member, sentAt sched.Insta
 	if now := s.runtime.Now(); now >= s.reachingUntil {
 		s.reachingSince = now
 	}
-	s.reachingUntil = sentAt.Add(s.network.LeaseDuration())
+	s.reachingUntil = max(s.reachingUntil, sentAt.Add(s.network.LeaseDuration()))
 	// No reply carried a departure, so the eviction failed. Its signers grant leases only to a later incarnation.
 	if isEvictionSigned && self.IsPresent() && s.entries[s.position].member == self && !s.isDiskFailed() && sentAt >= s.nextRaiseAt {
 		s.nextRaiseAt = sentAt.Add(s.network.LeaseDuration())

@@ -247,3 +247,29 @@ func TestNewcomerAdoptsEvictionWhoseVotesNoLongerVerify(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialRoundsKeepThePanelReached(t *testing.T) {
+	n := startTestNetwork(t, 40)
+	n.scheduler.RunFor(time.Minute)
+	service, counts := n.services[0], map[identity.PublicKey]int{}
+	reachingSince, totalCount := service.reachingSince, 0
+	n.links.Intercept = func(packet *simnet.Packet) {
+		if packet.From == n.keys[0] && packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodHeartbeat {
+			counts[packet.To]++
+			totalCount++
+		}
+	}
+	const roundCount = 40
+	n.scheduler.RunFor(roundCount * service.getHeartbeatInterval() * 5 / 4)
+	if service.reachingSince != reachingSince || n.processes[0].Now() >= service.reachingUntil {
+		t.Errorf("the panel is reached from %d until %d, expected without a gap since %d", service.reachingSince, service.reachingUntil, reachingSince)
+	}
+	for _, member := range service.GetStanding().findPanel(service.position, 1) {
+		if count := counts[member.Certificate.PublicKey]; count < roundCount/3 {
+			t.Errorf("panel member %s got %d heartbeats in %d rounds, expected one in every 3", member.Position(), count, roundCount)
+		}
+	}
+	if limit := 8 * roundCount; totalCount > limit {
+		t.Errorf("%d heartbeats in %d rounds, expected at most %d", totalCount, roundCount, limit)
+	}
+}
