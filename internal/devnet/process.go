@@ -66,7 +66,8 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 	if nodeCount > maxNodesPerCore*runtime.NumCPU() {
 		timerSlack = crowdedTimerSlack
 	}
-	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
+	// Heap sampling costs memory, and a node without a profiler has none. Another GODEBUG in the environment turns it on.
+	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GODEBUG=memprofilerate=0"}, os.Environ()...)
 	return runParallel(entries, func(node *entry) error {
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
