@@ -18,6 +18,9 @@ const (
 	gossipFanout = 4
 	// gossipInterval is the time during which further records accumulate for the next message.
 	gossipInterval = 20 * time.Millisecond
+	// relayInterval is the same for the records of other nodes, whose origin has already told the members that need them at once.
+	// See journal/background-budget.md.
+	relayInterval = 150 * time.Millisecond
 	// A record from outside the neighborhood is relayed after a random delay of up to relayDelayPerMember for each member, and at most
 	// maxRelayDelay. Records then share messages, and nodes that share a machine do not all verify one at the same moment.
 	relayDelayPerMember = 2 * time.Millisecond
@@ -29,26 +32,49 @@ const (
 )
 
 func (s *Service) runGossip() {
-	for {
-		s.gossipSignal.Wait(sched.Forever)
-		s.mutex.Lock()
-		outbox, announcements := s.outbox, s.announcements
-		s.outbox, s.announcements = nil, nil
-		s.mutex.Unlock()
-		if len(outbox)+len(announcements) == 0 {
-			continue
+	var nextRelayAt sched.Instant
+	for timeout := sched.Forever; ; {
+		s.gossipSignal.Wait(timeout)
+		s.pushAnnouncements()
+		if timeout = nextRelayAt.Sub(s.runtime.Now()); timeout <= 0 {
+			if timeout = sched.Forever; s.relayOutbox() {
+				nextRelayAt = s.runtime.Now().Add(relayInterval)
+			}
 		}
-		view := s.GetStanding().View
-		targets := view.findPanel(s.position, 1)
-		if len(announcements) == 0 {
-			targets = appendDistinct(s.drawResponsive(targets, gossipFanout), view.listNeighbors(s.position, 1)...)
-		}
-		for _, member := range announcements[:min(len(announcements), gossipFanout)] {
-			targets = appendDistinct(targets, view.listNeighbors(member.Position(), placement.GroupSize+1)...)
-		}
-		s.push(targets, append(announcements, outbox...))
 		sched.Sleep(s.runtime, gossipInterval)
 	}
+}
+
+// takeQueued empties queue, which mutex protects, and returns its records.
+func (s *Service) takeQueued(queue *[]*identity.Member) (members []*identity.Member) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	members, *queue = *queue, nil
+	return members
+}
+
+func (s *Service) pushAnnouncements() {
+	announcements := s.takeQueued(&s.announcements)
+	if len(announcements) == 0 {
+		return
+	}
+	view := s.GetStanding().View
+	targets := view.findPanel(s.position, 1)
+	for _, member := range announcements[:min(len(announcements), gossipFanout)] {
+		targets = appendDistinct(targets, view.listNeighbors(member.Position(), placement.GroupSize+1)...)
+	}
+	s.push(targets, announcements)
+}
+
+// relayOutbox reports whether there was any record to relay.
+func (s *Service) relayOutbox() bool {
+	outbox := s.takeQueued(&s.outbox)
+	if len(outbox) == 0 {
+		return false
+	}
+	view := s.GetStanding().View
+	s.push(appendDistinct(s.drawResponsive(view.findPanel(s.position, 1), gossipFanout), view.listNeighbors(s.position, 1)...), outbox)
+	return true
 }
 
 func (s *Service) runRelays() {
