@@ -122,12 +122,17 @@ func (m *Member) BuildEvictionMessage(authority PublicKey) []byte {
 }
 
 // Verify checks the record's limits, certificate and signature. It does not check Evictions, which need a member table.
-func (m *Member) Verify(authority PublicKey) error {
+func (m *Member) Verify(authority PublicKey) error { return m.VerifyUpdate(authority, nil) }
+
+// VerifyUpdate is Verify, but does not check a certificate again that equals that of verified, which may be nil.
+func (m *Member) VerifyUpdate(authority PublicKey, verified *Member) error {
 	if reason := m.findDefect(); reason != "" {
 		return fmt.Errorf("%w: position %s: %s", ErrInvalidMember, m.Position(), reason)
 	}
-	if err := m.Certificate.Verify(authority); err != nil {
-		return err
+	if verified == nil || verified.Certificate != m.Certificate {
+		if err := m.Certificate.Verify(authority); err != nil {
+			return err
+		}
 	}
 	signer := m.Certificate.PublicKey
 	if m.Incarnation == 0 || m.State == StateRevoked {

@@ -39,6 +39,9 @@ func TestVerifyMember(t *testing.T) {
 			if err := testCase.member.Verify(network); !errors.Is(err, testCase.expected) {
 				t.Errorf("Verify() = %v, expected %v", err, testCase.expected)
 			}
+			if err := testCase.member.VerifyUpdate(network, &joining); !errors.Is(err, testCase.expected) {
+				t.Errorf("VerifyUpdate() = %v, expected %v", err, testCase.expected)
+			}
 		})
 	}
 }

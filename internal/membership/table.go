@@ -121,7 +121,7 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 		if order <= 0 {
 			continue
 		}
-		err := member.Verify(s.network.Authority)
+		err := member.VerifyUpdate(s.network.Authority, known)
 		if err == nil && member.Position() == s.position && member.Certificate.PublicKey != s.key.Public() {
 			err = fmt.Errorf("position %s was also issued to public key %s", s.position, member.Certificate.PublicKey)
 		}
