@@ -8,12 +8,16 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
 // Space that a store may occupy beyond its records' bytes once it has nothing left to rewrite or free.
 const (
 	allowedBytesPerRecord = 96
 	allowedBytesPerStore  = 1 << 20
+	// A deleted record of at least largeRecordSize is freed in place. Its first and last block stay if they also hold a live record.
+	largeRecordSize              = 64 << 10
+	allowedBytesPerLargeDeletion = 2 * vfs.BlockSize
 )
 
 // layout is where the acknowledged records belong.
@@ -74,8 +78,9 @@ func checkDeletionsLogged(storedKeys, heldKeys, loggedKeys []record.Key) error {
 }
 
 // checkAllocatedBytes requires a store's blocks to be explained by the records that it holds.
-func checkAllocatedBytes(allocatedBytes, recordCount, recordBytes int64) error {
-	if limit := recordBytes + recordCount*allowedBytesPerRecord + allowedBytesPerStore; allocatedBytes > limit {
+func checkAllocatedBytes(allocatedBytes, recordCount, recordBytes, largeDeletionCount int64) error {
+	limit := recordBytes + recordCount*allowedBytesPerRecord + max(allowedBytesPerStore, largeDeletionCount*allowedBytesPerLargeDeletion)
+	if allocatedBytes > limit {
 		return fmt.Errorf("space not reclaimed: the store occupies %d bytes for %d records of %d bytes, expected at most %d",
 			allocatedBytes, recordCount, recordBytes, limit)
 	}

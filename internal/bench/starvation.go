@@ -128,7 +128,7 @@ func (b *blockedRange) checkRetained(ctx context.Context, oldNodes []*node, ledg
 	retainedCount := 0
 	err := visitNodes(oldNodes, 1, func(_ int, current *node) error {
 		surplus := b.findBlockedSurplus(current)
-		storedKeys := slices.DeleteFunc(ledger.ListCopies(current.position), func(key record.Key) bool { return !surplus.Contains(key) })
+		storedKeys := slices.DeleteFunc(ledger.ListCopies(current.position, 0), func(key record.Key) bool { return !surplus.Contains(key) })
 		heldKeys, err := current.client.ListLocalKeys(ctx)
 		if err != nil {
 			return err

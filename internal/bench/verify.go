@@ -61,8 +61,14 @@ func (c *cluster) checkSpaceReturned(ctx context.Context, nodes []*node) error {
 		if err := errors.Join(beforeError, err, afterError); err != nil {
 			return err
 		}
-		return checkAllocatedBytes(allocatedBytes, after.RecordCount, after.RecordBytes+max(sumRewriteBytes(before), sumRewriteBytes(after)))
+		recordBytes := after.RecordBytes + max(sumRewriteBytes(before), sumRewriteBytes(after))
+		return checkAllocatedBytes(allocatedBytes, after.RecordCount, recordBytes, c.session.countLargeDeletions(after))
 	})
+}
+
+// countLargeDeletions returns an upper bound of the records of at least largeRecordSize that the node with status has deleted.
+func (s *session) countLargeDeletions(status api.Status) int64 {
+	return min(status.PrunedCount, int64(len(s.workload.Ledger.ListCopies(status.Position, largeRecordSize))))
 }
 
 // sumRewriteBytes returns the data that a rewrite is going to copy or has just copied.
@@ -83,7 +89,8 @@ func (s *session) checkFinalSpace(ctx context.Context, nodes []*node, expected *
 			// The sizes of records whose upload failed are known only in total.
 			unacknowledgedCount := statuses[0].RecordCount - int64(len(expected.indexes[current.position]))
 			recordBytes := expected.sumBytes(current.position) + min(unacknowledgedCount*record.MaxSize, s.workload.GetFailedUploadBytes())
-			if spaceError = errors.Join(err, checkAllocatedBytes(allocatedBytes, statuses[0].RecordCount, recordBytes)); spaceError == nil {
+			spaceError = errors.Join(err, checkAllocatedBytes(allocatedBytes, statuses[0].RecordCount, recordBytes, s.countLargeDeletions(statuses[0])))
+			if spaceError == nil {
 				break
 			}
 		}
@@ -139,7 +146,7 @@ func (s *session) checkLog(ctx context.Context, network *identity.Network, logDi
 		}
 	}
 	slices.SortFunc(loggedKeys, record.Key.Compare)
-	return checkDeletionsLogged(s.workload.Ledger.ListCopies(holder), heldKeys, loggedKeys)
+	return checkDeletionsLogged(s.workload.Ledger.ListCopies(holder, 0), heldKeys, loggedKeys)
 }
 
 // listIntactKeys returns, in ascending order, the keys of the records in a stopped node's store whose bytes have the right hash.

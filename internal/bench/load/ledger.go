@@ -47,16 +47,16 @@ func (l *Ledger) ListEntries() []record.Entry {
 	return slices.Clip(l.entries)
 }
 
-// ListCopies returns the distinct records that holder is known to have stored at some time.
-func (l *Ledger) ListCopies(holder placement.Position) []record.Key {
+// ListCopies returns the distinct records of at least minSize bytes that holder is known to have stored at some time.
+func (l *Ledger) ListCopies(holder placement.Position, minSize uint32) (keys []record.Key) {
 	l.mutex.Lock()
 	entries, indexes := l.entries, slices.Clone(l.copies[holder])
 	l.mutex.Unlock()
 	slices.Sort(indexes)
-	indexes = slices.Compact(indexes)
-	keys := make([]record.Key, len(indexes))
-	for keyIndex, entryIndex := range indexes {
-		keys[keyIndex] = entries[entryIndex].Key
+	for _, index := range slices.Compact(indexes) {
+		if entries[index].Size >= minSize {
+			keys = append(keys, entries[index].Key)
+		}
 	}
 	return keys
 }
