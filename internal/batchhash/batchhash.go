@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"hash"
+	"math/bits"
 	"slices"
 )
 
@@ -80,14 +81,22 @@ func (h *Hasher) ComputeSums(messages [][]byte) []Sum {
 
 func getPaddedSize(message []byte) int { return len(message) + blockSize }
 
-// sortBySize returns the indexes of messages by descending size, and the sum of their padded sizes.
+// sortBySize returns the indexes of messages by descending size class, and the sum of their padded sizes.
+// A class is a power of two, so that a counting sort suffices.
 func (h *Hasher) sortBySize(messages [][]byte) (order []int, byteCount int) {
-	h.order = slices.Grow(h.order[:0], len(messages))
-	for index, message := range messages {
-		h.order, byteCount = append(h.order, index), byteCount+getPaddedSize(message)
+	var starts [bits.UintSize + 2]int
+	for _, message := range messages {
+		starts[bits.LeadingZeros(uint(len(message)))+1]++
+		byteCount += getPaddedSize(message)
 	}
-	if hasLanes {
-		slices.SortFunc(h.order, func(a, b int) int { return len(messages[b]) - len(messages[a]) })
+	for class := range len(starts) - 1 {
+		starts[class+1] += starts[class]
+	}
+	h.order = slices.Grow(h.order[:0], len(messages))[:len(messages)]
+	for index, message := range messages {
+		start := &starts[bits.LeadingZeros(uint(len(message)))]
+		h.order[*start] = index
+		*start++
 	}
 	return h.order, byteCount
 }

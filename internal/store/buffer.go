@@ -2,8 +2,9 @@ package store
 
 import "sync"
 
-// bufferSize is the most bytes in one coalesced read or write. It fits the second-level cache.
-const bufferSize = 512 << 10
+// bufferSize is the most bytes in one coalesced read or write. A smaller one has too few records for 16 hash lanes,
+// and a larger one exceeds the second-level cache.
+const bufferSize = 1 << 20
 
 // bufferPools holds *[]byte of ascending sizes. The smallest keeps a lightly loaded store's memory low.
 var bufferPools = [...]struct {

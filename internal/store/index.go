@@ -123,6 +123,21 @@ func (x *index) find(key record.Key) *indexEntry {
 	return nil
 }
 
+// cursor is the position after the entry that findNext returned last. Any value is valid, whatever has changed since.
+type cursor struct{ pageIndex, slot int }
+
+// findNext is find, without a search if key is at the cursor, as it is for consecutive keys.
+func (x *index) findNext(next *cursor, key *record.Key) *indexEntry {
+	if next.pageIndex >= len(x.pages) || next.slot >= int(x.pages[next.pageIndex].count) || x.pages[next.pageIndex].entries[next.slot].key != *key {
+		var isFound bool
+		if next.pageIndex, next.slot, isFound = x.search(key); !isFound {
+			return nil
+		}
+	}
+	next.slot++
+	return &x.pages[next.pageIndex].entries[next.slot-1]
+}
+
 func (x *index) put(entry indexEntry) (replaced indexEntry, isReplacement bool) {
 	if len(x.pages) == 0 {
 		x.pages = []page{{entries: new([pageCapacity]indexEntry)}}

@@ -104,13 +104,20 @@ func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte))
 // ReadChunks is ReadBatch with one call of visit for each buffer of records. contents is parallel to indexes.
 func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte)) {
 	var items []batchItem
+	var next cursor
+	var owner *segment
 	runInBatches(s.mutex.RLocker(), len(keys), func(index int) {
-		if entry, owner := s.findCopy(keys[index]); owner != nil && !entry.isDamaged() {
-			if items == nil {
-				items = make([]batchItem, 0, len(keys)-index)
-			}
-			items = append(items, batchItem{entry.location, uint32(index), owner})
+		entry := s.index.findNext(&next, &keys[index])
+		if entry == nil || entry.isDamaged() {
+			return
 		}
+		if items == nil {
+			items = make([]batchItem, 0, len(keys)-index)
+		}
+		if owner == nil || owner.id != entry.segment {
+			owner = s.getSegment(entry.segment)
+		}
+		items = append(items, batchItem{entry.location, uint32(index), owner})
 	})
 	slices.SortFunc(items, func(a, b batchItem) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
 	var current chunk

@@ -17,7 +17,7 @@ type Removal struct {
 func (s *Store) Remove(keys []record.Key) *Removal {
 	removal, now := &Removal{store: s, copies: make([]location, 0, len(keys))}, s.runtime.Now()
 	s.updateInBatches(len(keys), func(index int) {
-		entry, isFound := s.index.remove(keys[index])
+		entry, isFound := s.index.remove(keys[len(keys)-1-index]) // Ascending keys then leave each page from its end.
 		if !isFound {
 			return
 		}
