@@ -36,6 +36,8 @@ type laneRequest struct {
 type lane struct {
 	store *Store
 	kind  segmentKind
+	// prefillBytes is that of the lane's writers.
+	prefillBytes int64
 	// writer is nil without an open segment. It belongs to the request at the head of the queue.
 	writer *segmentWriter
 
@@ -142,12 +144,12 @@ func (l *lane) openSegment() error {
 		return err
 	}
 	// The data and the footer are each rounded up to a block.
-	created.state, created.lane, created.chargedBytes = stateAppending, l, edgeBytes
-	s.account.Release(-edgeBytes)
+	created.state, created.lane, created.chargedBytes = stateAppending, l, edgeBytes+l.prefillBytes
+	s.account.Release(-created.chargedBytes)
 	s.mutex.Lock()
 	s.addSegment(created)
 	s.mutex.Unlock()
-	l.writer = &segmentWriter{disk: s.disk, file: file, segment: created}
+	l.writer = &segmentWriter{disk: s.disk, file: file, segment: created, prefillBytes: l.prefillBytes}
 	return nil
 }
 

@@ -50,6 +50,9 @@ func (o Options) getFileBytesLimit() int64 { return 32 * o.SegmentBytes }
 // getMinBulkBytes returns the smallest batch that is written to a bulk segment.
 func (o Options) getMinBulkBytes() int64 { return o.SegmentBytes / 128 }
 
+// getPrefillBytes returns the most zeros that follow the entries of an open segment of small uploads.
+func (o Options) getPrefillBytes() int64 { return max(o.SegmentBytes/128, edgeBytes) }
+
 // getMinSortBytes returns the least amount of small records that is worth sorting.
 func (o Options) getMinSortBytes() int64 { return o.SegmentBytes / 8 }
 

@@ -67,6 +67,7 @@ func TestEntriesInsideRecordBytesAreNotRecovered(t *testing.T) {
 		name := f.listSegments()[0]
 		content, err := vfs.ReadFile(f.fs, name)
 		f.check(err)
+		content = content[:len(removed)*(entryHeaderSize+100)] // Zeros follow.
 		kept := makeEqualRecords(2, 1, 100)
 		f.putEach(append([]record.Record{record.New(content)}, kept...))
 		f.remove(removed)

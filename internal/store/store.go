@@ -100,7 +100,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 	for id := range s.lanes {
 		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
 	}
-	s.lanes[laneBulk].kind = kindBulk
+	s.lanes[laneBulk].kind, s.lanes[laneClientSmall].prefillBytes = kindBulk, options.getPrefillBytes()
 	return s
 }
 

@@ -79,6 +79,27 @@ func TestConcurrentPutsShareSyncs(t *testing.T) {
 	})
 }
 
+func TestSmallUploadsRarelyGrowTheirFile(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records, sizes := makeEqualRecords(1, 100, 2000), map[int]bool{}
+		for single := range slices.Chunk(records, 1) {
+			f.putEach(single)
+			content, err := vfs.ReadFile(f.fs, f.listSegments()[0])
+			f.check(err)
+			sizes[len(content)] = true
+		}
+		if len(sizes) > 4 {
+			t.Errorf("the file had %d sizes during %d appends, expected at most 4", len(sizes), len(records))
+		}
+		f.check(f.Close())
+		counts := f.countOperations()
+		if f.check(f.open()); counts[memfs.OperationWrite] > 0 {
+			t.Errorf("Open made operations %v, expected no write: the segment has a footer", counts)
+		}
+		f.checkContent(records)
+	})
+}
+
 func TestHungBulkSyncIsReportedAndDelaysNoClient(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
@@ -204,8 +225,8 @@ func TestSortingAndMergingKeepRangeReadsSequential(t *testing.T) {
 		if reads := counts[memfs.OperationRead]; reads > 2*mergeWidth || stats.PendingRewriteBytes != 0 {
 			t.Errorf("a range took %d reads with %d bytes pending, expected at most %d and 0", reads, stats.PendingRewriteBytes, 2*mergeWidth)
 		}
-		if int64(throttledBytes) < 2*stats.RecordBytes || stats.WrittenBytes > 5*stats.RecordBytes {
-			t.Errorf("throttled %d and wrote %d bytes for %d record bytes, expected one sort and at most two merges", throttledBytes, stats.WrittenBytes, stats.RecordBytes)
+		if int64(throttledBytes) < 2*stats.RecordBytes || stats.WrittenBytes > 6*stats.RecordBytes {
+			t.Errorf("throttled %d and wrote %d bytes for %d record bytes, expected the prefill, one sort and at most two merges", throttledBytes, stats.WrittenBytes, stats.RecordBytes)
 		}
 		f.checkContent(records)
 	})
@@ -270,8 +291,9 @@ func TestPutReplacesDamagedCopy(t *testing.T) {
 		if !slices.Equal(visited, []int{0, 2}) || !errors.Is(err, ErrDamaged) || !f.Has(records[1].Key) || !slices.Equal(f.ListDamaged(9), getKeys(records[1:2])) {
 			t.Errorf("visited %v, Get = %v, ListDamaged = %v, expected only record 1 to be damaged", visited, err, f.ListDamaged(9))
 		}
+		writtenBytes := f.GetStats().WrittenBytes
 		f.putEach(records)
-		if stats := f.GetStats(); stats.DamagedCount != 0 || stats.WrittenBytes > 4*(1000+entryHeaderSize)+tombstoneSize {
+		if stats := f.GetStats(); stats.DamagedCount != 0 || stats.WrittenBytes-writtenBytes > 1000+entryHeaderSize+tombstoneSize {
 			t.Errorf("stats = %+v, expected only the damaged record to be written again", stats)
 		}
 		f.restart()

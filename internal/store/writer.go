@@ -15,6 +15,8 @@ type segmentWriter struct {
 	segment *segment
 	// entries lists everything written, for the footer.
 	entries []indexEntry
+	// prefillBytes is how far beyond its entries a small append extends the file with zeros, which end at prefilledEnd.
+	prefillBytes, prefilledEnd int64
 }
 
 // getStoredBytes returns the space that a record of size bytes takes in a sealed segment.
@@ -22,19 +24,35 @@ func getStoredBytes(size int) int64 { return entryHeaderSize + int64(size) + foo
 
 // writeRecords appends records and makes them durable. After an error, the writer is as it was before the call.
 func (w *segmentWriter) writeRecords(records []record.Record) error {
-	oldCount := len(w.entries)
+	oldCount, oldEnd := len(w.entries), w.getEnd()
 	err := w.writeEntries(records)
 	if err == nil {
+		w.prefill(int64(w.getEnd() - oldEnd))
 		err = w.disk.sync(w.file)
 	}
 	if err != nil {
 		// Remove the partial write, which must not bring back a key that is stored elsewhere and removed later.
-		w.entries = w.entries[:oldCount]
+		w.entries, w.prefilledEnd = w.entries[:oldCount], 0
 		if w.disk.getFailure() == nil {
 			err = cmp.Or(w.disk.truncate(w.file, int64(w.getEnd())), err)
 		}
 	}
 	return err
+}
+
+// prefill writes zeros ahead after a small append that has grown the file. The next appends then change neither the file's size
+// nor its extents, and their fsyncs write no metadata. See journal/disk-operations.md.
+func (w *segmentWriter) prefill(appendedBytes int64) {
+	const minAppendCount = 4
+	end := int64(w.getEnd())
+	if end <= w.prefilledEnd || minAppendCount*appendedBytes > w.prefillBytes {
+		return
+	}
+	w.prefilledEnd = vfs.RoundDown(end + w.prefillBytes)
+	useBuffer(w.prefilledEnd-end, func(zeros []byte) {
+		clear(zeros)
+		_ = w.disk.write(w.file, zeros, end) // A lack of space only costs speed, and any other failure is sticky.
+	})
 }
 
 func (w *segmentWriter) getEnd() uint32 { return getSpan(w.entries).end }
@@ -81,6 +99,11 @@ func (w *segmentWriter) writeBuffered(records []record.Record, buffer []byte) er
 // writer's last call. It does not fsync: recovery scans whatever data a missing or torn footer fails to list.
 func (w *segmentWriter) writeFooter(dead extentSet) ([]extent, error) {
 	dataEnd := w.getEnd()
+	if w.prefilledEnd > vfs.RoundUp(int64(dataEnd)) { // The footer must end the file.
+		if err := w.disk.modify(func() error { return w.file.Truncate(int64(dataEnd)) }); err != nil {
+			return nil, err
+		}
+	}
 	w.entries = slices.DeleteFunc(w.entries, func(entry indexEntry) bool { return dead.overlaps(entry.getExtent()) })
 	footer, spans := w.segment.salt.encodeFooter(w.entries, dataEnd)
 	if err := w.disk.write(w.file, footer, vfs.RoundUp(int64(dataEnd))); err != nil {
