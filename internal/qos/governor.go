@@ -14,6 +14,8 @@ import (
 
 const (
 	defaultSlotCount = 1
+	// idleSlotFactor multiplies the slots of a node that serves no reads. See journal/background-budget.md.
+	idleSlotFactor = 2
 	// maxQueuedPerFlow bounds the waiting jobs of one peer in one class.
 	maxQueuedPerFlow = 8
 	// minJobBytes charges a job for its seek and its signature.
@@ -35,7 +37,7 @@ const (
 
 // Options are experiment switches. The zero value is the default.
 type Options struct {
-	// SlotCount is the number of background jobs that use the disk and CPU at a time.
+	// SlotCount is the number of background jobs that use the disk and CPU at a time while the node serves reads.
 	SlotCount int `toml:"slot_count"`
 	// FixedBytesPerSecond replaces the adaptive budget. It gives a predictable load, but is off because one value is
 	// either too slow on an idle node or too fast on a busy one. Set it on a disk shared with other work. See journal/background-budget.md.
@@ -108,12 +110,16 @@ func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func(*Y
 		work(&Yielder{})
 		return true
 	}
+	return g.runInSlot(flow, bytes, timeout, func(yielder *Yielder) { g.runtime.RunPreemptibly(func() { work(yielder) }) })
+}
+
+func (g *Governor) runInSlot(flow Flow, bytes int, timeout time.Duration, work func(*Yielder)) bool {
 	queued := g.enqueue(flow, max(bytes, minJobBytes))
 	if queued == nil || !queued.admitted.Wait(timeout) && g.cancel(queued) {
 		return false
 	}
 	queued.yielder.AddBytes(0)
-	g.runtime.RunPreemptibly(func() { work(&queued.yielder) })
+	work(&queued.yielder)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.runningCount--
@@ -123,7 +129,9 @@ func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func(*Y
 
 // Pace blocks until the budget allows a local job of class to move bytes. The job does not keep its slot.
 func (g *Governor) Pace(class Class, bytes int) {
-	g.Run(Flow{Class: class}, bytes, sched.Forever, func(*Yielder) {})
+	if !g.options.Unthrottled {
+		g.runInSlot(Flow{Class: class}, bytes, sched.Forever, func(*Yielder) {})
+	}
 }
 
 func (g *Governor) enqueue(flow Flow, bytes int) *job {
@@ -159,8 +167,14 @@ func (g *Governor) cancel(queued *job) bool {
 
 // dispatch admits jobs while slots and budget last. The caller holds mutex.
 func (g *Governor) dispatch() {
-	for len(g.queue) > 0 && g.runningCount < g.options.SlotCount {
-		now := g.runtime.Now()
+	for len(g.queue) > 0 {
+		now, slotCount := g.runtime.Now(), g.options.SlotCount
+		if !g.budget.isServingReads(now) {
+			slotCount *= idleSlotFactor
+		}
+		if g.runningCount >= slotCount {
+			return
+		}
 		if now < g.nextStartAt {
 			g.armTimer(g.nextStartAt.Sub(now))
 			return
@@ -172,7 +186,7 @@ func (g *Governor) dispatch() {
 		if g.options.FixedBytesPerSecond > 0 {
 			rate = float64(g.options.FixedBytesPerSecond)
 		} else if g.budget.isServingReads(now) {
-			next.yielder = Yielder{runtime: g.runtime, stepBytes: min(next.bytes, yieldBytes)}
+			next.yielder = Yielder{runtime: g.runtime, uncheckedBytes: next.bytes}
 		}
 		g.nextStartAt = now.Add(time.Duration(float64(next.bytes) / rate * float64(time.Second)))
 		next.admitted.Notify()

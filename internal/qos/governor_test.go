@@ -88,3 +88,14 @@ func TestBudgetFollowsReadLatency(t *testing.T) {
 		t.Errorf("jobs per second: %d with fast reads, %d with slow reads, %d afterwards; expected 200, %d and 200", idle, slow, recovered, minJobCount)
 	}
 }
+
+func TestSlotsDoubleWithoutReads(t *testing.T) {
+	g, flow := newTestGovernor(t, 0), Flow{Class: ClassAudit}
+	g.saturate(flow, 8)
+	g.scheduler.RunFor(foregroundTimeout)
+	withReads := g.doneCounts[flow]
+	g.scheduler.RunFor(foregroundTimeout)
+	if withoutReads := g.doneCounts[flow] - withReads; withReads > 1000 || withoutReads < 1980 || withoutReads > 2000 {
+		t.Errorf("%d jobs ran in the %v after a read and %d in the next, expected 1000 and 2000", withReads, foregroundTimeout, withoutReads)
+	}
+}

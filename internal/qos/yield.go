@@ -17,19 +17,20 @@ const (
 // at each of its wake-ups. See journal/background-budget.md.
 type Yielder struct {
 	runtime sched.Runtime
-	// stepBytes is the work between two checks of the load, or zero if the job never waits.
-	stepBytes int
+	// uncheckedBytes is the part of the job that no check has covered yet. It is zero for a job that never waits.
+	uncheckedBytes int
 	// creditBytes is the work that remains until the next check.
 	creditBytes int
 }
 
 // AddBytes accounts for processed bytes. It never holds the job below minBytesPerSecond.
 func (y *Yielder) AddBytes(bytes int) {
-	if y.creditBytes -= bytes; y.creditBytes > 0 || y.stepBytes == 0 {
+	if y.creditBytes -= bytes; y.creditBytes > 0 || y.uncheckedBytes == 0 {
 		return
 	}
-	y.creditBytes = y.stepBytes
-	for remaining := time.Duration(y.stepBytes) * time.Second / minBytesPerSecond; remaining > 0 && y.runtime.IsOverloaded(); {
+	y.creditBytes = min(y.uncheckedBytes, yieldBytes)
+	y.uncheckedBytes -= y.creditBytes
+	for remaining := time.Duration(y.creditBytes) * time.Second / minBytesPerSecond; remaining > 0 && y.runtime.IsOverloaded(); {
 		sleptAt := y.runtime.Now()
 		sched.Sleep(y.runtime, min(sched.AddJitter(y.runtime, overloadDelay), remaining))
 		remaining -= y.runtime.Now().Sub(sleptAt)

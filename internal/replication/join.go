@@ -140,7 +140,8 @@ func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
 	s := j.service
 	result := pieceResult{assigned: piece.Range, copied: s.copyPiece(standing, piece)}
 	var storedBytes int64
-	for _, piece.Range = range result.copied {
+	if len(result.copied) > 0 {
+		piece.Range = result.copied[0]
 		_, storedBytes = s.Store.CountRange(piece.Range)
 	}
 	isLarge := storedBytes > max(s.getStepBytes()/16, minWaitedBytes)
