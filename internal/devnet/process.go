@@ -27,10 +27,15 @@ const (
 	signalTimeout = time.Minute
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 10 * time.Second
-	// Above maxNodesPerCore, nodes get crowdedTimerSlack. Go's monitor thread wakes every 20 µs while another thread of its process
-	// waits for a core, so a short shortage of cores would otherwise prolong itself. See journal/width.md.
-	maxNodesPerCore   = 8
-	crowdedTimerSlack = time.Millisecond
+	// Go's monitor thread wakes every 20 µs plus the timer slack while another thread of its process runs or waits for a core,
+	// so a short shortage of cores prolongs itself. defaultTimerSlack is that of deploy/fenwick.service. See journal/width.md.
+	defaultTimerSlack = 250 * time.Microsecond
+	// minProcessorCount leaves a Go processor for reads while the kernel has preempted the threads of bulk transfers.
+	minProcessorCount = 5
+	// Above maxNodesPerCore, nodes get the crowded values.
+	maxNodesPerCore       = 8
+	crowdedTimerSlack     = time.Millisecond
+	crowdedProcessorCount = 2
 )
 
 func (c *Cluster) getLogPath(name string) string { return c.getPath("logs", name+".log") }
@@ -61,10 +66,9 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 	}
 	// Every scheduler thread costs memory and idle spinning, and the nodes share the cores.
 	nodeCount := max(1, len(state.listLocalEntries(false)))
-	threadCount := max(2, min(runtime.NumCPU(), 2*runtime.NumCPU()/nodeCount))
-	var timerSlack time.Duration
+	threadCount, timerSlack := min(runtime.NumCPU(), max(minProcessorCount, 2*runtime.NumCPU()/nodeCount)), defaultTimerSlack
 	if nodeCount > maxNodesPerCore*runtime.NumCPU() {
-		timerSlack = crowdedTimerSlack
+		threadCount, timerSlack = crowdedProcessorCount, crowdedTimerSlack
 	}
 	// Heap sampling costs memory, and a node without a profiler has none. Another GODEBUG in the environment turns it on.
 	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GODEBUG=memprofilerate=0"}, os.Environ()...)

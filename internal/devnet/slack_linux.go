@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startWithTimerSlack starts command, whose timers may then be late by up to slack. Zero selects the system's default.
+// startWithTimerSlack starts command, whose timers may then be late by up to slack.
 func startWithTimerSlack(command *exec.Cmd, slack time.Duration) error {
 	// A child inherits the slack of the thread that forks it.
 	runtime.LockOSThread()
