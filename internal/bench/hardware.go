@@ -27,6 +27,8 @@ const (
 // hardware holds the limits of this machine, each the best of several attempts so that no roofline is flattering.
 type hardware struct {
 	diskBytesPerSecond float64
+	// freedBytesPerSecond is the rate at which unlinks return written blocks, which includes a discard on some filesystems.
+	freedBytesPerSecond float64
 	// hashBytesPerSecond is HMAC-SHA256 over 4 KiB messages on one core.
 	hashBytesPerSecond float64
 	// transportBytesPerSecond is bulk TLS over loopback, per CPU-second of sender and receiver together.
@@ -38,17 +40,19 @@ func (s *session) measureHardware() (limits hardware, err error) {
 	s.printProgress("measuring disk bandwidth, hash rate and TLS rate")
 	probeBytes := int(s.options.ProbeBytes)
 	for _, writerCount := range []int{4, 16, 48} {
-		diskRate, diskError := measureDiskRate(s.directory, writerCount, probeBytes)
+		diskRate, freeRate, diskError := measureDiskRates(s.directory, writerCount, probeBytes)
 		transportRate, transportError := measureTransportRate(probeBytes / 8)
 		if err := errors.Join(diskError, transportError); err != nil {
 			return limits, err
 		}
 		limits.diskBytesPerSecond = max(limits.diskBytesPerSecond, diskRate)
+		limits.freedBytesPerSecond = max(limits.freedBytesPerSecond, freeRate)
 		limits.transportBytesPerSecond = max(limits.transportBytesPerSecond, transportRate)
 		limits.hashBytesPerSecond = max(limits.hashBytesPerSecond, measureHashRate(probeBytes/8))
 	}
 	s.report.Add("core_count", float64(runtime.NumCPU()))
 	s.report.Add("disk_write_mb_per_second", limits.diskBytesPerSecond/1e6)
+	s.report.Add("disk_free_mb_per_second", limits.freedBytesPerSecond/1e6)
 	s.report.Add("hash_mb_per_cpu_second", limits.hashBytesPerSecond/1e6)
 	s.report.Add("transport_mb_per_cpu_second", limits.transportBytesPerSecond/1e6)
 	return limits, nil
@@ -61,11 +65,12 @@ func (h hardware) computeReclaimSeconds(handoffBytes, freedBytes float64) (diskS
 	return handoffBytes / h.diskBytesPerSecond, cpuSeconds / float64(runtime.NumCPU())
 }
 
-// measureDiskRate appends about totalBytes to writerCount new files at once, with an fsync after every 8 MiB of each.
-func measureDiskRate(parentDirectory string, writerCount, totalBytes int) (float64, error) {
+// measureDiskRates appends about totalBytes to writerCount new files at once, with an fsync after every 8 MiB of each.
+// It then unlinks them at once.
+func measureDiskRates(parentDirectory string, writerCount, totalBytes int) (writeRate, freeRate float64, err error) {
 	directory, err := os.MkdirTemp(parentDirectory, "probe-")
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer os.RemoveAll(directory)
 	chunk := make([]byte, probeChunkBytes)
@@ -88,8 +93,15 @@ func measureDiskRate(parentDirectory string, writerCount, totalBytes int) (float
 			return err
 		})
 	}
+	if err := writers.Wait(); err != nil {
+		return 0, 0, err
+	}
+	writtenBytes, writtenAt := float64(writerCount*chunkCount*len(chunk)), time.Now()
+	for writerIndex := range writerCount {
+		writers.Go(func() error { return os.Remove(filepath.Join(directory, strconv.Itoa(writerIndex))) })
+	}
 	err = writers.Wait()
-	return float64(writerCount*chunkCount*len(chunk)) / time.Since(start).Seconds(), err
+	return writtenBytes / writtenAt.Sub(start).Seconds(), writtenBytes / time.Since(writtenAt).Seconds(), err
 }
 
 func measureHashRate(totalBytes int) float64 {

@@ -140,6 +140,7 @@ func (s *session) reportRoofline(ctx context.Context, measured *localWave) error
 	diskSeconds, cpuSeconds := limits.computeReclaimSeconds(measured.handoffBytes, measured.surplusBytes)
 	s.report.Add("required_handoff_mb", measured.handoffBytes/1e6)
 	s.report.Add("disk_roofline_seconds", diskSeconds)
+	s.report.Add("disk_free_seconds", measured.surplusBytes/limits.freedBytesPerSecond) // The roofline leaves this out.
 	s.report.Add("cpu_roofline_seconds", cpuSeconds)
 	s.report.AddHeadline("roofline_seconds", max(diskSeconds, cpuSeconds))
 	s.report.AddHeadline("roofline_ratio", measured.totalSeconds/max(diskSeconds, cpuSeconds))
