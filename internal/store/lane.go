@@ -19,8 +19,11 @@ const (
 	laneCount
 )
 
-// maxGroupBytes is the size at which a group commit takes no further request.
-const maxGroupBytes = 16 << 20
+// A group commit takes no further request at these sizes. An upload's fsync waits in the disk's queue for a whole bulk group.
+const (
+	maxArrivalGroupBytes = 16 << 20
+	maxBulkGroupBytes    = 3 << 20
+)
 
 // laneRequest appends records or, if there are none, seals the open segment.
 type laneRequest struct {
@@ -57,7 +60,10 @@ func (l *lane) submit(request *laneRequest) error {
 		}
 		l.mutex.Lock()
 	}
-	count := 0
+	count, maxGroupBytes := 0, int64(maxArrivalGroupBytes)
+	if l.kind == kindBulk {
+		maxGroupBytes = maxBulkGroupBytes
+	}
 	for bytes := int64(0); count < len(l.queue) && bytes < maxGroupBytes; count++ {
 		bytes += l.queue[count].storedBytes
 	}
