@@ -18,7 +18,7 @@ const (
 	preemptibleSlice = 20 * time.Millisecond
 	// maxRunnablePerProcessor is above 1 because the kernel also counts threads that have just blocked, and spreads short runs unevenly.
 	// See journal/background-budget.md.
-	maxRunnablePerProcessor = 2
+	maxRunnablePerProcessor = 2.5
 )
 
 // RunPreemptibly implements Runtime. If the kernel refuses the slice, only the latency of other threads suffers.
@@ -41,7 +41,7 @@ var openLoad = sync.OnceValues(func() (*os.File, int) {
 		return nil, 0
 	}
 	processorCount, _ := numcpus.GetOnline()
-	return file, maxRunnablePerProcessor * processorCount
+	return file, int(maxRunnablePerProcessor * float64(processorCount))
 })
 
 // IsOverloaded implements Runtime.
