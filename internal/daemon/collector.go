@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -23,6 +24,8 @@ const (
 	// After a check that finds none, the next one follows a collection or maxIdleCheckInterval.
 	idleCheckInterval    = 5 * time.Second
 	maxIdleCheckInterval = 30 * time.Second
+	// An idle node's collection usually follows the scrub of a large record, whose buffer it returns after minIdleCheckInterval.
+	minIdleCheckInterval = time.Second
 	// minRateInterval keeps a collection right after a sample, such as a forced one, from looking like a high allocation rate.
 	minRateInterval = 100 * time.Millisecond
 )
@@ -64,7 +67,8 @@ func startCollectorTuning() {
 	notifyAfterCollections(collected)
 	go func() {
 		previous, appliedPercent := readHeapSample(), 100
-		for checkInterval := idleCheckInterval; ; {
+		// Pooled buffers count as live, so spare memory is measured from the lowest live heap since it was last returned.
+		for checkInterval, lowestLive := idleCheckInterval, math.Inf(1); ; {
 			isIdle := false
 			select {
 			case <-collected:
@@ -73,18 +77,24 @@ func startCollectorTuning() {
 			}
 			current := readHeapSample()
 			headroom, percent := computeHeadroom(previous, current)
-			previous = current
+			previous, lowestLive = current, min(lowestLive, current.live)
 			// SetGCPercent stops the world, so small changes are not applied.
 			if 4*percent > 5*appliedPercent || 5*percent < 4*appliedPercent {
 				debug.SetGCPercent(percent)
 				appliedPercent = percent
 			}
 			isIdle = isIdle && headroom == getMinHeadroom(current)
-			if checkInterval = idleCheckInterval; isIdle && current.retained > current.live+2*headroom {
+			switch {
+			case isIdle && current.retained > lowestLive+2*headroom:
 				runtime.GC() // Pooled buffers survive one collection.
 				debug.FreeOSMemory()
-			} else if isIdle {
+				checkInterval, lowestLive = idleCheckInterval, math.Inf(1)
+			case isIdle:
 				checkInterval = maxIdleCheckInterval
+			case checkInterval == maxIdleCheckInterval:
+				checkInterval = minIdleCheckInterval
+			default:
+				checkInterval = idleCheckInterval
 			}
 		}
 	}()
