@@ -25,7 +25,7 @@ the collector run continuously.
 
 ## Choice
 
-After each collection, the daemon sets the headroom to 12 s of the measured allocation rate, between 2 and 64 MiB, and at
+After each collection, the daemon sets the headroom to 30 s (12 s until the last section) of the measured allocation rate, between 2 and 64 MiB, and at
 least an eighth of the live heap. After 5 s with little allocation it returns spare memory to the system. It is the only setting
 that meets both memory targets: no fixed `GOGC` does.
 
@@ -52,3 +52,17 @@ part of the CPU time, and the adaptive setting is justified by memory alone.
 RSS counts about 20 MiB of the executable's pages in every process, although the machine holds them once. These runs had the 2 s
 headroom; the other 1,000-node run had 0.5 s, and 9.4 MiB of PSS. They had `debug.pprof_listen` set, as every devnet node does. Without it the
 daemon also turns heap sampling off.
+
+## Headroom of 30 s, and pooled buffers
+
+Under churn on 1,000 nodes, collections every 12 s took 10% of the samples, a third of the marking on goroutine stacks. At 30 s they take 6%, with half as many samples. A busy node's headroom is 2.5 times as large, up to the same 64 MiB.
+
+An idle node's scrub reads a record above 512 KiB into a pooled buffer of 4 MiB. That buffer counted as live, so it was not returned until two later collections had dropped it, minutes later.
+Spare memory is now measured from the lowest live heap since the last return, and an idle node checks 1 s after a collection. Devnet nodes also run without heap sampling, as a default node does.
+
+| 7,000 records per node, side by side, one run each | Mean PSS, MiB | Largest | Collections per node and minute |
+| --- | --- | --- | --- |
+| 50 nodes, both without heap sampling: before / after | 17.9 / 15.1 | 21.8 / 18.3 | 1.1 / 1.7 |
+| 80 nodes, also with / without heap sampling | 17.0 / 14.6 | 20.6 / 17.7 | |
+
+Of a node with 16 MiB, 4 are live objects, 5 are unused parts of their spans, up to 4 are the collector's metadata and 2 are stacks.

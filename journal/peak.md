@@ -73,4 +73,20 @@ which about 5% of the writes meet, and that is its p99. Without the connections,
 
 The default stays: fan out to a group whose members are all connected, and forward otherwise. It is the only one of these that can work at 40,000 nodes.
 A network of about 1,000 nodes under steady load gets a far lower p99 from `write_path = "fanout"` and `max_connections` above its size, if its load starts gradually.
-Not tried: a hedge to a second forwarder after the usual latency, which should remove most of the default's tail.
+
+## A hedge to a second forwarder
+
+A forwarded record of up to 64 KiB now also goes to the second-best member after 4 times the usual write latency, and at least 50 ms. `peak` was not run again. On one shared machine, alternating:
+
+```sh
+fenwick bench churn --nodes 220 --records 4400 --read-rate 440 --upload-rate 110 --duration 30s --churn 0 --idle 0 --seed N --tuning 'replication.write_path="forward"'
+```
+
+| Seeds 1, 2, 3 | Upload p99, ms | Failed of 3,300 | Overload uploads/s |
+| --- | --- | --- | --- |
+| Without | 627, 407, 504 | 2, 5, 1 | 3,657, 4,233, 4,082 |
+| With the hedge | 185, 205, 412 | 2, 5, 1 | 3,753, 3,836, 1,271 |
+
+The last run with the hedge also had twice the p50, so other work probably disturbed it. A cost of the hedge under overload is not ruled out: 1,000 nodes had 2,545 uploads/s before it, and 2,116 and 1,709 with it and other changes.
+
+The failures are the same with and without. They are not caused by forwarding: their groups have 3 members down for longer than the 5 s of retries ([width.md](width.md#uploads-that-fail-under-churn)).

@@ -80,7 +80,7 @@ Not solved:
 
 ## 50, 200 and 1,000 nodes
 
-These are the first measurements; [Idle cost again](#idle-cost-again) has the current ones. Commit ecb288b, one run each, on a busy machine. The smaller runs are `fenwick bench churn --nodes N --records N000 --read-rate 2N --upload-rate N/2 --duration 4m`, side by side.
+These are the first measurements; the last section has the current ones. Commit ecb288b, one run each, on a busy machine. The smaller runs are `fenwick bench churn --nodes N --records N000 --read-rate 2N --upload-rate N/2 --duration 4m`, side by side.
 
 | | 50 | 200 | 1,000 |
 | --- | --- | --- | --- |
@@ -165,8 +165,6 @@ Not solved:
 
 ## Idle cost again
 
-![CPU, memory and traffic per idle node](../docs/width.svg)
-
 Commit 9e0cee0 on the shared machine, one run each: `fenwick bench churn --nodes N --records N000 --duration 1s --idle 72s`, with `--idle 24s` at 1,000 nodes.
 The two larger runs were interrupted after their idle measurements. Only the 1,000 nodes have the timer slack.
 
@@ -200,3 +198,75 @@ So all had at least 3 of 7 down, and the write quorum requires the refusal. With
 
 In the full-size run 452 of the benchmark's 301,141 uploads failed, and 43 of the checker's 31,205. Its 42 replies with status 503 each named at least 3 members that were silent or catching up,
 and by its timeline no write failed with at most 2 of the group down.
+
+## Read latency at normal priority
+
+`fenwick bench churn --records 100000 --duration 70s` on 1,000 nodes, with nothing else on the machine, no checker, and the generator at normal priority.
+One run each; `perf record` ran for 25 s of both.
+
+| | 514a596 | 9a31258 |
+| --- | --- | --- |
+| Read p99, ms | 140 (void) | 37 |
+| Generator's delay p99, ms | 46 | 2.6 |
+| Upload p99, ms | 636 | 375 |
+| Node cores | 17.2 | 15.1 |
+| Profile samples taken with over 120 runnable threads | 26% | 1.3% |
+| Samples in the collector / in checks of eviction votes / sending gossip | 4,576 / 1,507 / 751 | 2,183 / 1,148 / 452 |
+| Overload uploads/s | 2,545 | 2,116 |
+
+**The bursts, not the mean, made the tail.** In profile slices of 200 ms, each burst of 200 to 750 runnable threads was a membership event. With a relay delay of at most 400 ms and 6 targets,
+a record reaches most of 1,000 nodes within about 300 ms, and costs 6,000 calls and, for an eviction, up to 16,000 signature checks. The delay is now 2 ms per member, and at most 2 s.
+A distant view therefore lags longer; changes in the neighborhood still travel at once. By the last rows, the other changes account for the lower mean:
+the collector runs every 30 s ([daemon-memory.md](daemon-memory.md)), and a check of votes stops at the quorum of 11. Their effects on the p99 were not measured apart.
+
+The 37 ms that remain are probably a read that meets a paused member and waits 30 ms before a hedge that needs a handshake; 220 nodes without departures show 35 ms too.
+
+Handshakes are now the largest item, at 17% of the samples. Not changed:
+
+| Option | Verdict |
+| --- | --- |
+| X25519 without ML-KEM (`GODEBUG=tlsmlkem=0`) | 2.1 to 2.2 ms of CPU per handshake, against 2.6 to 2.9, in 2 runs. That is 3% of the nodes' CPU time, for a weaker key exchange. |
+| Session resumption | go-libp2p disables tickets, and learns the peer's key only from a full certificate check. It needs a security transport of our own, and still pays for the key exchange. Not built. |
+| Appending to the saved table | Saves are 2%. Not built here. |
+
+## Idle cost under 0.3%
+
+A wake-up of an idle node costs about 150 µs, spread evenly over the kernel, TLS, CBOR and the scheduler, probably because every cache is cold. So only fewer events and less code per event help.
+Each row ran its two builds side by side, once, with 7,000 records per node. The absolute figures move with the machine's load.
+
+| Change | Nodes | Before, % of a core | After | Switches/s |
+| --- | --- | --- | --- | --- |
+| A peer's timer stops with its last call; one wake-up per partial round; byte arrays without reflection | 60 | 0.313 | 0.309 | 20.7, 18.7 |
+| Those, and the next three paragraphs, against 514a596 | 60 | 0.293 | 0.207 | 20.0, 13.7 |
+| The same by `bench churn --idle 72s`: empty / with data | 100 | 0.336 / 0.391 | 0.250 / 0.278 | |
+| Then rounds of 6, and prompt return of buffers: empty / with data | 80 | 0.247 / 0.243 | 0.227 / 0.256 | |
+| The same in a later window, with data | 50 | 0.217 | 0.202 | 13.1, 11.9 |
+
+A wrong guess: I expected the stale timers of the first row to be the main cost. They were a tenth of the switches, and no measurable CPU time.
+
+**The periodic comparison** was a quarter of the profile: 42 summaries every 40 s, each with a goroutine and an index scan. A node now first asks its 12 neighbors for their store versions, which they answer inline.
+It skips the comparison only if the last one covered every member and no version, view or range has changed since, so it finds the same records at the same time. A range that receives writes gains nothing, and pays 12 small calls.
+Comparing with adjacent members only was rejected: a missing record would need several periods to cross a group.
+
+**Jitter.** Rounds were 0.75 to 1.25 intervals apart. The longest delay decides the pause that a lease is sure to survive, so quiet rounds are now 1.19 to 1.25 apart: 18% fewer, with the same worst case.
+The mean remaining lease falls from 8.75 to 8.5 s of 10.
+
+**Decoding** a heartbeat was 6% of the profile. The receiver compares it with the encoding of the known record instead.
+
+**Rounds of 6.** A quiet round goes to one lease quorum, in rotation. Two consecutive ones reach 12 of the 16, and count as reaching the panel from the start of the first.
+That is 22% fewer heartbeats, but only about 10% less of their CPU time. A panel member now hears from the node at least every 3 rounds, not 2, which is under half of the departure timeout. 1,600 simulator seeds passed.
+
+Not built: one processor while idle (about 10% by the profile, but a scrub would then delay reads), and a common grid for the slow timers (about 10% by estimate).
+
+1,000 nodes with nothing else on the machine. The empty nodes are at 9a31258, from the run above with `--idle 21s`. The others are at feff735 with the prompt return of buffers,
+hold 1 million records, and were read from `/proc` while the generator was stopped.
+
+| | % of a core | Mean PSS, MiB | Largest |
+| --- | --- | --- | --- |
+| Empty | 0.242 | 10.7 | 13.0 |
+| 20 to 40 s after the upload | 0.314 | 15.0 | 21.9 |
+| 40 to 80 s | 0.204 | 14.9 | 20.4 |
+| 80 to 100 s | 0.192 | 14.9 | 20.1 |
+
+The first 40 s still contain the comparison that follows the last write, and the return of memory. So the default `--idle 30s` measures mostly that transition; use 60 s or more.
+**The largest of 1,000 nodes is still just over 20 MiB.** The likely cause is the 4 MiB buffer in which the scrub reads a large record; a streaming scrub would remove it.
