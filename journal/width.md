@@ -229,7 +229,7 @@ Handshakes are now the largest item, at 17% of the samples. Not changed:
 | Session resumption | go-libp2p disables tickets, and learns the peer's key only from a full certificate check. It needs a security transport of our own, and still pays for the key exchange. Not built. |
 | Appending to the saved table | Saves are 2%. Not built here. |
 
-## Idle cost under 0.3%
+## Fewer idle events
 
 A wake-up of an idle node costs about 150 µs, spread evenly over the kernel, TLS, CBOR and the scheduler, probably because every cache is cold. So only fewer events and less code per event help.
 Each row ran its two builds side by side, once, with 7,000 records per node. The absolute figures move with the machine's load.
@@ -270,3 +270,22 @@ hold 1 million records, and were read from `/proc` while the generator was stopp
 
 The first 40 s still contain the comparison that follows the last write, and the return of memory. So the default `--idle 30s` measures mostly that transition; use 60 s or more.
 **The largest of 1,000 nodes is still just over 20 MiB.** The likely cause is the 4 MiB buffer in which the scrub reads a large record; a streaming scrub would remove it.
+
+![CPU, memory and traffic per idle node](../docs/width.svg)
+
+The plot's 1,000 nodes are the empty ones and the window from 40 to 80 s above. Its smaller networks ran side by side on the shared machine at da6829e, once, with `--idle 60s`, and **missed the CPU target**:
+
+| % of a core / PSS MiB / largest / bytes sent per second | 50 | 200 |
+| --- | --- | --- |
+| Empty | 0.317 / 9.1 / 10.9 / 707 | 0.333 / 10.0 / 11.0 / 725 |
+| With 7,000 records per node | 0.323 / 15.1 / 20.2 / 664 | 0.395 / 16.2 / 20.6 / 650 |
+
+The machine's state moves these figures by half, so only ratios carry over. Three networks of 50 empty nodes, side by side, in two consecutive windows:
+
+| Build | 30 s | The next 40 s |
+| --- | --- | --- |
+| 514a596 | 0.384 | 0.244 |
+| feff735 with the prompt return of buffers | 0.272 | 0.147 |
+| da6829e | 0.324 | 0.161 |
+
+The last row is 10 to 19% above the second, probably because a devnet of up to 8 nodes per core now gives each node 5 Go processors, not 3. That does not apply to 1,000 nodes on 32 cores.
