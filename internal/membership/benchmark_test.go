@@ -55,6 +55,10 @@ func newIdleConfig(t testing.TB) Config {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return newIdleConfigOn(t, fs)
+}
+
+func newIdleConfigOn(t testing.TB, fs vfs.FS) Config {
 	account, err := quota.Open(fs, 1<<40)
 	if err != nil {
 		t.Fatal(err)
@@ -112,6 +116,7 @@ func BenchmarkWideTable(b *testing.B) {
 	tombstoneMiB, sequence := measureHeapMiB()-liveMiB, uint64(1)
 
 	heartbeat := &wire.Heartbeat{Sender: *newUnsignedMember(1, 1)}
+	service.grantees = []grantee{{Position: heartbeat.Sender.Position()}}
 	comparison := &wire.CompareMembers{Digests: service.getDigests()}
 	for bucket := range 5 { // Half a second of records is in flight.
 		comparison.Digests[bucket]++
@@ -139,6 +144,12 @@ func BenchmarkWideTable(b *testing.B) {
 		}},
 		{"list", func() error { service.ListMembers(); return nil }},
 		{"save", service.SaveTable},
+		{"append", func() error {
+			sequence++
+			service.storeMember(newUnsignedMember(2, sequence))
+			return service.saveChanges()
+		}},
+		{"affected", func() error { service.GetStanding().listAffected(nil); return nil }},
 		{"start", func() error { _, err := New(config); return err }},
 	} {
 		b.Run(operation.name, func(b *testing.B) {

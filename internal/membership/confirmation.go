@@ -18,7 +18,7 @@ import (
 //
 //   - It gives no receipt in a cell while more than maxUnawareCount members of the old group are unaware. Those are too few
 //     to complete a reconciliation, or to vote a record absent, in a view without the node.
-//   - It signs no eviction, and its grants count only in a cold start, until two thirds of its panel are aware. The rest are too few to keep leases.
+//   - It signs no eviction and grants no lease until the members that activation.go defines are aware.
 const maxUnawareCount = placement.GroupSize - placement.WriteQuorum
 
 // markUnconfirmed records what the node gains when next replaces the view of standing. The caller holds mutex.
@@ -26,7 +26,7 @@ func (s *Service) markUnconfirmed(standing *Standing, next *View) {
 	if previous := standing.Self; previous.GetState() != next.Self.GetState() || !slices.Equal(previous.Reach, next.Self.Reach) {
 		gained := next.Responsibility.Subtract(standing.Responsibility)
 		standing.Unconfirmed, s.confirming = standing.Unconfirmed.Add(gained...), s.confirming.Subtract(gained)
-		standing.IsActivationUnconfirmed = next.Self.GetState() == identity.StateActive
+		standing.IsActivationUnconfirmed, s.laterActivations = next.Self.GetState() == identity.StateActive, nil
 	}
 }
 
@@ -47,7 +47,8 @@ func (s *Service) runConfirmations() {
 // confirmationRound has the replies to one announcement of the node's record.
 type confirmationRound struct {
 	standing *Standing
-	panel    []*identity.Member
+	// Either set of members can confirm an activation: all of affected, or nearly all of surveyed. Each is nil unless it applies.
+	affected, surveyed []*identity.Member
 	// replies has the answer of each member that has saved the record.
 	replies map[placement.Position]*wire.Gossip
 	// oldCells divides standing.Unconfirmed by the groups without the node, and without the keys that replies report as unconfirmed.
@@ -61,37 +62,67 @@ func (s *Service) runConfirmationRound() bool {
 	s.confirming = standing.Unconfirmed
 	s.mutex.Unlock()
 	round := confirmationRound{standing: standing, replies: map[placement.Position]*wire.Gossip{}}
-	if standing.IsActivationUnconfirmed {
-		round.panel = standing.findPanel(s.position, 1)
+	if standing.IsActivationUnconfirmed && standing.ActiveCount > panelSize+1 {
+		round.affected = s.listAffected()
+	} else if standing.IsActivationUnconfirmed {
+		round.surveyed = standing.listSurveyed()
 	}
 	round.findOldCells()
-	fanout, asked := s.client.NewFanout(transport.ClassControl, controlTimeout), []*identity.Member(nil)
+	fanout, asked := s.client.NewFanout(transport.ClassControl, controlTimeout), map[placement.Position]bool{}
 	request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*standing.Self}, IsSaveRequired: true})
 	for !s.applyConfirmations(&round) {
-		askedCount := len(asked)
-		asked = appendDistinct(asked, round.panel...)
-		for _, cell := range round.oldCells {
-			asked = appendDistinct(asked, standing.GetMembers(cell.Group)...)
+		for _, member := range round.listRequired() {
+			if !asked[member.Position()] {
+				asked[member.Position()] = true
+				fanout.Send(member, request)
+			}
 		}
-		for _, member := range asked[askedCount:] {
-			fanout.Send(member, request)
-		}
-		message, ok := fanout.ReceiveUnlessStalled(controlTimeout)
-		if !ok {
+		if message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok {
+			s.addConfirmation(&round, message)
+		} else if round.surveyed != nil || round.isActivationKnown() {
 			return false
-		}
-		reply, _ := rpc.Decode[wire.Gossip](message)
-		// A later step of this node may have overtaken the request. Any other newer record, such as an eviction, confirms nothing.
-		if reply == nil || !reply.Unconfirmed.IsValid() || slices.ContainsFunc(reply.Members, func(newer identity.Member) bool {
-			return newer.Incarnation != standing.Self.Incarnation || !newer.IsPresent()
-		}) {
-			continue
-		}
-		if round.replies[message.Peer.Position()] = reply; len(reply.Unconfirmed) > 0 {
-			round.findOldCells()
+		} else if round.surveyed = standing.listSurveyed(); round.surveyed == nil {
+			return false
 		}
 	}
 	return true
+}
+
+// listAffected is View.listAffected with every change of the table. It never returns nil.
+func (s *Service) listAffected() []*identity.Member {
+	s.mutex.Lock()
+	s.flushView()
+	view, laterActivations := s.GetStanding().View, slices.Clone(s.laterActivations)
+	s.mutex.Unlock()
+	return append([]*identity.Member{}, view.listAffected(laterActivations)...)
+}
+
+func (s *Service) addConfirmation(round *confirmationRound, message rpc.Reply) {
+	reply, _ := rpc.Decode[wire.Gossip](message)
+	// A later step of this node may have overtaken the request. Any other newer record, such as an eviction, confirms nothing.
+	if reply == nil || !reply.Unconfirmed.IsValid() || len(reply.Members) > gossipPageSize || slices.ContainsFunc(reply.Members, func(newer identity.Member) bool {
+		return newer.Position() == s.position && (newer.Incarnation != round.standing.Self.Incarnation || !newer.IsPresent())
+	}) {
+		return
+	}
+	wasKnown := round.isActivationKnown()
+	if round.replies[message.Peer.Position()] = reply; len(reply.Unconfirmed) > 0 {
+		round.findOldCells()
+	}
+	if round.affected != nil && !wasKnown {
+		// The reply has the replier's panel. A concurrent newcomer on it displaces a further member.
+		if _, _ = s.merge(reply.Members, originPulled, nil); round.isActivationKnown() {
+			round.affected = s.listAffected()
+		}
+	}
+}
+
+func (r *confirmationRound) listRequired() []*identity.Member {
+	required := slices.Concat(r.affected, r.surveyed)
+	for _, cell := range r.oldCells {
+		required = append(required, r.standing.GetMembers(cell.Group)...)
+	}
+	return required
 }
 
 func (r *confirmationRound) findOldCells() {
@@ -123,28 +154,34 @@ func (r *confirmationRound) listUnawareKeys() (keys record.RangeSet) {
 	return keys
 }
 
-func (r *confirmationRound) isPanelAware() bool {
-	awareCount, oldCount := 0, len(r.panel)
-	for _, member := range r.panel {
-		if reply := r.replies[member.Position()]; reply != nil && reply.IsActivationUnconfirmed {
+func (r *confirmationRound) isActivationKnown() bool {
+	if r.affected != nil && !slices.ContainsFunc(r.affected, func(member *identity.Member) bool { return r.replies[member.Position()] == nil }) {
+		return true
+	}
+	unawareCount, oldCount := 0, len(r.surveyed)
+	for _, member := range r.surveyed {
+		if reply := r.replies[member.Position()]; reply == nil {
+			unawareCount++
+		} else if reply.IsActivationUnconfirmed {
 			oldCount--
-		} else if reply != nil {
-			awareCount++
 		}
 	}
-	// After a replacement of the whole panel, its only old members may be lost ones that nobody could evict otherwise.
-	return 3*awareCount >= 2*oldCount || oldCount-awareCount <= maxUnawareCount
+	// After a replacement of the whole network, its only old members may be lost ones that nobody could evict otherwise.
+	return (r.affected == nil || r.surveyed != nil) && unawareCount <= max(min(oldCount/3, maxUnreachedCount), maxUnawareCount)
 }
 
 // applyConfirmations publishes what round has confirmed so far, and reports whether it has nothing left to confirm.
 func (s *Service) applyConfirmations(round *confirmationRound) bool {
-	unaware, isPanelAware := round.listUnawareKeys(), round.isPanelAware()
+	unaware, isActivationKnown := round.listUnawareKeys(), round.isActivationKnown()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	confirmed := s.confirming.Subtract(unaware)
 	s.confirming = s.confirming.Subtract(confirmed)
 	current := s.GetStanding()
-	isActivationConfirmed := isPanelAware && current.IsActivationUnconfirmed && current.Self == round.standing.Self
+	isActivationConfirmed := isActivationKnown && current.IsActivationUnconfirmed && current.Self == round.standing.Self
+	if isActivationConfirmed {
+		s.abstainingUntil, s.laterActivations = s.runtime.Now().Add(s.network.LeaseDuration()), nil
+	}
 	if len(confirmed) > 0 || isActivationConfirmed {
 		s.updateStanding(func(standing *Standing) {
 			standing.Unconfirmed = standing.Unconfirmed.Subtract(confirmed)
@@ -152,5 +189,5 @@ func (s *Service) applyConfirmations(round *confirmationRound) bool {
 		})
 		s.requestSave()
 	}
-	return len(unaware) == 0 && isPanelAware
+	return len(unaware) == 0 && isActivationKnown
 }

@@ -73,13 +73,20 @@ func (s *Service) collectEviction(position placement.Position) {
 	for _, member := range panel {
 		fanout.Send(member, wire.Encode(wire.MethodEvict, &wire.Evict{Position: position, Incarnation: subject.Incarnation}))
 	}
-	message := subject.BuildEvictionMessage(s.network.Authority)
+	message, witnessCount := subject.BuildEvictionMessage(s.network.Authority), 0
 	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
-		if vote, _ := rpc.Decode[wire.SignatureReply](reply); vote != nil && reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature) {
+		if vote, _ := rpc.Decode[wire.EvictReply](reply); vote != nil && reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature) {
 			evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
+			if vote.IsWitness {
+				witnessCount++
+			}
 		}
 	}
-	if view.isPanelQuorum(len(evicted.Evictions), len(panel)) {
+	switch {
+	case !view.isPanelQuorum(len(evicted.Evictions), len(panel)):
+	case 3*witnessCount <= len(panel): // The members that the signers have replaced could still give two thirds of the grants.
+		s.logger.Warn("cannot evict a member, because most of its panel was evicted since its last heartbeat; revoke it if it is lost", "position", position, "witness_count", witnessCount)
+	default:
 		s.logger.Info("evicted a member", "position", position, "vote_count", len(evicted.Evictions))
 		s.storeMembers([]*identity.Member{&evicted}, originLocal)
 	}
@@ -87,7 +94,7 @@ func (s *Service) collectEviction(position placement.Position) {
 
 // handleEvict answers wire.MethodEvict.
 func (s *Service) handleEvict(request *wire.Evict) transport.Message {
-	subject := s.decideEviction(request)
+	subject, isWitness := s.decideEviction(request)
 	if subject == nil {
 		return wire.StatusRefused.NewReply()
 	}
@@ -97,27 +104,36 @@ func (s *Service) handleEvict(request *wire.Evict) transport.Message {
 			return wire.StatusDiskFailed.NewReply()
 		}
 	}
-	return wire.Encode(wire.StatusOK, &wire.SignatureReply{Signature: s.key.Sign(subject.BuildEvictionMessage(s.network.Authority))})
+	return wire.Encode(wire.StatusOK, &wire.EvictReply{Signature: s.key.Sign(subject.BuildEvictionMessage(s.network.Authority)), IsWitness: isWitness})
 }
 
 // decideEviction returns the member to sign for, or nil. From then on that incarnation gets no lease from this node.
-func (s *Service) decideEviction(request *wire.Evict) *identity.Member {
+func (s *Service) decideEviction(request *wire.Evict) (subject *identity.Member, isWitness bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known, now := s.entries[request.Position], s.runtime.Now()
 	switch {
 	case known == nil || known.member.Incarnation != request.Incarnation || request.Position == s.position:
-		return nil
+		return nil, false
 	case !known.member.IsPresent():
-		return known.member
-	case s.GetStanding().IsActivationUnconfirmed:
-		return nil
+		return known.member, true
+	case s.GetStanding().IsActivationUnconfirmed || now < s.abstainingUntil:
+		return nil, false
+	case !s.GetStanding().HasLease(now): // This node may have been evicted, and replaced on the panel by a member that grants leases.
+		return nil, false
 	case now >= s.reachingUntil || now.Sub(max(known.lastHeardAt, s.reachingSince)) < s.network.DepartureTimeout():
-		return nil
-	case s.hasSignedEviction(known.member):
-		return known.member
+		return nil, false
 	}
 	s.flushView() // A vote must not be forgotten because the view lacks its subject.
+	// The collector may not know of a newcomer that has displaced this node from the panel.
+	if !s.GetStanding().isOnPanel(request.Position) || !s.hasSignedEviction(known.member) && !s.addEvictionVote(known.member) {
+		return nil, false
+	}
+	return known.member, s.isWitness(known.member)
+}
+
+// addEvictionVote returns false if this node's votes could then leave fewer than 7 active members. The caller holds mutex.
+func (s *Service) addEvictionVote(subject *identity.Member) bool {
 	view := s.GetStanding().View
 	s.signedEvictions = slices.DeleteFunc(s.signedEvictions, func(signed wire.Evict) bool {
 		member := view.GetMember(signed.Position)
@@ -129,11 +145,11 @@ func (s *Service) decideEviction(request *wire.Evict) *identity.Member {
 			remainingCount--
 		}
 	}
-	if known.member.State == identity.StateActive && remainingCount < placement.GroupSize {
-		return nil
+	if subject.State == identity.StateActive && remainingCount < placement.GroupSize {
+		return false
 	}
-	s.signedEvictions = append(s.signedEvictions, *request)
-	return known.member
+	s.signedEvictions = append(s.signedEvictions, wire.Evict{Position: subject.Position(), Incarnation: subject.Incarnation})
+	return true
 }
 
 // hasSignedEviction requires mutex.

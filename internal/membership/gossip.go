@@ -156,6 +156,9 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 		}
 		standing := s.GetStanding()
 		reply.Unconfirmed, reply.IsActivationUnconfirmed = standing.Unconfirmed, standing.IsActivationUnconfirmed
+		if len(request.Members) > 0 && request.Members[0].State == identity.StateActive {
+			members = append(members, s.listOwnPanel()...)
+		}
 	}
 	s.mutex.RLock()
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
@@ -167,6 +170,14 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 	s.mutex.RUnlock()
 	reply.Members = members
 	return wire.Encode(wire.StatusOK, &reply)
+}
+
+// listOwnPanel returns the panel with every change of the table. It tells a newcomer of the others that have entered it.
+func (s *Service) listOwnPanel() []identity.Member {
+	s.mutex.Lock()
+	s.flushView()
+	s.mutex.Unlock()
+	return copyMembers(s.GetStanding().findPanel(s.position, 1))
 }
 
 // listEntries returns the entries of buckets, which have no tombstones.

@@ -19,6 +19,10 @@ func TestOnlyTheKnownHeartbeatIsAnsweredInline(t *testing.T) {
 	}
 	founder := *n.services[1].GetStanding().Self
 	expectInline("known record", 1, wire.Heartbeat{Sender: founder}, true)
+	expectInline("progress mark", 1, wire.Heartbeat{Sender: founder, ProgressMark: 1000}, true)
+	if mark := n.sendHeartbeat(1, 0).ProgressMark; mark != 1000 {
+		t.Errorf("the remembered progress mark is %d, expected 1000", mark)
+	}
 	expectInline("failed disk", 1, wire.Heartbeat{Sender: founder, DiskFailed: true}, false)
 	expectInline("record of another member", 2, wire.Heartbeat{Sender: founder}, false)
 

@@ -76,28 +76,6 @@ func (s *Service) syncWithAnyMember() {
 	}
 }
 
-// IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not take over keys or become active
-// otherwise. It would enter the groups and panels on its side of a partition only, and give receipts that the other side's catch-ups
-// cannot see, or help to evict members whose own panels still grant them leases.
-func (s *Service) IsPanelReachable() bool {
-	view := s.GetStanding().View
-	panel, replyCount := view.findPanel(s.position, 1), 0
-	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
-	for _, member := range panel {
-		fanout.Send(member, wire.MethodPing.NewRequest())
-	}
-	for !view.isPanelQuorum(replyCount, len(panel)) {
-		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
-		if !ok {
-			return false
-		}
-		if reply.GetStatus() == wire.StatusOK {
-			replyCount++
-		}
-	}
-	return true
-}
-
 // heartbeatTally counts the panel's replies to one round of heartbeats.
 type heartbeatTally struct {
 	panelSize, replyCount, grantCount, leasedGrantCount int
@@ -153,7 +131,7 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 	if isPartial {
 		fanout.Quorum = len(targets) // One wake-up for all replies.
 	}
-	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed()})
+	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed(), ProgressMark: s.advanceProgressMark()})
 	for _, member := range silent {
 		s.spaceDials(member)
 		fanout.Send(member, request)
@@ -175,6 +153,9 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 		reply, _ := rpc.Decode[wire.HeartbeatReply](message)
 		if reply == nil {
 			continue
+		}
+		if standing.LeasedAt == 0 && slices.Contains(panel, message.Peer) {
+			s.checkProgressMark(reply.ProgressMark)
 		}
 		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled, message.Peer) // An invalid record is ignored.
 		if !reply.DiskFailed {
@@ -240,12 +221,14 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	s.mutex.Lock()
 	now := s.runtime.Now()
 	standing := s.GetStanding()
-	reply.Leased = standing.HasLease(now) && !standing.IsActivationUnconfirmed
-	if known := s.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey &&
-		known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
-		known.lastHeardAt = now
-		reply.EvictionSigned = s.hasSignedEviction(known.member)
-		reply.Granted = !reply.EvictionSigned
+	reply.Leased = standing.HasLease(now)
+	if known := s.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
+		reply.ProgressMark = s.recordHeartbeat(known.member.Position(), request.ProgressMark)
+		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
+			known.lastHeardAt = now
+			reply.EvictionSigned = s.hasSignedEviction(known.member)
+			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed
+		}
 	}
 	s.mutex.Unlock()
 	return wire.Encode(wire.StatusOK, &reply)

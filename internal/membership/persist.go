@@ -3,114 +3,24 @@ package membership
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
-	"github.com/fenwick-commons/fenwick/internal/quota"
-	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
-	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
-	stateDirectory     = "membership"
-	stateFormatVersion = 1
 	tombstoneRetention = 30 * 24 * time.Hour
 	// minSaveInterval spaces the saves that changes of the node's own standing request.
 	minSaveInterval = time.Second
+	// The table file is rewritten once the log exceeds both minLogLimitBytes and half of its size.
+	minLogLimitBytes = 32 << 10
 )
 
-var errNewerFormat = errors.New("newer format")
-
-// savedState is the content of both state files. The table file has no SignedEvictions, and the votes file has nothing else.
-type savedState struct {
-	Members                 []savedMember        `cbor:"1,keyasint,omitempty"`
-	Established             record.RangeSet      `cbor:"2,keyasint,omitempty"`
-	SignedEvictions         []wire.Evict         `cbor:"3,keyasint,omitempty"`
-	Unsettled               []placement.Position `cbor:"4,keyasint,omitempty"`
-	Unconfirmed             record.RangeSet      `cbor:"5,keyasint,omitempty"`
-	IsActivationUnconfirmed bool                 `cbor:"6,keyasint,omitempty"`
-	AbsentHolders           []absentHolder       `cbor:"7,keyasint,omitempty"`
-}
-
-type savedMember struct {
-	_            struct{} `cbor:",toarray"`
-	Member       *identity.Member
-	StoredAtUnix int64
-}
-
-// stateFile is a version byte, a CBOR savedState, and the big-endian CRC-32 of both.
-type stateFile struct {
-	fs      vfs.FS
-	account *quota.Account
-	name    string
-	mutex   sched.Mutex // serializes saves, and protects size
-	size    int64
-}
-
-func newStateFile(config Config, name string) *stateFile {
-	return &stateFile{fs: config.FS, account: config.Account, name: stateDirectory + "/" + name, mutex: sched.NewMutex(config.Runtime)}
-}
-
-// load returns an empty state for a missing file.
-func (f *stateFile) load() (state savedState, err error) {
-	content, err := vfs.ReadFile(f.fs, f.name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return state, nil
-	} else if err != nil {
-		return state, err
-	}
-	f.size = int64(len(content))
-	end := len(content) - crc32.Size
-	if end < 1 || crc32.ChecksumIEEE(content[:end]) != binary.BigEndian.Uint32(content[end:]) {
-		return state, fmt.Errorf("%s: checksum mismatch", f.name)
-	}
-	if content[0] != stateFormatVersion {
-		return state, fmt.Errorf("%s has a %w: version %d, this build supports %d", f.name, errNewerFormat, content[0], stateFormatVersion)
-	}
-	decoder, err := cbor.DecOptions{MaxArrayElements: 1 << 24}.DecMode()
-	if err != nil {
-		return state, err
-	}
-	return state, decoder.Unmarshal(content[1:end], &state)
-}
-
-// save calls getState under the file's lock, so that an older state never overwrites a newer one.
-func (f *stateFile) save(getState func() savedState) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	encoded, err := cbor.Marshal(getState())
-	if err != nil {
-		return err
-	}
-	content := append([]byte{stateFormatVersion}, encoded...)
-	content = binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
-	return replaceFile(f.fs, f.account, f.name, content, &f.size)
-}
-
-// replaceFile writes content to name, whose size is *accountedBytes, and updates that and account.
-func replaceFile(fileSystem vfs.FS, account *quota.Account, name string, content []byte, accountedBytes *int64) error {
-	size := int64(len(content))
-	err := account.Reserve(quota.PriorityReserve, size)
-	if err != nil {
-		return err
-	}
-	if err = account.RetryWithReserve(func() error { return vfs.ReplaceFile(fileSystem, name, content) }); err == nil {
-		size, *accountedBytes = *accountedBytes, size
-	}
-	account.Release(size)
-	return err
-}
-
-// load fills the table from the network file and the saved state, and returns the state of the table file.
+// load fills the table from the network file and the saved state, and returns the latest state of the table file and its log.
 // Peers can supply the table again, so a damaged file is skipped.
 func (s *Service) load(fileSystem vfs.FS) (table savedState, err error) {
 	if err := errors.Join(fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
@@ -124,25 +34,26 @@ func (s *Service) load(fileSystem vfs.FS) (table savedState, err error) {
 	if err := s.archive.load(); err != nil {
 		s.logger.Warn("skipped a damaged tombstone file", "error", err)
 	}
-	for _, file := range []*stateFile{s.tableFile, s.votesFile} {
-		state, err := file.load()
-		if errors.Is(err, errNewerFormat) {
-			return table, err
-		} else if err != nil {
-			s.logger.Warn("skipped a damaged membership file", "error", err)
-			continue
-		}
-		for _, saved := range state.Members {
+	table, tableErr := s.tableFile.loadState()
+	entries, logErr := s.logFile.loadLog(table.Generation)
+	votes, votesErr := s.votesFile.loadState()
+	if err := errors.Join(tableErr, logErr, votesErr); errors.Is(err, errNewerFormat) {
+		return table, err
+	} else if err != nil {
+		s.logger.Warn("skipped a damaged membership file", "error", err)
+	}
+	s.isRestarted, s.signedEvictions = len(table.Members) > 0, votes.SignedEvictions
+	for _, table = range append([]savedState{table}, entries...) {
+		for _, saved := range table.Members {
 			if s.storeMember(saved.Member) {
 				s.entries[saved.Member.Position()].storedAt = time.Unix(saved.StoredAtUnix, 0)
 			}
 		}
-		if file == s.tableFile {
-			table, s.isRestarted = state, len(state.Members) > 0
-			s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool { return !slices.Contains(state.Unsettled, position) })
-		}
-		s.signedEvictions = append(s.signedEvictions, state.SignedEvictions...)
 	}
+	if tableErr == nil {
+		s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool { return !slices.Contains(table.Unsettled, position) })
+	}
+	s.absentHolders, s.laterActivations, s.grantees, s.progressMark = table.AbsentHolders, table.LaterActivations, table.Grantees, table.ProgressMark
 	return table, nil
 }
 
@@ -152,7 +63,9 @@ func (s *Service) runSaves() {
 	for {
 		isRequested := s.saveSignal.Wait(sched.AddJitter(s.runtime, s.network.LeaseDuration()))
 		if changeCount, savedChangeCount := s.getChangeCounts(); isRequested || changeCount > savedChangeCount {
-			if err := s.SaveTable(); err != nil {
+			s.saveMutex.Lock()
+			err := s.saveState(s.logFile.size > max(minLogLimitBytes, s.tableFile.size/2))
+			if s.saveMutex.Unlock(); err != nil {
 				s.logger.Warn("cannot save the member table", "error", err)
 			}
 			sched.Sleep(s.runtime, minSaveInterval)
@@ -174,34 +87,69 @@ func (s *Service) saveChanges() error {
 	if _, savedChangeCount := s.getChangeCounts(); savedChangeCount >= requiredCount {
 		return nil
 	}
-	return s.SaveTable()
+	return s.saveState(false)
 }
 
-// SaveTable expires and archives old tombstones, and writes the table.
+// SaveTable expires and archives old tombstones, writes the table and empties the log.
 func (s *Service) SaveTable() error {
-	var archiveErr error
-	var changeCount int
-	err := s.tableFile.save(func() savedState {
-		archiveErr = s.retireTombstones()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		changeCount = s.changeCount
-		standing := s.GetStanding()
-		state := savedState{
-			Members: make([]savedMember, len(s.members)), Unsettled: slices.Clone(s.unsettled), AbsentHolders: slices.Clone(s.absentHolders),
-			Established: standing.Established, Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed,
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	return s.saveState(true)
+}
+
+// saveState appends the changes to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
+// a failure, so that no entry ever follows a torn one. The caller holds saveMutex.
+func (s *Service) saveState(shouldRewrite bool) error {
+	if !shouldRewrite && s.generation != 0 {
+		state, changeCount := s.takeChanges(false)
+		if state.Generation = s.generation; s.logFile.appendEntry(state) == nil {
+			s.markSaved(state, changeCount)
+			return nil
 		}
-		for index, member := range s.members {
-			state.Members[index] = savedMember{Member: member, StoredAtUnix: s.entries[member.Position()].storedAt.Unix()}
-		}
-		return state
-	})
-	if err == nil {
-		s.mutex.Lock()
-		s.savedChangeCount = max(s.savedChangeCount, changeCount)
-		s.mutex.Unlock()
 	}
-	return errors.Join(err, archiveErr)
+	s.generation = 0
+	archiveErr := s.retireTombstones()
+	state, changeCount := s.takeChanges(true)
+	var random [8]byte
+	s.runtime.FillRandom(random[:])
+	state.Generation = binary.BigEndian.Uint64(random[:]) | 1
+	if err := s.tableFile.replaceState(state); err != nil {
+		return errors.Join(err, archiveErr)
+	}
+	s.markSaved(state, changeCount)
+	if err := s.logFile.resetLog(); err != nil {
+		return errors.Join(err, archiveErr)
+	}
+	s.generation = state.Generation
+	return archiveErr
+}
+
+// takeChanges returns the state with every member, or with those that changed since the previous call.
+func (s *Service) takeChanges(hasEveryMember bool) (state savedState, changeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dropFormerGrantees()
+	standing, members := s.GetStanding(), s.unsaved
+	if s.unsaved = nil; hasEveryMember {
+		members = s.members
+	}
+	state = savedState{
+		Members: make([]savedMember, 0, len(members)), Unsettled: slices.Clone(s.unsettled), AbsentHolders: slices.Clone(s.absentHolders),
+		Established: standing.Established, Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed,
+		LaterActivations: slices.Clone(s.laterActivations), Grantees: slices.Clone(s.grantees), ProgressMark: s.progressMark, HasLostData: standing.HasLostData,
+	}
+	for _, member := range members {
+		if known := s.entries[member.Position()]; known != nil && known.member == member {
+			state.Members = append(state.Members, savedMember{Member: member, StoredAtUnix: known.storedAt.Unix()})
+		}
+	}
+	return state, s.changeCount
+}
+
+func (s *Service) markSaved(state savedState, changeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savedChangeCount, s.savedProgressMark = changeCount, state.ProgressMark
 }
 
 // retireTombstones drops the expired tombstones, and moves the oldest of the rest to the archive.
@@ -259,10 +207,12 @@ func (s *Service) removeTombstones(tombstones []*entry) {
 	})
 }
 
+// saveVotes reads the votes under votesMutex, so that an older list never overwrites a newer one.
 func (s *Service) saveVotes() error {
-	return s.votesFile.save(func() savedState {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
-		return savedState{SignedEvictions: slices.Clone(s.signedEvictions)}
-	})
+	s.votesMutex.Lock()
+	defer s.votesMutex.Unlock()
+	s.mutex.RLock()
+	state := savedState{SignedEvictions: slices.Clone(s.signedEvictions)}
+	s.mutex.RUnlock()
+	return s.votesFile.replaceState(state)
 }

@@ -3,6 +3,7 @@
 // Invariants:
 //   - Merging member records is commutative, so every order of gossip gives the same table.
 //   - A signer of an eviction has granted that incarnation no lease for a departure timeout, and never grants it one again.
+//   - A signer of an eviction holds a lease, and more than a third of the subject's panel are witnesses among the signers.
 //   - A node counts towards no write, lease or eviction quorum until the members that it joins have saved its record.
 //   - Standing.Complete contains only keys that the node has been responsible for, with an unbroken lease, since it reconciled them.
 package membership
@@ -52,14 +53,24 @@ type Service struct {
 	bootstrap    []*identity.Member
 	isDiskFailed func() bool
 
-	tableFile, votesFile        *stateFile
-	archive                     *archive
-	saveMutex                   sched.Mutex // serializes saveChanges
+	saveMutex          sched.Mutex // protects the four fields below
+	tableFile, logFile *stateFile
+	archive            *archive
+	// generation is that of the table file, or zero while the log may not be appended to.
+	generation uint64
+
+	votesMutex sched.Mutex // protects votesFile
+	votesFile  *stateFile
+
 	saveSignal, gossipSignal    sched.Signal
 	heartbeatSignal, viewSignal sched.Signal
 	relaySignal                 sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
+	// silentAffected belongs to the task that calls MayActivate.
+	silentAffected []placement.Position
+	// hasStoredRecords is set if the node has stored a record since it last raised progressMark.
+	hasStoredRecords atomic.Bool
 
 	mutex     sync.RWMutex // protects the fields below, and the entries
 	addresses []string
@@ -88,6 +99,8 @@ type Service struct {
 	signedEvictions []wire.Evict
 	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.
 	reachingSince, reachingUntil sched.Instant
+	// abstainingUntil is when the last leases end that rest on members which this node's activation displaced from panels.
+	abstainingUntil sched.Instant
 	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
 	nextRaiseAt sched.Instant
 	// isRestarted is true from a start with a saved table until the first lease.
@@ -96,6 +109,13 @@ type Service struct {
 	confirming record.RangeSet
 	// changeCount counts the changes of the table, of which the first savedChangeCount are durable.
 	changeCount, savedChangeCount int
+	// unsaved has the records that were stored since the last save began.
+	unsaved []*identity.Member
+	// laterActivations has the members that became active in the table while this node's own activation was unconfirmed.
+	laterActivations []placement.Position
+	grantees         []grantee
+	// savedProgressMark is the last progressMark that this process has made durable, or zero.
+	progressMark, savedProgressMark uint64
 }
 
 // New loads the saved table. The service sends nothing until Start.
@@ -110,7 +130,8 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
-		tableFile: newStateFile(config, "table"), votesFile: newStateFile(config, "votes"), archive: &archive{fs: config.FS, account: config.Account},
+		tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"), votesFile: newStateFile(config, "votes"),
+		archive: &archive{fs: config.FS, account: config.Account}, votesMutex: sched.NewMutex(runtime),
 		saveMutex: sched.NewMutex(runtime), saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),
 		relaySignal: runtime.NewSignal(), entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, syncs: map[identity.PublicKey][]sched.Signal{},
 	}
@@ -126,10 +147,9 @@ func New(config Config) (*Service, error) {
 	} else if own.member.Certificate != config.Certificate {
 		return nil, fmt.Errorf("position %s belongs to public key %s, not to this node", s.position, own.member.Certificate.PublicKey)
 	}
-	s.absentHolders = saved.AbsentHolders
 	s.repairSelf()
 	s.standing.Store(&Standing{
-		View: s.buildView(), CatchingUp: true, Established: saved.Established, Unconfirmed: saved.Unconfirmed,
+		View: s.buildView(), CatchingUp: true, Established: saved.Established, Unconfirmed: saved.Unconfirmed, HasLostData: saved.HasLostData,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.entries[s.position].member.GetState() == identity.StateActive,
 	})
 	s.publishView()

@@ -26,6 +26,8 @@ type Standing struct {
 	Unconfirmed record.RangeSet
 	// IsActivationUnconfirmed is true while the node is active and its panel may not know that yet. Both survive restarts.
 	IsActivationUnconfirmed bool
+	// HasLostData is true from the discovery of an empty or restored disk until the node is active and complete. It survives restarts.
+	HasLostData bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
 }
@@ -73,6 +75,9 @@ func (s *Service) updateStanding(change func(*Standing)) {
 	hasStaleCopies := standing.hasLapsed && standing.Self.GetState() == identity.StateJoining
 	if standing.HasLease(s.runtime.Now()) && !hasStaleCopies && len(standing.Responsibility.Subtract(standing.Reconciled)) == 0 {
 		standing.CatchingUp = false
+	}
+	if standing.HasLostData && standing.Self.GetState() == identity.StateActive && len(standing.Responsibility.Subtract(standing.Complete)) == 0 {
+		standing.HasLostData = false
 	}
 	s.standing.Store(&standing)
 	for _, subscriber := range s.subscribers {
@@ -158,5 +163,7 @@ func (r *Reconciliation) Finish(reconciled record.RangeSet, isComplete bool) {
 func (s *Service) ForgetEstablished() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateStanding(func(standing *Standing) { standing.Established = nil })
+	s.updateStanding(func(standing *Standing) {
+		standing.Established, standing.HasLostData = nil, standing.HasLostData || len(standing.Established) > 0 && s.progressMark > 0
+	})
 }

@@ -71,10 +71,11 @@ func compareMembers(a, b *identity.Member) int {
 
 // storeMember stores member if it supersedes the known record, and reports whether it did. The caller holds mutex.
 func (s *Service) storeMember(member *identity.Member) bool {
-	position, hasLeft := member.Position(), false
+	position, hasLeft, wasActive := member.Position(), false, false
 	if known := s.entries[position]; known != nil {
 		// A node that missed the end of a leave has the member evicted, although it holds no record any more.
 		hasLeft = known.member.State == identity.StateDeparted && known.member.Incarnation == member.Incarnation
+		wasActive = known.member.GetState() == identity.StateActive
 		if compareMembers(member, known.member) <= 0 {
 			return false
 		}
@@ -99,6 +100,11 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	if len(member.Evictions) > 0 && !hasLeft {
 		s.unsettled = append(s.unsettled, position)
 	}
+	if standing := s.GetStanding(); standing != nil && standing.IsActivationUnconfirmed && !wasActive && member.GetState() == identity.StateActive &&
+		!slices.Contains(s.laterActivations, position) {
+		s.laterActivations = append(s.laterActivations, position)
+	}
+	s.unsaved = append(s.unsaved, member)
 	s.changeCount++
 	return true
 }

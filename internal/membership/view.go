@@ -189,16 +189,37 @@ func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.
 	if isShort {
 		ring = v.getPresentRing()
 	}
-	var panel []placement.Position
-	for index := range byte(panelSize) {
+	return v.GetMembers(selectPanel(ring, subject, rankCount, func(position placement.Position) bool {
+		return isShort || v.GetMember(position).State == identity.StateActive
+	}))
+}
+
+// isOnPanel reports whether the local node is on the panel of subject.
+func (v *View) isOnPanel(subject placement.Position) bool {
+	return slices.Contains(v.findPanel(subject, 1), v.Self)
+}
+
+func computePanelPoints(subject placement.Position) (points [panelSize]record.Key) {
+	var input [len(subject) + 1]byte
+	copy(input[:], subject[:])
+	for index := range points {
+		input[len(subject)] = byte(index + 1)
+		points[index] = sha256.Sum256(input[:])
+	}
+	return points
+}
+
+// selectPanel is findPanel among the holders of ring for which isEligible, unless it is nil, returns true.
+func selectPanel(ring *placement.Ring, subject placement.Position, rankCount int, isEligible func(placement.Position) bool) (panel []placement.Position) {
+	for _, point := range computePanelPoints(subject) {
 		limit := len(panel) + rankCount
-		for position := range ring.WalkNearest(sha256.Sum256(append(subject[:], index+1))) {
-			if position != subject && !slices.Contains(panel, position) && (isShort || v.GetMember(position).State == identity.StateActive) {
+		for position := range ring.WalkNearest(point) {
+			if position != subject && !slices.Contains(panel, position) && (isEligible == nil || isEligible(position)) {
 				if panel = append(panel, position); len(panel) == limit {
 					break
 				}
 			}
 		}
 	}
-	return v.GetMembers(panel)
+	return panel
 }

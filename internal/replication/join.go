@@ -104,7 +104,7 @@ func (s *Service) isReachable(elapsed time.Duration) bool {
 func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	s, self := j.service, standing.Self
 	j.collectResults(now)
-	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 && s.Membership.IsPanelReachable() {
+	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
 		s.Membership.ChangeState(self, identity.StateActive, nil)
 		return
 	}

@@ -39,7 +39,7 @@ const (
 	syncFailed syncResult = iota
 	// syncFull means that enough members took part, but the store cannot hold what it lacks.
 	syncFull
-	// syncIncomplete means that the store has what the remaining members have, but evicted members may hold more.
+	// syncIncomplete means that the store has what the remaining members have, but evicted or silent members may hold more.
 	syncIncomplete
 	syncComplete
 )
@@ -51,6 +51,8 @@ type sourceTally struct {
 	completeCount, establishedCount int
 	// wipedCount is of members of the group, this node included, that may have lost their disks.
 	wipedCount int
+	// lostCount is of members, this node included, that know that they have lost records, and have not been complete since.
+	lostCount int
 	// evictedCount is the most unsettled evictions near the cell that this node or a covered member knows of.
 	evictedCount int
 }
@@ -72,7 +74,17 @@ func (t sourceTally) countUncovered() int { return t.askedCount - t.coveredCount
 // It assumes that two holders have lost the record, because a rolled-back disk, or an empty one that has caught up since, is not recognizable.
 func (t sourceTally) isLossPossible() bool {
 	uncoveredCount := t.countUncovered()
-	return !t.hasGroupQuorum() && t.evictedCount > 0 && (uncoveredCount >= completeQuorum || uncoveredCount+t.wipedCount >= placement.WriteQuorum)
+	return !t.hasGroupQuorum() && t.evictedCount > 0 && (uncoveredCount >= completeQuorum || uncoveredCount+max(t.wipedCount, t.lostCount) >= placement.WriteQuorum)
+}
+
+// isRollbackPossible reports that the quorum rests on members that have restarted or lost records. A snapshot from the last seconds of a run
+// is not recognizable, so a single member that is not covered could be the last holder of a record.
+func (t sourceTally) isRollbackPossible() bool {
+	return t.completeCount < completeQuorum && t.coveredCount < t.askedCount && (t.establishedCount > t.completeCount || t.lostCount >= completeQuorum)
+}
+
+func hasLostData(standing *membership.Standing, keys record.Range) bool {
+	return standing.HasLostData && !standing.Complete.Covers(keys)
 }
 
 // cellSync is one reconciliation of a cell.
@@ -86,6 +98,10 @@ type cellSync struct {
 	covered []wire.Fingerprint
 	// uncovered has the members that were asked and are not counted in tally.coveredCount.
 	uncovered []placement.Position
+	// lost has the members in tally.lostCount.
+	lost []placement.Position
+	// isReconciled reports that the node already gives receipts in the cell, so that waiting for a slow member delays only its absent votes.
+	isReconciled bool
 	// comparedCount is the number of records that the current member has shown so far, in matching summaries or in lists.
 	comparedCount int64
 }
@@ -95,12 +111,15 @@ type cellSync struct {
 func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, class transport.Class) syncResult {
 	self := standing.Self.Position()
 	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member.Position() == self })
-	sync := cellSync{service: s, cell: cell, class: class, fetcher: s.newFetcher(class, members)}
+	sync := cellSync{service: s, cell: cell, class: class, fetcher: s.newFetcher(class, members), isReconciled: standing.Reconciled.Covers(cell.Range)}
 	sync.covered = append(sync.covered, s.summarize(cell.Range, 1)[0].Fingerprint)
 	if standing.Established.Covers(cell.Range) {
 		sync.tally.establishedCount++
 	} else if standing.CatchingUp && cell.Group.Contains(self) {
 		sync.tally.wipedCount++
+	}
+	if hasLostData(standing, cell.Range) {
+		sync.tally.lostCount++
 	}
 	evicted, hasEvictedJoiner := s.Membership.ListUnsettledEvictions(cell.Range, s.Membership.ListAbsentHolders(cell.Range))
 	sync.tally.evictedCount = len(evicted)
@@ -130,13 +149,18 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	case isSplitPossible && sync.tally.evictedCount == 0:
 		return syncIncomplete // Silent members may still answer, so this needs no operator yet.
 	case sync.tally.isLossPossible() || isSplitPossible:
-		if err := s.Membership.AddAbsentHolders(cell.Range, append(evicted, sync.uncovered...)); err != nil {
+		if err := s.Membership.AddAbsentHolders(cell.Range, slices.Concat(evicted, sync.uncovered, sync.lost)); err != nil {
 			s.Logger.Warn("cannot save the absent holders of a cell", "first_key", cell.Range.First, "error", err)
 			return syncFailed
 		}
-		s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d members near keys %s to %s were evicted or fell silent together; "+
-			"reads of missing keys there are unavailable until those members return or are revoked", sync.tally.countUncovered(), cell.Range.First, cell.Range.Last))
+		// Silent members answer or are evicted without an operator, and a node that is complete already goes on voting absent.
+		if sync.tally.coveredCount == sync.tally.askedCount && !standing.Complete.Covers(cell.Range) {
+			s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d evicted members may have the only copies of records with keys from %s to %s; "+
+				"a read that finds no copy there is unavailable until those members return or are revoked", sync.tally.evictedCount, cell.Range.First, cell.Range.Last))
+		}
 		return syncIncomplete
+	case sync.tally.isRollbackPossible() && standing.ActiveCount > placement.GroupSize:
+		return syncIncomplete // The member answers or is evicted. In a network of 7 it cannot be evicted.
 	}
 	return syncComplete
 }
@@ -192,7 +216,7 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 		timeout := summaryTimeout
 		if c.tally.hasGroupQuorum() && c.class == transport.ClassHandoff {
 			return // The node reconciles with every member after it has taken the cell over.
-		} else if c.tally.hasGroupQuorum() {
+		} else if c.tally.hasGroupQuorum() && (!c.isReconciled || !c.tally.isRollbackPossible()) {
 			timeout = stragglerDelay
 		}
 		message, ok := fanout.ReceiveUnlessStalled(timeout)
@@ -217,6 +241,9 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 func (c *cellSync) countMember(member *identity.Member, reply *wire.SummarizeReply) {
 	c.uncovered = slices.DeleteFunc(c.uncovered, func(position placement.Position) bool { return position == member.Position() })
 	c.tally.evictedCount = max(c.tally.evictedCount, min(reply.EvictedCount, placement.GroupSize))
+	if reply.HasLostData {
+		c.tally.lostCount, c.lost = c.tally.lostCount+1, append(c.lost, member.Position())
+	}
 	if c.tally.coveredCount++; !c.cell.Group.Contains(member.Position()) {
 		return
 	}

@@ -110,7 +110,6 @@ func (s *Service) syncKeys(standing *membership.Standing, keys record.RangeSet) 
 	tasks.Wait()
 	if !hasFailed.Load() && len(standing.Responsibility.Subtract(s.Membership.GetStanding().Complete)) == 0 {
 		s.setAlarm(alarmFull, "")
-		s.setAlarm(alarmPossibleLoss, "")
 	}
 	return !hasFailed.Load()
 }
@@ -131,10 +130,11 @@ func (s *Service) repairRange(keys record.Range) bool {
 	return isComplete
 }
 
-// forgetFormerHolders drops the sources of a finished join.
+// forgetFormerHolders drops the sources of a finished join, and the alarm about them. The node's whole range is complete.
 func (s *Service) forgetFormerHolders(standing *membership.Standing) {
 	if standing.Self.State == identity.StateActive {
 		s.Membership.ForgetAbsentHolders()
+		s.setAlarm(alarmPossibleLoss, "")
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.formerHolders = nil

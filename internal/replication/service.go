@@ -112,6 +112,8 @@ func (s *Service) setAlarm(kind alarmKind, text string) {
 	defer s.mutex.Unlock()
 	if text != "" && s.alarms[kind] == "" {
 		s.Logger.Error(text)
+	} else if text == "" && s.alarms[kind] != "" {
+		s.Logger.Info("an alarm has cleared", "alarm", s.alarms[kind])
 	}
 	s.alarms[kind] = text
 }

@@ -83,7 +83,7 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 		return wire.StatusDiskFailed.NewReply()
 	}
 	standing := s.Membership.GetStanding()
-	reply := wire.SummarizeReply{CatchingUp: standing.CatchingUp}
+	reply := wire.SummarizeReply{CatchingUp: standing.CatchingUp, HasLostData: hasLostData(standing, request.Range)}
 	_, isSameGroup := standing.MatchGroup(request.Range, request.Group)
 	reply.Agrees = isSameGroup
 	evicted, _ := s.Membership.ListUnsettledEvictions(request.Range, s.Membership.ListAbsentHolders(request.Range))

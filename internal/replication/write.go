@@ -323,6 +323,7 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 func (s *Service) storeRecords(priority quota.Priority, records []record.Record) wire.Status {
 	switch err := s.Store.Put(priority, records); {
 	case err == nil:
+		s.Membership.NoteStoredRecords()
 		return wire.StatusOK
 	case errors.Is(err, quota.ErrFull):
 		return wire.StatusFull

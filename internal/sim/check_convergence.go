@@ -50,12 +50,16 @@ func (s *simulation) restartOrphans() {
 // revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good.
 func (s *simulation) revokeOnAlarm() {
 	retired := s.selectMembers(func(m *member) bool { return m.isRetired })
-	if len(retired) > maxLossCount && slices.ContainsFunc(s.selectMembers((*member).isServing), func(m *member) bool {
-		return strings.Contains(strings.Join(m.run.node.GetStatus().Alarms, ""), "possible data loss")
-	}) {
+	if len(retired) > maxLossCount && s.hasLossAlarm() {
 		s.counts["revocations after an alarm"]++
 		s.revokeMembers(retired)
 	}
+}
+
+func (s *simulation) hasLossAlarm() bool {
+	return slices.ContainsFunc(s.selectMembers((*member).isServing), func(m *member) bool {
+		return strings.Contains(strings.Join(m.run.node.GetStatus().Alarms, ""), "possible data loss")
+	})
 }
 
 // describeDivergence returns the first difference from the final state, or "".

@@ -32,7 +32,10 @@ func (s *simulation) createRecord() *trackedRecord {
 	}
 	data := make([]byte, s.random.IntN(sizeLimit))
 	s.operator.FillRandom(data)
-	item := record.New(data)
+	return s.trackRecord(record.New(data))
+}
+
+func (s *simulation) trackRecord(item record.Record) *trackedRecord {
 	if s.recordsByKey[item.Key] == nil {
 		s.recordsByKey[item.Key] = &trackedRecord{Record: item}
 		s.records = append(s.records, s.recordsByKey[item.Key])

@@ -57,12 +57,7 @@ func (s *simulation) displaceAbsentHolders(plan displacement) {
 }
 
 func TestNewcomersDoNotHideAbsentHolders(t *testing.T) {
-	for _, testCase := range []displacement{{3, 2, 1.5, false}, {4, 2, 1.5, false}, {3, 2, 1.5, true}, {3, 0, 3, true}} {
-		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
-			t.Parallel()
-			if result := runScript(testCase.seed, Options{}, func(s *simulation) { s.displaceAbsentHolders(testCase) }); result.Violation != nil {
-				t.Error(result.Violation)
-			}
-		})
+	for _, plan := range []displacement{{3, 2, 1.5, false}, {4, 2, 1.5, false}, {3, 2, 1.5, true}, {3, 0, 3, true}} {
+		runPlan(t, fmt.Sprintf("%+v", plan), plan.seed, (*simulation).displaceAbsentHolders, plan)
 	}
 }

@@ -67,7 +67,8 @@ func (s *simulation) runScenario() {
 	}
 }
 
-func (s *simulation) createNetwork() {
+// drawSettings draws the authority, the hour, the links and the tuning.
+func (s *simulation) drawSettings() {
 	s.authority = identity.DeriveKey(s.drawBytes())
 	hour := drawOne(s, time.Minute, time.Minute, 2*time.Minute, 4*time.Minute)
 	if s.drawChance(0.01) {
@@ -77,6 +78,10 @@ func (s *simulation) createNetwork() {
 	delay := drawOne(s, 100*time.Microsecond, time.Millisecond, 20*time.Millisecond)
 	s.network.Conditions = simnet.Conditions{Delay: delay, Jitter: delay * drawOne[time.Duration](s, 1, 3)}
 	s.drawTuning()
+}
+
+func (s *simulation) createNetwork() {
+	s.drawSettings()
 	s.isClustered = s.drawChance(0.3)
 	// The cost of a run grows with the square of the member count, so small networks are more frequent.
 	founderCount := minFounderCount + s.random.IntN(1+s.random.IntN(maxFounderCount-minFounderCount+1))
@@ -87,10 +92,17 @@ func (s *simulation) createNetwork() {
 		if s.isClustered && len(s.members) > 0 {
 			position = s.drawPositionNear(s.members[0].certificate.Position)
 		}
-		founder := s.admitMember(position)
+		s.admitMember(position)
+	}
+	s.startFounders()
+}
+
+// startFounders lists the admitted members in the network file, and starts them.
+func (s *simulation) startFounders() {
+	for _, founder := range s.members {
 		s.networkFile.Founders = append(s.networkFile.Founders, identity.NewFounder(s.authority, founder.certificate, []string{founder.address}))
 	}
-	s.logEvent("hour %v, network %+v, tuning %+v, founders %v", hour, s.network.Conditions, s.tuning, s.members)
+	s.logEvent("hour %v, network %+v, tuning %+v, founders %v", time.Duration(s.networkFile.Hour), s.network.Conditions, s.tuning, s.members)
 	for _, founder := range s.members {
 		s.startNode(founder)
 	}

@@ -20,13 +20,15 @@ type Heartbeat struct {
 	_          struct{} `cbor:",toarray"`
 	Sender     identity.Member
 	DiskFailed bool
+	// ProgressMark, unless zero, is the sender's saved count of heartbeat intervals in which it stored records.
+	ProgressMark uint64
 }
 
 // HeartbeatReply answers a Heartbeat.
 type HeartbeatReply struct {
 	_       struct{} `cbor:",toarray"`
 	Granted bool
-	// Leased and DiskFailed describe the replier. Leased is false while its activation is unconfirmed.
+	// Leased and DiskFailed describe the replier.
 	Leased     bool
 	DiskFailed bool
 	// EvictionSigned reports that the replier has voted to evict the sender's incarnation.
@@ -34,10 +36,12 @@ type HeartbeatReply struct {
 	// Newer has the replier's record of the sender, if that supersedes the one sent.
 	Newer       []identity.Member
 	TableDigest Version
+	// ProgressMark is from the latest earlier heartbeat of the sender that had one, or zero.
+	ProgressMark uint64
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.
-// The reply has those, and the records that supersede any of Members.
+// The reply has those, and the records that supersede any of Members. If an active member requires a save, it also has the replier's panel.
 type Gossip struct {
 	_         struct{} `cbor:",toarray"`
 	Members   []identity.Member
@@ -69,7 +73,15 @@ type Evict struct {
 	Incarnation uint64
 }
 
-// SignatureReply is an eviction vote or a signed receipt.
+// EvictReply is an eviction vote.
+type EvictReply struct {
+	_         struct{} `cbor:",toarray"`
+	Signature identity.Signature
+	// IsWitness is false if the signer has replaced an evicted member on the subject's panel, and has had no heartbeat from the subject.
+	IsWitness bool
+}
+
+// SignatureReply is a signed receipt.
 type SignatureReply struct {
 	_         struct{} `cbor:",toarray"`
 	Signature identity.Signature
@@ -155,6 +167,8 @@ type SummarizeReply struct {
 	// Established reports that it was complete at some time, and has kept its disk and the range since.
 	Established bool
 	CatchingUp  bool
+	// HasLostData reports that it started with an empty or restored disk, and has not been complete in the range since.
+	HasLostData bool
 	// EvictedCount is the number of evicted members near the range whose records may not have been copied.
 	EvictedCount int
 	Parts        []Summary

@@ -20,7 +20,7 @@ const (
 	MethodHeartbeat                         // Heartbeat, HeartbeatReply
 	MethodGossip                            // Gossip, Gossip
 	MethodCompareMembers                    // CompareMembers, CompareMembersReply
-	MethodEvict                             // Evict, SignatureReply
+	MethodEvict                             // Evict, EvictReply
 	MethodWrite                             // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
 	MethodRead                              // Read, a body
 	MethodSummarize                         // Summarize, SummarizeReply

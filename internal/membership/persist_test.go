@@ -1,0 +1,128 @@
+package membership
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+)
+
+func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
+	disk := memfs.New(1)
+	service := newIdleService(t, newIdleConfigOn(t, disk))
+	for index := range 1000 {
+		service.storeMember(newUnsignedMember(index, 1))
+	}
+	if err := service.saveChanges(); err != nil {
+		t.Fatal(err)
+	}
+	var operations []string
+	disk.SetInterceptor(func(operation memfs.Operation, name string) error {
+		operations = append(operations, fmt.Sprint(operation, " ", name))
+		return nil
+	})
+	service.storeMember(newUnsignedMember(7, 2))
+	if err := service.saveChanges(); err != nil {
+		t.Fatal(err)
+	}
+	var expected []string
+	for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationWrite, memfs.OperationSync} {
+		expected = append(expected, fmt.Sprint(operation, " membership/log"))
+	}
+	if !slices.Equal(operations, expected) || service.logFile.size > 512 {
+		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.logFile.size, expected)
+	}
+}
+
+// TestSavedChangesSurviveAFaultAtEveryOperation copies the disk after a power loss before each operation, and fails one operation per run.
+func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
+	const stepCount, memberCount = 12, 3
+	for failedIndex, operationCount := 0, 1; failedIndex < operationCount; failedIndex++ {
+		disk := memfs.New(uint64(failedIndex))
+		service, savedStep := newIdleService(t, newIdleConfigOn(t, disk)), 0
+		checkRecovery := func() {
+			crashed := disk.Clone()
+			crashed.Crash()
+			recovered := newIdleService(t, newIdleConfigOn(t, crashed))
+			step := int(recovered.progressMark)
+			if step < savedStep {
+				t.Fatalf("failed operation %d: recovered step %d, but step %d was saved", failedIndex, step, savedStep)
+			}
+			for recent := max(1, step-memberCount+1); recent <= step; recent++ {
+				expected := newUnsignedMember(recent%memberCount, uint64(recent))
+				if actual := recovered.FindMember(expected.Position()); !reflect.DeepEqual(actual, expected) {
+					t.Fatalf("failed operation %d: recovered step %d with record %+v, expected %+v", failedIndex, step, actual, expected)
+				}
+			}
+		}
+		operationCount = 0
+		disk.SetInterceptor(func(memfs.Operation, string) error {
+			checkRecovery()
+			if operationCount++; operationCount == failedIndex+1 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for step := 1; step <= stepCount; step++ {
+			service.storeMember(newUnsignedMember(step%memberCount, uint64(step)))
+			service.progressMark = uint64(step)
+			save := service.saveChanges
+			if step%5 == 0 {
+				save = service.SaveTable
+			}
+			if save() == nil {
+				savedStep = step
+			}
+		}
+		if checkRecovery(); savedStep < stepCount-1 {
+			t.Fatalf("failed operation %d: the last saved step is %d, expected at least %d", failedIndex, savedStep, stepCount-1)
+		}
+	}
+}
+
+func TestLogIsMergedIntoTheTable(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	service := n.services[0]
+	for range 200 {
+		service.NoteStoredRecords()
+		n.scheduler.RunFor(2 * time.Second)
+		if service.logFile.size > minLogLimitBytes+4096 {
+			t.Fatalf("the log has %d bytes, expected about %d at most", service.logFile.size, minLogLimitBytes)
+		}
+	}
+	expected := service.savedProgressMark
+	if n.restartAfterPowerLoss(0); expected < 199 || n.services[0].progressMark != expected {
+		t.Errorf("the progress mark is %d after a restart and was %d before, expected the same and at least 199", n.services[0].progressMark, expected)
+	}
+}
+
+// The files in testdata are from member 0 of a test network of 9, after the eviction of member 8.
+func TestFormatVersion1Loads(t *testing.T) {
+	n := startTestNetwork(t, 9)
+	n.processes[0].Crash()
+	n.disks[0] = memfs.New(1)
+	if err := n.disks[0].MakeDirectory(stateDirectory); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"table", "votes"} {
+		content, err := os.ReadFile("testdata/" + name + "-v1")
+		if err == nil {
+			err = vfs.ReplaceFile(n.disks[0], stateDirectory+"/"+name, content)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.startMember(0)
+	standing := n.services[0].GetStanding()
+	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(standing.Established, standing.Responsibility) || len(n.services[0].signedEvictions) != 1 {
+		t.Errorf("loaded state %s, established keys %v and votes %v; expected departed, the whole range and one vote", state, standing.Established, n.services[0].signedEvictions)
+	}
+}

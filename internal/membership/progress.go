@@ -1,0 +1,43 @@
+package membership
+
+// A disk that was restored from a snapshot of the node's latest run looks like one after a crash. So the node counts the heartbeat
+// intervals in which it stored records, saves that progress mark, and then sends it to its panel. After a start, a higher mark in
+// a reply proves that the disk has lost records.
+
+// NoteStoredRecords makes the next heartbeat round raise the progress mark. It never blocks.
+func (s *Service) NoteStoredRecords() {
+	if !s.hasStoredRecords.Load() {
+		s.hasStoredRecords.Store(true)
+	}
+}
+
+// advanceProgressMark returns the mark to send. Before the first lease that is zero, which leaves the panel's marks as they are.
+func (s *Service) advanceProgressMark() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.GetStanding().LeasedAt == 0 {
+		return 0
+	}
+	if s.hasStoredRecords.Swap(false) {
+		s.progressMark++
+		s.requestSave()
+	}
+	return s.savedProgressMark
+}
+
+// checkProgressMark compares the saved mark with one that a member of the panel remembers.
+func (s *Service) checkProgressMark(rememberedMark uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if standing := s.GetStanding(); rememberedMark <= s.progressMark || standing.HasLostData && len(standing.Established) == 0 {
+		return
+	}
+	s.logger.Warn("the disk is empty or was restored from a snapshot", "progress_mark", s.progressMark, "remembered_mark", rememberedMark)
+	// The new mark replaces the remembered ones, once it has been saved together with the loss.
+	s.progressMark++
+	s.updateStanding(func(standing *Standing) {
+		standing.Established, standing.HasLostData = nil, true
+		s.restartCatchUp(standing)
+	})
+	s.requestSave()
+}

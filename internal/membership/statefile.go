@@ -1,0 +1,182 @@
+package membership
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	stateDirectory = "membership"
+	// stateFormatVersion 2 adds the log and the fields from Generation on. Version 1 loads with those at zero.
+	stateFormatVersion = 2
+	logLengthSize      = 4
+)
+
+var errNewerFormat = errors.New("newer format")
+
+// savedState is the content of both state files and of each log entry. Only the votes file has SignedEvictions, and it has nothing else.
+// A log entry has the Members that changed since the previous entry, and the other fields in full.
+type savedState struct {
+	Members                 []savedMember        `cbor:"1,keyasint,omitempty"`
+	Established             record.RangeSet      `cbor:"2,keyasint,omitempty"`
+	SignedEvictions         []wire.Evict         `cbor:"3,keyasint,omitempty"`
+	Unsettled               []placement.Position `cbor:"4,keyasint,omitempty"`
+	Unconfirmed             record.RangeSet      `cbor:"5,keyasint,omitempty"`
+	IsActivationUnconfirmed bool                 `cbor:"6,keyasint,omitempty"`
+	AbsentHolders           []absentHolder       `cbor:"7,keyasint,omitempty"`
+	// Generation is a random number that ties log entries to one version of the table file.
+	Generation       uint64               `cbor:"8,keyasint,omitempty"`
+	LaterActivations []placement.Position `cbor:"9,keyasint,omitempty"`
+	Grantees         []grantee            `cbor:"10,keyasint,omitempty"`
+	ProgressMark     uint64               `cbor:"11,keyasint,omitempty"`
+	HasLostData      bool                 `cbor:"12,keyasint,omitempty"`
+}
+
+type savedMember struct {
+	_            struct{} `cbor:",toarray"`
+	Member       *identity.Member
+	StoredAtUnix int64
+}
+
+// encodeState returns a version byte, state in CBOR, and the big-endian CRC-32 of both.
+func encodeState(state savedState) ([]byte, error) {
+	encoded, err := cbor.Marshal(state)
+	content := append([]byte{stateFormatVersion}, encoded...)
+	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), err
+}
+
+func decodeState(content []byte) (state savedState, err error) {
+	end := len(content) - crc32.Size
+	if end < 1 || crc32.ChecksumIEEE(content[:end]) != binary.BigEndian.Uint32(content[end:]) {
+		return state, errors.New("checksum mismatch")
+	}
+	if content[0] > stateFormatVersion {
+		return state, fmt.Errorf("%w: version %d, this build supports up to %d", errNewerFormat, content[0], stateFormatVersion)
+	}
+	decoder, err := cbor.DecOptions{MaxArrayElements: 1 << 24}.DecMode()
+	if err != nil {
+		return state, err
+	}
+	err = decoder.Unmarshal(content[1:end], &state)
+	return state, err
+}
+
+// stateFile is either one encoded savedState, or a log of them, each after its big-endian 32-bit length.
+type stateFile struct {
+	fs      vfs.FS
+	account *quota.Account
+	name    string
+	size    int64
+}
+
+func newStateFile(config Config, name string) *stateFile {
+	return &stateFile{fs: config.FS, account: config.Account, name: stateDirectory + "/" + name}
+}
+
+// read returns nil for a missing file.
+func (f *stateFile) read() ([]byte, error) {
+	content, err := vfs.ReadFile(f.fs, f.name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	f.size = int64(len(content))
+	return content, err
+}
+
+// loadState returns an empty state for a missing file.
+func (f *stateFile) loadState() (savedState, error) {
+	content, err := f.read()
+	if err != nil || content == nil {
+		return savedState{}, err
+	}
+	state, err := decodeState(content)
+	if err != nil {
+		return savedState{}, fmt.Errorf("%s: %w", f.name, err)
+	}
+	return state, nil
+}
+
+func (f *stateFile) replaceState(state savedState) error {
+	content, err := encodeState(state)
+	if err != nil {
+		return err
+	}
+	return replaceFile(f.fs, f.account, f.name, content, &f.size)
+}
+
+// loadLog returns the entries up to the first one that is incomplete, damaged or not of generation.
+func (f *stateFile) loadLog(generation uint64) (entries []savedState, err error) {
+	content, err := f.read()
+	for err == nil && len(content) >= logLengthSize {
+		end := logLengthSize + int64(binary.BigEndian.Uint32(content))
+		if end > int64(len(content)) {
+			break
+		}
+		state, err := decodeState(content[logLengthSize:end])
+		if err != nil || state.Generation != generation {
+			break
+		}
+		entries, content = append(entries, state), content[end:]
+	}
+	return entries, err
+}
+
+// resetLog makes the file exist durably. Its truncation becomes durable with the next entry.
+func (f *stateFile) resetLog() error {
+	return f.account.RetryWithReserve(func() error {
+		file, err := f.fs.Create(f.name)
+		if err != nil {
+			return err
+		}
+		f.account.Release(f.size)
+		f.size = 0
+		return errors.Join(file.Close(), f.fs.SyncDirectory(stateDirectory))
+	})
+}
+
+// appendEntry adds state with one fsync. After an error, resetLog must precede the next entry.
+func (f *stateFile) appendEntry(state savedState) error {
+	encoded, err := encodeState(state)
+	if err != nil {
+		return err
+	}
+	content, offset := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...), f.size
+	if err := f.account.Reserve(quota.PriorityReserve, int64(len(content))); err != nil {
+		return err
+	}
+	f.size += int64(len(content))
+	file, err := f.fs.Open(f.name)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(content, offset); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// replaceFile writes content to name, whose size is *accountedBytes, and updates that and account.
+func replaceFile(fileSystem vfs.FS, account *quota.Account, name string, content []byte, accountedBytes *int64) error {
+	size := int64(len(content))
+	err := account.Reserve(quota.PriorityReserve, size)
+	if err != nil {
+		return err
+	}
+	if err = account.RetryWithReserve(func() error { return vfs.ReplaceFile(fileSystem, name, content) }); err == nil {
+		size, *accountedBytes = *accountedBytes, size
+	}
+	account.Release(size)
+	return err
+}

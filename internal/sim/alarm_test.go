@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+)
+
+func (s *simulation) expectLossAlarm(moment string, duration time.Duration, expected bool) {
+	if actual := s.waitUntil(duration, 100*time.Millisecond, s.hasLossAlarm); actual != expected {
+		s.fail(checkScript, "%s, the possible-loss alarm is raised = %v, expected %v", moment, actual, expected)
+	}
+}
+
+func TestPausedMembersRaiseNoLossAlarm(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
+		s.runQuietRound(24)
+		s.startRound()
+		s.stopNode(s.members[3], false)
+		s.sleep(2 * s.networkFile.DepartureTimeout())
+		// With one member evicted and two paused, four restarts and an empty disk leave the cell without a group quorum.
+		resumeFirst, resumeSecond := s.pauseNode(s.members[1]), s.pauseNode(s.members[2])
+		s.restartMembers([]*member{s.members[0], s.members[4], s.members[5], s.members[6]})
+		s.wipeDisk(s.members[7])
+		s.startNode(s.members[7])
+		s.expectLossAlarm("during the pause", 6*time.Second, false)
+		resumeFirst()
+		resumeSecond()
+		s.startNode(s.members[3])
+		s.checkConvergence()
+	})
+}
+
+func TestLossAlarmClearsWhenEvictedMembersReturn(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
+		for _, m := range s.members[:writeQuorum] {
+			s.stopNode(m, false)
+		}
+		s.expectLossAlarm("after the evictions", 3*s.networkFile.DepartureTimeout(), true)
+		s.restartAfter(0, s.members[:writeQuorum]...)
+		s.checkConvergence()
+		s.expectLossAlarm("after the return", time.Second, false)
+	})
+}

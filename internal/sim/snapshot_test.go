@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+type rollback struct {
+	// restoredCount holders return with a snapshot of their latest run from before the write, or with an empty disk if isWiped.
+	// The other holders are stopped. The first skippedCount members of the group have missed the write.
+	skippedCount, restoredCount int
+	isWiped                     bool
+	// uptime is the time from the write until the holders stop, and downtime that until the restored ones start.
+	uptime, downtime time.Duration
+	// outage is the time for which clients read before the other holders return.
+	outage time.Duration
+	// shouldRestartAll restarts every other member while the holders are stopped.
+	shouldRestartAll bool
+}
+
+// restoreHolders leaves a saved record on at most 2 stopped members, while the rest of its group runs.
+func (s *simulation) restoreHolders(plan rollback) {
+	s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
+	group := s.members[:groupSize]
+	skipped, holders := group[:plan.skippedCount], group[plan.skippedCount:]
+	restored, stopped := holders[:plan.restoredCount], holders[plan.restoredCount:]
+	entry := s.members[2*groupSize]
+	s.callThrough(entry, s.writeRecord, s.createRecordNear(group)) // A node with an empty store never counts as established.
+	s.sleep(s.networkFile.LeaseDuration())
+	var snapshots []*memfs.FS
+	for _, m := range restored {
+		if snapshots = append(snapshots, m.disk.fs.CloneDurable()); plan.isWiped {
+			snapshots[len(snapshots)-1] = memfs.New(s.random.Uint64())
+		}
+	}
+	s.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+		return getMethod(packet) >= wire.MethodWrite && (slices.Contains(skipped, sender) || slices.Contains(skipped, receiver))
+	})
+	tracked := s.createRecordNear(group)
+	s.callThrough(entry, s.writeRecord, tracked)
+	s.sleep(plan.uptime)
+	for _, m := range holders {
+		s.stopNode(m, false)
+	}
+	if s.round.filters = nil; plan.shouldRestartAll {
+		s.restartMembers(s.selectMembers((*member).isServing))
+	}
+	for index, m := range restored {
+		s.restoreSnapshot(m, snapshots[index])
+	}
+	s.restartAfter(plan.downtime, restored...)
+	s.readRepeatedly([]*trackedRecord{tracked}, plan.outage, 500*time.Millisecond)
+	s.restartAfter(0, stopped...)
+	s.checkConvergence()
+}
+
+func TestRestoredSnapshotsDoNotHideStoppedHolders(t *testing.T) {
+	// The departure timeout is 10 s, so an outage of 6 s ends before the stopped holders are evicted, and one of 30 s long after it.
+	const short, long, uptime = 6 * time.Second, 30 * time.Second, 5 * time.Second
+	for name, plan := range map[string]rollback{
+		"five just after the write":          {restoredCount: 5, outage: short},
+		"three just after a minimal write":   {skippedCount: 2, restoredCount: 3, outage: short},
+		"five, holders evicted":              {restoredCount: 5, uptime: uptime, outage: long},
+		"three, holders evicted":             {skippedCount: 2, restoredCount: 3, uptime: uptime, outage: long},
+		"five after a whole-network restart": {restoredCount: 5, uptime: 3 * uptime, outage: long, shouldRestartAll: true},
+		"five after their own eviction":      {restoredCount: 5, uptime: uptime, downtime: 20 * time.Second, outage: long},
+		"five empty disks, holders evicted":  {restoredCount: 5, isWiped: true, uptime: uptime, outage: long},
+	} {
+		runPlan(t, name, 1, (*simulation).restoreHolders, plan)
+	}
+}

@@ -1,0 +1,73 @@
+# A wrong "not found" after a partition or a restore
+
+## Problem
+
+P3 had two documented exceptions that no test had produced: joins during a large partition, and several snapshots from a node's latest run. Scripts produced both, and two further cases.
+
+| Script, on the code of 514a596 | Seeds that violate P3 or P7 | With the fixes |
+| --- | --- | --- |
+| 7 of 22 founders cut off, and 12 newcomers on the other side, with and without a restart | 20 of 20 | 0 |
+| 12 of 28 cut off, **no join at all** | 10 of 10 | 0 |
+| 3 or 5 holders restored, the others stopped for less than a departure timeout | 20 of 20 | 0 |
+| The same until they are evicted; also after a restart of all nodes, and after the restored nodes' own eviction | 40 of 40 | 0 |
+| **5 empty disks**, the other 2 holders evicted | 10 of 10 | 0 |
+
+The first three attempts at the partition script gave no violation, with even splits of 24 and 26 and up to 24 newcomers: the stale side lost its leases in a cascade, or the newcomers could not copy their cells.
+The script that works draws the low bytes of each position until its panel has the needed split. So the case is improbable, but needs no unusual size.
+
+## Joins
+
+| Option | Verdict |
+| --- | --- |
+| Successors give no receipt until a majority of the old group knows them | Independent of leases. But a range whose group is destroyed takes no writes until a revocation, which `lost-group` and `partitions` do today. Not built. |
+| Absent votes need grants from 2/3 of the panel | A margin only: enough joins use it up. Not built. |
+| Each member registers its panel, and changes it by joint consensus | Exact while its members stay. It needs a durable registry on each panel member, and an unsound escape once a third of a panel is lost. Not built. |
+| An activation needs the subjects of the panels that it enters, and the members that it displaces | Chosen. It extends the existing confirmation, and costs nothing when idle. |
+
+One silent member would then block most activations in a small network, so up to 200 members "all but 5" is enough too. Above that, a newcomer stays joining until the silent member returns or is evicted.
+Finding the subjects hashes every member's panel points: 160 ms at 40,000 members, so a retry first pings the members that were silent.
+
+Two newcomers that know each other both attribute the first displaced member to the other. Each therefore saves which members became active after itself, and compares with the panels without those.
+My first test of this isolated the second displaced member, and passed without the saved list.
+
+## Evictions
+
+While writing the argument I found that evictions change panels too. A member with 11 of its panel on its side has a lease without any leased grant. The other side evicts those 11, which have no lease,
+replaces them, and evicts the member. An eviction now needs 6 witnesses. The price: a member that is lost with 11 of its panel needs a revocation. By the binomial distribution that is 0.03% of the lost members
+when 25% of a large network is lost, and 0.6% at 35%. A signer also needs a lease now, and must be on the panel in its own view.
+
+Evictions in both directions remain, as `docs/protocol.md` states. No script was written for that.
+
+## Snapshots
+
+| Option | Verdict |
+| --- | --- |
+| Wait for every member of the group, without 3 complete ones | Built. Alone it ends with the eviction of the holders. |
+| Wait until they return or are revoked | Exact, but a restart of the whole network that one member does not survive would end 404 in its 7 cells. Not built. |
+| Compare inode numbers or change times | Misses block-level and filesystem snapshots. Not built. |
+| A progress mark that the panel remembers | Built. One append per heartbeat interval while records arrive, and nothing when idle. |
+
+The mark is not tied to the sequence number of the member record, because a restore with a new address raises that before the first heartbeat.
+With 5 empty disks the old code raised the alarm, and then cleared it: a node counted as empty only while it was catching up, which ends with the incomplete reconciliation. The loss is now saved until the node is complete.
+
+Each part was removed in turn. Without the wait, the 2 short outages fail. Without the mark, or without the saved loss, the 5 long ones do.
+
+## The possible-loss alarm
+
+A simulator script with 40 members, about 10% paused and 24% killed per scaled hour for 2 hours, on 24 seeds, lost nothing and raised the alarm 356 times.
+Most alarms counted paused members, and many came from nodes that were complete and went on voting absent, for which the text was false. Clearing was not logged.
+
+The alarm now needs every asked member to have answered, and an incomplete cell: 161 alarms, of which 153 had cleared when the runs ended. The absent votes are unchanged.
+In 10 of the 24 seeds, before and after, it lasted until a revocation. A cell with fewer than 3 complete members and 3 or more destroyed neighbours cannot recover by itself.
+Trusting one complete member would end that, but it may be one of the 2 that missed a write. The 1,000-process run was not repeated.
+
+## Saving the table
+
+Each confirmation rewrote the table. It now appends the changed records to a log. `BenchmarkWideTable`, 40,000 members, on a busy machine:
+
+| Save | Time | Bytes | Disk operations |
+| --- | --- | --- | --- |
+| Rewrite | 337 ms | 21.4 MB | Create, write, fsync, rename, fsync of the directory |
+| Append | 0.29 ms | Under 512 for one record, plus about 40 for each panel that the node is on | Open, write, fsync |
+
+The first save of a process, and the one after a failure, rewrite the table under a new random generation. So no entry follows a torn one, and a stale log is ignored. The effect on `bench home` was not measured.
