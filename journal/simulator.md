@@ -135,16 +135,16 @@ The draft required 2/3 of the panel's confirmed members. After a replacement of 
 | 18 | **P3.** A cut at a take-over, with joins: evicted members kept their leases | Different panels on the two sides | Confirmation of an activation | `TestOneSidedActivationEvictsNoLeaseHolder` |
 | 19 | **P7.** An absent vote after joins and a restart of the whole network | No table on disk had the joins, so the displaced members counted as established | Confirmation needs a saved table | `TestConfirmedTakeOverSurvivesPowerLoss` |
 | 20 | **P7.** A paused newcomer voted with no catch-up | With an empty range its catch-up ended at once, and it then took over what it had copied before the pause | After a lapse it stays catching up until it is active | `TestJoinerCatchesUpAfterLapsedLease` |
-| 21 | A write failed after convergence | Probably a take-over check that waited 5 s for a dropped message, which the status did not show | `synchronized` includes confirmation | None |
+| 21 | A write failed after convergence | Probably a take-over check that waited 5 s for a dropped message, which the status did not show | `synchronized` includes confirmation | `TestUnconfirmedNewcomerIsNotSynchronized` |
 | 22 | Two networks of 7 that had evicted each other, for good | Every member left at once, so panels included newcomers that only one side knew, and both sides had 2/3 | Below 7 active members, all but 2 of the panel | `TestShortPanelDoesNotSplitTheNetwork` |
 | 23 | **P5.** A log file had a successor but no seal | One read error at the start made the node skip an intact file | The log fails until the next start | `TestReadErrorAtStartKeepsTheChainValid` |
 | 24 | **P6.** 8 KiB stayed unreclaimed | Small holes waited for a compaction that a later write made unnecessary | An idle rewriter wakes the reclaimer | None |
 | 25 | **P6.** A leaver exited with a record | A write admitted before the leave finished after the store was found empty | The leaver closes its store between writes | `TestStoreClosesOnlyBetweenPuts` |
-| 26 | **P6.** The same after an I/O error | The failed store's index lacked records that were on its disk | No departure with a failed disk | None |
-| 27 | **P6.** A leaver's deleted segment came back | A power loss after the exit undid the unlink | Sync the directory first | None |
+| 26 | **P6.** The same after an I/O error | The failed store's index lacked records that were on its disk | No departure with a failed disk | `TestLeaverWithFailedDiskDoesNotDepart` |
+| 27 | **P6.** A leaver's deleted segment came back | A power loss after the exit undid the unlink | Sync the directory first | `TestLeaverFreesItsSpaceDurably` |
 | 28 | An evicted member never found the network | Every peer that it knew had left, and nobody contacted it | Its predecessor on the ring offers it the table | `TestEvictedMemberIsFoundByMembersThatItDoesNotKnow` |
-| 29 | An unacknowledged record was on 6 members at the deadline | From the log: its only holder returned to the group by an eviction, and the others compared a period later | Compare when a neighbour leaves | None |
-| 30 | Joins missed the deadline with 600 records and steps of 1,000 bytes | Around a record larger than a step, most pieces were empty | No more pieces than records. In that setting, 2 and then 0 of 48 seeds failed. | None |
+| 29 | An unacknowledged record was on 6 members at the deadline | From the log: its only holder returned to the group by an eviction, and the others compared a period later | Compare when a neighbour leaves | `TestNeighborsCompareTheirRangesAfterALeave` |
+| 30 | Joins missed the deadline with 600 records and steps of 1,000 bytes | Around a record larger than a step, most pieces were empty | No more pieces than records. In that setting, 2 and then 0 of 48 seeds failed. | `TestJoinCopiesARecordLargerThanAStepInFewPieces` |
 | 31 | **P7.** An absent vote with 3 holders down and 2 rolled back | 9 joining members filled the 14 nearest positions, so one holder was never asked | Only active members count towards the 14 | `TestNewcomersDoNotHideNearbyMembers` |
 | 32 | **P7.** The same with 12 newcomers that became active | A take-over was allowed under the possible-loss alarm, and moved the holders out of the 14 | Each node remembers the members that its alarm was about. See below. | `TestNewcomersDoNotHideAbsentHolders`: 5 of 8 seeds failed before, and those 5 pass |
 
@@ -152,7 +152,7 @@ The first fix of bug 32 forbade the take-over of such a cell. It has the simpler
 near 3 unsettled evictions stayed joining for good. The simulator hid this, because it revokes on the alarm. The second fix kept its list in memory only. The independent check then scripted a restart of all running nodes after 14 joins, and got "not found" for a saved record.
 Since c0512f4 the list is in the member table file, and is durable before the take-over. That script fails 36 of 60 seeds when the saved list is ignored, and none with it.
 
-The tests of bugs 18, 19, 20, 22, 28 and 32 were also run with their fix removed, and failed.
+The tests of bugs 18 to 22, 26 to 30 and 32 were also run with their fix removed, and failed.
 
 Forcing faults into every round (`-sim.fault`) was weaker evidence than expected. Six mixes aimed at the last 10 failures gave 1 failure in 19,800 seeds on the old code, and one mix was not run on it.
 On the new code they gave 2 in 22,700, which found bug 30 and a gap in the fix of bug 27. Scripted tests reproduce these bugs far more often.
