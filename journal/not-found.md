@@ -71,3 +71,28 @@ Each confirmation rewrote the table. It now appends the changed records to a log
 | Append | 0.29 ms | Under 512 for one record, plus about 40 for each panel that the node is on | Open, write, fsync |
 
 The first save of a process, and the one after a failure, rewrite the table under a new random generation. So no entry follows a torn one, and a stale log is ignored. The effect on `bench home` was not measured.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| The 11 scripted cases, 10 seeds each | No violation |
+| 10,800 seeds from 43,000,001, before a rebase onto changes of gossip and scheduling | No failure |
+| 5,400 seeds from 43,020,001 at dccce45 | No failure |
+| 12 of the 24 fault scenarios: `partitions`, `lost-group`, `rollback-majority`, `wipe-majority`, `restart-all`, `lose-founders`, `stale-founder`, `leave-to-newcomers`, `adjacent-churn`, `conflicting-views`, `damaged-disks`, `two-down` | Passed. The soak was not run. |
+
+Against the parent commit, on a shared machine:
+
+| | Before | After |
+| --- | --- | --- |
+| `partitions`: acknowledged writes; share of requests with 503 | 3,225 of 4,001; 8.5% | 3,212 of 4,007; 8.3% |
+| `lost-group`: the same | 2,748 of 2,772; 7.4% | 2,752 of 2,776; 7.0% |
+| `bench reclaim`, in the order before, after, after, before: seconds | 5.08 (void, on read latency), 4.01 | 5.05, 4.18 |
+| The same: CPU-seconds of the nodes | 89, 75 | 92, 79 |
+| Revocations after an alarm, in the same 5,400 seeds | 1 | 5 |
+
+Three earlier pairs of `bench reclaim`, on a draft, were all void: 8.1, 9.5 and 8.0 s before, and 9.8, 8.9 and 13.6 s after. The disk was full for a moment during the last.
+
+Revocations were 13 in all 19,800 seeds with the change, against 23 in the earlier 100,000. That rise is not explained. Two of them were read, and each had 3 or 4 members destroyed in two rounds.
+Seed 43,021,725 shows an older weakness: 4 unsettled evictions, one of them of a joining member, block a cell that has 6 complete members, and an incomplete node never settles them.
+Confirmation may have made that guard unnecessary. It was left as it is.
