@@ -132,9 +132,15 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 		fanout.Quorum = len(targets) // One wake-up for all replies.
 	}
 	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed(), ProgressMark: s.advanceProgressMark()})
+	// The dials are spaced in the background, so that the first replies can grant the lease before the last dial.
+	var dialDelay time.Duration
 	for _, member := range silent {
-		s.spaceDials(member)
-		fanout.Send(member, request)
+		if s.client.IsConnected(member) {
+			fanout.Send(member, request)
+		} else {
+			fanout.SendAfter(dialDelay, member, request)
+			dialDelay += dialInterval
+		}
 	}
 	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())
 	if isPartial {
