@@ -31,11 +31,13 @@ type fetcher struct {
 	sources []*identity.Member
 	tasks   *sched.TaskGroup
 
-	batch       []record.Entry
-	batchBytes  int
-	sourceIndex int
+	batch      []record.Entry
+	batchBytes int
 
-	mutex sync.Mutex // protects the fields below while tasks run
+	mutex       sync.Mutex // protects the fields below while tasks run
+	sourceIndex int
+	// pendingSources has the first source of each batch in progress.
+	pendingSources []*identity.Member
 	// unfetched has the keys that a member listed, and that neither it nor any source returned.
 	unfetched []record.Key
 	// listerUnfetchedCount and isListerFailed describe the member whose keys are being fetched.
@@ -77,24 +79,42 @@ func (f *fetcher) flush(lister *identity.Member) {
 	if f.batch, f.batchBytes = nil, 0; len(batch) == 0 || f.isStopped() || f.hasFailed() {
 		return
 	}
-	// Large transfers rotate among the sources. A small difference is most likely on the lister alone.
-	var order []*identity.Member
-	for range f.sources {
+	f.tasks.Go(func() {
+		// A small difference is most likely on the lister alone.
+		first := f.acquireSource(lister, batchBytes > fetchBatchBytes/4)
+		defer f.releaseSource(first)
+		order := []*identity.Member{first}
+		for _, source := range append([]*identity.Member{lister}, f.sources...) {
+			if !slices.Contains(order, source) {
+				order = append(order, source)
+			}
+		}
+		f.fetchBatch(lister, order, batch)
+	})
+}
+
+// acquireSource returns the source to ask first for a batch. If isSpread, that is the next responsive one in rotation that has no batch
+// in progress, so that a slow source occupies one slot of the window and not all of them.
+func (f *fetcher) acquireSource(lister *identity.Member, isSpread bool) *identity.Member {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	chosen := lister
+	for remainingCount := len(f.sources); isSpread && remainingCount > 0; remainingCount-- {
 		f.sourceIndex = (f.sourceIndex + 1) % len(f.sources)
-		if source := f.sources[f.sourceIndex]; batchBytes > fetchBatchBytes/4 && source != lister && !f.service.Client.GetHealth(source).IsStalled {
-			order = append(order, source)
-			break
-		} else if source == lister {
+		if source := f.sources[f.sourceIndex]; !slices.Contains(f.pendingSources, source) && !f.service.Client.GetHealth(source).IsStalled {
+			chosen = source
 			break
 		}
 	}
-	order = append(order, lister)
-	for _, source := range f.sources {
-		if !slices.Contains(order, source) {
-			order = append(order, source)
-		}
-	}
-	f.tasks.Go(func() { f.fetchBatch(lister, order, batch) })
+	f.pendingSources = append(f.pendingSources, chosen)
+	return chosen
+}
+
+func (f *fetcher) releaseSource(source *identity.Member) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	index := slices.Index(f.pendingSources, source)
+	f.pendingSources = slices.Delete(f.pendingSources, index, index+1)
 }
 
 // finishMember waits for the queued entries, and returns false if any is missing because lister failed.

@@ -1,0 +1,37 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+func TestSlowSourceOccupiesOneSlotOfTheWindow(t *testing.T) {
+	scheduler := simsched.New(1)
+	defer scheduler.Close()
+	process := scheduler.NewProcess("newcomer")
+	var sources []*identity.Member
+	for index := range byte(3) {
+		sources = append(sources, &identity.Member{Certificate: identity.Certificate{PublicKey: identity.PublicKey{index + 1}}})
+	}
+	service := &Service{Config: Config{Runtime: process, Client: rpc.NewClient(process, nil, identity.PublicKey{})}}
+	fetcher := service.newFetcher(transport.ClassHandoff, sources)
+	slowSource, batchCounts := fetcher.acquireSource(sources[0], true), map[*identity.Member]int{}
+	for range 10 {
+		source := fetcher.acquireSource(sources[0], true)
+		batchCounts[source]++
+		fetcher.releaseSource(source)
+	}
+	for index, source := range sources {
+		expectedCount := 5
+		if source == slowSource {
+			expectedCount = 0
+		}
+		if batchCounts[source] != expectedCount {
+			t.Errorf("source %d got %d of 10 further batches, expected %d", index, batchCounts[source], expectedCount)
+		}
+	}
+}
