@@ -59,3 +59,50 @@ The second row came first, and I took it for a regression before I saw that the 
 
 The first row is still about 2.5 s slower than round 4. The series did not alternate, so the cause is not established. The candidate is the save of the member table that each take-over now requires of the old group:
 the foreground load already uses about 110 of the 150 disk operations per second. The next step is to append those records to a log, in place of rewriting the table.
+
+## Idle links between pieces
+
+### Emulation
+
+48 network namespaces on one shared host, joined by a user-space TUN forwarder with 76 ms of round-trip delay, 100 Mbit/s each way, a 100 ms queue and an MTU of 60,000.
+The data is in memory, and **no disk cap applies**. The workload is the one above.
+
+### Trace
+
+- The table exchange ends 0.55 s after the start, the lease comes at 0.65 s, and the first batch arrives at 1.1 to 1.7 s.
+- The two pieces of a join share the link, so they tend to end together. The link then idles for about 0.8 s: the comparisons with two more members, then measure, summary and list of the next pieces.
+- In strict rotation a slow source, at 1.5 s per batch against 0.4 s, comes to hold several slots of the window.
+- If another newcomer's step changes the group of a cell, its members no longer count, and the node compares with every outside source in the stale view. That took 0.5 to 3 s, often at the very end.
+- The newcomers' shares differ: 220 MB against a mean of 192 MB in one run. That alone caps its fraction at 0.87.
+
+### Changes
+
+1. The heartbeat round spaces its dials in the background, and counts replies meanwhile. The lease comes at 0.55 s.
+2. A batch goes to a source that has none in progress.
+3. A piece of at most 2 GiB stops counting towards the limit of 2 once it has one fetch window left, for at most 2 such pieces. Large pieces keep the limit, which bounds the surplus.
+
+| Emulated, 300,000 records | Hand-off, s | Link fraction | Worst 10 s read p99, ms |
+| --- | --- | --- | --- |
+| Before (dccce45) | 22.6, 29.3, 26.3 | 0.69, 0.55, 0.62 | 184, 231, 191 |
+| Changes 1 and 2 (cbb624a) | 24.1, 24.3 | 0.67, 0.66 | 180, 206 |
+| **All three** (d35f9e4) | 23.0, 23.9, 22.0, 21.6 | 0.70, 0.68, 0.74, 0.76 | 181, 176, 201, 191 |
+| All three, and `syncCell` fails at once if the group has changed (not committed) | 21.8 | 0.71 | 180 |
+
+All were valid. Other load on the host varied, and the spread is as large as the gain of any single change. A first run of older code, under heavy CPU steal, gave 0.60.
+The last row adds `MatchGroup` on the current view as a condition for asking the outside sources. One run does not show a gain.
+
+`fenwick bench reclaim` took 4.32, 4.13, 3.71, 3.62 and 3.30 s before, and 4.22, 4.52, 3.82, 3.37 and 3.79 s after, in alternating pairs. The means are 3.82 and 3.94 s: no gain, and a loss of 3% would be within the noise.
+
+### On separate machines
+
+One run of d35f9e4 with the setup at the top, but with **1 core per node**, which also runs the network's tunnel. The newcomers started about 10 s after the caps.
+
+| Time to reclaim, s | Link fraction | Worst 10 s read p99, ms | Read p99 of the whole run, ms |
+| --- | --- | --- | --- |
+| 24.8 | 0.66 | **738** | 501 |
+
+**The run is void, because reads exceeded 500 ms, and it misses 0.7 too.** No request failed, and the checks of placement and logs passed.
+The cause is not established. The single core is one candidate. Another is change 3, which allows more concurrent reads of cold, capped disks, and the emulation cannot show that.
+
+The control run of the earlier code failed in its preload with "close group unavailable". The script restarted the nodes with the same keys and empty disks while others of the first run could still be up, which is the probable cause.
+The next step is that control, with 2 cores per node. `maxDrainingCount = 0` disables change 3.
