@@ -23,10 +23,6 @@ const (
 	minStepBytes = 16 << 20
 	// concurrentPieceCount overlaps the comparisons of one piece with the transfer of another.
 	concurrentPieceCount = 2
-	// maxDrainingCount further pieces may be draining: all their missing records fit in the fetch window, so they are about to leave
-	// the link idle for the round trips that end them and start the next piece. See journal/home-links.md.
-	maxDrainingCount  = 2
-	drainPollInterval = 50 * time.Millisecond
 	// maxPruneWait bounds the wait for the surplus of one piece, which members that are down can block.
 	maxPruneWait = 15 * time.Minute
 	// minWaitedBytes keeps tiny steps from costing a prune round each.
@@ -52,8 +48,6 @@ type join struct {
 	running []record.Range
 	// unprunedCount is the number of large pieces whose surplus still exists. They count towards concurrentPieceCount.
 	unprunedCount atomic.Int32
-	// drainingCount is the number of small running pieces that are draining. They do not count towards concurrentPieceCount.
-	drainingCount atomic.Int32
 	// failed has the pieces to skip until retryAt.
 	failed       record.RangeSet
 	retryAt      sched.Instant
@@ -124,7 +118,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	case now >= j.waitUntil:
 		missing = standing.Retained.Subtract(j.copied)
 	}
-	for len(j.running)+int(j.unprunedCount.Load()) < concurrentPieceCount+min(int(j.drainingCount.Load()), maxDrainingCount) {
+	for len(j.running)+int(j.unprunedCount.Load()) < concurrentPieceCount {
 		available := missing.Subtract(j.failed.Add(j.running...))
 		if len(available) == 0 {
 			break
@@ -144,20 +138,13 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 // a node that returns with its disk fetches little, and would otherwise release surplus far faster than hard disks can prove it.
 func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
 	s := j.service
-	result, size := pieceResult{assigned: piece.Range}, s.measurePiece(standing, piece)
-	piece.Range = s.choosePrefix(piece.Range, size)
-	copyEnded, watcher := s.Runtime.NewSignal(), sched.NewTaskGroup(s.Runtime, 1)
-	if size.Count > 0 && !s.isLargePiece(size.Bytes) {
-		watcher.Go(func() { j.watchDraining(piece.Range, size.Bytes, copyEnded) })
-	}
+	result := pieceResult{assigned: piece.Range, copied: s.copyPiece(standing, piece)}
 	var storedBytes int64
-	if s.copyPiece(standing, piece) {
-		result.copied = record.RangeSet{piece.Range}
+	if len(result.copied) > 0 {
+		piece.Range = result.copied[0]
 		_, storedBytes = s.Store.CountRange(piece.Range)
 	}
-	copyEnded.Notify()
-	watcher.Wait()
-	isLarge := s.isLargePiece(storedBytes)
+	isLarge := storedBytes > max(s.getStepBytes()/16, minWaitedBytes)
 	if isLarge {
 		j.unprunedCount.Add(1)
 	}
@@ -168,23 +155,6 @@ func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
 		j.unprunedCount.Add(-1)
 		j.changed.Notify()
 	}
-}
-
-// watchDraining counts keys in drainingCount from when the store has all but one fetch window of totalBytes until copyEnded is notified.
-func (j *join) watchDraining(keys record.Range, totalBytes int64, copyEnded sched.Signal) {
-	for !copyEnded.Wait(drainPollInterval) {
-		if _, storedBytes := j.service.Store.CountRange(keys); totalBytes-storedBytes <= fetchWindow*fetchBatchBytes {
-			j.drainingCount.Add(1)
-			j.changed.Notify()
-			copyEnded.Wait(sched.Forever)
-			j.drainingCount.Add(-1)
-			return
-		}
-	}
-}
-
-func (s *Service) isLargePiece(byteCount int64) bool {
-	return byteCount > max(s.getStepBytes()/16, minWaitedBytes)
 }
 
 func (s *Service) getStepBytes() int64 { return cmp.Or(s.Options.StepBytes, defaultStepBytes) }
@@ -238,16 +208,13 @@ func (j *join) choosePiece(standing *membership.Standing, available record.Range
 	return standing.Ring.FindCell(future.Range)
 }
 
-// choosePrefix returns a prefix of keys, which hold size in total, that has at most a step's share of records.
-func (s *Service) choosePrefix(keys record.Range, size wire.Summary) record.Range {
+// copyPiece fetches a prefix of piece that has at most a step's share of records, and returns it. It returns nil on failure.
+func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) record.RangeSet {
 	const maxPartCount = 1024
+	size := s.measurePiece(standing, piece)
 	// A part with less than one record would cost a comparison and copy nothing.
 	partCount := min(size.Bytes/max(s.getStepBytes()/concurrentPieceCount, 1)+1, max(size.Count, 1))
-	return record.Range{First: keys.First, Last: keys.Interpolate(1, int(min(partCount, maxPartCount)))}
-}
-
-// copyPiece fetches the records of piece, and returns false on failure.
-func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) bool {
+	piece.Range.Last = piece.Range.Interpolate(1, int(min(partCount, maxPartCount)))
 	s.mutex.Lock()
 	for _, position := range piece.Group {
 		if !slices.Contains(s.formerHolders, position) {
@@ -255,8 +222,10 @@ func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell)
 		}
 	}
 	s.mutex.Unlock()
-	result := s.syncCell(standing, piece, transport.ClassHandoff)
-	return result != syncFailed && result != syncFull
+	if result := s.syncCell(standing, piece, transport.ClassHandoff); result == syncFailed || result == syncFull {
+		return nil
+	}
+	return record.RangeSet{piece.Range}
 }
 
 // measurePiece returns the count and size of the records in piece on the first member to answer, or zero.
