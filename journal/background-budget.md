@@ -147,3 +147,49 @@ Next, in order of expected gain:
 1. One read for all pruners of a record. In this wave 2.3 nodes prune each record, and each has it proved separately. A nonce to which all of them contribute would save over half of the proof work. It changes the log format, and gains nothing for a single join.
 2. Direct I/O for hand-off writes, which allocate and copy 3.3 GB of page cache. The newcomer's proofs would then have to read from disk.
 3. Lanes for large records, by streaming several of them at once.
+
+## Second pass
+
+That section blamed the processors alone. The disk is saturated too: see [disk-operations.md](disk-operations.md). A trace of every request in one wave, on the shared machine, found the other surprise:
+
+| Calls | Before | After |
+| --- | --- | --- |
+| Gossip | 30,391 | 11,301 |
+| Replica writes / reads | 13,569 / 5,254 | The same |
+| Summaries / fetches / challenges / pings | 4,923 / 3,135 / 2,912 / 2,952 | The same |
+
+| Change | Gain by itself |
+| --- | --- |
+| Relays at most every 150 ms | The table above. Membership had 7 of 77 CPU-seconds; not measured afterwards. My first version sent the relays along with announcements, to 26 members. |
+| A known certificate is not verified again | 0.7 CPU-seconds in the profile |
+| Consecutive keys skip the index search; counting sort for the lanes | Reads of mixed records on 32 threads from 0.28 to 0.27 ns per byte |
+| A read buffer of 1 MiB | Reading and hashing from 0.81 to 0.78 ns per byte. 2 MiB gave 0.80; against 0.75 at 512 KiB in another series, 256 KiB gave 0.83 and 128 KiB 0.99. |
+| Twice the slots on a node without reads | `prune` from 408,000 to 486,000 deletions/s, not alternated. One slot on 16 nodes was why it kept only 15 cores busy. |
+
+Settings on the dedicated machine, two runs each, with a limit of 3, a timer slack of 250 µs and 5 Go processors unless stated. The host withheld the cores for 0.5 to 16 s per wave, which explains most of the spread.
+
+| Variant | Time, s | Read p99, ms | Node CPU, s |
+| --- | --- | --- | --- |
+| As stated | 3.71, 4.20 | 8.0, 9.2 | 80, 87 |
+| **No timer slack** | 4.40, 4.40 | 9.7, 10.1 | 90, 91 |
+| 3 Go processors | 3.66, 4.04 | 8.6, 10.1 | 75, 83 |
+| 1 ms of slack and 8 processors | 4.05, 3.82 | 8.6, 8.3 | 81, 79 |
+| Limit 4 | 3.60, 3.87 | 9.8, 12.1 | 77, 82 |
+| Two slots | 3.95, 4.68 | 8.3, 10.2 | 84, 95 |
+| Steps of at least 48 MiB | 4.26, 3.75 | 9.6, 8.8 | 83, 77 |
+| Dials 2 ms apart | 4.04, 3.63 | 10.1, 8.1 | 84, 76 |
+| Hand-off weighted 16 | 3.95, 3.75 | 8.9, 8.2 | 82, 79 |
+| Another series: limit 3 | 3.51, 4.09, 3.73 | 8.6, 9.1, 8.5 | |
+| **Limit 2.5, the default** | 3.86, 3.63, 3.76 | 6.7, 6.9, 6.8 | |
+
+Only the slack and the limit clearly matter; the case for 5 processors is weak. All processes in one scheduling group made p99 worse on the shared machine (11.0 and 13.6 ms).
+
+Not built:
+
+| Option | Why |
+| --- | --- |
+| One nonce for all pruners of a record | It would save about 10 of 77 CPU-seconds, but no disk time, and nothing after a single join. The log format forbids a repeated nonce, so every verifier would change. |
+| CRC-32C with AVX-512 | `klauspost/crc32` has it switched off, as not significantly faster than SSE 4.2 even on Zen 5. |
+| Proofs from mapped files | The mapped pages would count as resident, or cost a TLB shootdown per chunk. |
+
+Next: fewer disk requests per upload on a filesystem without a journal, and then the shared nonce.

@@ -5,7 +5,7 @@ With the load generator of series 1 to 3 it was valid only at a reduced size, `-
 With the [current generator](load-generator.md) it is valid at full size too.
 
 ```sh
-git worktree add ../baseline baseline && (cd ../baseline && go build ./cmd/fenwick)
+git worktree add ../baseline beaaf46 && (cd ../baseline && go build ./cmd/fenwick)
 fenwick bench reclaim --dir /var/tmp --binary ../baseline/fenwick
 ```
 
@@ -76,4 +76,25 @@ Records per second at e75ff54 with `--duration 2s --no-scenarios`, in the same r
 | Read 256 KiB | 31255, 30574, 29557 | 17929, 16626, 18521 | 1222, 1176, 1234 |
 | Read 4 MiB | 1472, 1303, 1486 | 1172, 1056, 1168 | 330, 285, 360 |
 
-Open: why `prune` is slower in wall time than at the baseline, and what fills the 1.16 MB that fails the space check with 1 MiB records.
+The slower `prune` came from its single slot, and [disk-operations.md](disk-operations.md) explains the 1.16 MB.
+
+## Series 6
+
+beaaf46 alternated with 4c80751, whose harness gives the nodes of both a timer slack of 250 µs. The host waits were 317, 16 and 15 s in the baseline's rounds, and 138, 33 and 26 s in the others.
+The baseline's first `read` was void, with a read p99 of 186 ms after the kill. Every other run was valid.
+
+| Command | Figure | beaaf46 | 4c80751 |
+| --- | --- | --- | --- |
+| `prune` | Deletions per CPU-second | 21,845, 24,041, 24,123 | 27,397, 26,495, 27,650 |
+| | Per second | 430,781, 575,032, 532,589 | 529,690, 486,371, 467,285 |
+| `prune --size 1MiB` | Per CPU-second; per second | 113, 121, 121; 2,359, 2,595, 2,684 | 128, 137, 138; 1,986, 2,629, 2,775 |
+| `prune --cold` | The same | | 20,642, 21,187, 21,993; 147,296, 147,557, 154,435 |
+| `prune --size 1KiB` | The same | | 63,786, 65,464, 66,982; 1,105,238, 1,190,416, 1,198,413 |
+| `upload --size 4KiB --interface http --duration 3s` | Per second | 20,500, 30,934, 30,353 | 33,618, 31,152, 34,481 |
+| | Read p99 in ms: kill; pause | 9.1, 8.8, 7.8; 8.4, 9.3, 7.7 | 10.3, 6.8, 8.2; 9.3, 7.6, 7.5 |
+| `read`, likewise | Per second | 142,102, 171,171, 170,239 | 179,937, 195,155, 194,645 |
+| | Read p99 in ms: kill; pause | 186, 11.7, 9.0; 22.7, 8.3, 8.9 | 8.4, 9.4, 8.3; 11.2, 10.5, 12.6 |
+| | Read p99 in ms: hot record; behind large reads | 11.2, 7.5, 8.7; 11.1, 13.9, 10.8 | 8.1, 12.0, 9.4; 6.7, 7.4, 6.8 |
+
+`deep` at 010561f, three runs on the shared machine while other tests ran: 405, 382 and 383 MiB; voting 4.3, 5.2 and 2.8 s after the crash; reclaimed in 11.3, 16.5 and 5.6 s.
+For 10 times the records, the restart grew 8.4, 6.6 and 6.6 times, and the time to reclaim **12.5**, 5.9 and 6.8 times. Memory was 341 MiB at d29c460; the collector's longer interval is the likely cause of the rise.

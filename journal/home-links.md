@@ -105,4 +105,4 @@ One run of d35f9e4 with the setup at the top, but with **1 core per node**, whic
 The cause is not established. The single core is one candidate. Another is change 3, which allows more concurrent reads of cold, capped disks, and the emulation cannot show that.
 
 The control run of the earlier code failed in its preload with "close group unavailable". The script restarted the nodes with the same keys and empty disks while others of the first run could still be up, which is the probable cause.
-The next step is that control, with 2 cores per node. `maxDrainingCount = 0` disables change 3.
+The next step is that control, with 2 cores per node. Until then **change 3 is reverted** (61fb993), because the read bound matters more than the link fraction.
