@@ -138,7 +138,7 @@ The draft required 2/3 of the panel's confirmed members. After a replacement of 
 | 21 | A write failed after convergence | Probably a take-over check that waited 5 s for a dropped message, which the status did not show | `synchronized` includes confirmation | `TestUnconfirmedNewcomerIsNotSynchronized` |
 | 22 | Two networks of 7 that had evicted each other, for good | Every member left at once, so panels included newcomers that only one side knew, and both sides had 2/3 | Below 7 active members, all but 2 of the panel | `TestShortPanelDoesNotSplitTheNetwork` |
 | 23 | **P5.** A log file had a successor but no seal | One read error at the start made the node skip an intact file | The log fails until the next start | `TestReadErrorAtStartKeepsTheChainValid` |
-| 24 | **P6.** 8 KiB stayed unreclaimed | Small holes waited for a compaction that a later write made unnecessary | An idle rewriter wakes the reclaimer | None |
+| 24 | **P6.** 8 KiB stayed unreclaimed | Small holes waited for a compaction that a later write made unnecessary | An idle rewriter wakes the reclaimer | `TestSmallHolesArePunchedWhenCompactionBecomesUnnecessary` |
 | 25 | **P6.** A leaver exited with a record | A write admitted before the leave finished after the store was found empty | The leaver closes its store between writes | `TestStoreClosesOnlyBetweenPuts` |
 | 26 | **P6.** The same after an I/O error | The failed store's index lacked records that were on its disk | No departure with a failed disk | `TestLeaverWithFailedDiskDoesNotDepart` |
 | 27 | **P6.** A leaver's deleted segment came back | A power loss after the exit undid the unlink | Sync the directory first | `TestLeaverFreesItsSpaceDurably` |

@@ -197,6 +197,18 @@ func TestOpenSegmentIsCompactedPromptly(t *testing.T) {
 	})
 }
 
+func TestSmallHolesArePunchedWhenCompactionBecomesUnnecessary(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 70, 10_000)
+		f.putEach(records[:10])
+		f.remove([]record.Record{records[1], records[3], records[5], records[7]})
+		f.sleep(removalPause / 2)
+		f.putEach(records[10:]) // The dead bytes in partial blocks now count as overhead.
+		f.sleep(settleTime)
+		checkSpace(t, f.Store, f.fs, f.capacityBytes)
+	})
+}
+
 func TestLastBlockOfOpenSegmentIsFreed(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := makeRecords(1, 100, 6000)
