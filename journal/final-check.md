@@ -1,7 +1,51 @@
 # Final check
 
 The problem: repeat the promise check on the final code, review every fault test that was changed, and use the product from its docs alone.
-It was made twice, each time apart from the writing of the code and of those tests. The second check comes first.
+It was made three times, each time apart from the writing of the code and of those tests. The latest check comes first.
+
+## Third check
+
+It ran on 61fb993 and reviewed the changes since 514a596. It found no wrong answer and no data loss, and **one run that does not converge**, which is open.
+The runs used 14 cores of a 32-core machine, next to a soak on the same disk. Each ran once.
+
+| Run | Result |
+| --- | --- |
+| All 24 scenarios, three at a time | Passed: 84,435 acknowledged writes, 192,517 reads and 166,003 deletions. P4 is untested in the two that delete nothing. `leave-to-newcomers` took 21 s of the allowed 30 s to converge, `partitions` 8.7 s, the others at most 1.5 s. |
+| 70,700 simulator seeds, from 45,000,001 and from 45,500,001 | **1 failure**, in 2.2 million acknowledged writes, 3.8 million successful reads and 3.7 million deletions. The exemptions applied to 13 "not found" answers with a liar, 18 revocations and 3 bootstrap peers. |
+| The four scripts for a wrong "not found", with `-sim.script-seeds 4` | All 60 runs passed. An attempt with 8 seeds on busy cores was stopped after 170 s without a failure. |
+| The store's model, 500 seeds from 4,500,000 | Passed |
+| `go test ./test/mutation -mutate` | All 9 mutations were caught. |
+| Upgrade from 514a596: 12 nodes, 404 files, 2 joins, a clean stop | With the new binary, all 14 nodes voted and returned every file, and 404 deletions verified with their digests. The same held after 50 more files and 2 more joins, with 815 deletions. The old binary then refuses the directory and names the format version. |
+
+### The violation
+
+Seed 45517990 fails `convergence`, and replays with the binary of `campaign.sh`. One member is destroyed during 7 joins, and evicted. Directly afterwards two members get empty disks,
+the whole network restarts, a third member returns with a snapshot, a node joins, and three members are cut off in one direction for 12 s.
+Two minutes after the last fault, all 20 members vote and hold no surplus, but none is synchronized, and each has a possible-loss alarm about 1 evicted member.
+While that alarm lasts, a read of a missing key is "unavailable" in place of 404. The docs expect an operator only after 3 or more members are destroyed.
+The cause was not established, nor whether 514a596 has it. Neither the check nor the seed was changed.
+
+### Tests changed since 514a596
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| The benchmark's space check allows two blocks per large deletion | **Weaker, with cause** | The fixed 1 MiB was below the store's documented bound. But that bound is 8 KiB per *live* large record, and this one is per *deleted* record, so it is too loose for a node that keeps few records. It should also be capped by the live count. The checker's P6 bound is unchanged. |
+| Store: written bytes at most 6 times the record bytes, not 5 | Accepted | The ratio is 5.25 with the prefill and 4.23 without, so the margin is the same. |
+| Store: a damaged copy is written once; entries inside record bytes | Same | The first counts only the second `Put`. The second cuts off the zeros, and embeds the same entries as before. |
+| Simulator: `runPlan`, `hasLossAlarm`, `drawSettings` | Same | Refactoring. The cases, seeds and revocation condition are unchanged. |
+| Membership and `VerifyUpdate` tests | Added | No assertion was removed. |
+| `TestComputeHeadroom` | Same | Exact values for an interval of 30 s |
+
+### Code review
+
+| Code | Finding | A test fails without |
+| --- | --- | --- |
+| Zero prefill | Zeros start after the last entry and never parse as one. A failed append truncates them. A crash before the footer's truncation is durable leads to a scan. | The prefill; the truncation |
+| Member log | An entry needs its checksum and the table's generation, and none follows a torn one. Damage in the middle drops the later entries without a warning. | The fsync; the generation check |
+| Skipped comparison | Versions are read before the comparison, and counted after records are visible. Only pruning removes records. | The count of puts |
+| Forwarding hedge | The receipts of one reply are verified as before. | Not tried |
+| `VerifyUpdate` | It skips only a certificate equal to a stored one. The record's signature is always checked. | The comparison of certificates |
+| Heartbeat rotation | A lease still needs more than a third of the panel. A majority counts from the older of two rounds. By calculation, a progress mark reaches the whole panel within 50 s. | The count over two rounds |
 
 ## Second check
 
