@@ -70,7 +70,7 @@ func newIdleConfigOn(t testing.TB, fs vfs.FS) Config {
 		Network: &identity.Network{
 			Authority: authority.Public(), Hour: identity.Duration(time.Hour), Founders: []identity.Member{identity.NewFounder(authority, certificate, nil)},
 		},
-		IsDiskFailed: func() bool { return false },
+		IsDiskFailed: func() bool { return false }, IsStoreEmpty: func() bool { return false },
 	}
 }
 

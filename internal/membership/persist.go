@@ -54,6 +54,7 @@ func (s *Service) load(fileSystem vfs.FS) (table savedState, err error) {
 		s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool { return !slices.Contains(table.Unsettled, position) })
 	}
 	s.absentHolders, s.laterActivations, s.grantees, s.progressMark = table.AbsentHolders, table.LaterActivations, table.Grantees, table.ProgressMark
+	s.wasStoreEmpty = table.WasStoreEmpty
 	return table, nil
 }
 
@@ -137,6 +138,7 @@ func (s *Service) takeChanges(hasEveryMember bool) (state savedState, changeCoun
 		Members: make([]savedMember, 0, len(members)), Unsettled: slices.Clone(s.unsettled), AbsentHolders: slices.Clone(s.absentHolders),
 		Established: standing.Established, Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed,
 		LaterActivations: slices.Clone(s.laterActivations), Grantees: slices.Clone(s.grantees), ProgressMark: s.progressMark, HasLostData: standing.HasLostData,
+		WasStoreEmpty: s.wasStoreEmpty,
 	}
 	for _, member := range members {
 		if known := s.entries[member.Position()]; known != nil && known.member == member {

@@ -126,3 +126,34 @@ func TestFormatVersion1Loads(t *testing.T) {
 		t.Errorf("loaded state %s, established keys %v and votes %v; expected departed, the whole range and one vote", state, standing.Established, n.services[0].signedEvictions)
 	}
 }
+
+func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
+	const entryCount = 3
+	config := newIdleConfigOn(t, memfs.New(1))
+	file := newIdleService(t, config).logFile
+	if err := file.resetLog(); err != nil {
+		t.Fatal(err)
+	}
+	for index := range uint64(entryCount) {
+		if err := file.appendEntry(savedState{Generation: 1, ProgressMark: index + 1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	content, err := file.read()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for offset := range content {
+		damaged, damagedIndex := slices.Clone(content), offset/(len(content)/entryCount)
+		damaged[offset] ^= 1
+		if err := vfs.ReplaceFile(config.FS, file.name, damaged); err != nil {
+			t.Fatal(err)
+		}
+		expected := []savedState{{Generation: 1, ProgressMark: 1}, {Generation: 1, ProgressMark: 2}, {Generation: 1, ProgressMark: 3}}
+		expected = slices.Delete(expected, damagedIndex, damagedIndex+1)
+		isTail := damagedIndex == entryCount-1
+		if entries, err := file.loadLog(1); !reflect.DeepEqual(entries, expected) || (err == nil) != isTail {
+			t.Fatalf("damage at offset %d: loaded %+v with error %v, expected %+v, and an error unless the last entry is damaged", offset, entries, err, expected)
+		}
+	}
+}

@@ -13,6 +13,7 @@ func (s *Service) NoteStoredRecords() {
 
 // advanceProgressMark returns the mark to send. Before the first lease that is zero, which leaves the panel's marks as they are.
 func (s *Service) advanceProgressMark() uint64 {
+	isStoreEmpty := s.isStoreEmpty()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.GetStanding().LeasedAt == 0 {
@@ -20,6 +21,10 @@ func (s *Service) advanceProgressMark() uint64 {
 	}
 	if s.hasStoredRecords.Swap(false) {
 		s.progressMark++
+		s.requestSave()
+	}
+	if isStoreEmpty != s.wasStoreEmpty {
+		s.wasStoreEmpty = isStoreEmpty
 		s.requestSave()
 	}
 	return s.savedProgressMark

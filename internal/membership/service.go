@@ -38,8 +38,8 @@ type Config struct {
 	Certificate identity.Certificate
 	Addresses   []string
 	Bootstrap   []transport.Peer
-	// IsDiskFailed must not block.
-	IsDiskFailed func() bool
+	// IsDiskFailed and IsStoreEmpty must not wait for the disk.
+	IsDiskFailed, IsStoreEmpty func() bool
 }
 
 // Service is one node's membership state.
@@ -52,6 +52,7 @@ type Service struct {
 	position     placement.Position
 	bootstrap    []*identity.Member
 	isDiskFailed func() bool
+	isStoreEmpty func() bool
 
 	saveMutex          sched.Mutex // protects the four fields below
 	tableFile, logFile *stateFile
@@ -116,6 +117,8 @@ type Service struct {
 	grantees         []grantee
 	// savedProgressMark is the last progressMark that this process has made durable, or zero.
 	progressMark, savedProgressMark uint64
+	// wasStoreEmpty is the result of isStoreEmpty at the last heartbeat round with a progress mark. It survives restarts.
+	wasStoreEmpty bool
 }
 
 // New loads the saved table. The service sends nothing until Start.
@@ -129,7 +132,7 @@ func New(config Config) (*Service, error) {
 	runtime := config.Runtime
 	s := &Service{
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
-		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
+		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, isStoreEmpty: config.IsStoreEmpty, addresses: config.Addresses,
 		tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"), votesFile: newStateFile(config, "votes"),
 		archive: &archive{fs: config.FS, account: config.Account}, votesMutex: sched.NewMutex(runtime),
 		saveMutex: sched.NewMutex(runtime), saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),

@@ -68,7 +68,7 @@ func (n *testNetwork) startMember(index int) {
 	client := rpc.NewClient(process, n.links.Attach(process, n.keys[index], ""), n.keys[index])
 	service, err := New(Config{
 		Runtime: process, FS: fs, Account: account, Client: client, Logger: slog.New(slog.DiscardHandler), Network: n.file,
-		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false },
+		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false }, IsStoreEmpty: func() bool { return false },
 	})
 	if err != nil {
 		n.Fatal(err)

@@ -160,10 +160,12 @@ func (r *Reconciliation) Finish(reconciled record.RangeSet, isComplete bool) {
 }
 
 // ForgetEstablished discards the saved claim that the store has been complete, for a store that is empty.
+// That is a loss only if the store had records: a node whose range is empty may have pruned all of them.
 func (s *Service) ForgetEstablished() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateStanding(func(standing *Standing) {
-		standing.Established, standing.HasLostData = nil, standing.HasLostData || len(standing.Established) > 0 && s.progressMark > 0
+		hadRecords := len(standing.Established) > 0 && s.progressMark > 0 && !s.wasStoreEmpty
+		standing.Established, standing.HasLostData = nil, standing.HasLostData || hadRecords
 	})
 }

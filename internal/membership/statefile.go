@@ -42,6 +42,7 @@ type savedState struct {
 	Grantees         []grantee            `cbor:"10,keyasint,omitempty"`
 	ProgressMark     uint64               `cbor:"11,keyasint,omitempty"`
 	HasLostData      bool                 `cbor:"12,keyasint,omitempty"`
+	WasStoreEmpty    bool                 `cbor:"13,keyasint,omitempty"`
 }
 
 type savedMember struct {
@@ -116,21 +117,39 @@ func (f *stateFile) replaceState(state savedState) error {
 	return replaceFile(f.fs, f.account, f.name, content, &f.size)
 }
 
-// loadLog returns the entries up to the first one that is incomplete, damaged or not of generation.
+// loadLog returns the intact entries of generation. No entry is appended after a torn one, so invalid bytes before an entry are damage,
+// which it reports as an error beside the entries.
 func (f *stateFile) loadLog(generation uint64) (entries []savedState, err error) {
 	content, err := f.read()
-	for err == nil && len(content) >= logLengthSize {
-		end := logLengthSize + int64(binary.BigEndian.Uint32(content))
-		if end > int64(len(content)) {
+	for offset, validEnd := 0, 0; offset+logLengthSize < len(content); {
+		state, size := decodeLogEntry(content[offset:])
+		if size == 0 {
+			offset++
+			continue
+		}
+		if state.Generation != generation {
 			break
 		}
-		state, err := decodeState(content[logLengthSize:end])
-		if err != nil || state.Generation != generation {
-			break
+		if offset > validEnd {
+			err = fmt.Errorf("%s: bytes %d to %d are not a valid entry", f.name, validEnd, offset)
 		}
-		entries, content = append(entries, state), content[end:]
+		offset += size
+		entries, validEnd = append(entries, state), offset
 	}
 	return entries, err
+}
+
+// decodeLogEntry returns the entry at the start of content, which is longer than logLengthSize, and its size. The size is zero for an invalid entry.
+func decodeLogEntry(content []byte) (state savedState, size int) {
+	end := logLengthSize + int64(binary.BigEndian.Uint32(content))
+	if end > int64(len(content)) || content[logLengthSize] != stateFormatVersion {
+		return state, 0
+	}
+	state, err := decodeState(content[logLengthSize:end])
+	if err != nil {
+		return savedState{}, 0
+	}
+	return state, int(end)
 }
 
 // resetLog makes the file exist durably. Its truncation becomes durable with the next entry.

@@ -75,3 +75,17 @@ func TestProgressMarkTellsARestoredDiskFromACrash(t *testing.T) {
 		t.Error("after a catch-up and a crash, HasLostData = true, expected false")
 	}
 }
+
+func TestEmptyStoreIsALossOnlyIfItHadRecords(t *testing.T) {
+	for _, wasEmpty := range []bool{false, true} {
+		n := startTestNetwork(t, 8)
+		n.services[0].NoteStoredRecords()
+		n.services[0].isStoreEmpty = func() bool { return wasEmpty }
+		n.services[0].BeginReconciliation().Finish(n.services[0].GetStanding().Responsibility, true)
+		n.scheduler.RunFor(5 * time.Second)
+		n.restartAfterPowerLoss(0)
+		if n.services[0].ForgetEstablished(); n.services[0].GetStanding().HasLostData == wasEmpty {
+			t.Errorf("with wasEmpty = %v, HasLostData = %v, expected %v", wasEmpty, wasEmpty, !wasEmpty)
+		}
+	}
+}

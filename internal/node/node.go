@@ -85,6 +85,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap,
 		IsDiskFailed: func() bool { return n.getDiskFailure() != nil },
+		IsStoreEmpty: n.isStoreEmpty,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load the membership: %w", err)
@@ -95,7 +96,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if n.store, err = store.Open(runtime, fs, n.account, config.Tuning.Store); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	if n.store.GetStats().RecordCount == 0 {
+	if n.isStoreEmpty() {
 		n.membership.ForgetEstablished()
 	}
 	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
@@ -123,6 +124,8 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	runtime.Go(n.runLeave)
 	return n, nil
 }
+
+func (n *Node) isStoreEmpty() bool { return n.store.GetStats().RecordCount == 0 }
 
 func (n *Node) getDiskFailure() error { return cmp.Or(n.store.GetFailure(), n.log.GetFailure()) }
 

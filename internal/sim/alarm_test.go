@@ -45,3 +45,23 @@ func TestLossAlarmClearsWhenEvictedMembersReturn(t *testing.T) {
 		s.expectLossAlarm("after the return", time.Second, false)
 	})
 }
+
+func TestStoresEmptiedByPruningLeaveNoLossAlarm(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
+		displaced := s.members[:groupSize]
+		tracked := s.createRecordNear(displaced)
+		s.callThrough(s.members[2*groupSize], s.writeRecord, tracked)
+		s.sleep(s.networkFile.LeaseDuration())
+		for range groupSize {
+			s.startNode(s.admitMember(placement.Position(tracked.Key)))
+		}
+		s.checkConvergence()
+		s.wipeDisk(displaced[0])
+		displaced[0].isRetired = true
+		s.sleep(2 * s.networkFile.DepartureTimeout())
+		s.restartMembers(s.selectMembers((*member).isServing))
+		s.checkConvergence()
+		s.expectLossAlarm("after the catch-up", time.Second, false)
+	})
+}
