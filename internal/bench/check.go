@@ -79,7 +79,8 @@ func checkDeletionsLogged(storedKeys, heldKeys, loggedKeys []record.Key) error {
 
 // checkAllocatedBytes requires a store's blocks to be explained by the records that it holds.
 func checkAllocatedBytes(allocatedBytes, recordCount, recordBytes, largeDeletionCount int64) error {
-	limit := recordBytes + recordCount*allowedBytesPerRecord + max(allowedBytesPerStore, largeDeletionCount*allowedBytesPerLargeDeletion)
+	sharedBlockBytes := min(largeDeletionCount, recordCount) * allowedBytesPerLargeDeletion // A live record has at most two shared blocks too.
+	limit := recordBytes + recordCount*allowedBytesPerRecord + max(allowedBytesPerStore, sharedBlockBytes)
 	if allocatedBytes > limit {
 		return fmt.Errorf("space not reclaimed: the store occupies %d bytes for %d records of %d bytes, expected at most %d",
 			allocatedBytes, recordCount, recordBytes, limit)

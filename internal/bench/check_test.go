@@ -56,7 +56,7 @@ func TestSpaceCheckCountsBlocksAndNotLengths(t *testing.T) {
 		writtenBytes       int
 		largeDeletionCount int64
 		expected           string
-	}{{1 << 20, 0, ""}, {16 << 20, 0, "space not reclaimed"}, {3 << 20, 256, ""}, {3 << 20, 128, "space not reclaimed"}, {4 << 20, 256, "space not reclaimed"}} {
+	}{{1 << 20, 0, ""}, {16 << 20, 0, "space not reclaimed"}, {3 << 20, 256, ""}, {3 << 20, 128, "space not reclaimed"}, {4 << 20, 256, "space not reclaimed"}, {4 << 20, 4096, "space not reclaimed"}} {
 		writeError := errors.Join(os.WriteFile(path, bytes.Repeat([]byte{1}, testCase.writtenBytes), 0o600), os.Truncate(path, 64<<20))
 		allocatedBytes, err := measureAllocatedBytes(directory)
 		requireError(t, errors.Join(writeError, err), "")
