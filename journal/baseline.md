@@ -98,3 +98,21 @@ The baseline's first `read` was void, with a read p99 of 186 ms after the kill. 
 
 `deep` at 010561f, three runs on the shared machine while other tests ran: 405, 382 and 383 MiB; voting 4.3, 5.2 and 2.8 s after the crash; reclaimed in 11.3, 16.5 and 5.6 s.
 For 10 times the records, the restart grew 8.4, 6.6 and 6.6 times, and the time to reclaim **12.5**, 5.9 and 6.8 times. Memory was 341 MiB at d29c460; the collector's longer interval is the likely cause of the rise.
+
+## Series 7
+
+beaaf46 alternated with 61fb993, and every run was valid. The host waits were 29, 24 and 5 s in the baseline's rounds, and 32, 20 and 45 s in the others, which had three waves each.
+
+| Command | Figure | beaaf46 | 61fb993 |
+| --- | --- | --- | --- |
+| `reclaim` | Seconds | 8.634, 10.935, 8.068 | 4.278, 3.939, 4.207 |
+| | Hand-off | 5.879, 7.816, 5.727 | 4.275, 3.936, 4.178 |
+| | Roofline | 1.303, 1.561, 1.425 | 1.357, 1.387, 1.350 |
+| | Read p99 in ms | 8.6, 7.9, 8.1 | 7.6, 6.8, 7.3 |
+| | Upload p99 in ms | 23, 32, 45 | 51, 49, 106 |
+| | Node CPU-seconds | 126, 146, 130 | 88, 83, 84 |
+| `reclaim --paused 0` | Seconds; read p99 | | 4.078, 4.241, 4.459; 7.3, 6.9, 7.6 |
+| `starvation` | Seconds; read p99 | | 4.534, 4.138, 4.186; 7.8, 6.2, 6.7 |
+| | The rest, once provable | | 0.594, 0.575, 0.609 |
+
+Runs with the same settings, before peer protocol 3 and on another VM, took 3.6 to 3.9 s at a roofline of 1.2 to 1.3 s. That is about the same ratio to the roofline.

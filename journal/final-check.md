@@ -5,7 +5,7 @@ It was made three times, each time apart from the writing of the code and of tho
 
 ## Third check
 
-It ran on 61fb993 and reviewed the changes since 514a596. It found no wrong answer and no data loss, and **one run that does not converge**, which is open.
+It ran on 61fb993 and reviewed the changes since 514a596. It found no wrong answer and no data loss, and **one run that does not converge**, whose cause and fix are in [not-found.md](not-found.md).
 The runs used 14 cores of a 32-core machine, next to a soak on the same disk. Each ran once.
 
 | Run | Result |

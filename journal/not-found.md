@@ -96,3 +96,14 @@ Three earlier pairs of `bench reclaim`, on a draft, were all void: 8.1, 9.5 and 
 Revocations were 13 in all 19,800 seeds with the change, against 23 in the earlier 100,000. That rise is not explained. Two of them were read, and each had 3 or 4 members destroyed in two rounds.
 Seed 43,021,725 shows an older weakness: 4 unsettled evictions, one of them of a joining member, block a cell that has 6 complete members, and an incomplete node never settles them.
 Confirmation may have made that guard unnecessary. It was left as it is.
+
+## A store that pruning has emptied
+
+An independent campaign of 70,700 seeds had one failure, of convergence: in seed 45517990 every member kept the possible-loss alarm after one eviction and a restart of the whole network.
+I suspected the two empty disks and the snapshot in that run. A trace of the tallies showed 4 other members that claimed a loss. Newcomers had taken their records over, they had pruned all of them,
+and at the restart "once complete, once stored a record, now empty" counted as a lost disk. One evicted member and 4 lost disks could be all 5 holders of a record.
+
+The node now saves whether its store was empty at the last heartbeat. The field is optional, so the format version stays 2. A script of that case fails on 5 of 10 seeds without the fix, and on none with it.
+The alarm can still appear until the catch-up ends, because an empty store does not count as once complete. Counting it would also trust a store whose files vanished just after its first write.
+
+Loading the member log stopped silently at a damaged entry, and so dropped confirmations that other nodes rely on. It now searches for the next valid entry, and warns.

@@ -289,3 +289,18 @@ The machine's state moves these figures by half, so only ratios carry over. Thre
 | da6829e | 0.324 | 0.161 |
 
 The last row is 10 to 19% above the second, probably because a devnet of up to 8 nodes per core now gives each node 5 Go processors, not 3. That does not apply to 1,000 nodes on 32 cores.
+
+## The full run at normal priority
+
+`fenwick bench churn --idle 0` with the checker at 61fb993, once, on the dedicated machine, whose host withheld the cores for 1,635 s in all. The run was valid.
+
+| Figure | Result |
+| --- | --- |
+| Start of 1,000 nodes | 17.6 s |
+| Faults | 251 departures and 3,404 pauses |
+| Reads | p50 1.1 ms, p99 35.9 ms, at most 550 ms; none failed |
+| Uploads | p50 4.2 ms, p99 223 ms; 259 of 301,089 failed with 503. None of the checker's 26 failed writes had 2 or fewer of its group down. |
+| Peak surplus in each scaled hour | 3,746, 3,912, 8,343, 3,596 and 7,807 records |
+| From the last fault until no surplus | 12.1 scaled minutes |
+| Cost | 14.6 cores, 13.1 GB moved, 1.9 million deletions |
+| P1 to P7 | Held |
