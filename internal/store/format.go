@@ -103,9 +103,13 @@ func (s salt) parseEntryHeader(encoded []byte, offset uint32) (record.Key, uint3
 
 // isIntactEntry reports whether encoded, which has the length of the expected entry, is that entry.
 func (s salt) isIntactEntry(encoded []byte, expected indexEntry) bool {
+	return s.isMatchingHeader(encoded, expected, crc32.Checksum(encoded[entryHeaderSize:], crc32cTable))
+}
+
+// isMatchingHeader reports whether encoded starts with the header of the expected entry, whose data has dataChecksum.
+func (s salt) isMatchingHeader(encoded []byte, expected indexEntry, dataChecksum uint32) bool {
 	key, size, isValid := s.parseEntryHeader(encoded, expected.offset)
-	return isValid && key == expected.key && size == expected.getSize() &&
-		byteOrder.Uint32(encoded[12:]) == crc32.Checksum(encoded[entryHeaderSize:], crc32cTable)
+	return isValid && key == expected.key && size == expected.getSize() && byteOrder.Uint32(encoded[12:]) == dataChecksum
 }
 
 // encodeFooter returns the footer that lists entries, which ascend by offset, and the span of data that each block lists.
