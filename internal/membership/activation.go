@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -19,6 +20,9 @@ const (
 	maxSurveyedCount = 200
 	// maxUnreachedCount members cannot give each other leases.
 	maxUnreachedCount = panelSize / 3
+	// surveyDelay is how long a node waits for the last maxUnreachedCount affected members before it also asks the rest of the network.
+	// Finding that a member has stalled takes ten times as long at the first contact.
+	surveyDelay = 50 * time.Millisecond
 )
 
 // IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not take over keys otherwise.
@@ -41,15 +45,15 @@ func (s *Service) MayActivate() bool {
 	if round.pingMembers(affected); !round.reachPanel() {
 		return false
 	}
-	if s.silentAffected = nil; round.reachAll(affected) {
-		return true
+	if surveyed != nil {
+		return round.reachEither(affected, surveyed)
 	}
-	for _, member := range affected {
-		if !round.hasReplied[member] {
-			s.silentAffected = append(s.silentAffected, member.Position())
-		}
+	isReached := round.reachAll(affected)
+	s.silentAffected = nil
+	for _, member := range round.listSilent(affected) {
+		s.silentAffected = append(s.silentAffected, member.Position())
 	}
-	return surveyed != nil && round.reachMembers(surveyed, func(replyCount int) bool { return len(surveyed)-replyCount <= maxUnreachedCount })
+	return isReached
 }
 
 // pingRound pings each member at most once.
@@ -72,34 +76,42 @@ func (r *pingRound) pingMembers(members []*identity.Member) {
 	}
 }
 
-// reachMembers returns true as soon as isQuorum does for the replies of members, and false once the remaining ones have stalled.
-func (r *pingRound) reachMembers(members []*identity.Member, isQuorum func(replyCount int) bool) bool {
-	r.pingMembers(members)
-	for {
-		replyCount := 0
-		for _, member := range members {
-			if r.hasReplied[member] {
-				replyCount++
-			}
-		}
-		if isQuorum(replyCount) {
-			return true
-		}
-		reply, ok := r.fanout.ReceiveUnlessStalled(controlTimeout)
+func (r *pingRound) listSilent(members []*identity.Member) []*identity.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member *identity.Member) bool { return r.hasReplied[member] })
+}
+
+// receiveUntil returns true as soon as isReached does, and false after timeout without a reply or once the pending members have stalled.
+func (r *pingRound) receiveUntil(timeout time.Duration, isReached func() bool) bool {
+	for !isReached() {
+		reply, ok := r.fanout.ReceiveUnlessStalled(timeout)
 		if !ok {
 			return false
 		}
 		r.hasReplied[reply.Peer] = reply.GetStatus() == wire.StatusOK
 	}
+	return true
 }
 
 func (r *pingRound) reachAll(members []*identity.Member) bool {
-	return r.reachMembers(members, func(replyCount int) bool { return replyCount == len(members) })
+	r.pingMembers(members)
+	return r.receiveUntil(controlTimeout, func() bool { return len(r.listSilent(members)) == 0 })
+}
+
+// reachEither reports whether all of affected answer, which have been pinged, or all but maxUnreachedCount of surveyed.
+func (r *pingRound) reachEither(affected, surveyed []*identity.Member) bool {
+	isAffectedReached := func() bool { return len(r.listSilent(affected)) == 0 }
+	r.receiveUntil(controlTimeout, func() bool { return len(r.listSilent(affected)) <= maxUnreachedCount })
+	if r.receiveUntil(r.fanout.LimitOptionalWait(surveyDelay), isAffectedReached) {
+		return true
+	}
+	r.pingMembers(surveyed)
+	return r.receiveUntil(controlTimeout, func() bool { return isAffectedReached() || len(r.listSilent(surveyed)) <= maxUnreachedCount })
 }
 
 func (r *pingRound) reachPanel() bool {
 	panel := r.view.findPanel(r.view.Self.Position(), 1)
-	return r.reachMembers(panel, func(replyCount int) bool { return r.view.isPanelQuorum(replyCount, len(panel)) })
+	r.pingMembers(panel)
+	return r.receiveUntil(controlTimeout, func() bool { return r.view.isPanelQuorum(len(panel)-len(r.listSilent(panel)), len(panel)) })
 }
 
 // listOtherActive returns the active members other than the local node, ascending by position.

@@ -153,3 +153,20 @@ func TestOnlyPanelMembersSignAnEviction(t *testing.T) {
 		}
 	}
 }
+
+func TestActivationDoesNotWaitUntilAnAffectedMemberHasStalled(t *testing.T) {
+	n := startTestNetwork(t, 40)
+	newcomer := n.addNewcomer(5)
+	n.scheduler.RunFor(2 * time.Second)
+	service := n.services[newcomer]
+	n.isolate(n.listIndexes(findAffected(service.GetStanding().View, service.position), true)[0])
+	n.processes[newcomer].Go(func() {
+		if service.MayActivate() {
+			n.changeState(newcomer, identity.StateActive)
+		}
+	})
+	n.scheduler.RunFor(150 * time.Millisecond)
+	if standing := service.GetStanding(); standing.Self.State != identity.StateActive || standing.IsActivationUnconfirmed {
+		t.Errorf("the state is %v and unconfirmed = %v, expected a confirmed activation", standing.Self.State, standing.IsActivationUnconfirmed)
+	}
+}

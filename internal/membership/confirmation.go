@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -77,7 +78,7 @@ func (s *Service) runConfirmationRound() bool {
 				fanout.Send(member, request)
 			}
 		}
-		if message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok {
+		if message, ok := fanout.ReceiveUnlessStalled(round.getReplyTimeout(fanout)); ok {
 			s.addConfirmation(&round, message)
 		} else if round.surveyed != nil || round.isActivationKnown() {
 			return false
@@ -115,6 +116,18 @@ func (s *Service) addConfirmation(round *confirmationRound, message rpc.Reply) {
 			round.affected = s.listAffected()
 		}
 	}
+}
+
+// getReplyTimeout is short while a survey could replace the last affected members.
+func (r *confirmationRound) getReplyTimeout(fanout *rpc.Fanout) time.Duration {
+	if r.surveyed == nil && r.standing.ActiveCount <= maxSurveyedCount && !r.isActivationKnown() && r.countUnawareAffected() <= maxUnreachedCount {
+		return fanout.LimitOptionalWait(surveyDelay)
+	}
+	return controlTimeout
+}
+
+func (r *confirmationRound) countUnawareAffected() int {
+	return len(slices.DeleteFunc(slices.Clone(r.affected), func(member *identity.Member) bool { return r.replies[member.Position()] != nil }))
 }
 
 func (r *confirmationRound) listRequired() []*identity.Member {
@@ -155,7 +168,7 @@ func (r *confirmationRound) listUnawareKeys() (keys record.RangeSet) {
 }
 
 func (r *confirmationRound) isActivationKnown() bool {
-	if r.affected != nil && !slices.ContainsFunc(r.affected, func(member *identity.Member) bool { return r.replies[member.Position()] == nil }) {
+	if r.affected != nil && r.countUnawareAffected() == 0 {
 		return true
 	}
 	unawareCount, oldCount := 0, len(r.surveyed)

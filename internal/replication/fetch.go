@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -36,6 +37,8 @@ type fetcher struct {
 
 	mutex       sync.Mutex // protects the fields below while tasks run
 	sourceIndex int
+	// responders has the members that have answered a request of this reconciliation.
+	responders []*identity.Member
 	// pendingSources has the first source of each batch in progress.
 	pendingSources []*identity.Member
 	// unfetched has the keys that a member listed, and that neither it nor any source returned.
@@ -50,6 +53,15 @@ func (s *Service) newFetcher(class transport.Class, sources []*identity.Member) 
 	return &fetcher{
 		service: s, class: class, sources: sources, tasks: sched.NewTaskGroup(s.Runtime, fetchWindow),
 		sourceIndex: sched.DrawInt(s.Runtime, len(sources)+1),
+	}
+}
+
+// observeReply makes the sender of a successful reply a responder. A batch sent to any other member could wait until that has stalled.
+func (f *fetcher) observeReply(reply rpc.Reply) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if reply.GetStatus() == wire.StatusOK {
+		f.responders = append(f.responders, reply.Peer)
 	}
 }
 
@@ -93,7 +105,7 @@ func (f *fetcher) flush(lister *identity.Member) {
 	})
 }
 
-// acquireSource returns the source to ask first for a batch. If isSpread, that is the next responsive one in rotation that has no batch
+// acquireSource returns the source to ask first for a batch. If isSpread, that is the next responder in rotation that has no batch
 // in progress, so that a slow source occupies one slot of the window and not all of them.
 func (f *fetcher) acquireSource(lister *identity.Member, isSpread bool) *identity.Member {
 	f.mutex.Lock()
@@ -101,7 +113,8 @@ func (f *fetcher) acquireSource(lister *identity.Member, isSpread bool) *identit
 	chosen := lister
 	for remainingCount := len(f.sources); isSpread && remainingCount > 0; remainingCount-- {
 		f.sourceIndex = (f.sourceIndex + 1) % len(f.sources)
-		if source := f.sources[f.sourceIndex]; !slices.Contains(f.pendingSources, source) && !f.service.Client.GetHealth(source).IsStalled {
+		source := f.sources[f.sourceIndex]
+		if slices.Contains(f.responders, source) && !slices.Contains(f.pendingSources, source) && !f.service.Client.GetHealth(source).IsStalled {
 			chosen = source
 			break
 		}

@@ -7,18 +7,22 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-func TestSlowSourceOccupiesOneSlotOfTheWindow(t *testing.T) {
+func TestSlowSourceOccupiesOneSlotOfTheWindowAndSilentOneNone(t *testing.T) {
 	scheduler := simsched.New(1)
 	defer scheduler.Close()
 	process := scheduler.NewProcess("newcomer")
 	var sources []*identity.Member
-	for index := range byte(3) {
+	for index := range byte(4) {
 		sources = append(sources, &identity.Member{Certificate: identity.Certificate{PublicKey: identity.PublicKey{index + 1}}})
 	}
 	service := &Service{Config: Config{Runtime: process, Client: rpc.NewClient(process, nil, identity.PublicKey{})}}
 	fetcher := service.newFetcher(transport.ClassHandoff, sources)
+	for _, source := range sources[1:] {
+		fetcher.observeReply(rpc.Reply{Peer: source, Message: wire.StatusOK.NewReply()})
+	}
 	slowSource, batchCounts := fetcher.acquireSource(sources[0], true), map[*identity.Member]int{}
 	for range 10 {
 		source := fetcher.acquireSource(sources[0], true)
@@ -27,7 +31,7 @@ func TestSlowSourceOccupiesOneSlotOfTheWindow(t *testing.T) {
 	}
 	for index, source := range sources {
 		expectedCount := 5
-		if source == slowSource {
+		if source == slowSource || index == 0 {
 			expectedCount = 0
 		}
 		if batchCounts[source] != expectedCount {

@@ -126,7 +126,7 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	sync.coverMembers(members)
 	hasQuorum := sync.tally.hasGroupQuorum()
 	isSplitPossible := hasQuorum && class == transport.ClassRepair && sync.checkForSplit(standing.View, hasEvictedJoiner)
-	if !hasQuorum {
+	if !hasQuorum && sync.isGroupCurrent() {
 		sync.coverMembers(s.listOutsideSources(standing.View, cell))
 		// By now the silent members would have been evicted, unless the network is too small. Members that merely
 		// crashed before they saved what they had established must not wait for them for ever.
@@ -163,6 +163,12 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 		return syncIncomplete // The member answers or is evicted. In a network of 7 it cannot be evicted.
 	}
 	return syncComplete
+}
+
+// isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.
+func (c *cellSync) isGroupCurrent() bool {
+	_, isSameGroup := c.service.Membership.GetStanding().MatchGroup(c.cell.Range, c.cell.Group.ComputeID())
+	return isSameGroup
 }
 
 // checkForSplit reports whether a write quorum could exist among the members not covered, in spite of a group quorum.
@@ -207,6 +213,7 @@ func (c *cellSync) buildSummarize(keys record.Range, partCount int) transport.Me
 func (c *cellSync) coverMembers(members []*identity.Member) {
 	s := c.service
 	fanout, request := s.Client.NewFanout(transport.ClassRepair, summaryTimeout), c.buildSummarize(c.cell.Range, 1)
+	fanout.Observe = c.fetcher.observeReply
 	for _, member := range members {
 		fanout.Send(member, request)
 		c.uncovered = append(c.uncovered, member.Position())
@@ -217,7 +224,9 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 		if c.tally.hasGroupQuorum() && c.class == transport.ClassHandoff {
 			return // The node reconciles with every member after it has taken the cell over.
 		} else if c.tally.hasGroupQuorum() && (!c.isReconciled || !c.tally.isRollbackPossible()) {
-			timeout = stragglerDelay
+			timeout = fanout.LimitOptionalWait(stragglerDelay)
+		} else if !c.isGroupCurrent() {
+			timeout = 0
 		}
 		message, ok := fanout.ReceiveUnlessStalled(timeout)
 		if !ok {

@@ -112,3 +112,12 @@ func (f *Fanout) ReceiveUnlessStalled(timeout time.Duration) (Reply, bool) {
 		}
 	}
 }
+
+// LimitOptionalWait returns timeout, or zero if every pending peer has stalled already. ReceiveUnlessStalled gives such peers time to recover,
+// which a caller that can do without their replies need not spend.
+func (f *Fanout) LimitOptionalWait(timeout time.Duration) time.Duration {
+	if slices.ContainsFunc(f.pending, func(peer *identity.Member) bool { return !f.client.GetHealth(peer).IsStalled }) {
+		return timeout
+	}
+	return 0
+}
