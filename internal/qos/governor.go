@@ -16,8 +16,8 @@ const (
 	defaultSlotCount = 1
 	// idleSlotFactor multiplies the slots of a node that serves no reads. See journal/background-budget.md.
 	idleSlotFactor = 2
-	// maxQueuedPerFlow bounds the waiting jobs of one peer in one class.
-	maxQueuedPerFlow = 8
+	// maxQueuedPerFlow bounds the waiting jobs of one peer in one class. An honest peer has up to 12 fetches or 12 challenges in progress.
+	maxQueuedPerFlow = 12
 	// minJobBytes charges a job for its seek and its signature.
 	minJobBytes = 16 << 10
 	// ReceiveCost is the work of receiving and storing a byte, relative to that of reading and hashing or sending one.

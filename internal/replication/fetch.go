@@ -37,7 +37,7 @@ type fetcher struct {
 
 	mutex       sync.Mutex // protects the fields below while tasks run
 	sourceIndex int
-	// responders has the members that have answered a request of this reconciliation.
+	// responders has the sources that have answered a request of this reconciliation.
 	responders []*identity.Member
 	// pendingSources has the first source of each batch in progress.
 	pendingSources []*identity.Member
@@ -60,7 +60,7 @@ func (s *Service) newFetcher(class transport.Class, sources []*identity.Member) 
 func (f *fetcher) observeReply(reply rpc.Reply) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if reply.GetStatus() == wire.StatusOK {
+	if reply.GetStatus() == wire.StatusOK && slices.Contains(f.sources, reply.Peer) {
 		f.responders = append(f.responders, reply.Peer)
 	}
 }
@@ -95,14 +95,20 @@ func (f *fetcher) flush(lister *identity.Member) {
 		// A small difference is most likely on the lister alone.
 		first := f.acquireSource(lister, batchBytes > fetchBatchBytes/4)
 		defer f.releaseSource(first)
-		order := []*identity.Member{first}
-		for _, source := range append([]*identity.Member{lister}, f.sources...) {
-			if !slices.Contains(order, source) {
-				order = append(order, source)
-			}
-		}
-		f.fetchBatch(lister, order, batch)
+		f.fetchBatch(lister, f.orderSources(first, lister), batch)
 	})
+}
+
+// orderSources returns first, lister, the sources that are responders, and then the others.
+func (f *fetcher) orderSources(first, lister *identity.Member) (order []*identity.Member) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, source := range slices.Concat([]*identity.Member{first, lister}, f.responders, f.sources) {
+		if !slices.Contains(order, source) {
+			order = append(order, source)
+		}
+	}
+	return order
 }
 
 // acquireSource returns the source to ask first for a batch. If isSpread, that is the next responder in rotation that has no batch

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -37,5 +38,16 @@ func TestSlowSourceOccupiesOneSlotOfTheWindowAndSilentOneNone(t *testing.T) {
 		if batchCounts[source] != expectedCount {
 			t.Errorf("source %d got %d of 10 further batches, expected %d", index, batchCounts[source], expectedCount)
 		}
+	}
+}
+
+func TestRespondersPrecedeSilentSourcesAsFallbacks(t *testing.T) {
+	silent, responder, lister, outsider := &identity.Member{}, &identity.Member{}, &identity.Member{}, &identity.Member{}
+	fetcher := &fetcher{sources: []*identity.Member{silent, responder, lister}}
+	for _, member := range []*identity.Member{outsider, lister, responder} {
+		fetcher.observeReply(rpc.Reply{Peer: member, Message: wire.StatusOK.NewReply()})
+	}
+	if order, expected := fetcher.orderSources(lister, lister), []*identity.Member{lister, responder, silent}; !slices.Equal(order, expected) {
+		t.Errorf("the order of %d sources is not lister, responder and silent", len(order))
 	}
 }

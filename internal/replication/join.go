@@ -231,13 +231,19 @@ func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell)
 // measurePiece returns the count and size of the records in piece on the first member to answer, or zero.
 func (s *Service) measurePiece(standing *membership.Standing, piece placement.Cell) wire.Summary {
 	members, _ := s.rankMembers(standing.GetMembers(piece.Group))
-	fanout := s.Client.NewFanout(transport.ClassRepair, summaryTimeout)
+	fanout, request := s.Client.NewFanout(transport.ClassRepair, summaryTimeout), wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: piece.Range})
 	for _, member := range members[:min(len(members), completeQuorum)] {
-		fanout.Send(member, wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: piece.Range}))
+		fanout.Send(member, request)
 	}
+	resendCount := 0
 	for message, ok := fanout.ReceiveUnlessStalled(summaryTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(summaryTimeout) {
 		if reply, _ := rpc.Decode[wire.SummarizeReply](message); reply != nil && len(reply.Parts) == 1 {
 			return wire.Summary{Count: max(reply.Parts[0].Count, 0), Bytes: max(reply.Parts[0].Bytes, 0)}
+		}
+		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.
+		if s.Membership.SyncTableOnMismatch(message) != nil && resendCount < 2*completeQuorum {
+			resendCount++
+			fanout.SendAfter(time.Duration(resendCount)*firstSyncRetryDelay, message.Peer, request)
 		}
 	}
 	return wire.Summary{}

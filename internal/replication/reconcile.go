@@ -47,6 +47,8 @@ const (
 // sourceTally counts the members whose keys a reconciliation has covered.
 type sourceTally struct {
 	askedCount, coveredCount int
+	// disagreeingCount is of members that have another group for the cell, and so are not covered.
+	disagreeingCount int
 	// completeCount and establishedCount are of members of the group.
 	completeCount, establishedCount int
 	// wipedCount is of members of the group, this node included, that may have lost their disks.
@@ -126,7 +128,7 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 	sync.coverMembers(members)
 	hasQuorum := sync.tally.hasGroupQuorum()
 	isSplitPossible := hasQuorum && class == transport.ClassRepair && sync.checkForSplit(standing.View, hasEvictedJoiner)
-	if !hasQuorum && sync.isGroupCurrent() {
+	if !hasQuorum && sync.isGroupCurrent() && sync.tally.disagreeingCount < completeQuorum { // Too many that disagree also rule out a nearby quorum.
 		sync.coverMembers(s.listOutsideSources(standing.View, cell))
 		// By now the silent members would have been evicted, unless the network is too small. Members that merely
 		// crashed before they saved what they had established must not wait for them for ever.
@@ -239,6 +241,7 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 			continue
 		}
 		if !reply.Agrees {
+			c.tally.disagreeingCount++
 			s.Membership.SyncTable(message.Peer)
 		}
 		if c.coverMember(message.Peer, reply.Parts[0]) && reply.Agrees {

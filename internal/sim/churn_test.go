@@ -115,3 +115,31 @@ func TestJoinCopiesARecordLargerThanAStepInFewPieces(t *testing.T) {
 		}
 	})
 }
+
+func TestNewcomerMeasuresAPieceOnMembersThatDoNotKnowItYet(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startNetworkAt(placement.SpreadPositions(100), time.Hour)
+		newcomer := s.admitMember(s.drawBytes())
+		neighbors := s.listNearest(record.Key(newcomer.certificate.Position), s.members)[1 : 1+groupSize]
+		refusalCount, measuredCount := 0, 0
+		s.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+			switch isSummary := getMethod(packet) == wire.MethodSummarize; {
+			case !isSummary:
+				return getMethod(packet) == wire.MethodGossip && slices.Contains(neighbors, receiver) && refusalCount == 0
+			case sender == newcomer && packet.Request == nil:
+				if request, err := wire.Decode[wire.Summarize](packet.Message); err == nil && request.PartCount > 0 && measuredCount == 0 {
+					s.fail(checkScript, "the newcomer copies a piece of unknown size after %d refusals", refusalCount)
+				}
+			case receiver == newcomer && wire.Status(packet.Message.Kind) == wire.StatusUnknownPeer:
+				refusalCount++
+			case receiver == newcomer:
+				measuredCount++
+			}
+			return false
+		})
+		s.startNode(newcomer)
+		if s.sleep(2 * time.Second); refusalCount == 0 || measuredCount == 0 {
+			s.fail(checkScript, "%d refusals and %d summaries, expected both", refusalCount, measuredCount)
+		}
+	})
+}
