@@ -193,3 +193,47 @@ Not built:
 | Proofs from mapped files | The mapped pages would count as resident, or cost a TLB shootdown per chunk. |
 
 Next: fewer disk requests per upload on a filesystem without a journal, and then the shared nonce.
+
+## Third pass: waits for stalled members
+
+A trace of each piece, fetch, audit and state change, on the shared machine, showed a wave of 3.4 s whose last 0.8 s used 9 cores. With `--paused 0` it was no faster, so I had ruled the paused nodes out.
+That was wrong: at the first contact a member counts as stalled only after 500 ms, and five steps of a join waited that long for one.
+
+| Wait | Change |
+| --- | --- |
+| A fetch went to a member that had never answered | Only members that answered the summary request get a batch first |
+| 12 fetches exceeded a source's queue of 8, and the refused ones fell back to the paused member | A queue of 12; members that answered are the first fallbacks |
+| The activation waited for a paused affected member before it surveyed the network, once for the pings and once for the confirmation | It surveys after 50 ms, or at once if that member has stalled |
+| A reconciliation whose group had changed waited for the paused member, and then asked 14 more | It ends, and is retried in the new view. It also skips the 14 if 3 members disagree. |
+| The members asked for a piece's size did not know the newcomer yet | It asks them again. This was also a fault: without a size, the whole cell became one step. |
+
+The first, third and fourth change together, in 7 alternating pairs: 3.36 s (2.91 to 4.28) against 3.79 s (3.48 to 4.47), faster in every pair, at read p99 of 6.2 and 6.2 ms. They were not separated.
+Four pairs for the second were lost in the host's contention (3.3 to 6.1 s on both sides), but fetches above 300 ms went from 6 and 4 per wave to none in four waves.
+Series 8 in [baseline.md](baseline.md) has all of them on the dedicated machine.
+
+Which limit remains, in single runs before the second and the last change:
+
+| Wave | Time, s |
+| --- | --- |
+| Default | 3.2 to 3.9 |
+| On tmpfs, so limited by the processors | 2.9 |
+| No load limit, no budget and two slots, so limited by the disk | 3.1, 3.3; read p99 of 11 and 13 ms |
+| Without uploads; without holes | 3.1; 3.6 |
+
+Either limit alone is above twice the roofline of 1.3 s, so both would have to fall. The profile of 63 CPU-seconds is flat apart from the proofs: 18.6 proofs, 10.6 TLS and sockets, 7.0 the Go scheduler, 5.4 storing the hand-off, 4.0 membership, 2.0 summaries.
+
+Scheduling moved work around without a gain:
+
+| Variant | Hand-off, s | Time, s | Read p99, ms |
+| --- | --- | --- | --- |
+| Hand-off jobs never wait for the load | 3.4, 3.3 | 3.5, 3.3 | 7.1, 7.0 |
+| They also have their own slot | 3.0, 2.8 | 3.4, 3.3 | 8.2, 8.2 |
+| The same with a load limit of 1.75 for audits | 2.5 | 4.0 | 7.5 |
+| Own slot, no waits, 16 fetches per piece and commits of 16 MiB | 2.1; on a contended host 3.1, 2.8, 2.9 | 2.7; 4.0, 3.6, 3.6 | **10.3; 13.0, 11.3, 13.1** |
+| 12 fetches and commits of 8 MiB alone, on that host | 3.6, 3.8, 3.8 | 3.7, 3.8, 3.9 | 7.4, 8.0, 7.4 |
+| The default on that host | 4.8, 4.1, 3.8 | 4.8, 4.1, 3.8 | 10.9, 7.8, 6.8 |
+| First pieces an eighth as large, so that audits start sooner | 3.5 | 3.6 | 6.8 |
+
+The run of 2.7 s is the fastest that I have seen on a disk, and void. The deeper window may gain a little, but it doubles the bytes in flight on a home link, where it has not been measured.
+
+Next, for the processors: the shared nonce, and provers that skip the CRC (2 CPU-seconds) until a proof fails. For the disk: fewer requests per upload, which are 2.5 per replica write now.

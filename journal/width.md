@@ -271,9 +271,7 @@ hold 1 million records, and were read from `/proc` while the generator was stopp
 The first 40 s still contain the comparison that follows the last write, and the return of memory. So the default `--idle 30s` measures mostly that transition; use 60 s or more.
 **The largest of 1,000 nodes is still just over 20 MiB.** The likely cause is the 4 MiB buffer in which the scrub reads a large record; a streaming scrub would remove it.
 
-![CPU, memory and traffic per idle node](../docs/width.svg)
-
-The plot's 1,000 nodes are the empty ones and the window from 40 to 80 s above. Its smaller networks ran side by side on the shared machine at da6829e, once, with `--idle 60s`, and **missed the CPU target**:
+Smaller networks ran side by side on the shared machine at da6829e, once, with `--idle 60s`, and **missed the CPU target**:
 
 | % of a core / PSS MiB / largest / bytes sent per second | 50 | 200 |
 | --- | --- | --- |
@@ -304,3 +302,18 @@ The last row is 10 to 19% above the second, probably because a devnet of up to 8
 | From the last fault until no surplus | 12.1 scaled minutes |
 | Cost | 14.6 cores, 13.1 GB moved, 1.9 million deletions |
 | P1 to P7 | Held |
+
+## Idle nodes with a scrub in parts
+
+The scrub now reads a record above 1 MiB in parts. `fenwick bench churn --duration 1s` at 81b6194, with 1,000 records per node and so 7,000 copies, once each, on the shared machine without other work.
+The two smaller networks ran side by side with `--idle 60s`, and 1,000 nodes with `--idle 80s`.
+
+| % of a core / PSS MiB / largest / bytes sent per second | 50 | 200 | 1,000 |
+| --- | --- | --- | --- |
+| Empty | 0.179 / 8.8 / 9.2 / 714 | 0.190 / 10.1 / 11.2 / 722 | 0.188 / 11.0 / 13.0 / 690 |
+| With records | 0.169 / 15.3 / 16.7 / 658 | 0.229 / 17.1 / **20.3** / 701 | 0.209 / 16.1 / 19.5 / 642 |
+
+![CPU, memory and traffic per idle node](../docs/width.svg)
+
+The largest node is now 1.4 to 3.4 MiB above the mean, against 4.4 to 5.5. The means at 200 and 1,000 nodes are about 1 MiB higher than before, for a reason that I did not look for, so one of 200 nodes is still over 20 MiB.
+The run of 200 is void by read p99 in its one second of load, 291 ms, which came after the idle windows and when other tests had begun.
