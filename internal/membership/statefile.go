@@ -142,7 +142,7 @@ func (f *stateFile) loadLog(generation uint64) (entries []savedState, err error)
 // decodeLogEntry returns the entry at the start of content, which is longer than logLengthSize, and its size. The size is zero for an invalid entry.
 func decodeLogEntry(content []byte) (state savedState, size int) {
 	end := logLengthSize + int64(binary.BigEndian.Uint32(content))
-	if end > int64(len(content)) || content[logLengthSize] != stateFormatVersion {
+	if end > int64(len(content)) || content[logLengthSize] > stateFormatVersion {
 		return state, 0
 	}
 	state, err := decodeState(content[logLengthSize:end])
