@@ -47,7 +47,8 @@ func TestLossAlarmClearsWhenEvictedMembersReturn(t *testing.T) {
 }
 
 func TestStoresEmptiedByPruningLeaveNoLossAlarm(t *testing.T) {
-	runSimpleScript(t, func(s *simulation) {
+	const seed = 2 // Seed 1 converges even if such stores count as lost.
+	runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
 		s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
 		displaced := s.members[:groupSize]
 		tracked := s.createRecordNear(displaced)
@@ -63,5 +64,5 @@ func TestStoresEmptiedByPruningLeaveNoLossAlarm(t *testing.T) {
 		s.restartMembers(s.selectMembers((*member).isServing))
 		s.checkConvergence()
 		s.expectLossAlarm("after the catch-up", time.Second, false)
-	})
+	}, struct{}{})
 }
