@@ -116,3 +116,31 @@ beaaf46 alternated with 61fb993, and every run was valid. The host waits were 29
 | | The rest, once provable | | 0.594, 0.575, 0.609 |
 
 Runs with the same settings, before peer protocol 3 and on another VM, took 3.6 to 3.9 s at a roofline of 1.2 to 1.3 s. That is about the same ratio to the roofline.
+
+## Series 8
+
+beaaf46 alternated with 81b6194. The host waits were 24, 7 and 5 s in the baseline's rounds, and 38, 32 and 17 s in the others, which had three waves each.
+The baseline's first run was void: node-16 had 145 surplus replicas at the end. I did not look for the cause in that old code. Every other run was valid.
+
+| Command | Figure | beaaf46 | 81b6194 |
+| --- | --- | --- | --- |
+| `reclaim` | Seconds | 9.522, 10.243, 9.630 | 3.905, 3.651, 3.778 |
+| | Hand-off | 6.462, 5.826, 5.871 | 3.826, 3.371, 3.624 |
+| | Roofline | 1.290, 1.254, 1.266 | 1.317, 1.290, 1.270 |
+| | Read p99 in ms | 7.5, 7.0, 7.4 | 7.1, 6.5, 5.9 |
+| | Upload p99 in ms | 25, 28, 31 | 68, 79, 81 |
+| | Node CPU-seconds | 132, 128, 127 | 82, 76, 77 |
+| `reclaim --paused 0` | Seconds; read p99 | | 4.053, 3.843, 4.032; 7.2, 6.8, 6.8 |
+| `starvation` | Seconds; read p99 | | 4.376, 4.425, 3.704; 7.6, 7.2, 6.1 |
+| | The rest, once provable | | 0.507, 0.689, 0.448 |
+
+The waits for stalled members by themselves, with `reclaim --baseline 2s` in four alternating pairs, all valid:
+
+| Figure | 61fb993 | 81b6194 |
+| --- | --- | --- |
+| Seconds | 3.773, 3.908, 3.713, 3.776 | 3.622, 3.655, 3.499, 3.504 |
+| Hand-off | 3.628, 3.905, 3.710, 3.773 | 3.399, 3.320, 3.404, 3.340 |
+| Read p99 in ms | 8.0, 7.2, 7.0, 6.2 | 7.0, 7.1, 7.1, 6.6 |
+| Upload p99 in ms | 35, 73, 38, 73 | 49, 72, 57, 71 |
+
+That is 6% of the time and 10% of the hand-off. The rest of the difference between Series 7 and 8 is the machine's.

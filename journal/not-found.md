@@ -103,7 +103,7 @@ An independent campaign of 70,700 seeds had one failure, of convergence: in seed
 I suspected the two empty disks and the snapshot in that run. A trace of the tallies showed 4 other members that claimed a loss. Newcomers had taken their records over, they had pruned all of them,
 and at the restart "once complete, once stored a record, now empty" counted as a lost disk. One evicted member and 4 lost disks could be all 5 holders of a record.
 
-The node now saves whether its store was empty at the last heartbeat. The field is optional, so the format version stays 2. A script of that case fails on 5 of 10 seeds without the fix, and on none with it.
+The node now saves whether its store was empty at the last heartbeat. The field is optional, so the format version stays 2. A script of that case fails on 5 of 10 seeds without the fix, and on none with it. Its default seed was at first one of the other 5, which a review noticed.
 The alarm can still appear until the catch-up ends, because an empty store does not count as once complete. Counting it would also trust a store whose files vanished just after its first write.
 
 Loading the member log stopped silently at a damaged entry, and so dropped confirmations that other nodes rely on. It now searches for the next valid entry, and warns.
