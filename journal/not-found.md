@@ -107,3 +107,15 @@ The node now saves whether its store was empty at the last heartbeat. The field 
 The alarm can still appear until the catch-up ends, because an empty store does not count as once complete. Counting it would also trust a store whose files vanished just after its first write.
 
 Loading the member log stopped silently at a damaged entry, and so dropped confirmations that other nodes rely on. It now searches for the next valid entry, and warns.
+
+## A loss that came back after a restart
+
+The next independent campaign had the same lasting alarm in 2 of 60,000 seeds, 47021296 and 47052475, and 61fb993 has it too. Seven disks were replaced in turn, the whole network lost power within 2 s, and one member was destroyed.
+Each replaced member had caught up, and still reported a loss after the restart, for two reasons:
+
+| Cause | Fix |
+| --- | --- |
+| The end of the loss was saved up to 1 s later, because saves are spaced | It is saved at once |
+| After a loss the mark continued from the restored value, and panel members that had not saved that lower mark returned the old one | The mark continues above the remembered one |
+
+A script of that case fails on 9 of 12 seeds without the fixes, and on none with them.

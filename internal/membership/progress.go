@@ -4,6 +4,9 @@ package membership
 // intervals in which it stored records, saves that progress mark, and then sends it to its panel. After a start, a higher mark in
 // a reply proves that the disk has lost records.
 
+// maxAdoptedMark keeps a false reply from making the progress mark overflow.
+const maxAdoptedMark = 1 << 62
+
 // NoteStoredRecords makes the next heartbeat round raise the progress mark. It never blocks.
 func (s *Service) NoteStoredRecords() {
 	if !s.hasStoredRecords.Load() {
@@ -34,15 +37,17 @@ func (s *Service) advanceProgressMark() uint64 {
 func (s *Service) checkProgressMark(rememberedMark uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if standing := s.GetStanding(); rememberedMark <= s.progressMark || standing.HasLostData && len(standing.Established) == 0 {
+	if rememberedMark <= s.progressMark {
 		return
 	}
-	s.logger.Warn("the disk is empty or was restored from a snapshot", "progress_mark", s.progressMark, "remembered_mark", rememberedMark)
-	// The new mark replaces the remembered ones, once it has been saved together with the loss.
-	s.progressMark++
-	s.updateStanding(func(standing *Standing) {
-		standing.Established, standing.HasLostData = nil, true
-		s.restartCatchUp(standing)
-	})
+	if standing := s.GetStanding(); !standing.HasLostData || len(standing.Established) > 0 {
+		s.logger.Warn("the disk is empty or was restored from a snapshot", "progress_mark", s.progressMark, "remembered_mark", rememberedMark)
+		s.updateStanding(func(standing *Standing) {
+			standing.Established, standing.HasLostData = nil, true
+			s.restartCatchUp(standing)
+		})
+	}
+	// The new mark is saved together with the loss. It exceeds the remembered one, which a panel member may still return after the next start.
+	s.progressMark = max(s.progressMark, min(rememberedMark, maxAdoptedMark)) + 1
 	s.requestSave()
 }

@@ -78,6 +78,9 @@ func (s *Service) updateStanding(change func(*Standing)) {
 	}
 	if standing.HasLostData && standing.Self.GetState() == identity.StateActive && len(standing.Responsibility.Subtract(standing.Complete)) == 0 {
 		standing.HasLostData = false
+		// The save does not wait for minSaveInterval, because a restart before it would report the loss again. runSaves retries after a failure.
+		s.changeCount++
+		s.runtime.Go(func() { _ = s.saveChanges() })
 	}
 	s.standing.Store(&standing)
 	for _, subscriber := range s.subscribers {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -86,6 +87,16 @@ func TestEmptyStoreIsALossOnlyIfItHadRecords(t *testing.T) {
 		n.restartAfterPowerLoss(0)
 		if n.services[0].ForgetEstablished(); n.services[0].GetStanding().HasLostData == wasEmpty {
 			t.Errorf("with wasEmpty = %v, HasLostData = %v, expected %v", wasEmpty, wasEmpty, !wasEmpty)
+		}
+	}
+}
+
+func TestLossRaisesTheProgressMarkAboveTheRememberedOnes(t *testing.T) {
+	service := startTestNetwork(t, 8).services[0]
+	for _, step := range []struct{ remembered, expected uint64 }{{5, 6}, {9, 10}, {7, 10}, {math.MaxUint64, maxAdoptedMark + 1}} {
+		if service.checkProgressMark(step.remembered); service.progressMark != step.expected || !service.GetStanding().HasLostData {
+			t.Errorf("after a remembered mark of %d, the mark is %d and HasLostData = %v, expected %d and true",
+				step.remembered, service.progressMark, service.GetStanding().HasLostData, step.expected)
 		}
 	}
 }

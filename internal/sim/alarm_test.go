@@ -66,3 +66,19 @@ func TestStoresEmptiedByPruningLeaveNoLossAlarm(t *testing.T) {
 		s.expectLossAlarm("after the catch-up", time.Second, false)
 	}, struct{}{})
 }
+
+func TestFinishedDiskReplacementsLeaveNoLossAlarm(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startNetworkAt(placement.SpreadPositions(8), time.Minute)
+		s.runQuietRound(24)
+		s.sleep(s.networkFile.LeaseDuration())
+		s.startRound()
+		s.impair(s.members...)
+		s.wipeInTurn()
+		s.wipeDisk(s.members[0])
+		s.members[0].isRetired = true
+		s.restartMembers(s.members[1:])
+		s.checkConvergence()
+		s.expectLossAlarm("after the catch-up", time.Second, false)
+	})
+}
