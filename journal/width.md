@@ -317,3 +317,17 @@ The two smaller networks ran side by side with `--idle 60s`, and 1,000 nodes wit
 
 The largest node is now 1.4 to 3.4 MiB above the mean, against 4.4 to 5.5. The means at 200 and 1,000 nodes are about 1 MiB higher than before, for a reason that I did not look for, so one of 200 nodes is still over 20 MiB.
 The run of 200 is void by read p99 in its one second of load, 291 ms, which came after the idle windows and when other tests had begun.
+
+## A void full run
+
+The same full run at 81b6194 was **void**, with a read p99 of 3,539 ms, of which 972 ms passed in the generator. The nodes used 18.2 cores, not 14.6, and 550 uploads failed. P1 to P7 held, over 2,020,945 deletions.
+The host withheld the cores for 3,214 s, twice as long as before. The overload phase, which precedes every fault, ran at 1,137 uploads/s, against 2,131 before and 1,986 for this commit on the shared machine.
+
+To look for a regression I ran 61fb993 and 0fc8f9d side by side, once, on 20 busy cores: `churn --nodes 300 --records 100000 --read-rate 600 --upload-rate 150 --idle 0 --duration 120s --seed 11`.
+
+| | Node CPU, s | Read p99, ms | Upload p99, ms | Failed uploads |
+| --- | --- | --- | --- | --- |
+| 61fb993 | 402 | 35.3 | 410 | 34 |
+| 0fc8f9d | 409 | 35.9 | 382 | 48 |
+
+That points to the host. It also shows that 1,000 processes on 32 cores have little margin: the read bound does not survive a loss of about an eighth of the machine.
