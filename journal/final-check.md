@@ -1,7 +1,55 @@
 # Final check
 
 The problem: repeat the promise check on the final code, review every fault test that was changed, and use the product from its docs alone.
-It was made three times, each time apart from the writing of the code and of those tests. The latest check comes first.
+It was made four times, each time apart from the writing of the code and of those tests. The latest check comes first.
+
+## Fourth check
+
+It ran on 81b6194 and reviewed the changes since 61fb993. It found no wrong answer and no data loss, and **two runs that do not converge**.
+0fc8f9d addresses their cause ([not-found.md](not-found.md)). This check did not run on that commit, nor on fd84960.
+All runs shared one 32-core machine and its disk: the soak on 14 cores, and the rest on the other 18. Each ran once.
+
+| Run | Result |
+| --- | --- |
+| Soak, seed 195088 | Passed: 44,836 acknowledged writes, 314,122 reads and 509,569 deletions on 179 nodes; converged in 2.2 s. 9 writes failed with at most 2 of the group counted as down, which breaks no promise. In the printed one, 2 members did not respond and a third had no lease or was catching up. |
+| All 24 scenarios, three at a time | Passed: 84,652 acknowledged writes, 195,304 reads and 167,890 deletions. P4 is untested in the two that delete nothing. `leave-to-newcomers` took 22 s of the allowed 30 s to converge, `partitions` 21 s, `short` 4.4 s, the others at most 1.7 s. |
+| 100,000 simulator seeds from 47,000,001 | **2 failures**, in 3.1 million acknowledged writes, 5.3 million successful reads and 5.2 million deletions. The exemptions applied to 13 "not found" answers with a liar, 32 revocations and 2 bootstrap peers. |
+| Seed 45517990 | Passed, but on 81b6194 its second round draws other faults. On ca8bf77, the commit of the fix, it draws the original ones and converges in 0.9 s. |
+| Every script, with `-sim.script-seeds 4` | All 96 runs passed. |
+| `go test ./test/mutation -mutate` | All 9 mutations were caught. |
+| Upgrades from 61fb993 and from 514a596: 12 nodes, 404 files, 2 joins, a clean stop | Both binaries listed the same 2,828 copies. With the new one, all 14 nodes voted, returned every file and answered 404 for a missing key, and 420 and 404 deletions verified with their digests. The same held after 50 more files and 2 more joins. The member log that 61fb993 left on the inspected node was empty. |
+
+### The violation
+
+Seeds 47021296 and 47052475 fail `convergence`. In both, 7 members get empty disks in turn, each reporting `synchronized` before the next. The whole network restarts within 0.2 s of the last, and one member is destroyed.
+A possible-loss alarm about that one member then stays. A trace showed 5 and 4 members that report a loss, although all but one of them had caught up:
+
+- `HasLostData` was cleared in memory, but its save waited for `minSaveInterval`.
+- After a power loss, the panel returned the progress mark from before the wipe, which exceeded the new one.
+
+The defect is older than the reviewed changes. A script of that case fails on 4 of 4 seeds on both 61fb993 and 81b6194, and on none if 2 s or 10 s pass before the power loss. It does not compile on 514a596.
+
+### Tests changed since 61fb993
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| The benchmark's space check is capped by the live records | Stricter | The old cases are unchanged, and the new one fails without the cap. |
+| The slow source in `fetch_test.go` | Stricter | It fails without the check for a batch in progress, as before, and also without the one for responders. |
+| `TestStoresEmptiedByPruningLeaveNoLossAlarm` | **Passed without its fix** on its default seed | It fails on seeds 2, 3 and 4. e0ce48b changes the default. |
+
+### Code review
+
+No quorum rule changed, and each shorter wait can only lower the number of members that are counted.
+
+| Code | Finding | A test fails without |
+| --- | --- | --- |
+| `wasStoreEmpty` | It is saved together with the progress mark, and an empty store still never counts as once complete. It lags by one heartbeat, so a stop just after the last deletion still reports a loss. | Its use; its loading |
+| Member log | An entry still needs its checksum and generation. Only the current format version was accepted, so the next version would have dropped old entries silently; fd84960 changes that. | The search for the next entry |
+| Survey after `surveyDelay` | A short timeout starts the survey and never ends a round. Each member is asked once, so a liar cannot prolong it. | The short delay |
+| `LimitOptionalWait`, `isGroupCurrent`, `disagreeingCount` | Skipping the outside sources gives `syncFailed`, which is retried. 3 members that disagree already ruled out a nearby quorum, and 2 liars cannot cause the skip. | Not tried |
+| Fetch responders | They change only the order. Every source is still asked before a key becomes wanted. | The check for responders |
+| Resend in `measurePiece` | At most 6 in total, whatever the replies say | The resend |
+| `VerifyBatch` | It checks the same header and checksum as `ReadBatch`, and passes every failure on to it. | The comparison |
 
 ## Third check
 
