@@ -119,3 +119,17 @@ Each replaced member had caught up, and still reported a loss after the restart,
 | After a loss the mark continued from the restored value, and panel members that had not saved that lower mark returned the old one | The mark continues above the remembered one |
 
 A script of that case fails on 9 of 12 seeds without the fixes, and on none with them.
+
+## A network of 7 did not wait for the last holder
+
+A script of the next independent check gave a **wrong absent vote**, in code older than that day's changes. A record is on exactly 5 of 8 members; 4 of them return with empty disks, and the fifth is evicted.
+The alarm is raised, correctly. When the fifth returns it is no longer evicted, but has not answered yet, and the other 7 completed their cells without it: a network of 7 was exempt from waiting, because it can evict nobody.
+The same script on 7 members needs no eviction at all.
+
+| Members | Seeds with a wrong vote, of 24 | With the fix |
+| --- | --- | --- |
+| 7 | 24 | 0 |
+| 8 | 8 | 0 |
+
+The exemption now applies only to silent *active* members, and only while they and the known losses are at most 2. Removing it would end 404 in every network of 7 that restarts with one dead member, until that is replaced.
+The price is that the limit for snapshots of the last minute needs no eviction in such a network. The random scenarios start with at least 8 founders and lose at most 2 disks in a round, so they did not find this.

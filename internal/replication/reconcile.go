@@ -161,10 +161,17 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 				"a read that finds no copy there is unavailable until those members return or are revoked", sync.tally.evictedCount, cell.Range.First, cell.Range.Last))
 		}
 		return syncIncomplete
-	case sync.tally.isRollbackPossible() && standing.ActiveCount > placement.GroupSize:
-		return syncIncomplete // The member answers or is evicted. In a network of 7 it cannot be evicted.
+	case sync.tally.isRollbackPossible() && sync.shouldWaitForUncovered(standing.View):
+		return syncIncomplete
 	}
 	return syncComplete
+}
+
+// shouldWaitForUncovered reports that an uncovered member is going to answer or be evicted, or that it has the only copy if two more holders have lost theirs.
+// A network of 7 cannot evict an active member, and so does not wait for one merely because the others have restarted.
+func (c *cellSync) shouldWaitForUncovered(view *membership.View) bool {
+	return view.ActiveCount > placement.GroupSize || c.tally.lostCount+len(c.uncovered) >= completeQuorum ||
+		slices.ContainsFunc(view.GetMembers(c.uncovered), func(member *identity.Member) bool { return member.State != identity.StateActive })
 }
 
 // isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,8 @@ import (
 )
 
 type rollback struct {
+	// memberCount is 24 if it is zero.
+	memberCount int
 	// restoredCount holders return with a snapshot of their latest run from before the write, or with an empty disk if isWiped.
 	// The other holders are stopped. The first skippedCount members of the group have missed the write.
 	skippedCount, restoredCount int
@@ -26,11 +30,11 @@ type rollback struct {
 
 // restoreHolders leaves a saved record on at most 2 stopped members, while the rest of its group runs.
 func (s *simulation) restoreHolders(plan rollback) {
-	s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
+	s.startNetworkAt(placement.SpreadPositions(cmp.Or(plan.memberCount, 24)), time.Minute)
 	group := s.members[:groupSize]
 	skipped, holders := group[:plan.skippedCount], group[plan.skippedCount:]
 	restored, stopped := holders[:plan.restoredCount], holders[plan.restoredCount:]
-	entry := s.members[2*groupSize]
+	entry := s.members[min(2*groupSize, len(s.members)-1)]
 	s.callThrough(entry, s.writeRecord, s.createRecordNear(group)) // A node with an empty store never counts as established.
 	s.sleep(s.networkFile.LeaseDuration())
 	var snapshots []*memfs.FS
@@ -73,5 +77,13 @@ func TestRestoredSnapshotsDoNotHideStoppedHolders(t *testing.T) {
 		"five empty disks, holders evicted":  {restoredCount: 5, isWiped: true, uptime: uptime, outage: long},
 	} {
 		runPlan(t, name, 1, (*simulation).restoreHolders, plan)
+	}
+}
+
+// With 8 members, the eviction of the holder leaves 7 active ones, and it returns as a joining member.
+func TestSevenActiveMembersWaitForTheLastHolder(t *testing.T) {
+	for memberCount, seed := range map[int]uint64{7: 1, 8: 5} {
+		plan := rollback{memberCount: memberCount, skippedCount: 2, restoredCount: 4, isWiped: true, uptime: 15 * time.Second, outage: 30 * time.Second}
+		runPlan(t, fmt.Sprint(memberCount, " members"), seed, (*simulation).restoreHolders, plan)
 	}
 }
