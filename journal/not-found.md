@@ -133,3 +133,11 @@ The same script on 7 members needs no eviction at all.
 
 The exemption now applies only to silent *active* members, and only while they and the known losses are at most 2. Removing it would end 404 in every network of 7 that restarts with one dead member, until that is replaced.
 The price is that the limit for snapshots of the last minute needs no eviction in such a network. The random scenarios start with at least 8 founders and lose at most 2 disks in a round, so they did not find this.
+
+## A source that did not know of its loss yet
+
+The same check then staggered the returns: 2 of the 4 lost disks at once, and the others 20 s later, while the last holder stayed away. That gave a wrong absent vote, and a **wrong 404**, with 8 active members.
+A restarted member answered summaries before its first heartbeat reply, so it was covered and not yet counted as lost, while the earlier two no longer counted as catching up. Neither count reached 4.
+A member now counts only from its first lease. The script fails on 7 of 30 seeds without that, and on none with it. Its records are still fetched before then.
+
+Both faults came from scripts that combine 4 or more lost disks at one key, which the random scenarios never do. More may remain there: a random scenario that exceeds the fault budget, and checks only P3 and P7, is the next test to write.

@@ -47,7 +47,7 @@ const (
 // sourceTally counts the members whose keys a reconciliation has covered.
 type sourceTally struct {
 	askedCount, coveredCount int
-	// disagreeingCount is of members that have another group for the cell, and so are not covered.
+	// disagreeingCount is of members that have another group for the cell or no first lease, and so are not covered.
 	disagreeingCount int
 	// completeCount and establishedCount are of members of the group.
 	completeCount, establishedCount int

@@ -85,7 +85,7 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	standing := s.Membership.GetStanding()
 	reply := wire.SummarizeReply{CatchingUp: standing.CatchingUp, HasLostData: hasLostData(standing, request.Range)}
 	_, isSameGroup := standing.MatchGroup(request.Range, request.Group)
-	reply.Agrees = isSameGroup
+	reply.Agrees = isSameGroup && standing.LeasedAt != 0 // Before its first lease, the node does not know whether it has lost records.
 	evicted, _ := s.Membership.ListUnsettledEvictions(request.Range, s.Membership.ListAbsentHolders(request.Range))
 	reply.EvictedCount = len(evicted)
 	if !s.hasWanted(request.Range) {

@@ -22,6 +22,8 @@ type rollback struct {
 	isWiped                     bool
 	// uptime is the time from the write until the holders stop, and downtime that until the restored ones start.
 	uptime, downtime time.Duration
+	// earlyCount of the restored holders start one outage before the others.
+	earlyCount int
 	// outage is the time for which clients read before the other holders return.
 	outage time.Duration
 	// shouldRestartAll restarts every other member while the holders are stopped.
@@ -58,7 +60,11 @@ func (s *simulation) restoreHolders(plan rollback) {
 	for index, m := range restored {
 		s.restoreSnapshot(m, snapshots[index])
 	}
-	s.restartAfter(plan.downtime, restored...)
+	if plan.earlyCount > 0 {
+		s.restartAfter(0, restored[:plan.earlyCount]...)
+		s.readRepeatedly([]*trackedRecord{tracked}, plan.outage, 500*time.Millisecond)
+	}
+	s.restartAfter(plan.downtime, restored[plan.earlyCount:]...)
 	s.readRepeatedly([]*trackedRecord{tracked}, plan.outage, 500*time.Millisecond)
 	s.restartAfter(0, stopped...)
 	s.checkConvergence()
@@ -86,4 +92,10 @@ func TestSevenActiveMembersWaitForTheLastHolder(t *testing.T) {
 		plan := rollback{memberCount: memberCount, skippedCount: 2, restoredCount: 4, isWiped: true, uptime: 15 * time.Second, outage: 30 * time.Second}
 		runPlan(t, fmt.Sprint(memberCount, " members"), seed, (*simulation).restoreHolders, plan)
 	}
+}
+
+// The later members answer summaries before their panels have told them of their losses.
+func TestMemberWithoutFirstLeaseDoesNotCountAsASource(t *testing.T) {
+	plan := rollback{memberCount: 8, skippedCount: 2, restoredCount: 4, earlyCount: 2, uptime: 15 * time.Second, outage: 20 * time.Second}
+	runPlan(t, "staggered", 5, (*simulation).restoreHolders, plan)
 }

@@ -160,7 +160,7 @@ type Summary struct {
 // SummarizeReply has the summaries, and the replier's standing in the range just before it computed them.
 type SummarizeReply struct {
 	_ struct{} `cbor:",toarray"`
-	// Agrees reports that the replier has the requested group for the whole range.
+	// Agrees reports that the replier has the requested group for the whole range, and has had a lease since its start.
 	Agrees bool
 	// Complete reports that the replier may vote absent in the whole range.
 	Complete bool
