@@ -140,4 +140,13 @@ The same check then staggered the returns: 2 of the 4 lost disks at once, and th
 A restarted member answered summaries before its first heartbeat reply, so it was covered and not yet counted as lost, while the earlier two no longer counted as catching up. Neither count reached 4.
 A member now counts only from its first lease. The script fails on 7 of 30 seeds without that, and on none with it. Its records are still fetched before then.
 
-Both faults came from scripts that combine 4 or more lost disks at one key, which the random scenarios never do. More may remain there: a random scenario that exceeds the fault budget, and checks only P3 and P7, is the next test to write.
+Both faults came from scripts that combine 4 or more lost disks at one key, which the random scenarios never do.
+
+## Lost disks in random order
+
+So I wrote a random script beyond that budget: 7 to 16 members, all but 1 to 3 holders of a record wiped or restored, returns at random intervals, and restarts in between.
+**11 of 640 seeds gave a wrong absent vote**, all with 7 members, in spite of the narrower exemption above. I did not trace them. Several came 1.5 departure timeouts after a return, when a node stops counting empty disks;
+and with 7 members, the panel that should remember a lost disk is mostly lost too.
+
+The exemption is now gone: with at most 7 active members, a cell is complete only with 3 complete members or an answer from every member. None of the 640 seeds fails, and the limit for snapshots needs an eviction again.
+The price is the one that I had tried to avoid. A network of 7 that starts with one member down answers "unavailable" in place of 404, until that member returns or is replaced.

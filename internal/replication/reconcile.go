@@ -82,7 +82,12 @@ func (t sourceTally) isLossPossible() bool {
 // isRollbackPossible reports that the quorum rests on members that have restarted or lost records. A snapshot from the last seconds of a run
 // is not recognizable, so a single member that is not covered could be the last holder of a record.
 func (t sourceTally) isRollbackPossible() bool {
-	return t.completeCount < completeQuorum && t.coveredCount < t.askedCount && (t.establishedCount > t.completeCount || t.lostCount >= completeQuorum)
+	return t.isQuorumUnproved() && (t.establishedCount > t.completeCount || t.lostCount >= completeQuorum)
+}
+
+// isQuorumUnproved reports that a member is not covered, and that too few of the others are complete to vouch for its records.
+func (t sourceTally) isQuorumUnproved() bool {
+	return t.completeCount < completeQuorum && t.coveredCount < t.askedCount
 }
 
 func hasLostData(standing *membership.Standing, keys record.Range) bool {
@@ -161,17 +166,12 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 				"a read that finds no copy there is unavailable until those members return or are revoked", sync.tally.evictedCount, cell.Range.First, cell.Range.Last))
 		}
 		return syncIncomplete
-	case sync.tally.isRollbackPossible() && sync.shouldWaitForUncovered(standing.View):
-		return syncIncomplete
+	case sync.tally.isRollbackPossible():
+		return syncIncomplete // The member answers or is evicted.
+	case standing.ActiveCount <= placement.GroupSize && sync.tally.isQuorumUnproved():
+		return syncIncomplete // No eviction marks a silent holder here, and the panels that remember lost disks may be lost themselves.
 	}
 	return syncComplete
-}
-
-// shouldWaitForUncovered reports that an uncovered member is going to answer or be evicted, or that it has the only copy if two more holders have lost theirs.
-// A network of 7 cannot evict an active member, and so does not wait for one merely because the others have restarted.
-func (c *cellSync) shouldWaitForUncovered(view *membership.View) bool {
-	return view.ActiveCount > placement.GroupSize || c.tally.lostCount+len(c.uncovered) >= completeQuorum ||
-		slices.ContainsFunc(view.GetMembers(c.uncovered), func(member *identity.Member) bool { return member.State != identity.StateActive })
 }
 
 // isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.

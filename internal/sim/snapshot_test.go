@@ -30,12 +30,12 @@ type rollback struct {
 	shouldRestartAll bool
 }
 
-// restoreHolders leaves a saved record on at most 2 stopped members, while the rest of its group runs.
-func (s *simulation) restoreHolders(plan rollback) {
+// stopAndRestoreHolders saves a record, stops its holders and replaces the disks of the restored ones.
+func (s *simulation) stopAndRestoreHolders(plan rollback) (tracked *trackedRecord, restored, stopped []*member) {
 	s.startNetworkAt(placement.SpreadPositions(cmp.Or(plan.memberCount, 24)), time.Minute)
 	group := s.members[:groupSize]
 	skipped, holders := group[:plan.skippedCount], group[plan.skippedCount:]
-	restored, stopped := holders[:plan.restoredCount], holders[plan.restoredCount:]
+	restored, stopped = holders[:plan.restoredCount], holders[plan.restoredCount:]
 	entry := s.members[min(2*groupSize, len(s.members)-1)]
 	s.callThrough(entry, s.writeRecord, s.createRecordNear(group)) // A node with an empty store never counts as established.
 	s.sleep(s.networkFile.LeaseDuration())
@@ -48,7 +48,7 @@ func (s *simulation) restoreHolders(plan rollback) {
 	s.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
 		return getMethod(packet) >= wire.MethodWrite && (slices.Contains(skipped, sender) || slices.Contains(skipped, receiver))
 	})
-	tracked := s.createRecordNear(group)
+	tracked = s.createRecordNear(group)
 	s.callThrough(entry, s.writeRecord, tracked)
 	s.sleep(plan.uptime)
 	for _, m := range holders {
@@ -60,6 +60,12 @@ func (s *simulation) restoreHolders(plan rollback) {
 	for index, m := range restored {
 		s.restoreSnapshot(m, snapshots[index])
 	}
+	return tracked, restored, stopped
+}
+
+// restoreHolders leaves a saved record on at most 2 stopped members, while the rest of its group runs.
+func (s *simulation) restoreHolders(plan rollback) {
+	tracked, restored, stopped := s.stopAndRestoreHolders(plan)
 	if plan.earlyCount > 0 {
 		s.restartAfter(0, restored[:plan.earlyCount]...)
 		s.readRepeatedly([]*trackedRecord{tracked}, plan.outage, 500*time.Millisecond)
@@ -98,4 +104,28 @@ func TestSevenActiveMembersWaitForTheLastHolder(t *testing.T) {
 func TestMemberWithoutFirstLeaseDoesNotCountAsASource(t *testing.T) {
 	plan := rollback{memberCount: 8, skippedCount: 2, restoredCount: 4, earlyCount: 2, uptime: 15 * time.Second, outage: 20 * time.Second}
 	runPlan(t, "staggered", 5, (*simulation).restoreHolders, plan)
+}
+
+// returnInRandomOrder exceeds the fault budget of the random scenarios: up to all but one holder of a record lose it.
+func (s *simulation) returnInRandomOrder() {
+	plan := rollback{memberCount: drawOne(s, 7, 8, 8, 9, 10, 12, 16), skippedCount: drawOne(s, 0, 1, 2, 2), isWiped: s.drawChance(0.5), uptime: 15 * time.Second}
+	plan.restoredCount, plan.shouldRestartAll = groupSize-plan.skippedCount-drawOne(s, 1, 1, 2, 3), s.drawChance(0.3)
+	tracked, restored, stopped := s.stopAndRestoreHolders(plan)
+	if !plan.isWiped && s.drawChance(0.5) {
+		s.wipeDisk(restored[0])
+	}
+	for _, m := range slices.Concat(restored, stopped) {
+		s.startNode(m)
+		s.readRepeatedly([]*trackedRecord{tracked}, s.drawDuration(drawOne(s, time.Millisecond, time.Second, 30*time.Second)), 300*time.Millisecond)
+		if s.drawChance(0.2) {
+			s.restartMembers(drawOne(s, []*member{m}, s.selectMembers((*member).isServing)))
+		}
+	}
+	s.checkConvergence()
+}
+
+func TestHoldersWithLostDisksReturnInAnyOrder(t *testing.T) {
+	for seed := range uint64(16) {
+		runPlan(t, "random", seed<<32, func(s *simulation, _ struct{}) { s.returnInRandomOrder() }, struct{}{})
+	}
 }
