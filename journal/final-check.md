@@ -1,7 +1,35 @@
 # Final check
 
 The problem: repeat the promise check on the final code, review every fault test that was changed, and use the product from its docs alone.
-It was made four times, each time apart from the writing of the code and of those tests. The latest check comes first.
+It was made five times, each time apart from the writing of the code and of those tests. The latest check comes first.
+
+## Fifth check
+
+It began on 0fc8f9d. Its own scripts found **two wrong "not found" answers**, both older than that commit, and the code changed three times while it ran.
+The soak had 12 cores, and the rest shared 14. Each ran once on the commit that is named.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Soak, seed 339109 | 0fc8f9d | Passed: 45,251 acknowledged writes, 314,803 reads and 480,769 deletions on 170 nodes; converged in 1.6 s. |
+| All 24 scenarios | 368cf5c, edf846e | Passed on both. On the latter, 84,504 acknowledged writes, 193,328 reads and 166,859 deletions. The 13 that had started on 0fc8f9d passed too. |
+| Simulator seeds | 0fc8f9d, 368cf5c, edf846e | No failure in 26,800 from 48,000,001, 22,400 from 48,040,001 and 20,000 from 48,070,001. The first two campaigns were stopped for the next commit. |
+| Seeds 47021296 and 47052475 | 0fc8f9d | Passed. The first draws other faults now, so it shows nothing. The fourth check's script passes 36 of 36 runs. |
+| Scripts with 4 seeds; mutations | 0fc8f9d, 368cf5c, edf846e | 100, 108 and 112 runs passed; 9 of 9 caught each time. |
+| Seeds 1 to 300; scripts | 0735c22 | The seeds passed. The run of the scripts reached its 50 s timeout after 108 passes and no failure. Nothing else ran on this commit. |
+
+| Violation of P3 and P7 | Before the fix | After it |
+| --- | --- | --- |
+| 4 of 5 holders lose their disks, and the fifth is silent while 7 members are active | Wrong absent votes in 11 of 40 seeds with 8 members, and 4 of 4 with 7 | 0 of 200 on 368cf5c |
+| The lost disks return 20 s apart, and the later ones answer summaries before they know of their loss | Wrong absent votes in 27 of 160 runs with 8 members, on 368cf5c | 0 of 320 with the change of edf846e |
+
+With the `catch-up` check disabled, clients got "not found" in both. Neither loses a record. [not-found.md](not-found.md) has the causes, and a third case that this check missed:
+its script with random return times passed 120 seeds on edf846e, where another one failed 11 of 640. Each new script found a new case, so more may remain.
+
+The review of 0fc8f9d found no way to hide a loss or to block. The adopted mark is saved together with the loss, and the immediate save runs in its own task.
+A second loss after an adopted mark is recognized in 64 of 64 runs, and 32 of 32 fail with the marks disabled.
+`TestFinishedDiskReplacementsLeaveNoLossAlarm` fails without the immediate save, but passes 6 of 6 seeds without the adopted mark, which only a unit test covers.
+
+Not analysed: with 4 empty disks, one destroyed member and a power loss of all 5 s after the first writes, no member reported a loss and the alarm cleared by itself. The panels had probably not saved a mark yet.
 
 ## Fourth check
 
