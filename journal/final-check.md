@@ -15,7 +15,8 @@ The soak had 12 cores, and the rest shared 14. Each ran once on the commit that 
 | Simulator seeds | 0fc8f9d, 368cf5c, edf846e | No failure in 26,800 from 48,000,001, 22,400 from 48,040,001 and 20,000 from 48,070,001. The first two campaigns were stopped for the next commit. |
 | Seeds 47021296 and 47052475 | 0fc8f9d | Passed. The first draws other faults now, so it shows nothing. The fourth check's script passes 36 of 36 runs. |
 | Scripts with 4 seeds; mutations | 0fc8f9d, 368cf5c, edf846e | 100, 108 and 112 runs passed; 9 of 9 caught each time. |
-| Seeds 1 to 300; scripts | 0735c22 | The seeds passed. The run of the scripts reached its 50 s timeout after 108 passes and no failure. Nothing else ran on this commit. |
+| Seeds 1 to 300; scripts | 0735c22 | The seeds passed. The run of the scripts reached its 50 s timeout after 108 passes and no failure. Nothing else ran on this commit in this check. |
+| All 24 scenarios, and 20,000 seeds from 49,000,001, run afterwards by the author of the change | 0735c22 | Passed: 83,710 and 612,068 acknowledged writes. |
 
 | Violation of P3 and P7 | Before the fix | After it |
 | --- | --- | --- |
