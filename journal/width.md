@@ -331,3 +331,6 @@ To look for a regression I ran 61fb993 and 0fc8f9d side by side, once, on 20 bus
 | 0fc8f9d | 409 | 35.9 | 382 | 48 |
 
 That points to the host. It also shows that 1,000 processes on 32 cores have little margin: the read bound does not survive a loss of about an eighth of the machine.
+
+A shorter run on 1,000 nodes at 0735c22, `churn --idle 0 --records 200000 --duration 120s` on the otherwise idle shared machine, was valid: read p99 35.3 ms, upload p99 325 ms, 51 failed uploads, 13.1 cores,
+and no surplus 11.1 scaled minutes after the last fault. The full run was not repeated.
