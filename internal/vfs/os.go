@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ const statBlockSize = 512
 // OS is the FS of a real directory. It holds the directory open, so that it never writes below an empty mount point.
 type OS struct {
 	root     *os.Root
+	rootInfo fs.FileInfo
 	readOnly bool
 }
 
@@ -28,7 +30,11 @@ func openOS(directory string, readOnly bool) (*OS, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &OS{root: root, readOnly: readOnly}, nil
+	rootInfo, err := root.Stat(".")
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &OS{root: root, rootInfo: rootInfo, readOnly: readOnly}, nil
 }
 
 // Close releases the root directory. Open files stay usable.
@@ -59,6 +65,18 @@ func (o *OS) openFile(name string, flags int) (File, error) {
 		return nil, err
 	}
 	return osFile{file}, nil
+}
+
+// Stat implements FS.
+func (o *OS) Stat(name string) (FileInfo, error) {
+	resolvedRoot, err := os.Stat(o.root.Name())
+	if err != nil {
+		return FileInfo{}, err
+	}
+	if !os.SameFile(resolvedRoot, o.rootInfo) {
+		return FileInfo{}, fmt.Errorf("directory %s was replaced or unmounted: %w", o.root.Name(), fs.ErrNotExist)
+	}
+	return convertInfo(o.root.Stat(name))
 }
 
 // Remove implements FS.
@@ -114,12 +132,15 @@ func newReadOnlyError(operation, name string) error {
 
 type osFile struct{ *os.File }
 
-func (f osFile) Stat() (FileInfo, error) {
-	info, err := f.File.Stat()
+func (f osFile) Stat() (FileInfo, error) { return convertInfo(f.File.Stat()) }
+
+func convertInfo(info fs.FileInfo, err error) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, err
 	}
-	return FileInfo{Size: info.Size(), AllocatedBytes: info.Sys().(*syscall.Stat_t).Blocks * statBlockSize}, nil
+	status := info.Sys().(*syscall.Stat_t)
+	id := FileID{Device: uint64(status.Dev), Inode: status.Ino} //nolint:unconvert // Dev has 32 bits on macOS.
+	return FileInfo{ID: id, Size: info.Size(), AllocatedBytes: status.Blocks * statBlockSize}, nil
 }
 
 // runSystemCall runs call on the file's descriptor, again after EINTR, and labels an error with operation.

@@ -30,6 +30,9 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing, or only for reading on a read-only FS.
 	Open(name string) (File, error)
+	// Stat describes what a new process would find at name: it resolves the path of the root again. The error
+	// wraps fs.ErrNotExist if name is missing, or if that path no longer leads to the root of this FS.
+	Stat(name string) (FileInfo, error)
 	Remove(name string) error
 	Rename(oldName, newName string) error
 	// MakeDirectory creates name unless it exists. Its parent must exist.
@@ -55,8 +58,12 @@ type File interface {
 	Stat() (FileInfo, error)
 }
 
+// FileID distinguishes a file from all others that are linked or open at the same time. A rename keeps it.
+type FileID struct{ Device, Inode uint64 }
+
 // FileInfo describes a file.
 type FileInfo struct {
+	ID   FileID
 	Size int64
 	// AllocatedBytes is the space that the file occupies on disk.
 	AllocatedBytes int64

@@ -52,8 +52,10 @@ func checkFiles(t *testing.T, filesystem vfs.FS) {
 	expected := bytes.Repeat([]byte{1}, 4*vfs.BlockSize)
 	_, err = file.WriteAt(expected, 0)
 	requireNoError(t, errors.Join(err, file.Sync(), file.PunchHole(vfs.BlockSize, 2*vfs.BlockSize), file.Truncate(3*vfs.BlockSize+1), file.Sync()))
-	if info, err := file.Stat(); info != (vfs.FileInfo{Size: 3*vfs.BlockSize + 1, AllocatedBytes: 2 * vfs.BlockSize}) {
-		t.Errorf("Stat = %+v, %v, expected 2 allocated blocks", info, err)
+	byName, err := filesystem.Stat("file")
+	requireNoError(t, err)
+	if info, err := file.Stat(); info != byName || info.Size != 3*vfs.BlockSize+1 || info.AllocatedBytes != 2*vfs.BlockSize {
+		t.Errorf("Stat = %+v, %v, expected 2 allocated blocks and %+v", info, err, byName)
 	}
 	requireNoError(t, errors.Join(file.Allocate(4*vfs.BlockSize), filesystem.Remove("file")))
 	clear(expected[vfs.BlockSize : 3*vfs.BlockSize])

@@ -7,8 +7,9 @@ func (m *FS) CloneDurable() *FS {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := New(0)
+	clone.lastInode = m.lastInode
 	for name, target := range m.durableEntries {
-		synced := &inode{isDirectory: target.isDirectory, current: target.durable.clone(), durable: target.durable}
+		synced := &inode{number: target.number, isDirectory: target.isDirectory, current: target.durable.clone(), durable: target.durable}
 		for _, stored := range synced.current.blocks {
 			if stored != nil {
 				synced.allocatedBytes += int64(len(stored))

@@ -40,6 +40,7 @@ func (c content) getBytes(index int64) *block {
 }
 
 type inode struct {
+	number           uint64
 	isDirectory      bool
 	current, durable content
 	allocatedBytes   int64 // of current
@@ -47,7 +48,11 @@ type inode struct {
 }
 
 func (n *inode) clone() *inode {
-	return &inode{isDirectory: n.isDirectory, current: n.current.clone(), durable: n.durable.clone(), allocatedBytes: n.allocatedBytes}
+	return &inode{number: n.number, isDirectory: n.isDirectory, current: n.current.clone(), durable: n.durable.clone(), allocatedBytes: n.allocatedBytes}
+}
+
+func (n *inode) getInfo() vfs.FileInfo {
+	return vfs.FileInfo{ID: vfs.FileID{Inode: n.number}, Size: n.current.size, AllocatedBytes: n.allocatedBytes}
 }
 
 // dropUnsynced reverts each unsynced change for which keep returns false, and makes the result durable.
@@ -235,7 +240,7 @@ func (f *file) Allocate(size int64) error {
 
 func (f *file) Stat() (info vfs.FileInfo, err error) {
 	err = f.run(OperationStat, func() error {
-		info = vfs.FileInfo{Size: f.inode.current.size, AllocatedBytes: f.inode.allocatedBytes}
+		info = f.inode.getInfo()
 		return nil
 	})
 	return info, err

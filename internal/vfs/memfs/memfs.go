@@ -47,6 +47,7 @@ type FS struct {
 	interceptor    Interceptor
 	limitBytes     int64
 	allocatedBytes int64
+	lastInode      uint64
 	generation     int // Files opened in an earlier generation are closed.
 	entries        map[string]*inode
 	durableEntries map[string]*inode
@@ -137,7 +138,7 @@ func (m *FS) Clone() *FS {
 		return copies[original]
 	}
 	clone := New(m.random.Uint64())
-	clone.limitBytes = m.limitBytes
+	clone.limitBytes, clone.lastInode = m.limitBytes, m.lastInode
 	for name, target := range m.entries {
 		clone.entries[name] = getCopy(target)
 	}
@@ -226,6 +227,11 @@ func (m *FS) changeEntry(change entryChange) error {
 	return nil
 }
 
+func (m *FS) newInode(isDirectory bool) *inode {
+	m.lastInode++
+	return &inode{number: m.lastInode, isDirectory: isDirectory, referenceCount: 1}
+}
+
 func (m *FS) openFile(name string) (*file, error) {
 	target, err := m.findEntry(name, false)
 	if err != nil {
@@ -240,7 +246,7 @@ func (m *FS) Create(name string) (result vfs.File, err error) {
 	name = path.Clean(name)
 	err = m.run(OperationCreate, name, func() error {
 		if m.entries[name] == nil {
-			if err := m.changeEntry(entryChange{newName: name, target: &inode{referenceCount: 1}}); err != nil {
+			if err := m.changeEntry(entryChange{newName: name, target: m.newInode(false)}); err != nil {
 				return err
 			}
 		}
@@ -265,6 +271,19 @@ func (m *FS) Open(name string) (result vfs.File, err error) {
 		return err
 	})
 	return result, err
+}
+
+// Stat implements vfs.FS.
+func (m *FS) Stat(name string) (info vfs.FileInfo, err error) {
+	name = path.Clean(name)
+	err = m.run(OperationStat, name, func() error {
+		if m.entries[name] == nil {
+			return syscall.ENOENT
+		}
+		info = m.entries[name].getInfo()
+		return nil
+	})
+	return info, err
 }
 
 // Remove implements vfs.FS.
@@ -301,7 +320,7 @@ func (m *FS) MakeDirectory(name string) error {
 		if m.entries[name] != nil {
 			return nil
 		}
-		return m.changeEntry(entryChange{newName: name, target: &inode{isDirectory: true, referenceCount: 1}})
+		return m.changeEntry(entryChange{newName: name, target: m.newInode(true)})
 	})
 }
 
