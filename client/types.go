@@ -5,6 +5,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -12,9 +13,9 @@ const (
 	// MaxRecordSize is the largest record in bytes.
 	MaxRecordSize = record.MaxSize
 	// GroupSize is the number of members that keep a record.
-	GroupSize = placement.GroupSize
+	GroupSize = quorum.GroupSize
 	// WriteQuorum is the number of durable copies at which a record is saved.
-	WriteQuorum = placement.WriteQuorum
+	WriteQuorum = quorum.Write
 )
 
 type (

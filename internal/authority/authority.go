@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/textfile"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
@@ -43,8 +44,8 @@ type Authority struct {
 
 // Create starts a new network in the empty directory, with founders at evenly spaced positions in the given order.
 func Create(directory string, hour time.Duration, founders []transport.Peer) (*identity.Network, error) {
-	if len(founders) < placement.GroupSize {
-		return nil, fmt.Errorf("a network needs at least %d founders, got %d", placement.GroupSize, len(founders))
+	if len(founders) < quorum.GroupSize {
+		return nil, fmt.Errorf("a network needs at least %d founders, got %d", quorum.GroupSize, len(founders))
 	}
 	if hour < time.Second {
 		return nil, fmt.Errorf("hour is %v, expected at least 1s", hour)

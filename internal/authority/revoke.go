@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/textfile"
 )
 
@@ -35,8 +36,8 @@ func (a *Authority) Revoke(targets []string) ([]identity.Member, error) {
 			updated.Revocations = append(updated.Revocations, revocation)
 		}
 	}
-	if remainingCount := len(a.ledger.Certificates) - len(updated.Revocations); remainingCount < placement.GroupSize {
-		return nil, fmt.Errorf("revocation would leave %d certificates, and a close group needs %d; admit replacements first", remainingCount, placement.GroupSize)
+	if remainingCount := len(a.ledger.Certificates) - len(updated.Revocations); remainingCount < quorum.GroupSize {
+		return nil, fmt.Errorf("revocation would leave %d certificates, and a close group needs %d; admit replacements first", remainingCount, quorum.GroupSize)
 	}
 	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
 		return nil, err

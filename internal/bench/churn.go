@@ -12,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -39,7 +40,7 @@ type Churn struct {
 
 // Validate implements Benchmark.
 func (b Churn) Validate() error {
-	err := errors.Join(checkAtLeast("nodes", b.NodeCount, placement.GroupSize+2), checkAtLeast("records", b.RecordCount, 1),
+	err := errors.Join(checkAtLeast("nodes", b.NodeCount, quorum.GroupSize+2), checkAtLeast("records", b.RecordCount, 1),
 		checkAtLeast("hour", b.Hour, time.Second), checkAtLeast("duration", b.Duration, time.Millisecond))
 	if !(b.ChurnFraction >= 0 && b.PausedFraction >= 0 && b.ChurnFraction+b.PausedFraction <= 0.5) {
 		err = errors.Join(err, fmt.Errorf("--churn is %v and --paused is %v, expected fractions that sum to at most 0.5", b.ChurnFraction, b.PausedFraction))
@@ -107,7 +108,7 @@ func (b Churn) uploadRecords(ctx context.Context, c *cluster) error {
 	if orderedCount := b.RecordCount - overloadCount; orderedCount > 0 {
 		s.printProgress("uploading %d records in key order", orderedCount)
 		measurement, err := s.workload.PreloadInKeyOrder(ctx, s.driver, min(orderedClientCount, preloadClientsPerNode*len(nodes)), orderedCount, load.DrawMixedSize,
-			func(key record.Key) string { return gateways[ring.FindGroup(key)[rand.IntN(placement.GroupSize)]] })
+			func(key record.Key) string { return gateways[ring.FindGroup(key)[rand.IntN(quorum.GroupSize)]] })
 		if err != nil {
 			return fmt.Errorf("preload: %w", err)
 		}

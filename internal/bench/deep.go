@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -52,13 +53,13 @@ func (d Deep) run(ctx context.Context, s *session) error {
 }
 
 func (d Deep) measureSize(ctx context.Context, s *session) error {
-	return s.runOnCluster(ctx, clusterOptions{nodeCount: placement.GroupSize, hour: time.Hour}, func(c *cluster) error {
+	return s.runOnCluster(ctx, clusterOptions{nodeCount: quorum.GroupSize, hour: time.Hour}, func(c *cluster) error {
 		oldNodes := c.listRunning()
 		oldPositions := listPositions(oldNodes)
 		newPositions := chooseNewcomerPositions(oldPositions, 1)
 		ring := placement.NewRingOf(slices.Concat(oldPositions, newPositions))
 		// With 8 members each key excludes exactly one. The measured node is the one farthest from the newcomer.
-		farthest := slices.Collect(ring.WalkNearest(record.Key(newPositions[0])))[placement.GroupSize]
+		farthest := slices.Collect(ring.WalkNearest(record.Key(newPositions[0])))[quorum.GroupSize]
 		measured := oldNodes[slices.Index(oldPositions, farthest)]
 		if err := c.killNodes(oldNodes...); err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 // Prune measures the prune phase by itself: audits are held back until the hand-off has finished, and there is no other load.
@@ -19,7 +19,7 @@ type Prune struct {
 
 // Validate implements Benchmark.
 func (p Prune) Validate() error {
-	return errors.Join(checkAtLeast("nodes", p.NodeCount, placement.GroupSize), checkAtLeast("newcomers", p.NewcomerCount, 1),
+	return errors.Join(checkAtLeast("nodes", p.NodeCount, quorum.GroupSize), checkAtLeast("newcomers", p.NewcomerCount, 1),
 		checkAtLeast("records", p.RecordCount, 1), checkRecordSize(p.RecordSize))
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -38,7 +39,7 @@ func (w WaveSizes) getClusterOptions() clusterOptions {
 
 // Validate implements Benchmark.
 func (w WaveSizes) Validate() error {
-	return errors.Join(checkAtLeast("nodes", w.NodeCount, placement.GroupSize), checkAtLeast("newcomers", w.NewcomerCount, 1),
+	return errors.Join(checkAtLeast("nodes", w.NodeCount, quorum.GroupSize), checkAtLeast("newcomers", w.NewcomerCount, 1),
 		checkAtLeast("records", w.RecordCount, 1), checkAtLeast("baseline", w.BaselineDuration, time.Millisecond))
 }
 
@@ -50,7 +51,7 @@ type Reclaim struct {
 
 // Validate implements Benchmark.
 func (r Reclaim) Validate() error {
-	if limit := min(r.NodeCount/placement.GroupSize, r.NodeCount-placement.GroupSize); r.PausedCount > max(0, limit) {
+	if limit := min(r.NodeCount/quorum.GroupSize, r.NodeCount-quorum.GroupSize); r.PausedCount > max(0, limit) {
 		return fmt.Errorf("--paused is %d, expected at most %d: paused nodes share no group, and --nodes is %d", r.PausedCount, limit, r.NodeCount)
 	}
 	return errors.Join(r.WaveSizes.Validate(), checkAtLeast("paused", r.PausedCount, 0))

@@ -11,7 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -64,7 +64,7 @@ func (s *session) useStore(ctx context.Context, dataDirectory string, use func(*
 	if err != nil {
 		return err
 	}
-	account, err := quota.Open(filesystem, computeCapacityBytes(placement.GroupSize))
+	account, err := quota.Open(filesystem, computeCapacityBytes(quorum.GroupSize))
 	if err != nil {
 		return err
 	}

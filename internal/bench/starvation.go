@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -74,9 +75,9 @@ func planBlockedRange(oldNodes []*node, newcomerCount int) (*blockedRange, error
 	ring := placement.NewRingOf(slices.Concat(oldPositions, chooseNewcomerPositions(oldPositions, newcomerCount)))
 	cell := ring.FindCell(record.FullRange)
 	members := slices.DeleteFunc(slices.Clone(oldNodes), func(old *node) bool { return !cell.Group.Contains(old.position) })
-	if len(members) < 2 || len(members) == placement.GroupSize {
+	if len(members) < 2 || len(members) == quorum.GroupSize {
 		return nil, fmt.Errorf("with --nodes %d and --newcomers %d the first cell has %d old members, expected 2 to %d",
-			len(oldNodes), newcomerCount, len(members), placement.GroupSize-1)
+			len(oldNodes), newcomerCount, len(members), quorum.GroupSize-1)
 	}
 	// The group is an arc around zero, so the signed value of the first byte onwards orders it from one end to the other.
 	slices.SortFunc(members, func(a, b *node) int {

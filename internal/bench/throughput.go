@@ -10,7 +10,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 const (
@@ -37,7 +37,7 @@ type ThroughputSizes struct {
 
 // Validate implements Benchmark.
 func (t ThroughputSizes) Validate() error {
-	err := errors.Join(checkAtLeast("nodes", t.NodeCount, placement.GroupSize), checkAtLeast("clients", t.ClientCount, 1),
+	err := errors.Join(checkAtLeast("nodes", t.NodeCount, quorum.GroupSize), checkAtLeast("clients", t.ClientCount, 1),
 		checkAtLeast("duration", t.Duration, time.Millisecond), checkAtLeast("records", t.RecordCount, 1))
 	for _, size := range t.RecordSizes {
 		err = errors.Join(err, checkRecordSize(size), checkAtLeast("max-bytes", t.MaxBytes, size))

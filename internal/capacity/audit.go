@@ -3,10 +3,10 @@ package capacity
 import (
 	"slices"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
-func (k *keyRange) isProvable() bool { return k.proverCount >= placement.ProofQuorum }
+func (k *keyRange) isProvable() bool { return k.proverCount >= quorum.Proof }
 
 // startAudit starts the audit of pruner's oldest provable surplus range. A node audits one range at a time.
 func (m *model) startAudit(pruner *node) {
@@ -39,7 +39,7 @@ func (m *model) reserveDisks(keys *keyRange, pruner *node) seconds {
 	computeEnd := func(reader *node) seconds {
 		return max(reader.diskFreeAt, m.now) + m.costs.rangeBytes/m.costs.computeProofRate(reader, m.now)
 	}
-	provers, ends := make([]*node, 0, placement.GroupSize), make([]seconds, 0, placement.GroupSize)
+	provers, ends := make([]*node, 0, quorum.GroupSize), make([]seconds, 0, quorum.GroupSize)
 	for index := range keys.replicas {
 		if current := &keys.replicas[index]; current.isInGroup && current.isCurrent() && current.node.isOnline {
 			provers, ends = append(provers, current.node), append(ends, computeEnd(current.node))
@@ -47,7 +47,7 @@ func (m *model) reserveDisks(keys *keyRange, pruner *node) seconds {
 	}
 	slices.Sort(ends)
 	pruner.diskFreeAt = computeEnd(pruner)
-	end := max(pruner.diskFreeAt, ends[placement.ProofQuorum-1])
+	end := max(pruner.diskFreeAt, ends[quorum.Proof-1])
 	for _, prover := range provers {
 		prover.diskFreeAt = min(computeEnd(prover), max(end, prover.diskFreeAt))
 	}

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -150,6 +150,6 @@ func (c Config) Validate() error {
 	// With less than one range per node, some nodes would be in no group.
 	return errors.Join(
 		checkRange("archive size / step size", c.computeRangeCount(), float64(c.NodeCount), maxRangeCount),
-		checkRange("size of 7 copies / total capacity", placement.GroupSize*c.computeArchiveBytes()/float64(c.NodeCount)/float64(c.CapacityBytes), 0, 0.95),
+		checkRange("size of 7 copies / total capacity", quorum.GroupSize*c.computeArchiveBytes()/float64(c.NodeCount)/float64(c.CapacityBytes), 0, 0.95),
 	)
 }

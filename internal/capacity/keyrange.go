@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 // keyRange is the records whose keys lie around point. They all have the close group of point.
@@ -17,7 +17,7 @@ type keyRange struct {
 	cellOrder uint64
 	// liveCount is the online copies, voterCount the online group members, and proverCount those of them with a current copy.
 	liveCount, voterCount, proverCount int
-	// provableSince is when proverCount last reached placement.ProofQuorum.
+	// provableSince is when proverCount last reached quorum.Proof.
 	provableSince seconds
 	isLost        bool
 }
@@ -48,7 +48,7 @@ func (k *keyRange) findIndex(member *node) int {
 func (k *keyRange) findFarthestMember() *node {
 	groupCount := 0
 	for index := range k.replicas {
-		if groupCount += countIf(k.replicas[index].isInGroup); groupCount == placement.GroupSize {
+		if groupCount += countIf(k.replicas[index].isInGroup); groupCount == quorum.GroupSize {
 			return k.replicas[index].node
 		}
 	}
@@ -67,7 +67,7 @@ func (k *keyRange) setRanking(ranking []*node) {
 		k.replicas[rank], k.replicas[index] = k.replicas[index], k.replicas[rank]
 	}
 	var pointSum uint64
-	for _, member := range ranking[:min(len(ranking), placement.GroupSize)] {
+	for _, member := range ranking[:min(len(ranking), quorum.GroupSize)] {
 		pointSum += member.point
 	}
 	k.rankedCount, k.cellOrder = len(ranking), rand.NewPCG(pointSum, pointSum).Uint64()
@@ -106,7 +106,7 @@ func (m *model) refreshRange(keys *keyRange) {
 		current := &keys.replicas[index]
 		member := current.node
 		// A member keeps the keys for which it would be in the group if it were active.
-		isRetained := index < keys.rankedCount && groupCount < placement.GroupSize
+		isRetained := index < keys.rankedCount && groupCount < quorum.GroupSize
 		if current.isInGroup = isRetained && (member.isActive || isGradual && current.isCurrent()); current.isInGroup {
 			groupCount++
 		}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 const (
@@ -25,7 +25,7 @@ type metrics struct {
 	finalReclaimTimes                              histogram
 }
 
-func newMetrics() metrics { return metrics{fewestLiveCount: placement.GroupSize} }
+func newMetrics() metrics { return metrics{fewestLiveCount: quorum.GroupSize} }
 
 // isMeasuring is true for the second half of churn, when the evenly spaced start is forgotten, and throughout a run without churn.
 func (m *model) isMeasuring() bool {
@@ -64,8 +64,8 @@ func (m *model) measureNetwork() Sample {
 	}
 	for index := range m.ranges {
 		keys := &m.ranges[index]
-		sample.UnderReplicatedShare += float64(countIf(keys.liveCount < placement.WriteQuorum)) / float64(len(m.ranges))
-		sample.UnwritableShare += float64(countIf(keys.voterCount < placement.WriteQuorum)) / float64(len(m.ranges))
+		sample.UnderReplicatedShare += float64(countIf(keys.liveCount < quorum.Write)) / float64(len(m.ranges))
+		sample.UnwritableShare += float64(countIf(keys.voterCount < quorum.Write)) / float64(len(m.ranges))
 	}
 	return sample
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 // seconds is a simulated time or duration.
@@ -139,7 +140,7 @@ func (m *model) getRangeWidth() uint64 { return math.MaxUint64 / uint64(len(m.ra
 
 func (m *model) hasCollapsed() bool {
 	return float64(m.metrics.lostRangeCount) > maxLostShare*float64(len(m.ranges)) ||
-		float64(m.activeCount) < max(minActiveShare*float64(m.config.NodeCount), placement.GroupSize+1)
+		float64(m.activeCount) < max(minActiveShare*float64(m.config.NodeCount), quorum.GroupSize+1)
 }
 
 // schedule runs action at time. owner may be nil.

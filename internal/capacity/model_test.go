@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -83,11 +84,11 @@ func TestChurnFollowsProductionPlacementAndSettles(t *testing.T) {
 			}
 		}
 		for index, keys := range m.ranges {
-			if keys.liveCount != placement.GroupSize || keys.proverCount != placement.GroupSize {
+			if keys.liveCount != quorum.GroupSize || keys.proverCount != quorum.GroupSize {
 				t.Fatalf("%s: range %d ends with %d live copies and %d provers, expected 7 and 7", activation, index, keys.liveCount, keys.proverCount)
 			}
 		}
-		if result := m.buildResult(); result.Final.JoiningShare != 0 || result.ReclaimTime.Count == 0 || result.FewestLiveCopies >= placement.GroupSize {
+		if result := m.buildResult(); result.Final.JoiningShare != 0 || result.ReclaimTime.Count == 0 || result.FewestLiveCopies >= quorum.GroupSize {
 			t.Errorf("%s: result = %+v, expected lost copies, deletions and no joining node at the end", activation, result)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -46,8 +47,8 @@ func (r *ring) getGapWidth(index int) uint64 {
 func (r *ring) scoreGaps(first, last int) {
 	for index := first; index <= last; index++ {
 		score, width := 0.0, float64(r.getGapWidth(index))
-		for offset := 1 - placement.GroupSize; offset < placement.GroupSize; offset++ {
-			score += width * float64(r.getGapWidth(index+offset)) * float64(placement.GroupSize-max(offset, -offset))
+		for offset := 1 - quorum.GroupSize; offset < quorum.GroupSize; offset++ {
+			score += width * float64(r.getGapWidth(index+offset)) * float64(quorum.GroupSize-max(offset, -offset))
 		}
 		r.gapScores[wrapIndex(index, len(r.points))] = score
 	}
@@ -72,13 +73,13 @@ func (r *ring) assignPoint() uint64 {
 func (r *ring) insert(member *node) {
 	index, _ := slices.BinarySearch(r.points, member.point)
 	r.members, r.points, r.gapScores = slices.Insert(r.members, index, member), slices.Insert(r.points, index, member.point), slices.Insert(r.gapScores, index, 0)
-	r.scoreGaps(index-placement.GroupSize, index+placement.GroupSize)
+	r.scoreGaps(index-quorum.GroupSize, index+quorum.GroupSize)
 }
 
 func (r *ring) remove(member *node) {
 	index, _ := slices.BinarySearch(r.points, member.point)
 	r.members, r.points, r.gapScores = slices.Delete(r.members, index, index+1), slices.Delete(r.points, index, index+1), slices.Delete(r.gapScores, index, index+1)
-	r.scoreGaps(index-placement.GroupSize, index+placement.GroupSize)
+	r.scoreGaps(index-quorum.GroupSize, index+quorum.GroupSize)
 }
 
 // findNeighborhood returns the members that can rank for any key for which a member at point ranks.
@@ -86,7 +87,7 @@ func (r *ring) findNeighborhood(point uint64) neighborhood {
 	start, _ := slices.BinarySearch(r.points, point)
 	var members []*node
 	for _, direction := range []struct{ index, step int }{{start, 1}, {start - 1, -1}} {
-		for activeCount := 0; activeCount <= placement.GroupSize && len(members) < len(r.members); direction.index += direction.step {
+		for activeCount := 0; activeCount <= quorum.GroupSize && len(members) < len(r.members); direction.index += direction.step {
 			member := r.members[wrapIndex(direction.index, len(r.members))]
 			if members = append(members, member); member.isActive {
 				activeCount++
@@ -121,7 +122,7 @@ func (n neighborhood) appendRanking(ranking []*node, point uint64) []*node {
 		if ranking = append(ranking, n.members[index]); n.members[index].isActive {
 			activeCount++
 		}
-		if activeCount == placement.GroupSize {
+		if activeCount == quorum.GroupSize {
 			break
 		}
 	}

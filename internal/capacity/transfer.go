@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 const (
@@ -117,13 +117,13 @@ func (m *model) chooseMissingRange(member *node) (chosen *keyRange) {
 		}
 		switch rank := keys.findIndex(member); {
 		case isFull && !keys.replicas[rank].isHeld:
-		case !member.isActive && rank >= placement.GroupSize && (member.resumeAt == 0 || m.now < member.resumeAt):
+		case !member.isActive && rank >= quorum.GroupSize && (member.resumeAt == 0 || m.now < member.resumeAt):
 			hasDeferred = true
 		default:
 			chosen, bestPriority = keys, priority
 		}
 	}
-	if chosen != nil && chosen.findIndex(member) < placement.GroupSize {
+	if chosen != nil && chosen.findIndex(member) < quorum.GroupSize {
 		member.resumeAt = 0
 	} else if chosen == nil && hasDeferred && member.resumeAt == 0 {
 		member.resumeAt = m.now + 2*(m.now-member.joinedAt) + 1

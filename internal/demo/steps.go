@@ -14,8 +14,8 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -46,7 +46,7 @@ func (r *run) storeRecords(ctx context.Context) (string, error) {
 		return "", err
 	}
 	elapsed := time.Since(startTime)
-	total, err := r.waitUntil(ctx, r.nodes, nil, func(total totals) bool { return total.copyCount == recordCount*placement.GroupSize })
+	total, err := r.waitUntil(ctx, r.nodes, nil, func(total totals) bool { return total.copyCount == recordCount*quorum.GroupSize })
 	if err != nil {
 		return "", err
 	}
@@ -74,7 +74,7 @@ func (r *run) resumeNode(ctx context.Context) (string, error) {
 		return "", err
 	}
 	if _, err := r.waitUntil(ctx, r.nodes, r.progress, func(total totals) bool {
-		return total.isReclaimed() && total.copyCount == recordCount*placement.GroupSize
+		return total.isReclaimed() && total.copyCount == recordCount*quorum.GroupSize
 	}); err != nil {
 		return "", err
 	}
@@ -82,7 +82,7 @@ func (r *run) resumeNode(ctx context.Context) (string, error) {
 	if err == nil && diskBytes >= r.initialDiskBytes {
 		err = fmt.Errorf("the founders use %d bytes of disk, expected less than the initial %d", diskBytes, r.initialDiskBytes)
 	}
-	return fmt.Sprintf("%d copies per record again; the filesystem has %s back from the first %d nodes", placement.GroupSize, formatBytes(r.initialDiskBytes-diskBytes), founderCount), err
+	return fmt.Sprintf("%d copies per record again; the filesystem has %s back from the first %d nodes", quorum.GroupSize, formatBytes(r.initialDiskBytes-diskBytes), founderCount), err
 }
 
 func (r *run) verifyLogs(ctx context.Context) (string, error) {
@@ -107,7 +107,7 @@ func (r *run) verifyLogs(ctx context.Context) (string, error) {
 	if err == nil && report.DeletionCount != total.prunedCount {
 		err = fmt.Errorf("the logs hold %d deletions, but the nodes report %d", report.DeletionCount, total.prunedCount)
 	}
-	return fmt.Sprintf("%d deletions in %d batches, each with at least %d of %d proofs", report.DeletionCount, report.BatchCount, placement.ProofQuorum, placement.GroupSize), err
+	return fmt.Sprintf("%d deletions in %d batches, each with at least %d of %d proofs", report.DeletionCount, report.BatchCount, quorum.Proof, quorum.GroupSize), err
 }
 
 func (r *run) readRecords(ctx context.Context) (string, error) {

@@ -16,9 +16,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/authority"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 
 	"github.com/fenwick-commons/fenwick/internal/partition"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/textfile"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
@@ -82,8 +82,8 @@ func Create(options Options, distribution Distribution) (*Cluster, error) {
 }
 
 func createCluster(state *manifest, options Options, distribution Distribution) (*Cluster, error) {
-	if options.NodeCount < placement.GroupSize {
-		return nil, fmt.Errorf("node count is %d, expected at least %d, the size of a close group", options.NodeCount, placement.GroupSize)
+	if options.NodeCount < quorum.GroupSize {
+		return nil, fmt.Errorf("node count is %d, expected at least %d, the size of a close group", options.NodeCount, quorum.GroupSize)
 	}
 	directory, err := filepath.Abs(options.Directory)
 	if err != nil {

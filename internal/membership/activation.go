@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -19,7 +20,7 @@ const (
 	// maxSurveyedCount is the largest number of active members that a node asks in place of the affected ones.
 	maxSurveyedCount = 200
 	// maxUnreachedCount members cannot give each other leases.
-	maxUnreachedCount = panelSize / 3
+	maxUnreachedCount = quorum.PanelSize / 3
 	// surveyDelay is how long a node waits for the last maxUnreachedCount affected members before it also asks the rest of the network.
 	// Finding that a member has stalled takes ten times as long at the first contact.
 	surveyDelay = 50 * time.Millisecond
@@ -33,7 +34,7 @@ func (s *Service) IsPanelReachable() bool { return s.newPingRound().reachPanel()
 // on its panels until then, so many unconfirmed ones would prevent the eviction of the silent members that they wait for. One task calls it.
 func (s *Service) MayActivate() bool {
 	round := s.newPingRound()
-	if round.view.ActiveCount <= panelSize {
+	if round.view.ActiveCount <= quorum.PanelSize {
 		return round.reachPanel()
 	}
 	surveyed := round.view.listSurveyed()
@@ -124,7 +125,7 @@ func (v *View) listOtherActive() []*identity.Member {
 // listSurveyed returns every other member that serves on panels, or nil if those are more than maxSurveyedCount.
 func (v *View) listSurveyed() []*identity.Member {
 	switch {
-	case v.ActiveCount < placement.GroupSize:
+	case v.ActiveCount < quorum.GroupSize:
 		return v.findPanel(v.Self.Position(), 1)
 	case v.ActiveCount <= maxSurveyedCount:
 		return v.listOtherActive()
@@ -159,7 +160,7 @@ func (v *View) listAffected(laterActivations []placement.Position) (affected []*
 // findPanelPointRange returns a superset of the panel points that can select position among others, which are ascending.
 // A point skips at most its subject and the selections of the earlier points.
 func findPanelPointRange(others []*identity.Member, position placement.Position) record.RangeSet {
-	const neighborCount = panelSize + 1
+	const neighborCount = quorum.PanelSize + 1
 	if len(others) <= 2*neighborCount {
 		return record.RangeSet{record.FullRange}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -86,7 +87,7 @@ func newIdleService(t testing.TB, config Config) *Service {
 func addTombstones(t testing.TB, service *Service, firstIndex, count int) {
 	for index := range count {
 		member := newUnsignedMember(firstIndex+index, 1)
-		member.Evictions = make([]identity.EvictionVote, panelSize-2)
+		member.Evictions = make([]identity.EvictionVote, quorum.PanelSize-2)
 		service.storeMember(member)
 		service.unsettled = nil
 	}

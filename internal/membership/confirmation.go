@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -20,7 +21,7 @@ import (
 //   - It gives no receipt in a cell while more than maxUnawareCount members of the old group are unaware. Those are too few
 //     to complete a reconciliation, or to vote a record absent, in a view without the node.
 //   - It signs no eviction and grants no lease until the members that activation.go defines are aware.
-const maxUnawareCount = placement.GroupSize - placement.WriteQuorum
+const maxUnawareCount = quorum.MaxMissing
 
 // markUnconfirmed records what the node gains when next replaces the view of standing. The caller holds mutex.
 func (s *Service) markUnconfirmed(standing *Standing, next *View) {
@@ -63,7 +64,7 @@ func (s *Service) runConfirmationRound() bool {
 	s.confirming = standing.Unconfirmed
 	s.mutex.Unlock()
 	round := confirmationRound{standing: standing, replies: map[placement.Position]*wire.Gossip{}}
-	if standing.IsActivationUnconfirmed && standing.ActiveCount > panelSize+1 {
+	if standing.IsActivationUnconfirmed && standing.ActiveCount > quorum.PanelSize+1 {
 		round.affected = s.listAffected()
 	} else if standing.IsActivationUnconfirmed {
 		round.surveyed = standing.listSurveyed()

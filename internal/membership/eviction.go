@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -17,11 +18,11 @@ import (
 const (
 	maxDisputedCount = 64
 	// evictionReporterQuorum is one more than the dishonest members that a write quorum tolerates.
-	evictionReporterQuorum = placement.GroupSize - placement.WriteQuorum + 1
+	evictionReporterQuorum = quorum.Intersecting
 )
 
 func isEvictionQuorum(voteCount, panelSize int) bool {
-	return voteCount > 0 && 3*voteCount >= 2*panelSize
+	return voteCount > 0 && voteCount >= quorum.TwoThirds(panelSize)
 }
 
 // evictionMonitor decides when to ask for the eviction of members that do not answer this node's heartbeats.
@@ -84,7 +85,7 @@ func (s *Service) collectEviction(position placement.Position) {
 	}
 	switch {
 	case !view.isPanelQuorum(len(evicted.Evictions), len(panel)):
-	case 3*witnessCount <= len(panel): // The members that the signers have replaced could still give two thirds of the grants.
+	case witnessCount < quorum.OverOneThird(len(panel)): // The members that the signers have replaced could still give two thirds of the grants.
 		s.logger.Warn("cannot evict a member, because most of its panel was evicted since its last heartbeat; revoke it if it is lost", "position", position, "witness_count", witnessCount)
 	default:
 		s.logger.Info("evicted a member", "position", position, "vote_count", len(evicted.Evictions))
@@ -145,7 +146,7 @@ func (s *Service) addEvictionVote(subject *identity.Member) bool {
 			remainingCount--
 		}
 	}
-	if subject.State == identity.StateActive && remainingCount < placement.GroupSize {
+	if subject.State == identity.StateActive && remainingCount < quorum.GroupSize {
 		return false
 	}
 	s.signedEvictions = append(s.signedEvictions, wire.Evict{Position: subject.Position(), Incarnation: subject.Incarnation})

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -61,7 +61,7 @@ func (s *Service) pushAnnouncements() {
 	view := s.GetStanding().View
 	targets := view.findPanel(s.position, 1)
 	for _, member := range announcements[:min(len(announcements), gossipFanout)] {
-		targets = appendDistinct(targets, view.listNeighbors(member.Position(), placement.GroupSize+1)...)
+		targets = appendDistinct(targets, view.listNeighbors(member.Position(), quorum.GroupSize+1)...)
 	}
 	s.push(targets, announcements)
 }

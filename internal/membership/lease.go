@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -84,7 +85,7 @@ type heartbeatTally struct {
 // isLeaseGranted holds for more than a third of the panel with leases of their own, or two thirds in any state.
 // Either set intersects the two thirds that an eviction needs.
 func (t heartbeatTally) isLeaseGranted() bool {
-	return 3*t.leasedGrantCount > t.panelSize || 3*t.grantCount >= 2*t.panelSize
+	return t.leasedGrantCount >= quorum.OverOneThird(t.panelSize) || t.grantCount >= quorum.TwoThirds(t.panelSize)
 }
 
 // runFullRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.
@@ -108,9 +109,9 @@ func (s *Service) runPartialRound(roundIndex int, previous *partialRound) bool {
 	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(current.sentAt) {
 		return false
 	}
-	quorum := len(panel)/3 + 1
-	for offset := range quorum {
-		current.members = append(current.members, panel[(roundIndex*quorum+offset)%len(panel)])
+	targetCount := quorum.OverOneThird(len(panel))
+	for offset := range targetCount {
+		current.members = append(current.members, panel[(roundIndex*targetCount+offset)%len(panel)])
 	}
 	targets := appendDistinct(slices.Clone(current.members), neighbors[roundIndex%len(neighbors)])
 	if len(s.runHeartbeatRound(standing, panel, targets, true)) > 0 || s.GetStanding().LeaseExpiry <= standing.LeaseExpiry {
@@ -119,7 +120,7 @@ func (s *Service) runPartialRound(roundIndex int, previous *partialRound) bool {
 	reached := slices.DeleteFunc(slices.Clone(panel), func(member *identity.Member) bool {
 		return !slices.Contains(previous.members, member) && !slices.Contains(current.members, member)
 	})
-	s.finishHeartbeatRound(standing.Self, previous.sentAt, 2*len(reached) > len(panel), false)
+	s.finishHeartbeatRound(standing.Self, previous.sentAt, len(reached) >= quorum.Majority(len(panel)), false)
 	*previous = current
 	return true
 }
@@ -187,7 +188,7 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 	}
 	// A new incarnation restarts a join, so a joining node that still gets its lease ignores the claim, which may be false.
 	isEvictionSigned = isEvictionSigned && (standing.Self.State != identity.StateJoining || !tally.isLeaseGranted())
-	s.finishHeartbeatRound(standing.Self, sentAt, 2*tally.replyCount > len(panel), isEvictionSigned)
+	s.finishHeartbeatRound(standing.Self, sentAt, tally.replyCount >= quorum.Majority(len(panel)), isEvictionSigned)
 	return silent
 }
 

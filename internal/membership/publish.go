@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -13,7 +14,7 @@ import (
 // local node are published at once. To the rest of the node, a deferred change looks like gossip that arrived later.
 const (
 	// neighborhoodSize is in active members on each side. It covers the groups of the node's range and the members nearby those.
-	neighborhoodSize = 3 * placement.GroupSize
+	neighborhoodSize = 3 * quorum.GroupSize
 	// viewDelayPerMember gives 2 s at 40,000 members.
 	viewDelayPerMember = 50 * time.Microsecond
 )

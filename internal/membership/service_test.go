@@ -9,6 +9,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
@@ -130,13 +131,13 @@ func TestMinorityLosesItsLeaseBeforeItIsEvicted(t *testing.T) {
 }
 
 func TestLeaseSurvivesTheLossOfOneRoundsTargets(t *testing.T) {
-	for _, firstIndex := range []int{0, panelSize/2 - 1} {
+	for _, firstIndex := range []int{0, quorum.PanelSize/2 - 1} {
 		n := startTestNetwork(t, 40)
 		n.scheduler.RunFor(10 * time.Second)
 		service := n.services[0]
 		leasedAt := service.GetStanding().LeasedAt
 		var cut []identity.PublicKey
-		for _, member := range service.GetStanding().findPanel(service.position, 1)[firstIndex:][:panelSize/2+1] {
+		for _, member := range service.GetStanding().findPanel(service.position, 1)[firstIndex:][:quorum.PanelSize/2+1] {
 			cut = append(cut, member.Certificate.PublicKey)
 		}
 		n.links.Partition(n.keys[:1], cut)

@@ -7,15 +7,15 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 const (
-	panelSize = 16
 	// panelSlack is how many ranks from a panel point a signer may be, because views differ.
 	panelSlack = 3
 	// nearbyActiveCount is the number of active members around a key that may hold copies of it.
-	nearbyActiveCount = 2 * placement.GroupSize
+	nearbyActiveCount = 2 * quorum.GroupSize
 )
 
 // View is an immutable snapshot of the present members.
@@ -178,14 +178,14 @@ func appendDistinct(members []*identity.Member, additions ...*identity.Member) [
 // the panel includes newcomers, which may be known on one side of a partition only. The last 7 active members are known on both,
 // and only one side can lack at most 2 of them.
 func (v *View) isPanelQuorum(count, size int) bool {
-	return isEvictionQuorum(count, size) && (v.ActiveCount >= placement.GroupSize || size-count <= maxUnawareCount)
+	return isEvictionQuorum(count, size) && (v.ActiveCount >= quorum.GroupSize || size-count <= maxUnawareCount)
 }
 
 // findPanel returns, for each panel point of subject, the rankCount nearest other active members that no earlier point selected.
 // A rankCount of 1 gives the panel. After concurrent leaves too few members may be active to grant the leases that
 // the others need to become active; every present member then counts.
 func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
-	ring, isShort := v.Ring, v.ActiveCount < placement.GroupSize
+	ring, isShort := v.Ring, v.ActiveCount < quorum.GroupSize
 	if isShort {
 		ring = v.getPresentRing()
 	}
@@ -199,7 +199,7 @@ func (v *View) isOnPanel(subject placement.Position) bool {
 	return slices.Contains(v.findPanel(subject, 1), v.Self)
 }
 
-func computePanelPoints(subject placement.Position) (points [panelSize]record.Key) {
+func computePanelPoints(subject placement.Position) (points [quorum.PanelSize]record.Key) {
 	var input [len(subject) + 1]byte
 	copy(input[:], subject[:])
 	for index := range points {

@@ -5,10 +5,11 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 // maxGranteeCount bounds the grantees that are kept after their eviction. A node is on about 16 panels.
-const maxGranteeCount = 4 * panelSize
+const maxGranteeCount = 4 * quorum.PanelSize
 
 // grantee is a member that has sent this node a heartbeat, and on whose panel this node has been since.
 type grantee struct {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -25,8 +25,8 @@ func (n *Node) StartLeave() error {
 		case identity.StateActive:
 			remainingCount--
 		}
-		if remainingCount < placement.GroupSize {
-			return fmt.Errorf("%w: %d active members would remain, and a network needs %d", api.ErrRefused, remainingCount, placement.GroupSize)
+		if remainingCount < quorum.GroupSize {
+			return fmt.Errorf("%w: %d active members would remain, and a network needs %d", api.ErrRefused, remainingCount, quorum.GroupSize)
 		}
 		if n.membership.ChangeState(standing.Self, identity.StateLeaving, nil) {
 			n.saveLeaveState()
@@ -50,7 +50,7 @@ func (n *Node) runLeave() {
 		switch {
 		case standing.Self.GetState() != identity.StateLeaving:
 			changed.Wait(sched.Forever)
-		case standing.ActiveCount < placement.GroupSize && standing.HasLease(n.runtime.Now()):
+		case standing.ActiveCount < quorum.GroupSize && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
 			n.membership.ChangeState(standing.Self, identity.StateJoining, nil)
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():

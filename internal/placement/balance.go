@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -20,7 +21,7 @@ func SpreadPositions(count int) []Position {
 // ChoosePosition returns an unused position that splits a gap in the widest neighborhood of positions.
 // isReserved, which may be nil, excludes further positions, such as those of departed members.
 //
-// A gap's score is its width times the total width of the windows that extend 1 to GroupSize members
+// A gap's score is its width times the total width of the windows that extend 1 to quorum.GroupSize members
 // to each side, so a wide neighborhood is split at its widest gap.
 func ChoosePosition(positions []Position, isReserved func(Position) bool) Position {
 	ring := NewRingOf(positions)
@@ -38,8 +39,8 @@ func ChoosePosition(positions []Position, isReserved func(Position) bool) Positi
 		}
 		scores := make([]float64, ring.Len())
 		for index, width := range widths {
-			for offset := 1 - GroupSize; offset < GroupSize; offset++ {
-				scores[index] += width * widths[ring.wrapIndex(index+offset)] * float64(GroupSize-max(offset, -offset))
+			for offset := 1 - quorum.GroupSize; offset < quorum.GroupSize; offset++ {
+				scores[index] += width * widths[ring.wrapIndex(index+offset)] * float64(quorum.GroupSize-max(offset, -offset))
 			}
 		}
 		best := slices.Index(scores, slices.Max(scores))

@@ -9,15 +9,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
-)
-
-// Quorum sizes. They are the same in every network and never shrink.
-const (
-	GroupSize    = 7
-	WriteQuorum  = 5
-	AbsentQuorum = 5
-	ProofQuorum  = 6
 )
 
 // Position is a member's point on the ring, as a big-endian integer.
@@ -56,7 +49,7 @@ func IsNearer(key record.Key, a, b Position) bool {
 	return isNearer(point, toUint256(a), toUint256(b))
 }
 
-// Group is a close group in ascending order of position. It is shorter than GroupSize only in a network that is too small.
+// Group is a close group in ascending order of position. It is shorter than quorum.GroupSize only in a network that is too small.
 type Group []Position
 
 // GroupID identifies a group in requests.
@@ -64,7 +57,7 @@ type GroupID [16]byte
 
 // ComputeID returns the truncated SHA-256 of the group's positions.
 func (g Group) ComputeID() GroupID {
-	buffer := make([]byte, 0, GroupSize*record.KeySize)
+	buffer := make([]byte, 0, quorum.GroupSize*record.KeySize)
 	for index := range g {
 		buffer = append(buffer, g[index][:]...)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -111,7 +112,7 @@ func (r *Ring) WalkNearest(key record.Key) iter.Seq[Position] {
 
 // findWindow returns key's close group, and the unwrapped indexes of the two ends of its arc.
 func (r *Ring) findWindow(key record.Key) (group Group, low, high int) {
-	group = make(Group, 0, GroupSize)
+	group = make(Group, 0, quorum.GroupSize)
 	for index := range r.walkNearest(key) {
 		if !r.isEligible(r.wrapIndex(index), key) {
 			continue
@@ -120,7 +121,7 @@ func (r *Ring) findWindow(key record.Key) (group Group, low, high int) {
 			low, high = index, index
 		}
 		low, high = min(low, index), max(high, index)
-		if group = append(group, r.holders[r.wrapIndex(index)].Position); len(group) == GroupSize {
+		if group = append(group, r.holders[r.wrapIndex(index)].Position); len(group) == quorum.GroupSize {
 			break
 		}
 	}
@@ -128,16 +129,16 @@ func (r *Ring) findWindow(key record.Key) (group Group, low, high int) {
 	return group, low, high
 }
 
-// FindGroup returns the GroupSize holders nearest to key among those eligible for it.
+// FindGroup returns the quorum.GroupSize holders nearest to key among those eligible for it.
 func (r *Ring) FindGroup(key record.Key) Group {
 	group, _, _ := r.findWindow(key)
 	return group
 }
 
-// FindPhase returns the index, modulo GroupSize, of the cell of key. The cells of one holder's range have distinct phases, except where the ring wraps.
+// FindPhase returns the index, modulo quorum.GroupSize, of the cell of key. The cells of one holder's range have distinct phases, except where the ring wraps.
 func (r *Ring) FindPhase(key record.Key) int {
 	_, low, _ := r.findWindow(key)
-	return r.wrapIndex(low) % GroupSize
+	return r.wrapIndex(low) % quorum.GroupSize
 }
 
 // findRun returns key's group and a key up to which the group certainly stays the same.
@@ -147,7 +148,7 @@ func (r *Ring) findRun(key record.Key) (Group, record.Key) {
 	if index, _ := slices.BinarySearchFunc(r.reachEnds, key, record.Key.Compare); index < len(r.reachEnds) {
 		last = r.reachEnds[index]
 	}
-	for next := high + 1; len(group) == GroupSize && next < low+len(r.points); next++ {
+	for next := high + 1; len(group) == quorum.GroupSize && next < low+len(r.points); next++ {
 		if !r.isEligible(r.wrapIndex(next), key) {
 			continue
 		}
@@ -210,11 +211,11 @@ func (r *Ring) FindResponsibility(position Position) record.RangeSet {
 }
 
 // findNeighborhood returns a superset of the responsibility of the holder at index: the arc between
-// the GroupSize-th holders without a reach limit on either side.
+// the quorum.GroupSize-th holders without a reach limit on either side.
 func (r *Ring) findNeighborhood(index int) record.RangeSet {
 	findEnd := func(step int) int {
 		end := index
-		for count := 0; count < GroupSize && (end-index)*step < len(r.holders); {
+		for count := 0; count < quorum.GroupSize && (end-index)*step < len(r.holders); {
 			if end += step; r.holders[r.wrapIndex(end)].Reach == nil {
 				count++
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -24,7 +25,7 @@ func findGroupNaively(holders []Holder, key record.Key) Group {
 	}
 	slices.SortFunc(group, Position.Compare)
 	slices.SortStableFunc(group, func(a, b Position) int { return distances[a].Cmp(distances[b]) })
-	group = group[:min(len(group), GroupSize)]
+	group = group[:min(len(group), quorum.GroupSize)]
 	slices.SortFunc(group, Position.Compare)
 	return group
 }
@@ -104,7 +105,7 @@ func TestChoosePositionBalancesChurn(t *testing.T) {
 		for _, keys := range ring.FindResponsibility(position) {
 			share += float64(toUint256(keys.Last).subtract(toUint256(keys.First)).w3) / (1 << 64)
 		}
-		fullest = max(fullest, share*memberCount/GroupSize)
+		fullest = max(fullest, share*memberCount/quorum.GroupSize)
 	}
 	if t.Logf("fullest member / mean = %.3f", fullest); fullest > 1.3 {
 		t.Errorf("the fullest member holds %.2f times the mean, expected at most 1.3", fullest)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -114,12 +115,12 @@ func (v *Verifier) getHeldList(held Bitmap) listHash {
 	return heldList
 }
 
-// FindProvedKeys returns the bitmap of the keyCount keys that at least placement.ProofQuorum of proofs cover.
+// FindProvedKeys returns the bitmap of the keyCount keys that at least quorum.Proof of proofs cover.
 // The caller has checked that the provers are distinct.
 func FindProvedKeys(keyCount int, proofs []Proof) Bitmap {
 	proved := NewBitmap(keyCount)
 	for index := range keyCount {
-		if CountProofs(index, proofs) >= placement.ProofQuorum {
+		if CountProofs(index, proofs) >= quorum.Proof {
 			proved.Set(index)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -58,7 +59,7 @@ type exchange struct {
 // newExchange returns a proof for every key but the first.
 func newExchange(keyCount int) *exchange {
 	key := identity.DeriveKey(identity.Seed{1})
-	challenge := Challenge{Network: identity.PublicKey{2}, Pruner: placement.Position{3}, Group: placement.SpreadPositions(placement.GroupSize), Nonce: Nonce{4}}
+	challenge := Challenge{Network: identity.PublicKey{2}, Pruner: placement.Position{3}, Group: placement.SpreadPositions(quorum.GroupSize), Nonce: Nonce{4}}
 	digests, held := make([]Digest, keyCount), NewBitmap(keyCount)
 	for index := range keyCount {
 		data := []byte{byte(index), byte(index >> 8)}
@@ -127,7 +128,7 @@ func BenchmarkVerifyFullBatch(b *testing.B) {
 	valid := newExchange(MaxBatchCount)
 	for b.Loop() {
 		verifier := NewVerifier(valid.challenge, valid.digests)
-		for range placement.ProofQuorum {
+		for range quorum.Proof {
 			if err := verifier.Verify(valid.proof, valid.key); err != nil {
 				b.Fatal(err)
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/store"
@@ -69,11 +70,11 @@ func (s *Service) runAudit(current audit) auditResult {
 		held         proof.Bitmap
 		digests      []proof.Digest
 	)
-	timeout, quorum, challengedCount := s.Network.ProofLifetime(), placement.ProofQuorum, placement.GroupSize
+	timeout, requiredCount, challengedCount := s.Network.ProofLifetime(), quorum.Proof, quorum.GroupSize
 	if s.Options.SerialAudits {
-		timeout, quorum = serialAuditTimeout, placement.GroupSize
+		timeout, requiredCount = serialAuditTimeout, quorum.GroupSize
 	} else if !s.Options.ChallengeAll {
-		challengedCount = placement.ProofQuorum
+		challengedCount = quorum.Proof
 	}
 	s.Governor.Run(qos.Flow{Class: qos.ClassAudit}, current.byteCount, sched.Forever, func(yielder *qos.Yielder) {
 		s.Runtime.FillRandom(nonce[:])
@@ -84,9 +85,9 @@ func (s *Service) runAudit(current audit) auditResult {
 	if held.Count() < len(keys) {
 		return auditResult{reason: "local copies are damaged", hasProgressed: true}
 	}
-	r.collect(digests, quorum)
+	r.collect(digests, requiredCount)
 
-	result := auditResult{isGroupFailed: len(r.proofs) < placement.ProofQuorum}
+	result := auditResult{isGroupFailed: len(r.proofs) < quorum.Proof}
 	proved := proof.FindProvedKeys(len(keys), r.proofs)
 	if proved.Count() > 0 {
 		intent := prunelog.Intent{Nonce: nonce, ChallengedAt: challengedAt, Keys: keys, Digests: digests, Proofs: r.proofs}
@@ -102,7 +103,7 @@ func (s *Service) runAudit(current audit) auditResult {
 		return result
 	}
 	result.isExpired = r.hasUnfinishedWork && result.isGroupFailed || s.Runtime.Now().Sub(r.startedAt) >= s.Network.ProofLifetime()
-	result.reason = fmt.Sprintf("fewer than %d members proved possession", placement.ProofQuorum)
+	result.reason = fmt.Sprintf("fewer than %d members proved possession", quorum.Proof)
 	if result.deletedCount < proved.Count() {
 		result.reason = "the proofs expired, the group changed or a peer challenged this node before the deletion"
 	}
@@ -145,7 +146,7 @@ func (s *Service) commit(current audit, reservation *prunelog.Reservation, inten
 // pushMissing sends the unproved records to the provers that lack them, and reports whether any prover stored some.
 func (s *Service) pushMissing(current audit, r *round, proved proof.Bitmap) bool {
 	var hasPushed atomic.Bool
-	tasks := sched.NewTaskGroup(s.Runtime, placement.GroupSize)
+	tasks := sched.NewTaskGroup(s.Runtime, quorum.GroupSize)
 	for _, received := range r.proofs {
 		if slices.Contains(r.fetching, received.Prover) && !current.mayPushToFetching {
 			continue

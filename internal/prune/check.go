@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -71,9 +72,9 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 				return
 			}
 			r := s.newRound(view, cell.Group, nonce, batch, roundTimeout)
-			r.send(placement.GroupSize)
-			r.collect(digests, placement.GroupSize)
-			if r.hasUnfinishedWork && len(r.proofs) < placement.WriteQuorum {
+			r.send(quorum.GroupSize)
+			r.collect(digests, quorum.GroupSize)
+			if r.hasUnfinishedWork && len(r.proofs) < quorum.Write {
 				setError(batch, timeoutText)
 			}
 			for _, received := range r.proofs {

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -21,7 +22,7 @@ const (
 	minStragglerTimeout = 50 * time.Millisecond
 	// A member with another view is challenged again after a multiple of resendDelay, at most maxResendCount times per round.
 	resendDelay    = 2 * time.Millisecond
-	maxResendCount = 2 * placement.GroupSize
+	maxResendCount = 2 * quorum.GroupSize
 )
 
 // round is one challenge of a group with one nonce. Proofs of different rounds are never combined.
@@ -79,12 +80,12 @@ func (r *round) send(count int) {
 }
 
 // collect verifies replies against digests until every key has quorum proofs, or no more can be expected.
-func (r *round) collect(digests []proof.Digest, quorum int) {
+func (r *round) collect(digests []proof.Digest, requiredCount int) {
 	s, verifier := r.service, proof.NewVerifier(r.challenge, digests)
-	for !r.isProved(quorum) {
+	for !r.isProved(requiredCount) {
 		now := s.Runtime.Now()
 		timeout := r.deadline.Sub(now)
-		if quorum == placement.ProofQuorum && (len(r.proofs) >= quorum || len(r.unasked) > 0 && len(r.proofs) == quorum-1) {
+		if requiredCount == quorum.Proof && (len(r.proofs) >= requiredCount || len(r.unasked) > 0 && len(r.proofs) == requiredCount-1) {
 			timeout = min(timeout, now.Sub(r.startedAt)+minStragglerTimeout)
 		}
 		receive := r.fanout.ReceiveUnlessStalled
@@ -101,18 +102,18 @@ func (r *round) collect(digests []proof.Digest, quorum int) {
 		case s.Runtime.Now() >= r.deadline:
 			r.hasUnfinishedWork = true
 			return
-		case len(r.proofs)+r.fanout.CountPending() < placement.ProofQuorum && quorum == placement.ProofQuorum:
+		case len(r.proofs)+r.fanout.CountPending() < quorum.Proof && requiredCount == quorum.Proof:
 			return
-		case !ok && !isHedged && (len(r.proofs) >= placement.ProofQuorum || s.Runtime.Now().Sub(now) < timeout):
+		case !ok && !isHedged && (len(r.proofs) >= quorum.Proof || s.Runtime.Now().Sub(now) < timeout):
 			return
 		}
 	}
 }
 
 // isProved reports whether at least quorum members have answered, and every key has ProofQuorum proofs.
-func (r *round) isProved(quorum int) bool {
+func (r *round) isProved(requiredCount int) bool {
 	keyCount := len(r.challenge.Keys)
-	return len(r.proofs) >= quorum && proof.FindProvedKeys(keyCount, r.proofs).Count() == keyCount
+	return len(r.proofs) >= requiredCount && proof.FindProvedKeys(keyCount, r.proofs).Count() == keyCount
 }
 
 // accept records a reply, and returns true if it is a valid proof of every key.

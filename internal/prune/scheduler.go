@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -224,15 +225,15 @@ func (s *scheduler) backOff(state *cellState) {
 
 // checkGroup reports whether enough members respond for an audit to be worth its reads.
 func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
-	if len(state.cell.Group) < placement.GroupSize {
-		state.reason, state.blockers = fmt.Sprintf("the close group has %d members, expected %d", len(state.cell.Group), placement.GroupSize), nil
+	if len(state.cell.Group) < quorum.GroupSize {
+		state.reason, state.blockers = fmt.Sprintf("the close group has %d members, expected %d", len(state.cell.Group), quorum.GroupSize), nil
 		return false
 	}
 	stalled := slices.DeleteFunc(view.GetMembers(state.cell.Group), func(member *identity.Member) bool { return !s.service.Client.GetHealth(member).IsStalled })
-	if len(stalled) <= placement.GroupSize-placement.ProofQuorum || s.service.Options.SerialAudits {
+	if len(stalled) <= quorum.GroupSize-quorum.Proof || s.service.Options.SerialAudits {
 		return true
 	}
-	state.reason, state.blockers = fmt.Sprintf("fewer than %d members respond", placement.ProofQuorum), nil
+	state.reason, state.blockers = fmt.Sprintf("fewer than %d members respond", quorum.Proof), nil
 	for _, member := range stalled {
 		state.blockers = append(state.blockers, api.BlockingMember{Position: member.Position(), Reason: wire.StatusNoReply.String()})
 	}

@@ -8,13 +8,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 const (
 	certificateSize   = len(identity.PublicKey{}) + len(placement.Position{}) + signatureSize
 	headerBodySize    = len(identity.PublicKey{}) + certificateSize + 8 + 4 + 8
-	intentPrefixSize  = len(proof.Nonce{}) + 8 + 4 + 1 + placement.GroupSize*certificateSize
+	intentPrefixSize  = len(proof.Nonce{}) + 8 + 4 + 1 + quorum.GroupSize*certificateSize
 	outcomePrefixSize = 4 + 8
 )
 
@@ -33,7 +34,7 @@ type Intent struct {
 	Group        []identity.Certificate
 	Nonce        proof.Nonce
 	ChallengedAt time.Time
-	// Keys are in ascending order. Those with fewer than placement.ProofQuorum proofs cannot be deleted.
+	// Keys are in ascending order. Those with fewer than quorum.Proof proofs cannot be deleted.
 	Keys    []record.Key
 	Digests []proof.Digest
 	Proofs  []proof.Proof
@@ -91,8 +92,8 @@ func (i *Intent) listPositions() placement.Group {
 // checkStructure checks every rule of an intent that needs no signature verification.
 func (i *Intent) checkStructure(pruner identity.Certificate) error {
 	switch {
-	case len(i.Group) != placement.GroupSize:
-		return fmt.Errorf("group has %d members, expected %d", len(i.Group), placement.GroupSize)
+	case len(i.Group) != quorum.GroupSize:
+		return fmt.Errorf("group has %d members, expected %d", len(i.Group), quorum.GroupSize)
 	case len(i.Keys) == 0 || len(i.Keys) > proof.MaxBatchCount || len(i.Digests) != len(i.Keys):
 		return fmt.Errorf("intent has %d keys and %d digests, expected 1 to %d of both", len(i.Keys), len(i.Digests), proof.MaxBatchCount)
 	}
@@ -134,8 +135,8 @@ func (i *Intent) checkDeleted(deleted proof.Bitmap) error {
 		return fmt.Errorf("bitmap of deleted keys has %d bytes and is not valid for %d keys", len(deleted), len(i.Keys))
 	}
 	for index, key := range i.Keys {
-		if count := proof.CountProofs(index, i.Proofs); deleted.Get(index) && count < placement.ProofQuorum {
-			return fmt.Errorf("deleted key %s has %d provers, expected at least %d", key, count, placement.ProofQuorum)
+		if count := proof.CountProofs(index, i.Proofs); deleted.Get(index) && count < quorum.Proof {
+			return fmt.Errorf("deleted key %s has %d provers, expected at least %d", key, count, quorum.Proof)
 		}
 	}
 	return nil
@@ -164,7 +165,7 @@ func decodeIntent(body []byte, pruner identity.Certificate) (*Intent, error) {
 		return nil, fmt.Errorf("intent body has %d bytes, expected at least %d", len(body), intentPrefixSize)
 	}
 	fields := decoder{body}
-	intent := &Intent{Group: make([]identity.Certificate, placement.GroupSize)}
+	intent := &Intent{Group: make([]identity.Certificate, quorum.GroupSize)}
 	fields.readInto(intent.Nonce[:])
 	intent.ChallengedAt = fields.readTime()
 	keyCount, proofCount := fields.readUint32(), int(fields.readByte())
@@ -182,8 +183,8 @@ func decodeIntent(body []byte, pruner identity.Certificate) (*Intent, error) {
 	intent.Proofs = make([]proof.Proof, proofCount)
 	for index := range intent.Proofs {
 		memberIndex := int(fields.readByte())
-		if memberIndex >= placement.GroupSize {
-			return nil, fmt.Errorf("proof %d names group member %d, expected 0 to %d", index, memberIndex, placement.GroupSize-1)
+		if memberIndex >= quorum.GroupSize {
+			return nil, fmt.Errorf("proof %d names group member %d, expected 0 to %d", index, memberIndex, quorum.GroupSize-1)
 		}
 		item := &intent.Proofs[index]
 		item.Prover = intent.Group[memberIndex].Position

@@ -12,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -84,7 +85,7 @@ func setGroup(intent *Intent, pruner testNode, group []testNode) {
 	for _, member := range group {
 		intent.Group = append(intent.Group, member.certificate)
 	}
-	for _, member := range group[:placement.ProofQuorum] {
+	for _, member := range group[:quorum.Proof] {
 		intent.Proofs = append(intent.Proofs, signProof(intent, pruner, member, newFullBitmap(len(intent.Keys))))
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
@@ -38,7 +38,7 @@ func (l *Log) Reserve(keyCount int) (*Reservation, error) {
 	if err := l.GetFailure(); err != nil {
 		return nil, err
 	}
-	intentSize := entryOverhead + computeIntentBodySize(keyCount, placement.GroupSize) + len(commitMarker)
+	intentSize := entryOverhead + computeIntentBodySize(keyCount, quorum.GroupSize) + len(commitMarker)
 	bytes := vfs.RoundUp(int64(intentSize)) + computeOutcomeQuota(keyCount)
 	if err := l.account.Reserve(quota.PriorityReserve, bytes); err != nil {
 		return nil, fmt.Errorf("reserve prune log space for %d keys: %w", keyCount, err)
@@ -69,7 +69,7 @@ func (r *Reservation) AppendIntent(intent Intent) error {
 }
 
 // AppendOutcome returns once it is durable that the intent's keys in deleted, which may be none, were deleted.
-// It refuses a key with fewer than placement.ProofQuorum proofs.
+// It refuses a key with fewer than quorum.Proof proofs.
 func (r *Reservation) AppendOutcome(deleted proof.Bitmap, decidedAt time.Time) error {
 	if r.intent == nil {
 		return errors.New("log outcome: the reservation has no intent that awaits an outcome")

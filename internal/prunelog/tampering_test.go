@@ -17,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -419,7 +420,7 @@ func FuzzDecodeBodies(f *testing.F) {
 			}
 			current.summarize()
 			requireNoError(t, current.visitDeletions(func(deletion Deletion) error {
-				if len(problems) == 0 && len(deletion.Provers) < placement.ProofQuorum {
+				if len(problems) == 0 && len(deletion.Provers) < quorum.Proof {
 					return fmt.Errorf("key %s has %d provers and no problem was reported", deletion.Key, len(deletion.Provers))
 				}
 				return nil

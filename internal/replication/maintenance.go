@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -104,7 +104,7 @@ func (s *Service) checkCatchUp(progress *catchUpProgress) {
 		progress.fetchingTime += maintenanceInterval
 	}
 	progress.fetchedBytes = fetchedBytes
-	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.ActiveCount > placement.GroupSize {
+	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.ActiveCount > quorum.GroupSize {
 		s.Membership.ChangeState(standing.Self, identity.StateJoining, nil)
 	}
 }

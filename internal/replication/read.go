@@ -11,8 +11,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -60,9 +60,9 @@ func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Me
 		member *identity.Member
 		score  time.Duration
 	}
-	var factors [placement.GroupSize]byte
+	var factors [quorum.GroupSize]byte
 	s.Runtime.FillRandom(factors[:])
-	scored := make([]scoredMember, 0, placement.GroupSize)
+	scored := make([]scoredMember, 0, quorum.GroupSize)
 	for index, member := range members {
 		health := s.Client.GetHealth(member)
 		score := (health.Delay + time.Millisecond) / 256 * (256 + time.Duration(factors[index%len(factors)]))
@@ -106,7 +106,7 @@ func (s *Service) readRecord(key record.Key, isBackground bool) ([]byte, error) 
 		}
 		if !s.waitToRetry(&read.attempt, startedAt, attemptIndex) {
 			return nil, fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent (%s)",
-				key, api.ErrUnavailable, read.countStatus(wire.StatusAbsent), placement.AbsentQuorum, read.describe(wire.StatusAbsent))
+				key, api.ErrUnavailable, read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
 		}
 	}
 }
@@ -129,7 +129,7 @@ type readAttempt struct {
 }
 
 func (r *readAttempt) isAbsent() bool {
-	return r.countStatus(wire.StatusAbsent) >= placement.AbsentQuorum && !r.isListed
+	return r.countStatus(wire.StatusAbsent) >= quorum.Absent && !r.isListed
 }
 
 func (r *readAttempt) readLocally() bool {

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// A saved record is missing on at most 2 complete members of its group, so any 3 of them include a holder.
-	completeQuorum = placement.GroupSize - placement.WriteQuorum + 1
+	completeQuorum = quorum.Intersecting
 	// Two more members cover established members whose disks were rolled back. An established node counts itself.
 	establishedQuorum = completeQuorum + 2
 	// minNearbyCount is the fewest other members that a node without a group quorum must cover.
@@ -67,7 +68,7 @@ func (t sourceTally) hasGroupQuorum() bool {
 // hasNearbyQuorum is the same for all members that may hold copies. A saved record had WriteQuorum holders among them.
 func (t sourceTally) hasNearbyQuorum() bool {
 	silentCount := t.askedCount - t.coveredCount
-	return t.coveredCount >= minNearbyCount && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < placement.WriteQuorum)
+	return t.coveredCount >= minNearbyCount && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < quorum.Write)
 }
 
 func (t sourceTally) countUncovered() int { return t.askedCount - t.coveredCount + t.evictedCount }
@@ -76,7 +77,7 @@ func (t sourceTally) countUncovered() int { return t.askedCount - t.coveredCount
 // It assumes that two holders have lost the record, because a rolled-back disk, or an empty one that has caught up since, is not recognizable.
 func (t sourceTally) isLossPossible() bool {
 	uncoveredCount := t.countUncovered()
-	return !t.hasGroupQuorum() && t.evictedCount > 0 && (uncoveredCount >= completeQuorum || uncoveredCount+max(t.wipedCount, t.lostCount) >= placement.WriteQuorum)
+	return !t.hasGroupQuorum() && t.evictedCount > 0 && (uncoveredCount >= completeQuorum || uncoveredCount+max(t.wipedCount, t.lostCount) >= quorum.Write)
 }
 
 // isRollbackPossible reports that the quorum rests on members that have restarted or lost records. A snapshot from the last seconds of a run
@@ -168,7 +169,7 @@ func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, c
 		return syncIncomplete
 	case sync.tally.isRollbackPossible():
 		return syncIncomplete // The member answers or is evicted.
-	case standing.ActiveCount <= placement.GroupSize && sync.tally.isQuorumUnproved():
+	case standing.ActiveCount <= quorum.GroupSize && sync.tally.isQuorumUnproved():
 		return syncIncomplete // No eviction marks a silent holder here, and the panels that remember lost disks may be lost themselves.
 	}
 	return syncComplete
@@ -183,7 +184,7 @@ func (c *cellSync) isGroupCurrent() bool {
 // checkForSplit reports whether a write quorum could exist among the members not covered, in spite of a group quorum.
 // Behind a partition, a joining member may have taken the cell over and given receipts without this side's knowledge.
 func (c *cellSync) checkForSplit(view *membership.View, hasEvictedJoiner bool) bool {
-	const minHolderCount = placement.WriteQuorum - 1 // One holder may have been revoked since.
+	const minHolderCount = quorum.Write - 1 // One holder may have been revoked since.
 	var joiners []*identity.Member
 	for future := range view.GetFutureRing().SplitCells(record.RangeSet{c.cell.Range}) {
 		for _, member := range view.GetMembers(future.Group) {
@@ -259,7 +260,7 @@ func (c *cellSync) coverMembers(members []*identity.Member) {
 
 func (c *cellSync) countMember(member *identity.Member, reply *wire.SummarizeReply) {
 	c.uncovered = slices.DeleteFunc(c.uncovered, func(position placement.Position) bool { return position == member.Position() })
-	c.tally.evictedCount = max(c.tally.evictedCount, min(reply.EvictedCount, placement.GroupSize))
+	c.tally.evictedCount = max(c.tally.evictedCount, min(reply.EvictedCount, quorum.GroupSize))
 	if reply.HasLostData {
 		c.tally.lostCount, c.lost = c.tally.lostCount+1, append(c.lost, member.Position())
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -49,7 +50,7 @@ const (
 // attempt is the outcome of one round of requests to a group that did not reach a quorum.
 type attempt struct {
 	group    placement.Group
-	statuses [placement.GroupSize]wire.Status // parallel to group; zero without a reply
+	statuses [quorum.GroupSize]wire.Status // parallel to group; zero without a reply
 	deadline sched.Instant
 	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.
 	tableSync sched.Signal
@@ -124,11 +125,11 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		view := s.Membership.GetStanding().View
 		current := &attempt{group: view.Ring.FindGroup(item.Key)}
 		header := wire.Write{Key: item.Key, Group: current.group.ComputeID()}
-		if len(receipts) < placement.WriteQuorum {
+		if len(receipts) < quorum.Write {
 			current.deadline = s.getAttemptDeadline(startedAt, len(item.Data))
 			receipts = s.collectReceipts(view, current, header, item.Data)
 		}
-		if len(receipts) >= placement.WriteQuorum {
+		if len(receipts) >= quorum.Write {
 			result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
 			for index := range receipts {
 				result.Replicas[index] = receipts[index].Signer
@@ -136,13 +137,13 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 			return result, nil
 		}
 		cause := api.ErrUnavailable
-		if current.countStatus(wire.StatusFull) > placement.GroupSize-placement.WriteQuorum {
+		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
 			cause = api.ErrGroupFull
 		} else if s.waitToRetry(current, startedAt, attemptIndex) {
 			continue
 		}
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
-			item.Key, cause, len(receipts), placement.WriteQuorum, len(current.group), current.describe(wire.StatusOK))
+			item.Key, cause, len(receipts), quorum.Write, len(current.group), current.describe(wire.StatusOK))
 	}
 }
 
@@ -151,13 +152,13 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	request := wire.Encode(wire.MethodWrite, &header)
 	request.Body = data
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
-	fanout.Observe, fanout.Quorum = s.noteMissedWrite, min(placement.WriteQuorum, len(current.group))
+	fanout.Observe, fanout.Quorum = s.noteMissedWrite, min(quorum.Write, len(current.group))
 	for _, member := range view.GetMembers(current.group) {
 		fanout.Send(member, request)
 	}
 	s.copyToJoiners(view, current.group, header.Key, data)
-	receipts := make([]wire.Receipt, 0, placement.WriteQuorum)
-	for len(receipts) < placement.WriteQuorum {
+	receipts := make([]wire.Receipt, 0, quorum.Write)
+	for len(receipts) < quorum.Write {
 		reply, ok := fanout.ReceiveUnlessStalled(current.deadline.Sub(s.Runtime.Now()))
 		if !ok && current.tableSync == nil {
 			// A member may only look stalled, and a retry in the same view would queue the same bytes behind these.

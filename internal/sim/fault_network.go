@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -72,7 +73,7 @@ func (s *simulation) cutAtTakeOver() {
 		}
 		return 1
 	})
-	side, isCut := s.impair(append(others[:placement.WriteQuorum-1], newcomer)...), false
+	side, isCut := s.impair(append(others[:quorum.Write-1], newcomer)...), false
 	s.startNode(newcomer)
 	s.operator.Go(func() {
 		if !s.waitUntil(timeout, 10*time.Millisecond, func() bool { return isCut }) {

@@ -19,7 +19,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/bench"
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 const (
@@ -53,8 +53,8 @@ var (
 
 func main() {
 	pflag.Parse()
-	if *recordCount < len(uploadClientCounts) || *nodeCount < placement.GroupSize || *newcomerCount < 1 {
-		log.Fatalf("expected at least --records %d, --nodes %d and --newcomers 1", len(uploadClientCounts), placement.GroupSize)
+	if *recordCount < len(uploadClientCounts) || *nodeCount < quorum.GroupSize || *newcomerCount < 1 {
+		log.Fatalf("expected at least --records %d, --nodes %d and --newcomers 1", len(uploadClientCounts), quorum.GroupSize)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	report := &bench.Report{Benchmark: "garage", Seed: rand.Uint64()}
@@ -157,7 +157,7 @@ func measureDeletions(ctx context.Context, report *bench.Report, cluster *garage
 		case deletionCount > last.deletionCount:
 			last = current
 		case time.Since(last.takenAt) > 5*time.Second:
-			if fileCount, err := cluster.countBlockFiles(); err != nil || fileCount == placement.GroupSize*storedCount {
+			if fileCount, err := cluster.countBlockFiles(); err != nil || fileCount == quorum.GroupSize*storedCount {
 				return err
 			}
 		}

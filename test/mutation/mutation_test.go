@@ -33,10 +33,10 @@ var mutations = []struct {
 		{"store/writer.go", "err = w.disk.sync(w.file)", "err = nil"},
 	}},
 	{"write quorum 4", sim.CheckWriteQuorum, []edit{
-		{"placement/position.go", "WriteQuorum  = 5", "WriteQuorum = 4"},
+		{"quorum/quorum.go", "Write = 5", "Write = 4"},
 	}},
 	{"proof quorum 5", sim.CheckProofQuorum, []edit{
-		{"placement/position.go", "ProofQuorum  = 6", "ProofQuorum = 5"},
+		{"quorum/quorum.go", "Proof = 6", "Proof = 5"},
 	}},
 	// A digest of the bytes cannot be computed from the index, so the pruner is mutated to accept a digest of the key.
 	{"proofs answered from the index", sim.CheckPossession, []edit{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -44,7 +45,7 @@ func (d *HTTPDriver) Upload(gateway string, item record.Record) ([]placement.Pos
 	if err := json.Unmarshal(body, &result); err != nil {
 		return nil, fmt.Errorf("parse acknowledgement: %w", err)
 	}
-	if result.Key != item.Key || len(result.Replicas) < placement.WriteQuorum {
+	if result.Key != item.Key || len(result.Replicas) < quorum.Write {
 		return nil, fmt.Errorf("%w: acknowledgement has key %s and %d replicas", ErrWrongAnswer, result.Key, len(result.Replicas))
 	}
 	return result.Replicas, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -69,9 +70,9 @@ func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.records[item.Key] = storedRecord{item.Data, placement.GroupSize}
+	n.records[item.Key] = storedRecord{item.Data, quorum.GroupSize}
 	n.writeCount++
-	return api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, placement.WriteQuorum)}, nil
+	return api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, quorum.Write)}, nil
 }
 
 // ReadRecord implements api.Node.
