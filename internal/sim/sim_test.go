@@ -17,6 +17,7 @@ var (
 	firstSeed       = flag.Uint64("sim.first", 1, "first seed")
 	seedCount       = flag.Uint64("sim.count", 0, "number of seeds; the default is 300, or 8 with -short")
 	maxFailureCount = flag.Int("sim.failures", 10, "number of failed seeds after which to stop")
+	selectedCheck   = flag.String("sim.check", "", "name of the only check whose failures count towards -sim.failures")
 	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
 	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
 )
@@ -55,7 +56,10 @@ func TestSeeds(t *testing.T) {
 				}
 				if totals["seeds"]++; result.Violation != nil {
 					t.Errorf("seed %d: %v", *firstSeed+index, result.Violation)
-					if totals["failed seeds"]++; totals["failed seeds"] >= *maxFailureCount {
+					if *selectedCheck == "" || result.Violation.Check == Check(*selectedCheck) {
+						totals["failed seeds"]++
+					}
+					if totals["failed seeds"] >= *maxFailureCount {
 						nextIndex.Store(getSeedCount())
 					}
 				}

@@ -1,0 +1,40 @@
+package mutation
+
+import "github.com/fenwick-commons/fenwick/internal/sim"
+
+func init() {
+	registerMutations("prune", []mutation{
+		{"proof quorum 5", detectByCheck(sim.CheckProofQuorum), []edit{
+			{"quorum/quorum.go", "Proof = 6", "Proof = 5"},
+		}},
+		// A digest of the bytes cannot be computed from the index, so the pruner is mutated to accept a digest of the key.
+		{"proofs answered from the index", detectByCheck(sim.CheckPossession), []edit{
+			{"prune/prover.go", "held, digests = s.computeDigests(request.Nonce, request.Keys, yielder)", `
+			held, digests = proof.NewBitmap(len(request.Keys)), make([]proof.Digest, len(request.Keys))
+			for index, key := range request.Keys {
+				if s.Store.Has(key) {
+					held.Set(index)
+					digests[index] = proof.NewDigester(request.Nonce).Compute(key[:])
+				}
+			}`},
+			{"prune/prover.go", "digests[indexes[position]] = digest", "_, digests[indexes[position]] = digest, proof.NewDigester(nonce).Compute(keys[indexes[position]][:])"},
+		}},
+		{"no exclusion rule", detectByCheck(sim.CheckExclusion), []edit{
+			{"prune/guard.go", "entry.canceled.Set(index)", "_ = index"},
+		}},
+		{"no proof expiry", detectByCheck(sim.CheckProofAge), []edit{
+			{"prune/audit.go", "age >= s.Network.ProofLifetime()", "false"},
+		}},
+		{"deletion before the log", detectByCheck(sim.CheckLoggedFirst), []edit{
+			{"prune/audit.go", "err := reservation.AppendIntent(intent); err != nil", "err := error(nil); err != nil"},
+			{"prune/audit.go", "err := reservation.AppendOutcome(", `if removal != nil {
+				_ = removal.Commit()
+			}
+			_ = reservation.AppendIntent(intent)
+			err := reservation.AppendOutcome(`},
+		}},
+		{"pruning switched off", detectByCheck(sim.CheckConvergence), []edit{
+			{"node/node.go", "n.prune.Start()", ""},
+		}},
+	})
+}
