@@ -15,10 +15,6 @@ func (n *Node) tryHandleRequest(senderKey identity.PublicKey, request transport.
 		return n.membership.TryHandleHeartbeat(senderKey, request)
 	case wire.MethodGetStoreVersion:
 		return n.replication.HandleGetStoreVersion(), n.membership.FindSender(senderKey) != nil
-	case wire.MethodRead:
-		if header, err := wire.Decode[wire.Read](request); err == nil && n.membership.FindSender(senderKey) != nil {
-			return n.replication.TryHandleRead(header)
-		}
 	}
 	return transport.Message{}, false
 }

@@ -133,14 +133,9 @@ func (r *readAttempt) isAbsent() bool {
 }
 
 func (r *readAttempt) readLocally() bool {
-	data, isRead := r.service.readCached(r.key)
-	if !isRead {
-		var err error
-		data, err = r.service.readStore(r.key)
-		isRead = err == nil
-	}
+	data, err := r.service.readStore(r.key)
 	r.data = data
-	return isRead && record.ComputeKey(data) == r.key
+	return err == nil && record.ComputeKey(data) == r.key
 }
 
 func (r *readAttempt) send(member *identity.Member, sizeLimit uint32, isLastResort bool) {
@@ -239,37 +234,14 @@ func (s *Service) readStore(key record.Key) ([]byte, error) {
 	startedAt := s.Runtime.Now()
 	data, err := s.Store.Get(key)
 	if err == nil && len(data) <= smallRecordSize {
-		s.observeStoreRead(startedAt)
+		now := s.Runtime.Now()
+		s.Governor.ObserveRead(qos.SourceDisk, now, now.Sub(startedAt))
 	}
 	return data, err
 }
 
-// readCached is readStore for a small record in the page cache. It never blocks.
-func (s *Service) readCached(key record.Key) ([]byte, bool) {
-	startedAt := s.Runtime.Now()
-	data, isCached := s.Store.GetCached(key, smallRecordSize)
-	if isCached {
-		s.observeStoreRead(startedAt)
-	}
-	return data, isCached
-}
-
-func (s *Service) observeStoreRead(startedAt sched.Instant) {
-	now := s.Runtime.Now()
-	s.Governor.ObserveRead(qos.SourceDisk, now, now.Sub(startedAt))
-}
-
 func isCatchingUp(standing *membership.Standing, now sched.Instant, keys record.Range) bool {
 	return !standing.HasLease(now) || standing.CatchingUp && !standing.Reconciled.Covers(keys)
-}
-
-// TryHandleRead answers wire.MethodRead if that returns the record without blocking. Otherwise HandleRead must answer.
-func (s *Service) TryHandleRead(request *wire.Read) (transport.Message, bool) {
-	if request.SizeLimit > 0 && request.SizeLimit < smallRecordSize || isCatchingUp(s.Membership.GetStanding(), s.Runtime.Now(), record.Span(request.Key)) {
-		return transport.Message{}, false
-	}
-	data, isCached := s.readCached(request.Key)
-	return transport.Message{Kind: uint8(wire.StatusOK), Body: data}, isCached
 }
 
 // HandleRead answers wire.MethodRead.
