@@ -24,8 +24,6 @@ type entry struct {
 	// lastHeardAt is when this node last had a heartbeat from the member, or learned this record.
 	lastHeardAt sched.Instant
 	storedAt    time.Time
-	// heartbeat, unless nil, is the encoded heartbeat of member with a working disk.
-	heartbeat []byte
 	// evictionReporters are the peers that have reported an eviction of the member that this node could not verify.
 	evictionReporters []identity.PublicKey
 }

@@ -117,7 +117,6 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		Store: n.store, Log: n.log, Governor: governor, Guard: guard, Options: config.Tuning.Prune,
 	})
 	n.client.Serve(n.handleRequest)
-	n.client.ServeInline(n.tryHandleRequest)
 	n.membership.Start()
 	n.replication.Start()
 	n.prune.Start()

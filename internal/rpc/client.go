@@ -88,27 +88,10 @@ func (c *Client) Serve(handler transport.Handler) {
 	c.handler = handler
 	c.transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 		reply := handler(sender, class, request)
-		c.countServed(request, reply)
+		c.receivedBytes.Add(measureMessage(request))
+		c.sentBytes.Add(measureMessage(reply))
 		return reply
 	})
-}
-
-// ServeInline offers requests to handler first, if the transport supports that.
-func (c *Client) ServeInline(handler transport.InlineHandler) {
-	if server, isSupported := c.transport.(transport.InlineServer); isSupported {
-		server.ServeInline(func(sender identity.PublicKey, request transport.Message) (transport.Message, bool) {
-			reply, isHandled := handler(sender, request)
-			if isHandled {
-				c.countServed(request, reply)
-			}
-			return reply, isHandled
-		})
-	}
-}
-
-func (c *Client) countServed(request, reply transport.Message) {
-	c.receivedBytes.Add(measureMessage(request))
-	c.sentBytes.Add(measureMessage(reply))
 }
 
 func measureMessage(message transport.Message) int64 {

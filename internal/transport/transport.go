@@ -62,15 +62,6 @@ type Message struct {
 // sender is authenticated, but need not be an admitted member.
 type Handler func(sender identity.PublicKey, class Class, request Message) Message
 
-// InlineHandler answers a request on the goroutine that reads its connection, which saves a thread wake-up.
-// It must not block, and must take no more than about 100 µs. If it returns false, the Handler gets the request.
-type InlineHandler func(sender identity.PublicKey, request Message) (reply Message, isHandled bool)
-
-// InlineServer is a Transport that offers small control and read requests to an InlineHandler first.
-type InlineServer interface {
-	ServeInline(handler InlineHandler)
-}
-
 // Transport sends and receives requests. Requests are pipelined and may be reordered.
 type Transport interface {
 	// Serve sets the handler. Requests fail until it has been called.

@@ -10,9 +10,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
-// maxInlineRequestSize bounds the time in which the reading goroutine decodes a request.
-const maxInlineRequestSize = 4 << 10
-
 // assembly is a message whose chunks are arriving.
 type assembly struct {
 	header frameHeader
@@ -33,17 +30,11 @@ type receiver struct {
 	encodedHeader [frameHeaderSize]byte
 	// assemblies holds the incomplete message of each lane.
 	assemblies [messageLaneCount]*assembly
-	// unsentBytes is the size of the inline replies that are queued, but have no writer yet.
-	unsentBytes int
 }
-
-// ServeInline implements transport.InlineServer.
-func (t *Transport) ServeInline(handler transport.InlineHandler) { t.inlineHandler.Store(&handler) }
 
 // runReader processes frames until the connection fails.
 func (c *connection) runReader() {
 	r := receiver{connection: c}
-	c.socket.beforeRead = r.sendInlineReplies
 	var err error
 	for err == nil {
 		err = r.readFrame()
@@ -78,7 +69,6 @@ func (r *receiver) readFrame() error {
 	case frameGoAway:
 		r.receiveGoAway()
 	case frameTunnel:
-		r.sendInlineReplies() // The tunnel may block.
 		return r.receiveTunnelFrame(int(header.payloadSize))
 	}
 	return nil
@@ -239,52 +229,20 @@ func (r *receiver) deliverMessage(assembled *assembly) {
 		return
 	}
 	deadline := assembled.startedAt + time.Duration(header.timeoutMillis)*time.Millisecond
-	if !r.handleInline(header, message, deadline) {
-		go r.handleRequest(header, message, deadline)
-	}
-}
-
-// handleInline reports whether the inline handler answered request. The replies to requests that arrived together share one write.
-func (r *receiver) handleInline(header frameHeader, request transport.Message, deadline instant) bool {
-	handler := r.transport.inlineHandler.Load()
-	if handler == nil || header.lane.getClass() > transport.ClassRead || header.getMessageSize() > maxInlineRequestSize {
-		return false
-	}
-	reply, isHandled := (*handler)(r.remote.key, request)
-	if !isHandled {
-		return false
-	}
-	r.queueReply(header, reply, deadline, false)
-	if r.unsentBytes += frameHeaderSize + getMessageSize(reply); r.unsentBytes >= maxChunkSize || header.lane.getClass() == transport.ClassControl {
-		r.sendInlineReplies()
-	}
-	return true
-}
-
-func (r *receiver) sendInlineReplies() {
-	if r.unsentBytes == 0 {
-		return
-	}
-	r.unsentBytes = 0
-	r.remote.mutex.Lock()
-	isClaimed := r.claimWriterLocked(true)
-	r.remote.mutex.Unlock()
-	if isClaimed {
-		r.writeInline()
-	}
+	go r.handleRequest(header, message, deadline)
 }
 
 func (c *connection) handleRequest(header frameHeader, request transport.Message, deadline instant) {
 	growStack(0)
 	reply := (*c.transport.handler.Load())(c.remote.key, header.lane.getClass(), request)
-	if c.queueReply(header, reply, deadline, true) {
+	if c.queueReply(header, reply, deadline) {
 		c.writeInline()
 	}
 }
 
 // queueReply ends the request that header started. Its reply is dropped if it is still queued at deadline.
-// With shouldSend, it returns the result of claimWriterLocked.
-func (c *connection) queueReply(header frameHeader, reply transport.Message, deadline instant, shouldSend bool) bool {
+// It returns the result of claimWriterLocked.
+func (c *connection) queueReply(header frameHeader, reply transport.Message, deadline instant) bool {
 	_, isDropped := c.transport.applyFilter(c.remote.key)
 	if err := checkMessageSize(reply); err != nil {
 		c.transport.logger.Error("reply dropped", "request_kind", header.kind, "error", err)
@@ -301,7 +259,7 @@ func (c *connection) queueReply(header frameHeader, reply transport.Message, dea
 	default:
 		c.replyCount++
 		c.pushLocked(&outgoing{frameType: frameReply, lane: selectLane(class, size), callID: header.callID, deadline: deadline, message: reply}, now)
-		return shouldSend && c.claimWriterLocked(size <= maxSmallSize && !c.isBusyLocked())
+		return c.claimWriterLocked(size <= maxSmallSize && !c.isBusyLocked())
 	}
 	return false
 }

@@ -26,8 +26,6 @@ type socket struct {
 	net.Conn
 	// direct is Conn, or nil for a relayed connection, which has no descriptor.
 	direct *rawio.Conn
-	// beforeRead, if not nil, runs when TLS has no buffered record left.
-	beforeRead func()
 	// mutex protects the fields below: TLS also writes from the reading and the closing goroutine.
 	mutex       sync.Mutex
 	isBuffering bool
@@ -42,13 +40,6 @@ func newSocket(conn net.Conn) *socket {
 	// The options affect only latency, so a connection is used even if one is refused.
 	_ = direct.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
 	return &socket{Conn: direct, direct: direct}
-}
-
-func (s *socket) Read(buffer []byte) (int, error) {
-	if s.beforeRead != nil {
-		s.beforeRead()
-	}
-	return s.Conn.Read(buffer)
 }
 
 func (s *socket) startBuffering() {

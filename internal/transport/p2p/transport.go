@@ -79,7 +79,6 @@ type Transport struct {
 	closed    chan struct{}
 
 	handler       atomic.Pointer[transport.Handler]
-	inlineHandler atomic.Pointer[transport.InlineHandler]
 	filter        atomic.Pointer[Filter]
 	lastReclaimAt atomic.Int64
 	// idleSweepCount counts the sweeps since the last message of a read or a write.
