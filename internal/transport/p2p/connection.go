@@ -46,8 +46,6 @@ type connection struct {
 	queue     sendQueue
 	signals   []byte
 	isWriting bool
-	// hasUnflushedBytes is set while the rest of an inline write waits in the socket's buffer for a writer.
-	hasUnflushedBytes bool
 	// writeStartedAt is 0 unless a batch is being written.
 	writeStartedAt instant
 	batchSize      int
@@ -129,20 +127,9 @@ func (c *connection) receiveGoAway() {
 }
 
 func (c *connection) assignCallLocked(call *call, now instant) {
-	c.pushCallLocked(call, now)
-	c.startWriterLocked()
-}
-
-// sendCallLocked is assignCallLocked for the calling goroutine. It returns the result of claimWriterLocked.
-func (c *connection) sendCallLocked(call *call, now instant) bool {
-	c.pushCallLocked(call, now)
-	return c.claimWriterLocked(call.size <= maxSmallSize && !c.isBusyLocked())
-}
-
-func (c *connection) pushCallLocked(call *call, now instant) {
 	call.connection = c
 	c.callCount++
-	c.pushLocked(&call.outgoing, now)
+	c.queueLocked(&call.outgoing, now)
 }
 
 func (c *connection) findCallLocked(callID uint32) *call {

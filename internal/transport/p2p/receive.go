@@ -233,16 +233,12 @@ func (r *receiver) deliverMessage(assembled *assembly) {
 }
 
 func (c *connection) handleRequest(header frameHeader, request transport.Message, deadline instant) {
-	growStack(0)
 	reply := (*c.transport.handler.Load())(c.remote.key, header.lane.getClass(), request)
-	if c.queueReply(header, reply, deadline) {
-		c.writeInline()
-	}
+	c.queueReply(header, reply, deadline)
 }
 
 // queueReply ends the request that header started. Its reply is dropped if it is still queued at deadline.
-// It returns the result of claimWriterLocked.
-func (c *connection) queueReply(header frameHeader, reply transport.Message, deadline instant) bool {
+func (c *connection) queueReply(header frameHeader, reply transport.Message, deadline instant) {
 	_, isDropped := c.transport.applyFilter(c.remote.key)
 	if err := checkMessageSize(reply); err != nil {
 		c.transport.logger.Error("reply dropped", "request_kind", header.kind, "error", err)
@@ -258,8 +254,6 @@ func (c *connection) queueReply(header frameHeader, reply transport.Message, dea
 		c.refuseLocked(header.callID, refusalOverloaded)
 	default:
 		c.replyCount++
-		c.pushLocked(&outgoing{frameType: frameReply, lane: selectLane(class, size), callID: header.callID, deadline: deadline, message: reply}, now)
-		return c.claimWriterLocked(size <= maxSmallSize && !c.isBusyLocked())
+		c.queueLocked(&outgoing{frameType: frameReply, lane: selectLane(class, size), callID: header.callID, deadline: deadline, message: reply}, now)
 	}
-	return false
 }

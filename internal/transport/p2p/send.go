@@ -116,13 +116,9 @@ func (c *connection) queueSignalLocked(header frameHeader) {
 	c.startWriterLocked()
 }
 
-func (c *connection) pushLocked(item *outgoing, now instant) {
+func (c *connection) queueLocked(item *outgoing, now instant) {
 	c.queue.push(item)
 	c.lastUsedAt = now
-}
-
-func (c *connection) queueLocked(item *outgoing, now instant) {
-	c.pushLocked(item, now)
 	c.startWriterLocked()
 }
 
@@ -133,39 +129,6 @@ func (c *connection) isBusyLocked() bool {
 		count += c.remote.outbound[class].count + c.remote.inbound[class].count
 	}
 	return count > maxUncoalescedCount
-}
-
-// claimWriterLocked makes sure that the queue is written. If it returns true, the caller must call writeInline after it has
-// released the mutex. That saves the thread wake-up of a new goroutine, and is for a queue of a few small messages.
-func (c *connection) claimWriterLocked(isSmall bool) bool {
-	if !isSmall || c.isWriting || c.closeCause != nil || c.socket.direct == nil {
-		c.startWriterLocked()
-		return false
-	}
-	c.isWriting = true
-	return true
-}
-
-// writeInline writes one batch on the calling goroutine, and starts a writer for whatever remains. It never blocks.
-func (c *connection) writeInline() {
-	batch := batchPool.Get().(*batch)
-	c.remote.mutex.Lock()
-	c.fillBatchLocked(batch, readClock())
-	c.remote.mutex.Unlock()
-	isFlushed, err := false, c.encryptBatch(batch)
-	if err == nil {
-		isFlushed, err = c.socket.tryFlush()
-	}
-	if err != nil {
-		go c.closeWithCause(err) // That runs the callbacks of other calls, which may need a mutex that the caller holds.
-		return
-	}
-	c.remote.mutex.Lock()
-	defer c.remote.mutex.Unlock()
-	if c.isWriting = false; !isFlushed || c.queue.backlogged != 0 || len(c.signals) > 0 || c.hasReceivedGoAway {
-		c.hasUnflushedBytes = !isFlushed
-		c.startWriterLocked()
-	}
 }
 
 // startWriterLocked makes sure that a writer runs. An idle connection has none.
@@ -186,9 +149,7 @@ func (c *connection) runWriter(shouldYield bool) {
 		c.remote.mutex.Lock()
 		c.adaptBatchSizeLocked(writeTime)
 		batch := batchPool.Get().(*batch)
-		if c.hasUnflushedBytes {
-			c.hasUnflushedBytes = false
-		} else if c.fillBatchLocked(batch, now); batch.size == 0 {
+		if c.fillBatchLocked(batch, now); batch.size == 0 {
 			c.isWriting, c.writeStartedAt = false, 0
 			isDrained := c.hasSentGoAway && c.hasReceivedGoAway
 			c.remote.mutex.Unlock()

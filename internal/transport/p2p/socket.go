@@ -24,8 +24,6 @@ const (
 // socket is the connection below TLS. After the handshake it buffers writes, so that a batch of TLS records costs one system call.
 type socket struct {
 	net.Conn
-	// direct is Conn, or nil for a relayed connection, which has no descriptor.
-	direct *rawio.Conn
 	// mutex protects the fields below: TLS also writes from the reading and the closing goroutine.
 	mutex       sync.Mutex
 	isBuffering bool
@@ -39,7 +37,7 @@ func newSocket(conn net.Conn) *socket {
 	}
 	// The options affect only latency, so a connection is used even if one is refused.
 	_ = direct.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
-	return &socket{Conn: direct, direct: direct}
+	return &socket{Conn: direct}
 }
 
 func (s *socket) startBuffering() {
@@ -69,7 +67,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	return s.buffer.Write(data)
 }
 
-// flush writes the buffered bytes. Calls of flush and tryFlush must not overlap.
+// flush writes the buffered bytes. Calls must not overlap.
 func (s *socket) flush() error {
 	s.mutex.Lock()
 	buffer := s.buffer
@@ -81,19 +79,6 @@ func (s *socket) flush() error {
 	}
 	_, err := s.Conn.Write(buffer.Bytes())
 	return err
-}
-
-// tryFlush writes the buffered bytes that a direct socket accepts without waiting, and reports whether that was all of them.
-func (s *socket) tryFlush() (bool, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	count, err := s.direct.TryWrite(s.buffer.Bytes())
-	if count < s.buffer.Len() {
-		s.buffer.Next(count)
-		return false, err
-	}
-	s.buffer.Reset()
-	return true, err
 }
 
 // securedConn is an authenticated connection together with the socket below it.

@@ -164,20 +164,17 @@ func (t *Transport) Serve(handler transport.Handler) { t.handler.Store(&handler)
 
 // Call implements transport.Transport.
 func (t *Transport) Call(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) {
-	if claimed, err := t.startCall(peer, class, request, timeout, done); err != nil {
+	if err := t.startCall(peer, class, request, timeout, done); err != nil {
 		done(transport.Message{}, err)
-	} else if claimed != nil {
-		claimed.writeInline()
 	}
 }
 
-// startCall returns the connection, if any, on which the caller must call writeInline.
-func (t *Transport) startCall(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) (*connection, error) {
+func (t *Transport) startCall(peer transport.Peer, class transport.Class, request transport.Message, timeout time.Duration, done func(transport.Message, error)) error {
 	if err := checkMessageSize(request); err != nil {
-		return nil, err
+		return err
 	}
 	if class >= transport.ClassCount {
-		return nil, fmt.Errorf("traffic class %d is not below %d", class, transport.ClassCount)
+		return fmt.Errorf("traffic class %d is not below %d", class, transport.ClassCount)
 	}
 	now, size := readClock(), getMessageSize(request)
 	call := &call{size: size, done: done}
@@ -189,18 +186,16 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 	hasNewAddresses := r.updateAddressesLocked(peer.Addresses)
 	switch usage := r.outbound[class]; {
 	case t.isClosed():
-		return nil, errTransportClosed
+		return errTransportClosed
 	case !usage.hasRoom(size):
-		return nil, fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
+		return fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
 	case call.isDropped:
 		r.addCallLocked(call, now)
 	case r.current != nil:
 		r.addCallLocked(call, now)
-		if r.current.sendCallLocked(call, now) {
-			return r.current, nil
-		}
+		r.current.assignCallLocked(call, now)
 	case now < r.redialAt:
-		return nil, r.dialError
+		return r.dialError
 	default:
 		r.addCallLocked(call, now)
 		if r.dialCount == 0 || hasNewAddresses && r.dialCount < maxPeerDialCount {
@@ -208,7 +203,7 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 			go t.dial(r, r.addresses)
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // IsConnected implements transport.Transport.
