@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 const (
@@ -92,7 +91,6 @@ func New(config Config) *Gateway {
 	}
 	g.server = &http.Server{
 		Handler:        g,
-		ConnContext:    attachConnection,
 		ReadTimeout:    headerTimeout,
 		WriteTimeout:   responseTimeout,
 		IdleTimeout:    idleTimeout,
@@ -132,8 +130,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	stop := make(chan struct{})
 	defer close(stop)
 	go g.dashboard.sampleUntil(stop)
-	go rawio.ReserveDescriptors(budgetBytes / minRequestBytes)
-	if err := g.server.Serve(coalescingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
+	if err := g.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve gateway on %s: %w", listener.Addr(), err)
 	}
 	return nil

@@ -39,7 +39,6 @@ func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error
 		}
 	}
 	return g.consumeBody(w, r, record.MaxSize, func(body []byte) error {
-		skipDisconnectCheck(r)
 		item := record.New(body)
 		if hasKey && item.Key != expectedKey {
 			return newError(schema.CodeHashMismatch, "body of %d bytes has SHA-256 %s, expected %s", len(body), item.Key, expectedKey)
@@ -60,7 +59,6 @@ func (g *Gateway) readRecord(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	skipDisconnectCheck(r)
 	return g.serveRecord(w, r, key, binaryType)
 }
 
@@ -91,7 +89,7 @@ func (g *Gateway) serveRecord(w http.ResponseWriter, r *http.Request, key record
 		return nil
 	}
 	header["Accept-Ranges"], header["Content-Length"] = byteRanges, values[2:]
-	writeCoalesced(w, r, data)
+	_, _ = w.Write(data)
 	return nil
 }
 
