@@ -76,11 +76,11 @@ func (s *Service) runAudit(current audit) auditResult {
 	} else if !s.Options.ChallengeAll {
 		challengedCount = quorum.Proof
 	}
-	s.Governor.Run(qos.Flow{Class: qos.ClassAudit}, current.byteCount, sched.Forever, func(yielder *qos.Yielder) {
+	s.Governor.Run(qos.Flow{Class: qos.ClassAudit}, current.byteCount, sched.Forever, func() {
 		s.Runtime.FillRandom(nonce[:])
 		r, challengedAt = s.newRound(current.view, current.group, nonce, keys, timeout), s.Runtime.WallTime()
 		r.send(challengedCount)
-		held, digests = s.computeDigests(nonce, keys, yielder)
+		held, digests = s.computeDigests(nonce, keys)
 	})
 	if held.Count() < len(keys) {
 		return auditResult{reason: "local copies are damaged", hasProgressed: true}
@@ -176,7 +176,7 @@ func (s *Service) pushMissing(current audit, r *round, proved proof.Bitmap) bool
 
 func (s *Service) push(member *identity.Member, keys []record.Key, byteCount int) wire.Status {
 	batch := wire.MethodPush.NewRequest()
-	s.Governor.Run(qos.Flow{Class: qos.ClassHandoff}, byteCount, sched.Forever, func(*qos.Yielder) {
+	s.Governor.Run(qos.Flow{Class: qos.ClassHandoff}, byteCount, sched.Forever, func() {
 		batch.Body = make([]byte, 0, byteCount)
 		s.Store.ReadBatch(keys, func(_ int, data []byte) { wire.AppendRecord(&batch, data) })
 	})

@@ -31,9 +31,9 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	var held proof.Bitmap
 	var digests []proof.Digest
 	flow := qos.Flow{Class: qos.ClassAudit, Peer: sender.Position()}
-	if !s.Governor.Run(flow, byteCount, s.Network.ProofLifetime()/2, func(yielder *qos.Yielder) {
+	if !s.Governor.Run(flow, byteCount, s.Network.ProofLifetime()/2, func() {
 		s.Guard.CancelAudits(request.Keys...)
-		held, digests = s.computeDigests(request.Nonce, request.Keys, yielder)
+		held, digests = s.computeDigests(request.Nonce, request.Keys)
 	}) {
 		return wire.Encode(wire.StatusBusy, &wire.Busy{RetryAfter: busyRetryDelay})
 	}
@@ -78,8 +78,8 @@ func (s *Service) measureRecords(keys []record.Key) int {
 }
 
 // computeDigests reads every byte of each of keys that the store holds intact.
-func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key, yielder *qos.Yielder) (proof.Bitmap, []proof.Digest) {
-	held, digests, hasher := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), batchhash.NewHMAC(nonce, yielder.AddBytes)
+func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key) (proof.Bitmap, []proof.Digest) {
+	held, digests, hasher := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), batchhash.NewHMAC(nonce, nil)
 	s.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) {
 		for position, digest := range hasher.ComputeSums(contents) {
 			held.Set(indexes[position])

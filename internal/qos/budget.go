@@ -43,8 +43,7 @@ const (
 
 // budget limits the byte rate of background work on a node that serves reads, by a multiplicative decrease and increase on their latency.
 //
-// That protects the disk and the link. A node sees too few reads to notice in time that the processors are saturated, which is
-// left to Yielder. journal/background-budget.md has the alternatives.
+// That protects the disk and the link. journal/background-budget.md has the alternatives.
 type budget struct {
 	lastReadAt, lastSpentAt sched.Instant
 

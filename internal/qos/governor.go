@@ -62,7 +62,6 @@ type job struct {
 	// finishTag is the job's virtual finish time in weighted fair queueing.
 	finishTag float64
 	admitted  sched.Signal
-	yielder   Yielder
 }
 
 // Governor admits background jobs by weighted fair queueing on bytes, within a number of slots and a byte rate.
@@ -105,21 +104,20 @@ func (g *Governor) getWeight(class Class) float64 {
 
 // Run runs work, which reads or writes about bytes, once it is admitted. It returns false, without running work,
 // if flow belongs to a peer that has too many jobs waiting, or if the job was not admitted within timeout.
-func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func(*Yielder)) bool {
+func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func()) bool {
 	if g.options.Unthrottled {
-		work(&Yielder{})
+		work()
 		return true
 	}
-	return g.runInSlot(flow, bytes, timeout, func(yielder *Yielder) { g.runtime.RunPreemptibly(func() { work(yielder) }) })
+	return g.runInSlot(flow, bytes, timeout, func() { g.runtime.RunPreemptibly(func() { work() }) })
 }
 
-func (g *Governor) runInSlot(flow Flow, bytes int, timeout time.Duration, work func(*Yielder)) bool {
+func (g *Governor) runInSlot(flow Flow, bytes int, timeout time.Duration, work func()) bool {
 	queued := g.enqueue(flow, max(bytes, minJobBytes))
 	if queued == nil || !queued.admitted.Wait(timeout) && g.cancel(queued) {
 		return false
 	}
-	queued.yielder.AddBytes(0)
-	work(&queued.yielder)
+	work()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.runningCount--
@@ -130,7 +128,7 @@ func (g *Governor) runInSlot(flow Flow, bytes int, timeout time.Duration, work f
 // Pace blocks until the budget allows a local job of class to move bytes. The job does not keep its slot.
 func (g *Governor) Pace(class Class, bytes int) {
 	if !g.options.Unthrottled {
-		g.runInSlot(Flow{Class: class}, bytes, sched.Forever, func(*Yielder) {})
+		g.runInSlot(Flow{Class: class}, bytes, sched.Forever, func() {})
 	}
 }
 
@@ -185,8 +183,6 @@ func (g *Governor) dispatch() {
 		rate := g.budget.spend(now, next.bytes)
 		if g.options.FixedBytesPerSecond > 0 {
 			rate = float64(g.options.FixedBytesPerSecond)
-		} else if g.budget.isServingReads(now) {
-			next.yielder = Yielder{runtime: g.runtime, uncheckedBytes: next.bytes}
 		}
 		g.nextStartAt = now.Add(time.Duration(float64(next.bytes) / rate * float64(time.Second)))
 		next.admitted.Notify()

@@ -31,7 +31,7 @@ func (g *testGovernor) saturate(flow Flow, taskCount int) {
 	for range taskCount {
 		g.process.Go(func() {
 			for {
-				if g.Run(flow, testJobBytes, sched.Forever, func(*Yielder) { sched.Sleep(g.process, 10*time.Millisecond) }) {
+				if g.Run(flow, testJobBytes, sched.Forever, func() { sched.Sleep(g.process, 10*time.Millisecond) }) {
 					g.doneCounts[flow]++
 				} else {
 					g.refusedCounts[flow]++

@@ -159,9 +159,8 @@ func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, 
 		}
 		var records []record.Record
 		var err error
-		s.Governor.Run(qos.Flow{Class: toJobClass(f.class)}, qos.ReceiveCost*len(reply.Body), sched.Forever, func(yielder *qos.Yielder) {
+		s.Governor.Run(qos.Flow{Class: toJobClass(f.class)}, qos.ReceiveCost*len(reply.Body), sched.Forever, func() {
 			records, err = wire.DecodeRecords(reply.Message)
-			yielder.AddBytes(len(reply.Body))
 		})
 		hasListerReplied = hasListerReplied || source == lister && err == nil
 		s.fetchedBytes.Add(int64(len(reply.Body)))

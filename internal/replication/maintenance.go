@@ -122,7 +122,7 @@ func (s *Service) runScrub() {
 		keys, byteCount := record.TakeBatch(entries, scrubBatchBytes)
 		hasMore := len(keys) > 0
 		if hasMore {
-			s.Governor.Run(qos.Flow{Class: qos.ClassMaintenance}, byteCount, sched.Forever, func(*qos.Yielder) { s.Store.VerifyBatch(keys) })
+			s.Governor.Run(qos.Flow{Class: qos.ClassMaintenance}, byteCount, sched.Forever, func() { s.Store.VerifyBatch(keys) })
 			remainder, hasMore = remainder.After(keys[len(keys)-1])
 		}
 		if !hasMore {

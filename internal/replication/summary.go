@@ -119,11 +119,10 @@ func (s *Service) HandleFetch(sender *identity.Member, class transport.Class, re
 		return wire.StatusMalformed.NewReply()
 	}
 	batch := wire.StatusOK.NewReply()
-	if !s.Governor.Run(qos.Flow{Class: toJobClass(class), Peer: sender.Position()}, int(request.Bytes), transferTimeout/2, func(yielder *qos.Yielder) {
+	if !s.Governor.Run(qos.Flow{Class: toJobClass(class), Peer: sender.Position()}, int(request.Bytes), transferTimeout/2, func() {
 		buffer := pool.Get(int(request.Bytes))
 		batch.Body, batch.Release = buffer[:0], func() { pool.Put(buffer) }
 		s.Store.ReadBatch(request.Keys, func(_ int, data []byte) {
-			yielder.AddBytes(len(data))
 			wire.AppendRecord(&batch, data)
 		})
 	}) {

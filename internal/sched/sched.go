@@ -38,8 +38,6 @@ type Runtime interface {
 	NewSignal() Signal
 	// RunPreemptibly runs work so that any thread that wakes up may interrupt it. Its share of the processor is unchanged.
 	RunPreemptibly(work func())
-	// IsOverloaded reports whether the machine has so many runnable threads that one that wakes up would wait long.
-	IsOverloaded() bool
 	// FillRandom fills buffer with bytes that peers cannot predict.
 	FillRandom(buffer []byte)
 }

@@ -7,6 +7,3 @@ const suspendAwareClock = unix.CLOCK_MONOTONIC
 
 // RunPreemptibly implements Runtime. macOS has no time slice per thread.
 func (System) RunPreemptibly(work func()) { work() }
-
-// IsOverloaded implements Runtime. macOS reports only averages of the load, which react too slowly.
-func (System) IsOverloaded() bool { return false }

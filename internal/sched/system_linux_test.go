@@ -1,24 +1,11 @@
 package sched
 
 import (
-	"bytes"
-	"os"
 	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
-
-func TestParseRunnableCount(t *testing.T) {
-	for load, expected := range map[string]int{"0.20 0.18 0.12 3/80 11206\n": 3, "8200.00 1.00 1.00 1234/9000 7\n": 1234, "": 0, "0.20 0.18": 0} {
-		if actual := parseRunnableCount([]byte(load)); actual != expected {
-			t.Errorf("parseRunnableCount(%q) = %d, expected %d", load, actual, expected)
-		}
-	}
-	if load, err := os.ReadFile("/proc/loadavg"); err != nil || !bytes.Contains(load, []byte("/")) {
-		t.Errorf("/proc/loadavg has %q with error %v, expected a count of runnable threads", load, err)
-	}
-}
 
 func TestRunPreemptiblyKeepsPriorityAndRestoresSlice(t *testing.T) {
 	runtime.LockOSThread() // The thread ends with the test, because its priority cannot be raised again.

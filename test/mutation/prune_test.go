@@ -9,7 +9,7 @@ func init() {
 		}},
 		// A digest of the bytes cannot be computed from the index, so the pruner is mutated to accept a digest of the key.
 		{"proofs answered from the index", detectByCheck(sim.CheckPossession), []edit{
-			{"prune/prover.go", "held, digests = s.computeDigests(request.Nonce, request.Keys, yielder)", `
+			{"prune/prover.go", "held, digests = s.computeDigests(request.Nonce, request.Keys)", `
 			held, digests = proof.NewBitmap(len(request.Keys)), make([]proof.Digest, len(request.Keys))
 			for index, key := range request.Keys {
 				if s.Store.Has(key) {

@@ -64,9 +64,6 @@ func (p *Process) NewSignal() sched.Signal { return &signal{scheduler: p.schedul
 // RunPreemptibly implements sched.Runtime.
 func (p *Process) RunPreemptibly(work func()) { work() }
 
-// IsOverloaded implements sched.Runtime. Simulated computation takes no time.
-func (p *Process) IsOverloaded() bool { return false }
-
 // FillRandom implements sched.Runtime.
 func (p *Process) FillRandom(buffer []byte) {
 	var word [8]byte
