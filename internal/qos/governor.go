@@ -109,10 +109,6 @@ func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func())
 		work()
 		return true
 	}
-	return g.runInSlot(flow, bytes, timeout, func() { g.runtime.RunPreemptibly(func() { work() }) })
-}
-
-func (g *Governor) runInSlot(flow Flow, bytes int, timeout time.Duration, work func()) bool {
 	queued := g.enqueue(flow, max(bytes, minJobBytes))
 	if queued == nil || !queued.admitted.Wait(timeout) && g.cancel(queued) {
 		return false
@@ -127,9 +123,7 @@ func (g *Governor) runInSlot(flow Flow, bytes int, timeout time.Duration, work f
 
 // Pace blocks until the budget allows a local job of class to move bytes. The job does not keep its slot.
 func (g *Governor) Pace(class Class, bytes int) {
-	if !g.options.Unthrottled {
-		g.runInSlot(Flow{Class: class}, bytes, sched.Forever, func() {})
-	}
+	g.Run(Flow{Class: class}, bytes, sched.Forever, func() {})
 }
 
 func (g *Governor) enqueue(flow Flow, bytes int) *job {

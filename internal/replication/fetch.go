@@ -168,8 +168,7 @@ func (f *fetcher) fetchBatch(lister *identity.Member, order []*identity.Member, 
 			_, isRequested := slices.BinarySearchFunc(keys, item.Key, record.Key.Compare)
 			return !isRequested
 		})
-		var status wire.Status
-		s.Runtime.RunPreemptibly(func() { status = s.storeRecords(quota.PriorityRepair, records) })
+		status := s.storeRecords(quota.PriorityRepair, records)
 		if reply.Release != nil {
 			reply.Release()
 		}

@@ -36,8 +36,6 @@ type Runtime interface {
 	// Go starts task concurrently.
 	Go(task func())
 	NewSignal() Signal
-	// RunPreemptibly runs work so that any thread that wakes up may interrupt it. Its share of the processor is unchanged.
-	RunPreemptibly(work func())
 	// FillRandom fills buffer with bytes that peers cannot predict.
 	FillRandom(buffer []byte)
 }

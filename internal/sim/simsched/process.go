@@ -61,9 +61,6 @@ func (p *Process) Post(callback func()) { p.enqueue(step{callback: callback}) }
 // NewSignal implements sched.Runtime.
 func (p *Process) NewSignal() sched.Signal { return &signal{scheduler: p.scheduler} }
 
-// RunPreemptibly implements sched.Runtime.
-func (p *Process) RunPreemptibly(work func()) { work() }
-
 // FillRandom implements sched.Runtime.
 func (p *Process) FillRandom(buffer []byte) {
 	var word [8]byte
