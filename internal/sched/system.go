@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 // System is the Runtime of a real process.
@@ -16,7 +14,7 @@ type System struct{}
 // Now implements Runtime.
 func (System) Now() Instant {
 	var reading unix.Timespec
-	if err := rawio.ClockGettime(suspendAwareClock, &reading); err != nil {
+	if err := unix.ClockGettime(suspendAwareClock, &reading); err != nil {
 		panic(fmt.Errorf("read clock %d: %w", suspendAwareClock, err))
 	}
 	return Instant(reading.Nano())

@@ -2,15 +2,13 @@ package vfs
 
 import (
 	"golang.org/x/sys/unix"
-
-	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 const accessTimeFlag = unix.O_NOATIME
 
 func (f osFile) Sync() error {
 	return f.runSystemCall("fdatasync", func(descriptor int) error {
-		err := rawio.Fdatasync(descriptor)
+		err := unix.Fdatasync(descriptor)
 		if err != nil {
 			// Linux marks the pages that it failed to write as clean. Evict them, or the next
 			// process would read bytes that are not on the disk and fsync them successfully.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/rawio"
+	"github.com/fenwick-commons/fenwick/internal/bench/load/internal/rawio"
 )
 
 const (

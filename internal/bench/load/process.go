@@ -3,7 +3,7 @@ package load
 import (
 	"sync"
 
-	"github.com/fenwick-commons/fenwick/internal/rawio"
+	"github.com/fenwick-commons/fenwick/internal/bench/load/internal/rawio"
 )
 
 // ballastBytes is added to the live heap, and is never touched. The generator's heap is otherwise so small that it collects every second

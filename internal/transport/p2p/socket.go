@@ -4,13 +4,12 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/sec"
-
-	"github.com/fenwick-commons/fenwick/internal/rawio"
 )
 
 const (
@@ -31,13 +30,13 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	direct, isDirect := rawio.NewConn(conn)
-	if !isDirect {
-		return &socket{Conn: conn}
+	// A relayed connection has no descriptor. The options affect only latency, so a connection is used even if one is refused.
+	if direct, isDirect := conn.(syscall.Conn); isDirect {
+		if raw, err := direct.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
+		}
 	}
-	// The options affect only latency, so a connection is used even if one is refused.
-	_ = direct.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
-	return &socket{Conn: direct}
+	return &socket{Conn: conn}
 }
 
 func (s *socket) startBuffering() {

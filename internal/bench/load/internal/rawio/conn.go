@@ -1,4 +1,4 @@
-// Package rawio makes the system calls of a small request without waking the Go runtime's monitor thread.
+// Package rawio makes the system calls of the load generator without waking the Go runtime's monitor thread.
 //
 // In a process whose processors are all idle, every ordinary system call wakes that thread, which then polls every 20 µs
 // until they are idle again. That was 60% of the context switches of a request. See journal/wake-ups.md.
