@@ -13,8 +13,6 @@ import (
 const (
 	// minBusyLaneCount is the mean number of lanes in use below which crypto/sha256 is about as fast.
 	minBusyLaneCount = 6
-	// chunkSize is the most bytes of one message between two calls of a Hasher's progress function.
-	chunkSize = 128 << 10
 )
 
 // Sum is a SHA-256 or an HMAC-SHA256.
@@ -25,22 +23,20 @@ type Hasher struct {
 	serial hash.Hash
 	// outer is nil for plain SHA-256.
 	inner, outer *prefix
-	// reportProgress is called with the bytes hashed since its last call.
-	reportProgress func(byteCount int)
 
 	lanes lanes
 	order []int
 	sums  []Sum
 }
 
-// NewSHA256 returns a Hasher that calls reportProgress, unless it is nil, during its work.
-func NewSHA256(reportProgress func(byteCount int)) *Hasher {
-	return &Hasher{serial: sha256.New(), inner: &emptyPrefix, reportProgress: reportProgress}
+// NewSHA256 returns a Hasher for SHA-256.
+func NewSHA256() *Hasher {
+	return &Hasher{serial: sha256.New(), inner: &emptyPrefix}
 }
 
 // NewHMAC is NewSHA256 for the HMAC with key.
-func NewHMAC(key [32]byte, reportProgress func(byteCount int)) *Hasher {
-	hasher := &Hasher{serial: hmac.New(sha256.New, key[:]), reportProgress: reportProgress}
+func NewHMAC(key [32]byte) *Hasher {
+	hasher := &Hasher{serial: hmac.New(sha256.New, key[:])}
 	if hasLanes {
 		hasher.inner, hasher.outer = hasher.newKeyPrefix(key, 0x36), hasher.newKeyPrefix(key, 0x5c)
 	}
@@ -69,10 +65,7 @@ func (h *Hasher) ComputeSums(messages [][]byte) []Sum {
 	if len(order) == 0 {
 		return h.sums
 	}
-	h.lanes.hashMessages(h.inner, order, func(index int) []byte {
-		h.addProgress(len(messages[index]))
-		return messages[index]
-	}, h.sums)
+	h.lanes.hashMessages(h.inner, order, func(index int) []byte { return messages[index] }, h.sums)
 	if h.outer != nil {
 		h.lanes.hashMessages(h.outer, order, func(index int) []byte { return h.sums[index][:] }, h.sums)
 	}
@@ -103,15 +96,6 @@ func (h *Hasher) sortBySize(messages [][]byte) (order []int, byteCount int) {
 
 func (h *Hasher) hashSerially(message []byte, sum *Sum) {
 	h.serial.Reset()
-	for chunk := range slices.Chunk(message, chunkSize) {
-		h.serial.Write(chunk)
-		h.addProgress(len(chunk))
-	}
+	h.serial.Write(message)
 	h.serial.Sum(sum[:0])
-}
-
-func (h *Hasher) addProgress(byteCount int) {
-	if h.reportProgress != nil {
-		h.reportProgress(byteCount)
-	}
 }

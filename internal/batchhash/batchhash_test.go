@@ -28,8 +28,7 @@ func drawMixedSize(random *rand.Rand, _ int) int {
 
 func checkSums(t *testing.T, key [32]byte, messages [][]byte) {
 	t.Helper()
-	reportedBytes, expectedBytes := 0, 0
-	plain, keyed := NewSHA256(func(byteCount int) { reportedBytes += byteCount }), NewHMAC(key, nil)
+	plain, keyed := NewSHA256(), NewHMAC(key)
 	keyed.ComputeSums(messages[len(messages)/2:]) // A hasher keeps no state between calls.
 	sums, macs := plain.ComputeSums(messages), keyed.ComputeSums(messages)
 	for index, message := range messages {
@@ -38,10 +37,9 @@ func checkSums(t *testing.T, key [32]byte, messages [][]byte) {
 		if sums[index] != sha256.Sum256(message) || macs[index] != Sum(mac.Sum(nil)) {
 			t.Fatalf("message %d of %d, with %d bytes: SHA-256 %x or HMAC %x differs from the standard library's", index, len(messages), len(message), sums[index], macs[index])
 		}
-		expectedBytes += len(message)
 	}
-	if len(sums) != len(messages) || reportedBytes != expectedBytes {
-		t.Fatalf("%d sums and %d reported bytes, expected %d and %d", len(sums), reportedBytes, len(messages), expectedBytes)
+	if len(sums) != len(messages) {
+		t.Fatalf("%d sums, expected %d", len(sums), len(messages))
 	}
 }
 
@@ -104,7 +102,7 @@ func BenchmarkHMAC(b *testing.B) {
 		messages, byteCount := drawMessages(1, count, drawSize)
 		for _, hasLanes = range []bool{false, isSupported} {
 			b.Run(fmt.Sprintf("size=%s/lanes=%t", name, hasLanes), func(b *testing.B) {
-				hasher := NewHMAC([32]byte{}, nil)
+				hasher := NewHMAC([32]byte{})
 				b.SetBytes(int64(byteCount))
 				for b.Loop() {
 					hasher.ComputeSums(messages)

@@ -35,7 +35,7 @@ func DecodeRecords(batch transport.Message) ([]record.Record, error) {
 		contents, body = append(contents, body[:size:size]), body[size:]
 	}
 	records := make([]record.Record, len(contents))
-	for index, key := range batchhash.NewSHA256(nil).ComputeSums(contents) {
+	for index, key := range batchhash.NewSHA256().ComputeSums(contents) {
 		records[index] = record.Record{Key: key, Data: contents[index]}
 	}
 	slices.SortFunc(records, func(a, b record.Record) int { return a.Key.Compare(b.Key) })
