@@ -31,7 +31,7 @@ type (
 	Revocation = identity.Member
 	// WriteResult has a saved record's Key, its Size in bytes and the positions of its Replicas.
 	WriteResult = api.WriteResult
-	// CopyCheck has the Provers of one Key, or NotFound, or an Error if the record could not be read.
+	// CopyCheck has the Provers of one Key and whether it is Saved, or NotFound, or an Error if the record could not be read.
 	CopyCheck = api.CopyCheck
 	// Member is one row of the member table.
 	Member = api.Member

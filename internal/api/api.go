@@ -55,6 +55,8 @@ type WriteResult struct {
 type CopyCheck struct {
 	Key     record.Key           `json:"key"`
 	Provers []placement.Position `json:"provers"`
+	// Saved means what the acknowledgement of a write means: a write quorum of the provers may give receipts.
+	Saved bool `json:"saved"`
 	// NotFound is the authoritative answer that the record is not stored.
 	NotFound bool `json:"not_found,omitempty"`
 	// Error is set if the record could not be read, which the proofs are verified against.

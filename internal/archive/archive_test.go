@@ -79,15 +79,16 @@ func TestPutSkipsOnlySavedRecords(t *testing.T) {
 	f := newFixture(t)
 	const fileCount = 5*maxBatchCount + 1
 	expected := writeNumberedFiles(fileCount)
-	// An interrupted run has saved the first 400 files, except one that is readable but lacks a quorum.
+	// An interrupted run has saved the first 400 files, except one without a quorum of copies and one without a quorum of receipts.
 	for index := range 400 {
 		f.node.Store(fmt.Appendf(nil, "input/%04d", index), client.WriteQuorum)
 	}
 	f.node.Store([]byte("input/0001"), client.WriteQuorum-1)
+	f.node.StoreUnsaved([]byte("input/0002"), client.WriteQuorum)
 	for _, run := range []struct {
 		options        UploadOptions
 		expectedWrites int
-	}{{uploadOptions, fileCount - 399}, {uploadOptions, 0}, {UploadOptions{Parallelism: 8, Force: true}, fileCount}} {
+	}{{uploadOptions, fileCount - 398}, {uploadOptions, 0}, {UploadOptions{Parallelism: 8, Force: true}, fileCount}} {
 		previousWrites := f.node.GetWriteCount()
 		must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"input/"}, run.options))
 		if f.stdout.String() != expected {

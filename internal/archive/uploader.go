@@ -58,8 +58,8 @@ type batch struct {
 	byteCount int
 }
 
-// uploader saves a stream of records in bounded memory. It skips a record only if client.WriteQuorum members prove
-// that they hold it: a successful read shows just one copy, which a failed write may have left.
+// uploader saves a stream of records in bounded memory. It skips a record only if a check reports it as saved:
+// a failed write may have left copies that can be read and proved.
 type uploader struct {
 	gateway  *client.Client
 	options  UploadOptions
@@ -111,7 +111,7 @@ func (u *uploader) submitPending() error {
 		func() error { return u.reportBatch(submitted) })
 }
 
-// markSaved sets wasSaved for records with a quorum of proofs. Showing that a small record is absent costs more than
+// markSaved sets wasSaved for the records that are saved. Showing that a small record is absent costs more than
 // uploading it, so it checks the large records and a sample of the small ones, and the rest only if one of those is saved.
 func (u *uploader) markSaved(ctx context.Context, current batch) error {
 	var sampledKeys, remainingKeys []record.Key
@@ -127,7 +127,7 @@ func (u *uploader) markSaved(ctx context.Context, current batch) error {
 		checks, err := u.gateway.CheckCopies(ctx, keys)
 		hasSaved := false
 		for _, check := range checks {
-			if len(check.Provers) >= client.WriteQuorum {
+			if check.Saved {
 				current.uploads[check.Key].wasSaved, hasSaved = true, true
 			}
 		}

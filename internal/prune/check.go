@@ -77,12 +77,17 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 			if r.hasUnfinishedWork && len(r.proofs) < quorum.Write {
 				setError(batch, timeoutText)
 			}
-			for _, received := range r.proofs {
-				for index, key := range batch {
-					if result := &find(key).result; received.Held.Get(index) {
-						result.Provers = append(result.Provers, received.Prover)
+			for index, key := range batch {
+				result, receiptCount := &find(key).result, 0
+				for _, received := range r.proofs {
+					if !received.Held.Get(index) {
+						continue
+					}
+					if result.Provers = append(result.Provers, received.Prover); slices.Contains(r.receiptGivers, received.Prover) {
+						receiptCount++
 					}
 				}
+				result.Saved = receiptCount >= quorum.Write
 			}
 		})
 	}

@@ -45,7 +45,9 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	standing := s.Membership.GetStanding()
 	challenge := proof.Challenge{Network: s.Network.Authority, Pruner: sender.Position(), Group: group, Nonce: request.Nonce, Keys: request.Keys}
 	signed := proof.Sign(challenge, standing.Self.Position(), s.Key, held, digests)
-	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{Held: held, Signature: signed.Signature, Fetching: !standing.Reconciled.Covers(keys)})
+	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{
+		Held: held, Signature: signed.Signature, Fetching: !standing.Reconciled.Covers(keys), MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
+	})
 }
 
 // checkStanding returns the group of keys if it is the group id and this node may give proofs in it.

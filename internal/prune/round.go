@@ -41,6 +41,8 @@ type round struct {
 	reasons []string
 	// fetching has the provers that are still reconciling the range.
 	fetching []placement.Position
+	// receiptGivers has the provers whose copies count towards the write quorum.
+	receiptGivers []placement.Position
 	// hasUnfinishedWork reports that a prover was busy or did not finish in time.
 	hasUnfinishedWork bool
 	resendCount       int
@@ -145,6 +147,9 @@ func (r *round) accept(verifier *proof.Verifier, message rpc.Reply) bool {
 		return false
 	}
 	r.proofs = append(r.proofs, received)
+	if reply.MayGiveReceipt {
+		r.receiptGivers = append(r.receiptGivers, member.Position())
+	}
 	if reply.Fetching {
 		r.fetching = append(r.fetching, member.Position())
 	}

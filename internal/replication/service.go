@@ -92,11 +92,6 @@ func (s *Service) Start() {
 	s.Runtime.Go(s.runScrub)
 }
 
-// isUnconfirmed reports whether the old group of key may not know yet that this node has taken it over.
-func (s *Service) isUnconfirmed(key record.Key) bool {
-	return s.Membership.GetStanding().Unconfirmed.Contains(key)
-}
-
 type alarmKind int
 
 const (

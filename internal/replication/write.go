@@ -313,7 +313,7 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 	switch _, isSameGroup = standing.MatchGroup(record.Span(header.Key), header.Group); {
 	case !isSameGroup:
 		return wire.StatusViewMismatch.NewReply()
-	case !standing.MayVote(s.Runtime.Now(), record.Span(header.Key)) || s.isUnconfirmed(header.Key):
+	case !standing.MayGiveReceipt(s.Runtime.Now(), record.Span(header.Key)):
 		return wire.StatusNotVoting.NewReply()
 	case header.Mode == wire.WriteSigned:
 		return wire.Encode(wire.StatusOK, &wire.SignatureReply{Signature: s.Key.Sign(s.buildReceiptMessage(header))})

@@ -204,6 +204,8 @@ type ChallengeReply struct {
 	Signature identity.Signature
 	// Fetching reports that the prover has not finished reconciling the range, so that a push may duplicate a transfer.
 	Fetching bool
+	// MayGiveReceipt reports that the prover would also acknowledge a write of the keys.
+	MayGiveReceipt bool
 }
 
 // Busy is the header of StatusBusy.

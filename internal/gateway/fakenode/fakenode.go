@@ -31,6 +31,7 @@ type Node struct {
 type storedRecord struct {
 	data      []byte
 	copyCount int
+	isSaved   bool
 }
 
 // New returns an empty, active and voting node.
@@ -40,10 +41,19 @@ func New() *Node {
 
 // Store makes data readable, with copyCount copies that can be proved.
 func (n *Node) Store(data []byte, copyCount int) record.Key {
-	key := record.ComputeKey(data)
+	return n.storeRecord(storedRecord{data, copyCount, copyCount >= quorum.Write})
+}
+
+// StoreUnsaved is Store for copies of which too few count towards the write quorum.
+func (n *Node) StoreUnsaved(data []byte, copyCount int) record.Key {
+	return n.storeRecord(storedRecord{data, copyCount, false})
+}
+
+func (n *Node) storeRecord(stored storedRecord) record.Key {
+	key := record.ComputeKey(stored.data)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.records[key] = storedRecord{data, copyCount}
+	n.records[key] = stored
 	return key
 }
 
@@ -70,7 +80,7 @@ func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.records[item.Key] = storedRecord{item.Data, quorum.GroupSize}
+	n.records[item.Key] = storedRecord{item.Data, quorum.GroupSize, true}
 	n.writeCount++
 	return api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, quorum.Write)}, nil
 }
@@ -103,6 +113,7 @@ func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
 		} else {
 			n.mutex.Lock()
 			checks[index].Provers = make([]placement.Position, n.records[key].copyCount)
+			checks[index].Saved = n.records[key].isSaved
 			n.mutex.Unlock()
 		}
 	}
