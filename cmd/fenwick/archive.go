@@ -46,8 +46,10 @@ Exit status: 0 if every file is saved, 1 otherwise.`,
 		Example: "  fenwick put --gateway URL photos > photos.sha256",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	var options archive.UploadOptions
-	addUploadFlags(command, &options)
+	var options archive.PutOptions
+	addUploadFlags(command, &options.UploadOptions)
+	command.Flags().BoolVarP(&options.FollowLinks, "follow-links", "L", false, "store what the symbolic links inside a directory lead to")
+	command.Flags().BoolVar(&options.SkipSpecial, "skip-special", false, "leave out symbolic links, devices, sockets and pipes, instead of failing")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, paths []string) error {
 		return archive.Put(command.Context(), gateway, console, paths, options)
 	})
@@ -74,10 +76,11 @@ Exit status: 0 if every file is present with the right content, 1 otherwise.`,
 
 func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "check --gateway URL MANIFEST",
-		Short: "Count the freshly proved copies of each record in a manifest",
+		Use:   "check --gateway URL MANIFEST|CID[/PATH]",
+		Short: "Count the freshly proved copies of each file in a manifest or an imported tree",
 		Long: `Challenge the close group of each record in MANIFEST, and print a verdict (ok, low, missing or unknown)
 with the number of members that proved possession. MANIFEST is a sha256sum or BagIt manifest, a bag's directory, or "-".
+For a CID, print a line for each file and directory, with the copies of its worst block.
 
 Exit status: 0 if every record has --min-copies, 1 otherwise.`,
 		Args: cobra.ExactArgs(1),
@@ -94,15 +97,16 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import --gateway URL PATH",
 		Short: "Store a directory or a file of any size and print its CID",
-		Long: `Store PATH as UnixFS blocks, with the same CID as "ipfs add -r --cid-version=1".
+		Long: `Store PATH as UnixFS blocks, with the same CID as "ipfs add -r --hidden --cid-version=1".
 The CID is printed once every block is saved. A rerun skips the saved blocks.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var options archive.ImportOptions
 	addUploadFlags(command, &options.UploadOptions)
-	command.Flags().BoolVarP(&options.IncludeHidden, "hidden", "H", false, `include entries whose name starts with "."`)
+	includesHidden := command.Flags().BoolP("hidden", "H", true, `include entries whose name starts with "."; --hidden=false leaves them out`)
 	manifestPath := command.Flags().String("manifest", "", "write the blocks' keys to `FILE`, outside PATH, for \"fenwick check\"")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) (err error) {
+		options.SkipHidden = !*includesHidden
 		if *manifestPath != "" {
 			file, createErr := os.Create(*manifestPath)
 			if createErr != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/manifest"
+	"github.com/fenwick-commons/fenwick/internal/tree"
 )
 
 // verdict classifies the copies of a record.
@@ -35,22 +37,51 @@ type CheckOptions struct {
 	JSON bool
 }
 
+// verdictOrder has the verdicts from best to worst.
+var verdictOrder = []verdict{verdictOK, verdictLow, verdictUnknown, verdictMissing}
+
+// checkResult describes a record or, for an entry of several blocks, the block with the worst verdict.
 type checkResult struct {
 	client.CopyCheck
 	Name      string  `json:"name"`
 	Verdict   verdict `json:"verdict"`
 	CopyCount int     `json:"copies"`
+	// BlockCount and WorstBlock are set only for an entry of several blocks.
+	BlockCount int        `json:"blocks,omitzero"`
+	WorstBlock client.Key `json:"worst_block,omitzero"`
 }
 
-func newCheckResult(name string, check client.CopyCheck, minCopies int) checkResult {
-	result := checkResult{CopyCheck: check, Name: name, Verdict: verdictOK, CopyCount: len(check.Provers)}
+// checkItem is what one line of the output describes.
+type checkItem struct {
+	tree.Blocks
+	// key is the checksum of a manifest's entry, or the key of the root block of a tree's entry.
+	key             client.Key
+	isManifestEntry bool
+	checks          []client.CopyCheck // parallel to Keys
+}
+
+func classifyCheck(check client.CopyCheck, minCopies int) verdict {
 	switch {
 	case check.NotFound:
-		result.Verdict = verdictMissing
+		return verdictMissing
 	case check.Error != "":
-		result.Verdict = verdictUnknown
-	case result.CopyCount < minCopies:
-		result.Verdict = verdictLow
+		return verdictUnknown
+	case len(check.Provers) < minCopies:
+		return verdictLow
+	}
+	return verdictOK
+}
+
+func (item *checkItem) computeResult(minCopies int) checkResult {
+	rank := func(check client.CopyCheck) int { return slices.Index(verdictOrder, classifyCheck(check, minCopies)) }
+	worst := slices.MaxFunc(item.checks, func(a, b client.CopyCheck) int { return cmp.Or(rank(a)-rank(b), len(b.Provers)-len(a.Provers)) })
+	if item.Err != nil && !worst.NotFound {
+		worst.Error, worst.Provers = item.Err.Error(), []client.Position{}
+	}
+	worst.Saved = item.Err == nil && !slices.ContainsFunc(item.checks, func(check client.CopyCheck) bool { return !check.Saved })
+	result := checkResult{CopyCheck: worst, Name: item.Path, Verdict: classifyCheck(worst, minCopies), CopyCount: len(worst.Provers)}
+	if len(item.Keys) > 1 {
+		result.Key, result.BlockCount, result.WorstBlock = item.key, len(item.Keys), worst.Key
 	}
 	return result
 }
@@ -109,52 +140,105 @@ func readManifest(path string, visit func(manifest.Entry) error) error {
 	return manifest.ReadFile(path, visit)
 }
 
-// Check prints the number of freshly proved copies of each record in the manifest at path, in the manifest's order.
+// checkItems sets the checks of items.
+func checkItems(ctx context.Context, gateway *client.Client, items ...*checkItem) error {
+	var keys []client.Key
+	for _, item := range items {
+		keys = append(keys, item.Keys...)
+	}
+	checks := make([]client.CopyCheck, 0, len(keys))
+	for batch := range slices.Chunk(keys, maxBatchCount) {
+		batchChecks, err := checkCopies(ctx, gateway, batch)
+		if err != nil {
+			return err
+		}
+		checks = append(checks, batchChecks...)
+	}
+	for _, item := range items {
+		item.checks, checks = checks[:len(item.Keys)], checks[len(item.Keys):]
+	}
+	return nil
+}
+
+// checkBatch is checkItems, except that a checksum which is not a record stands for the blocks of the local file that has it.
+func checkBatch(ctx context.Context, gateway *client.Client, source string, items []*checkItem) error {
+	err := checkItems(ctx, gateway, items...)
+	for _, item := range items {
+		if err != nil || !item.isManifestEntry || !item.checks[0].NotFound {
+			continue
+		}
+		if keys := computeBlockKeys(ctx, listLocalPaths(source, item.Path), item.key); keys != nil {
+			item.Keys = keys
+			err = checkItems(ctx, gateway, item)
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// readItems visits the entries of source, which is a manifest's path, "CID" or "CID/PATH".
+func readItems(ctx context.Context, gateway *client.Client, source string, visit func(*checkItem) error) error {
+	// A CID takes precedence over a path, because Export names its output after the CID.
+	root, names, err := tree.ParsePath(strings.TrimSpace(source))
+	if err != nil {
+		return readManifest(source, func(entry manifest.Entry) error {
+			return visit(&checkItem{Blocks: tree.Blocks{Path: entry.Name, Keys: []client.Key{entry.Key}}, key: entry.Key, isManifestEntry: true})
+		})
+	}
+	label := strings.Join(append([]string{root.String()}, names...), "/")
+	if len(names) > 0 {
+		entry, err := tree.Resolve(ctx, gateway.Get, root, names...)
+		if err != nil {
+			return err
+		}
+		root = entry.CID
+	}
+	return tree.WalkBlocks(ctx, gateway.Get, root, label, func(blocks tree.Blocks) error { return visit(&checkItem{Blocks: blocks, key: blocks.Keys[0]}) })
+}
+
+// Check prints the number of freshly proved copies of each entry of source, in order. source is a manifest's path, "CID" or "CID/PATH".
 // It returns an error unless every record has options.MinCopies.
-func Check(ctx context.Context, gateway *client.Client, console Console, path string, options CheckOptions) error {
+func Check(ctx context.Context, gateway *client.Client, console Console, source string, options CheckOptions) error {
 	if options.MinCopies < 1 || options.MinCopies > client.GroupSize {
 		return fmt.Errorf("minimum number of copies is %d, expected 1 to %d", options.MinCopies, client.GroupSize)
 	}
 	progress := startProgress(console, "check", false, func() int64 { return -1 })
 	pipeline := newPipeline(ctx)
-	counts := map[verdict]int{}
-	var pendingKeys []client.Key
-	var pendingNames []string
+	counts, hasMissingChecksum := map[verdict]int{}, false
+	var pending []*checkItem
+	pendingKeyCount := 0
 	submitPending := func() error {
-		keys, names := pendingKeys, pendingNames
-		pendingKeys, pendingNames = nil, nil
-		var checks []client.CopyCheck
-		return pipeline.submit(func(ctx context.Context) (err error) {
-			checks, err = checkCopies(ctx, gateway, keys)
-			return err
-		}, func() error {
-			for index, check := range checks {
-				result := newCheckResult(names[index], check, options.MinCopies)
+		items := pending
+		pending, pendingKeyCount = nil, 0
+		return pipeline.submit(func(ctx context.Context) error { return checkBatch(ctx, gateway, source, items) }, func() error {
+			for _, item := range items {
+				result := item.computeResult(options.MinCopies)
 				counts[result.Verdict]++
+				hasMissingChecksum = hasMissingChecksum || result.NotFound && item.isManifestEntry && len(item.Keys) == 1
 				if err := result.print(progress, options.JSON); err != nil {
 					return err
 				}
 			}
-			progress.advance(len(checks))
+			progress.advance(len(items))
 			return nil
 		})
 	}
-	addEntry := func(entry manifest.Entry) error {
-		pendingKeys, pendingNames = append(pendingKeys, entry.Key), append(pendingNames, entry.Name)
-		if len(pendingKeys) < maxBatchCount {
-			return nil
+
+	err := readItems(pipeline.ctx, gateway, source, func(item *checkItem) error {
+		if pending, pendingKeyCount = append(pending, item), pendingKeyCount+len(item.Keys); pendingKeyCount < maxBatchCount {
+			return context.Cause(pipeline.ctx)
 		}
 		return submitPending()
-	}
-
-	err := readManifest(path, addEntry)
+	})
 	if err == nil {
 		err = submitPending()
 	}
 	err = cmp.Or(err, pipeline.wait())
+	if hasMissingChecksum {
+		progress.printMessage("note: \"fenwick import\" stores a file above %s as blocks, not under its checksum; check its CID, or run this where the file is", formatBytes(tree.ChunkBytes))
+	}
 	progress.finish(fmt.Sprintf("%d ok, %d low, %d missing, %d unknown,", counts[verdictOK], counts[verdictLow], counts[verdictMissing], counts[verdictUnknown]))
 	if failedCount := counts[verdictLow] + counts[verdictMissing] + counts[verdictUnknown]; err == nil && failedCount > 0 {
-		return fmt.Errorf("%d of %d records have fewer than %d proved copies", failedCount, failedCount+counts[verdictOK], options.MinCopies)
+		return fmt.Errorf("%d of %d entries have fewer than %d proved copies", failedCount, failedCount+counts[verdictOK], options.MinCopies)
 	}
 	return err
 }

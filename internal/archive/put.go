@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/manifest"
@@ -21,21 +20,38 @@ const stdinPath = "-"
 
 var errOwnOutput = errors.New("it is this command's output")
 
+// PutOptions configures Put.
+type PutOptions struct {
+	UploadOptions
+	// FollowLinks saves what a symbolic link inside a directory leads to. It is not the default, because that
+	// may be outside the directory, and a record is public and permanent.
+	FollowLinks bool
+	// SkipSpecial leaves out devices, sockets, pipes and unfollowed symbolic links, which otherwise fail.
+	SkipSpecial bool
+}
+
 // Put saves each regular file at or under paths as one record, and prints a sha256sum line for each saved file.
 // It continues after a file that fails, and then returns an error.
-func Put(ctx context.Context, gateway *client.Client, console Console, paths []string, options UploadOptions) error {
-	progress := startProgress(console, "put", true, func() int64 { return sumFileSizes(ctx, paths) })
-	uploader, err := newUploader(ctx, gateway, options, progress, func(entry manifest.Entry) error { return progress.printResult(entry.String()) })
+func Put(ctx context.Context, gateway *client.Client, console Console, paths []string, options PutOptions) error {
+	progress := startProgress(console, "put", true, func() int64 { return sumFileSizes(ctx, paths, options.FollowLinks) })
+	uploader, err := newUploader(ctx, gateway, options.UploadOptions, progress, func(entry manifest.Entry) error { return progress.printResult(entry.String()) })
 	if err != nil {
 		return err
 	}
 	outputs := statOutputs(console)
 	rejectedCount := 0
 	var firstRejection error
-	err = uploader.finish(walkFiles(paths, func(path string, fileType fs.FileMode, err error) error {
+	err = uploader.finish(walker{options.FollowLinks, func(path string, fileType fs.FileMode, err error) error {
 		var data []byte
-		if err == nil && fileType.IsRegular() {
+		switch {
+		case err != nil:
+		case fileType.IsRegular():
 			data, err = readRecordFile(path, outputs)
+		case options.SkipSpecial:
+		case fileType == fs.ModeSymlink:
+			err = fmt.Errorf("%q is a symbolic link: pass --follow-links or --skip-special, or use \"fenwick import\" to store the link", path)
+		default:
+			err = fmt.Errorf("%q is a device, socket or pipe: pass --skip-special to leave it out", path)
 		}
 		switch {
 		case errors.Is(err, errOwnOutput):
@@ -50,7 +66,7 @@ func Put(ctx context.Context, gateway *client.Client, console Console, paths []s
 			return uploader.add(path, record.New(data))
 		}
 		return ctx.Err()
-	}))
+	}}.walkPaths(paths))
 	if err == nil && rejectedCount > 0 {
 		return fmt.Errorf("%d of the files could not be saved, first: %w", rejectedCount, firstRejection)
 	}
@@ -81,7 +97,7 @@ func readRecordFile(path string, outputs []fs.FileInfo) (data []byte, err error)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(outputs, func(output fs.FileInfo) bool { return os.SameFile(output, info) }) {
+	if containsFile(outputs, info) {
 		return nil, errOwnOutput
 	}
 	if info.Size() <= record.MaxSize {

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -62,10 +61,18 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Parallelism)
 	var failedCount atomic.Int64
+	isNoted := map[string]bool{"": true}
 	err = readManifest(path, func(entry manifest.Entry) error {
+		outputPath, pathNote := getOutputPath(entry)
+		for _, note := range []string{string(entry.Ambiguity), pathNote} {
+			if !isNoted[note] {
+				isNoted[note] = true
+				progress.printMessage("note on %q, and on later names like it: %s", entry.Name, note)
+			}
+		}
 		group.Go(func() error {
 			defer progress.advance(1)
-			err := r.restoreEntry(ctx, entry)
+			err := r.restoreRecord(ctx, entry.Key, outputPath)
 			if err == nil || ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
@@ -86,32 +93,28 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	return err
 }
 
-// getOutputPath returns the path of entry relative to the output directory. An entry without a file name takes its key.
-func getOutputPath(entry manifest.Entry) (string, error) {
+// getOutputPath returns the path of entry inside the output directory. An entry without a file name takes its key.
+// As tar does, it drops a leading "/" or "../", and says so in note.
+func getOutputPath(entry manifest.Entry) (path, note string) {
 	if entry.Name == "" || entry.Name == stdinPath {
-		return entry.Key.String(), nil
+		return entry.Key.String(), ""
 	}
-	path := strings.TrimLeft(filepath.Clean(entry.Name), "/")
-	if !filepath.IsLocal(path) {
-		return "", errors.New("name is outside the output directory")
+	if !filepath.IsLocal(entry.Name) {
+		note = `a leading "/" or "../" is dropped, so that the file is inside the output directory`
 	}
-	return path, nil
+	return filepath.Join(".", filepath.Clean("/"+entry.Name)), note
 }
 
-func (r *restorer) restoreEntry(ctx context.Context, entry manifest.Entry) error {
-	path, err := getOutputPath(entry)
-	if err != nil {
-		return err
-	}
+func (r *restorer) restoreRecord(ctx context.Context, key client.Key, path string) error {
 	mutex := &r.pathMutexes[maphash.String(r.seed, path)%uint64(len(r.pathMutexes))]
 	mutex.Lock()
 	defer mutex.Unlock()
 	if info, err := r.root.Lstat(path); err == nil {
-		return r.checkExistingFile(path, info, entry.Key)
+		return r.checkExistingFile(path, info, key)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	data, err := r.gateway.Get(ctx, entry.Key)
+	data, err := r.gateway.Get(ctx, key)
 	if err != nil {
 		if !errors.Is(err, client.ErrNotFound) {
 			r.gatewayFailureCount.Add(1)

@@ -26,7 +26,7 @@ func expectFile(t *testing.T, path, expected string) {
 func TestRestoreReversesPutAndResumes(t *testing.T) {
 	f := newFixture(t)
 	writeNumberedFiles(100)
-	must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"input"}, uploadOptions))
+	must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"input"}, putOptions))
 	writeFile("manifest", f.stdout.String())
 	must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
 	expectContains(t, f.stderr.String(), "100 files written", "0 already present")
@@ -52,9 +52,9 @@ func TestRestoreStaysInsideOutputDirectoryAndReplacesNothing(t *testing.T) {
 	}
 	writeFile("manifest", strings.Join(lines, "\n"))
 	err := Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions)
-	expectContains(t, fmt.Sprint(err), "4 of 8 files were not restored")
-	expectContains(t, f.stderr.String(), "../escaped: name is outside", "link/escaped: ", "occupied: path exists", "missing: ", "3 files written", "1 already present")
-	for _, path := range []string{key, "absolute/name", "repeated"} {
+	expectContains(t, fmt.Sprint(err), "3 of 8 files were not restored")
+	expectContains(t, f.stderr.String(), `"../" is dropped`, "link/escaped: ", "occupied: path exists", "missing: ", "4 files written", "1 already present")
+	for _, path := range []string{key, "absolute/name", "repeated", "escaped"} {
 		expectFile(t, "output/"+path, content)
 	}
 	expectFile(t, "output/occupied", "other")
@@ -72,4 +72,16 @@ func TestRestoreStopsWhenReadsKeepFailing(t *testing.T) {
 	defer server.Close()
 	err := Restore(t.Context(), must(client.New(server.URL)), f.resetConsole(), "manifest", restoreOptions)
 	expectContains(t, fmt.Sprint(err), "stopped after 100 failed reads")
+}
+
+func TestRestoreAcceptsManifestOfParentDirectory(t *testing.T) {
+	f := newFixture(t)
+	writeFile("input/file", "content")
+	t.Chdir("input")
+	must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"../input"}, putOptions))
+	writeFile("manifest", f.stdout.String()+f.stdout.String()[:64]+` *windows\file`)
+	must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
+	expectFile(t, "output/input/file", "content")
+	expectFile(t, "output/windows/file", "content")
+	expectContains(t, f.stderr.String(), "backslash")
 }

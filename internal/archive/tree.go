@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"github.com/ipfs/go-cid"
 
@@ -18,15 +19,15 @@ import (
 // ImportOptions configures Import.
 type ImportOptions struct {
 	UploadOptions
-	// IncludeHidden includes the entries whose name starts with ".".
-	IncludeHidden bool
+	// SkipHidden leaves out the entries whose name starts with ".".
+	SkipHidden bool
 	// Manifest, if set, receives a line with the key and CID of each saved block, for Check.
 	Manifest io.Writer
 }
 
 // Import saves the file or directory at path as UnixFS. It prints the CID only once every block is saved.
 func Import(ctx context.Context, gateway *client.Client, console Console, path string, options ImportOptions) error {
-	progress := startProgress(console, "import", true, func() int64 { return sumFileSizes(ctx, []string{path}) })
+	progress := startProgress(console, "import", true, func() int64 { return sumFileSizes(ctx, []string{path}, false) })
 	uploader, err := newUploader(ctx, gateway, options.UploadOptions, progress, func(entry manifest.Entry) (err error) {
 		if options.Manifest != nil {
 			_, err = fmt.Fprintln(options.Manifest, entry)
@@ -38,15 +39,20 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	}
 	hiddenCount, firstHiddenPath := 0, ""
 	root, err := tree.Importer{
-		Store:         func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
-		IncludeHidden: options.IncludeHidden,
-		ReportHidden:  func(path string) { hiddenCount, firstHiddenPath = hiddenCount+1, cmp.Or(firstHiddenPath, path) },
+		Store: func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
+		SkipEntry: func(path string) bool {
+			isSkipped := options.SkipHidden && strings.HasPrefix(filepath.Base(path), ".")
+			if isSkipped {
+				hiddenCount, firstHiddenPath = hiddenCount+1, cmp.Or(firstHiddenPath, path)
+			}
+			return isSkipped
+		},
 	}.Import(ctx, path)
 	if err := uploader.finish(err); err != nil {
 		return err
 	}
 	if hiddenCount > 0 {
-		progress.printMessage("left out %d hidden entries, such as %q; --hidden includes them", hiddenCount, firstHiddenPath)
+		progress.printMessage("left out %d hidden entries, such as %q", hiddenCount, firstHiddenPath)
 	}
 	return progress.printResult(root.String())
 }

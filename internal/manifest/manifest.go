@@ -29,6 +29,8 @@ const (
 type Entry struct {
 	Key  record.Key
 	Name string
+	// Ambiguity is empty if the line can mean only Name.
+	Ambiguity Ambiguity
 }
 
 // String returns the line that sha256sum writes for e, without the line feed.
@@ -40,12 +42,12 @@ func (e Entry) String() string {
 }
 
 var (
-	escaper      = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-	unescaper    = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
-	bagUnescaper = strings.NewReplacer("%25", "%", "%0A", "\n", "%0a", "\n", "%0D", "\r", "%0d", "\r")
+	escaper   = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
+	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
 )
 
 // ReadFile calls visit with each entry of the manifest at path, which may be a bag's directory.
+// A bag's declaration selects the encoding and the escapes.
 func ReadFile(path string, visit func(Entry) error) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, bagManifestName)
@@ -55,30 +57,35 @@ func ReadFile(path string, visit func(Entry) error) error {
 		return err
 	}
 	defer file.Close()
-	return Read(file, path, visit)
+	dialect, err := findDialect(path)
+	if err != nil {
+		return err
+	}
+	return dialect.readEntries(file, path, visit)
 }
 
 // Read calls visit with each entry of a manifest, until visit returns an error. It accepts UTF-8, UTF-16 with a byte
-// order mark, and any line terminator. path labels errors, and selects BagIt's form of names.
+// order mark, and any line terminator. path labels errors.
 func Read(input io.Reader, path string, visit func(Entry) error) error {
-	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	return checksumDialect.readEntries(input, path, visit)
+}
+
+func (d dialect) readEntries(input io.Reader, path string, visit func(Entry) error) error {
+	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(d.encoding.NewDecoder())))
 	lines.Buffer(nil, maxLineBytes)
 	lines.Split(scanLine)
 	// The form of "sha256sum --tag", "shasum --tag" and "openssl dgst".
 	taggedForm := regexp.MustCompile(`^([A-Za-z][A-Za-z0-9-]{1,15}) ?\((.*)\) ?= *(\S+)\s*$`)
-	lineNumber, entryCount, isBag := 1, 0, strings.HasSuffix(path, bagManifestName)
+	lineNumber, entryCount := 1, 0
 	for ; lines.Scan(); lineNumber++ {
 		// Concatenated files have a byte order mark at the start of a later line.
 		line := strings.TrimLeft(lines.Text(), " \t\ufeff")
 		if line == "" || line[0] == '#' {
 			continue
 		}
-		entry, err := parseLine(line, taggedForm)
+		entry, err := d.parseLine(line, taggedForm)
 		if err != nil {
 			return fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
-		}
-		if isBag { // BagIt permits any amount of white space before the name.
-			entry.Name = bagUnescaper.Replace(strings.TrimLeft(entry.Name, " \t"))
 		}
 		if err := visit(entry); err != nil {
 			return err
@@ -104,7 +111,7 @@ func scanLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	return bufio.ScanLines(data, atEOF)
 }
 
-func parseLine(line string, taggedForm *regexp.Regexp) (entry Entry, err error) {
+func (d dialect) parseLine(line string, taggedForm *regexp.Regexp) (entry Entry, err error) {
 	if strings.ContainsRune(line, 0) {
 		return entry, errors.New("found a NUL byte: expected lines in UTF-8, or in UTF-16 with a byte order mark")
 	}
@@ -131,8 +138,6 @@ func parseLine(line string, taggedForm *regexp.Regexp) (entry Entry, err error) 
 		}
 		return entry, fmt.Errorf("expected a SHA-256 checksum of 64 hexadecimal digits, then white space and a name, found %.80q", line)
 	}
-	if isEscaped {
-		entry.Name = unescaper.Replace(entry.Name)
-	}
+	entry.Name, entry.Ambiguity = d.decodeName(entry.Name, isEscaped)
 	return entry, nil
 }

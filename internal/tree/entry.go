@@ -121,3 +121,7 @@ func (e Entry) ListLinks(ctx context.Context, maxBytes int64) ([]Link, error) {
 	}
 	return links, nil
 }
+
+func newDepthError(id cid.Cid) error {
+	return fmt.Errorf("%w: %s is nested deeper than the limit of %d levels", ErrInvalid, id, maxDepth)
+}

@@ -17,8 +17,8 @@ import (
 const (
 	// exportConcurrency is the number of entries in progress. A large file holds up to 15 chunks.
 	exportConcurrency = 32
-	// maxExportedDirectoryBytes holds a directory of about 3 million entries.
-	maxExportedDirectoryBytes = 1 << 30
+	// maxDirectoryBytes holds a directory of about 3 million entries.
+	maxDirectoryBytes = 1 << 30
 )
 
 // CopyTo writes the content of an entry of KindFile to destination.
@@ -28,7 +28,7 @@ func (e Entry) CopyTo(ctx context.Context, destination io.Writer) error {
 		return err
 	}
 	defer file.Close()
-	_, err = io.CopyBuffer(destination, file, make([]byte, min(e.Size+1, chunkBytes)))
+	_, err = io.CopyBuffer(destination, file, make([]byte, min(e.Size+1, ChunkBytes)))
 	return err
 }
 
@@ -65,7 +65,7 @@ type exporter struct {
 func (x exporter) writeEntry(ctx context.Context, entry Entry, name string, depth int) error {
 	switch {
 	case depth > maxDepth:
-		return fmt.Errorf("%w: %s is nested deeper than the limit of %d directories", ErrInvalid, entry.CID, maxDepth)
+		return newDepthError(entry.CID)
 	case entry.Kind == KindFile:
 		return x.writeFile(ctx, entry, name)
 	case entry.Kind == KindSymlink:
@@ -75,7 +75,7 @@ func (x exporter) writeEntry(ctx context.Context, entry Entry, name string, dept
 			return err
 		}
 	}
-	links, err := entry.ListLinks(ctx, maxExportedDirectoryBytes)
+	links, err := entry.ListLinks(ctx, maxDirectoryBytes)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ import (
 
 // The parameters of "ipfs add --cid-version=1". Changing one changes CIDs, so boxo's defaults are not relied on.
 const (
-	chunkBytes         = 256 << 10
+	ChunkBytes         = 256 << 10
 	fileLinkCount      = 174
 	shardThresholdSize = 256 << 10
 	shardLinkCount     = 256
@@ -34,10 +34,8 @@ const maxDepth = 256
 type Importer struct {
 	// Store receives every block, children before their parent, and may receive a block twice. It may keep the bytes.
 	Store func(cid.Cid, record.Record) error
-	// IncludeHidden includes the entries whose name starts with ".", as "ipfs add --hidden" does.
-	IncludeHidden bool
-	// ReportHidden receives the path of each hidden entry that is left out.
-	ReportHidden func(path string)
+	// SkipEntry, unless nil, reports whether to leave out the directory entry at path.
+	SkipEntry func(path string) bool
 }
 
 // Import stores the file or directory at path and returns its CID. It follows a symbolic link only at path itself.
@@ -81,7 +79,7 @@ func importFile(service *blockService, path string) (ipld.Node, error) {
 	}
 	defer file.Close()
 	parameters := helpers.DagBuilderParams{Dagserv: service, Maxlinks: fileLinkCount, RawLeaves: true, CidBuilder: merkledag.V1CidPrefix()}
-	builder, err := parameters.New(chunker.NewSizeSplitter(file, chunkBytes))
+	builder, err := parameters.New(chunker.NewSizeSplitter(file, ChunkBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -118,8 +116,7 @@ func (i Importer) importDirectory(ctx context.Context, service *blockService, pa
 	for _, entry := range entries {
 		// filepath.Join would resolve a ".." in path lexically, which is wrong after a symbolic link.
 		childPath := strings.TrimSuffix(path, "/") + "/" + entry.Name()
-		if !i.IncludeHidden && strings.HasPrefix(entry.Name(), ".") {
-			i.ReportHidden(childPath)
+		if i.SkipEntry != nil && i.SkipEntry(childPath) {
 			continue
 		}
 		child, err := i.importEntry(ctx, childPath, entry.Type(), depth+1)

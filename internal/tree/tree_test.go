@@ -48,7 +48,8 @@ func (s memoryStore) fetch(_ context.Context, key record.Key) ([]byte, error) {
 }
 
 func (s memoryStore) importPath(t *testing.T, path string, includeHidden bool) cid.Cid {
-	return must(Importer{Store: s.store, IncludeHidden: includeHidden, ReportHidden: func(string) {}}.Import(t.Context(), path))
+	isSkipped := func(path string) bool { return !includeHidden && strings.HasPrefix(filepath.Base(path), ".") }
+	return must(Importer{Store: s.store, SkipEntry: isSkipped}.Import(t.Context(), path))
 }
 
 func (s memoryStore) export(t *testing.T, root cid.Cid, outputPath string) error {
@@ -115,9 +116,9 @@ func TestImportMatchesKuboAndExportRestores(t *testing.T) {
 		expected      string
 	}{
 		{"empty file", createFile(0), false, "bafkreihdwdcefgh4dqkjv67uzcmw7ojee6xedzdetojuzjevtenxquvyku"},
-		{"one chunk", createFile(chunkBytes), false, "bafkreigklkr2675vxpozcpfsghqgreqh7umqymzegyrkt5yjo6m4qz27hy"},
-		{"two chunks", createFile(chunkBytes + 1), false, "bafybeibnujmsncrtrsokkzmxet5fn4y2xtqk6gznzidc2lpfx2dlotrkxe"},
-		{"two levels", createFile(fileLinkCount*chunkBytes + 1), false, "bafybeidrpmij73cdlblutqouyoujyo26wd5qv2zvgzzubidckueci7tuk4"},
+		{"one chunk", createFile(ChunkBytes), false, "bafkreigklkr2675vxpozcpfsghqgreqh7umqymzegyrkt5yjo6m4qz27hy"},
+		{"two chunks", createFile(ChunkBytes + 1), false, "bafybeibnujmsncrtrsokkzmxet5fn4y2xtqk6gznzidc2lpfx2dlotrkxe"},
+		{"two levels", createFile(fileLinkCount*ChunkBytes + 1), false, "bafybeidrpmij73cdlblutqouyoujyo26wd5qv2zvgzzubidckueci7tuk4"},
 		{"mixed tree", createMixedTree, false, "bafybeicjrwlpa2uvziipmixo42o2xoospvwkur34qk3wlg5sb6ac42xlyq"},
 		{"mixed tree with hidden entries", createMixedTree, true, "bafybeigem3nubds2brcuous2tzjlq25s4f7w22xms7hxc3o4xfthncskm4"},
 		{"largest unsharded directory", createDirectory(1024), false, "bafybeihgewlhnf3tmdc2jvlyuyblaktamtsca3wq3mcy5emrkqxnpamzb4"},
@@ -145,13 +146,13 @@ func TestImportMatchesKuboAndExportRestores(t *testing.T) {
 
 func TestFileSeeks(t *testing.T) {
 	store, path := memoryStore{}, filepath.Join(t.TempDir(), "file")
-	data := writeRandomFile(path, 20*chunkBytes+17)
+	data := writeRandomFile(path, 20*ChunkBytes+17)
 	file := must(must(Resolve(t.Context(), store.fetch, store.importPath(t, path, false))).Open(t.Context()))
 	defer file.Close()
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 200 {
 		offset := random.IntN(len(data))
-		expected := data[offset:min(len(data), offset+random.IntN(2*chunkBytes))]
+		expected := data[offset:min(len(data), offset+random.IntN(2*ChunkBytes))]
 		must(file.Seek(int64(offset), io.SeekStart))
 		if !bytes.Equal(must(io.ReadAll(io.LimitReader(file, int64(len(expected))))), expected) {
 			t.Fatalf("%d bytes at offset %d differ", len(expected), offset)
