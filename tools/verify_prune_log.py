@@ -212,7 +212,8 @@ def verify_chains(files):
         require(kept.entries[: len(file.entries)] == file.entries, f"{file.path} contradicts {kept.path}")
     previous, nonces = None, set()
     for _, file in sorted(longest.items()):
-        if previous and (previous.pruner, previous.chain) == (file.pruner, file.chain):
+        if previous and previous.pruner == file.pruner:
+            require(previous.chain == file.chain, f"node {file.pruner[1].hex()} has two chains, in {previous.path} and {file.path}")
             require(previous.is_sealed and not previous.has_torn_tail, f"{previous.path} does not end with a seal")
             expected = (previous.index + 1, previous.last_hash, previous.deletion_count + len(previous.deletions))
             require((file.index, file.previous_hash, file.deletion_count) == expected, f"{file.path} does not continue {previous.path}")

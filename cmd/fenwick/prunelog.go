@@ -109,7 +109,7 @@ func newPruneLogFetchCommand() *cobra.Command {
 		Use:   "fetch --gateway URL DIRECTORY",
 		Short: "Copy a node's log into a directory",
 		Long: "Copy a node's log into DIRECTORY, which may hold earlier copies and the logs of other nodes. A rerun downloads\n" +
-			"only the files whose size has changed, and fails if one of them no longer has an entry that was fetched before.",
+			"only the files whose size has changed, and fails if the node no longer has an entry that was fetched before.",
 		Args: cobra.ExactArgs(1),
 	}
 	gateway := addGatewayFlags(command)
@@ -119,10 +119,18 @@ func newPruneLogFetchCommand() *cobra.Command {
 			return err
 		}
 		defer gatewayClient.Close()
-		result, err := prunelog.Fetch(command.Context(), gatewayClient, arguments[0])
+		status, err := gatewayClient.GetStatus(command.Context())
 		if err != nil {
 			return err
 		}
+		mirror, err := prunelog.OpenMirror(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := mirror.Fetch(command.Context(), status.Position, gatewayClient); err != nil {
+			return err
+		}
+		result := mirror.GetResult()
 		_, err = fmt.Fprintf(command.OutOrStdout(), "files downloaded %d (%s), unchanged %d\n",
 			result.DownloadedCount, humanize.IBytes(uint64(result.DownloadedBytes)), result.UnchangedCount)
 		return err

@@ -52,6 +52,11 @@ func (v *verification) checkFileLink(file *parsedFile) {
 	switch {
 	case previous == nil || previous.header.id.chain != id.chain || previous.header.pruner != file.header.pruner:
 		v.report.ChainCount++
+		position := file.header.pruner.Position
+		if other, exists := v.chainStarts[position]; exists {
+			report("node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing", position, other)
+		}
+		v.chainStarts[position] = file.name
 		if id.index > 0 {
 			v.addNotice(NoticeEarlierFiles, file, 0, int(id.index))
 		} else if first.previousHash != (entryHash{}) || file.header.deletionCount != 0 {

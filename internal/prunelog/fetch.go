@@ -5,72 +5,157 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 )
 
-// ErrRewritten reports a node that serves a file which does not extend the copy that it served before.
-var ErrRewritten = errors.New("the node's file does not extend the local copy")
+// Ways in which a node's log can contradict an earlier copy.
+var (
+	ErrRewritten = errors.New("the log was shortened or rewritten")
+	ErrDiscarded = errors.New("the log was discarded in whole or in part")
+)
 
-// FetchResult counts the files of a call of Fetch.
+// Remote serves one node's log.
+type Remote interface {
+	ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error)
+	DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) error
+}
+
+// FetchResult counts the files that a Mirror has fetched.
 type FetchResult struct {
 	DownloadedCount, UnchangedCount int
 	DownloadedBytes                 int64
 }
 
-// Fetch copies the log of gateway's node into directory, which may hold earlier copies and other nodes' logs.
-// It skips files whose size has not changed. It never discards an entry that it has fetched before: it saves a
-// contradicting file beside the local copy, and after the other files returns an error wrapping ErrRewritten.
-func Fetch(ctx context.Context, gateway *client.Client, directory string) (FetchResult, error) {
-	var result FetchResult
-	files, err := gateway.ListPruneLogFiles(ctx)
-	if err != nil {
-		return result, err
-	}
+// Mirror is a directory with copies of the logs of any number of nodes. Different nodes may be fetched concurrently.
+type Mirror struct {
+	directory string
+	// earlierPaths has the files that existed when the mirror was opened.
+	earlierPaths map[placement.Position]map[fileID]string
+
+	mutex  sync.Mutex // protects result and the directory
+	result FetchResult
+}
+
+// OpenMirror creates directory if necessary, and reads the headers of its files.
+func OpenMirror(directory string) (*Mirror, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return result, err
+		return nil, err
 	}
+	m := &Mirror{directory: directory, earlierPaths: map[placement.Position]map[fileID]string{}}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if filepath.Ext(path) != ".log" || strings.Contains(entry.Name(), conflictInfix) {
+			continue
+		}
+		if _, decoded, err := newOSSource(path).readHeader(); err == nil { // Verify reports the other files.
+			if m.earlierPaths[decoded.pruner.Position] == nil {
+				m.earlierPaths[decoded.pruner.Position] = map[fileID]string{}
+			}
+			m.earlierPaths[decoded.pruner.Position][decoded.id] = path
+		}
+	}
+	return m, err
+}
+
+// GetResult returns the totals of the calls of Fetch.
+func (m *Mirror) GetResult() FetchResult {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.result
+}
+
+// Fetch copies the log of the node at position, except files whose size has not changed. It never discards an entry that it
+// has fetched before: it saves a contradicting file beside the copy, and after the other files returns ErrRewritten or ErrDiscarded.
+func (m *Mirror) Fetch(ctx context.Context, position placement.Position, remote Remote) error {
+	if err := m.fetchFiles(ctx, position, remote); err != nil {
+		return fmt.Errorf("node %s: %w", position, err)
+	}
+	return nil
+}
+
+func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, remote Remote) error {
+	files, err := remote.ListPruneLogFiles(ctx)
+	if err != nil {
+		return err
+	}
+	var servedIDs []fileID
 	var conflicts error
 	for _, file := range files {
 		// The node chooses the names, so only well-formed ones become paths.
-		if _, ok := parseFileName(file.Name); !ok {
+		id, ok := parseFileName(file.Name)
+		if !ok {
 			continue
 		}
-		path := filepath.Join(directory, file.Name)
-		if info, err := os.Stat(path); err == nil && info.Size() == file.Size {
-			result.UnchangedCount++
+		servedIDs = append(servedIDs, id)
+		if info, err := os.Stat(m.earlierPaths[position][id]); err == nil && info.Size() == file.Size {
+			m.mutex.Lock()
+			m.result.UnchangedCount++
+			m.mutex.Unlock()
 			continue
 		}
 		var download limitedBuffer
-		if err := gateway.DownloadPruneLogFile(ctx, file.Name, &download); err != nil {
-			return result, errors.Join(conflicts, fmt.Errorf("download %s: %w", file.Name, err))
+		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); err != nil {
+			return errors.Join(conflicts, fmt.Errorf("download %s: %w", file.Name, err))
 		}
-		if err := saveCopy(path, download.content); errors.Is(err, ErrRewritten) {
-			conflicts = errors.Join(conflicts, err)
-		} else if err != nil {
-			return result, errors.Join(conflicts, err)
+		err := m.saveCopy(position, id, download.content)
+		if conflicts = errors.Join(conflicts, err); err != nil && !errors.Is(err, ErrRewritten) {
+			return conflicts
 		}
-		result.DownloadedCount++
-		result.DownloadedBytes += int64(len(download.content))
 	}
-	return result, conflicts
+	return errors.Join(conflicts, checkContinuation(slices.Collect(maps.Keys(m.earlierPaths[position])), servedIDs))
 }
 
-// saveCopy writes content to path, unless that would discard a committed entry of the file there.
-func saveCopy(path string, content []byte) error {
+// checkContinuation returns ErrDiscarded unless served has the newest file of each chain in earlier.
+func checkContinuation(earlier, served []fileID) (err error) {
+	newestIndexes := map[chainID]uint32{}
+	for _, id := range earlier {
+		newestIndexes[id.chain] = max(newestIndexes[id.chain], id.index)
+	}
+	for _, chain := range slices.Sorted(maps.Keys(newestIndexes)) {
+		if newest := (fileID{chain, newestIndexes[chain]}); !slices.Contains(served, newest) {
+			err = errors.Join(err, fmt.Errorf("%w: the node no longer has %s, its newest file at an earlier fetch", ErrDiscarded, newest.formatName()))
+		}
+	}
+	return err
+}
+
+const conflictInfix = ".conflict-"
+
+// saveCopy writes content as the file id of the node at position, unless that would discard a committed entry.
+func (m *Mirror) saveCopy(position placement.Position, id fileID, content []byte) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.result.DownloadedCount++
+	m.result.DownloadedBytes += int64(len(content))
+	path, isEarlier := m.earlierPaths[position][id]
+	if !isEarlier {
+		path = filepath.Join(m.directory, id.formatName())
+		// A node that copies another's chain ID must not displace that node's files.
+		if _, other, err := newOSSource(path).readHeader(); err == nil && other.pruner.Position != position {
+			path = filepath.Join(m.directory, fmt.Sprintf("%s-%s", position, id.formatName()))
+		}
+	}
 	local, err := newOSSource(path).readPrefix(maxFileSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	// Entries after the last commit marker may be lost in a power failure, so they need not match.
 	if file, err := parseFile(path, local); err == nil && !bytes.HasPrefix(content, local[:max(0, file.committedSize-len(commitMarker))]) {
-		conflictPath := fmt.Sprintf("%s.conflict-%d.log", path, len(content))
-		return errors.Join(fmt.Errorf("%s: %w; it was saved as %s", path, ErrRewritten, conflictPath), renameio.WriteFile(conflictPath, content, 0o644))
+		conflictPath := fmt.Sprintf("%s%s%d.log", path, conflictInfix, len(content))
+		return errors.Join(fmt.Errorf("%w: its file does not extend %s, and was saved as %s", ErrRewritten, path, conflictPath), renameio.WriteFile(conflictPath, content, 0o644))
 	}
 	return renameio.WriteFile(path, content, 0o644)
 }

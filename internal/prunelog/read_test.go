@@ -165,15 +165,59 @@ func TestFetchUpdatesCopiesAndKeepsContradictingOnes(t *testing.T) {
 		expectedDownloadedCount, expectedUnchangedCount int
 	}{{earlier, 3, 0}, {earlier, 0, 3}, {newDraft().sign(), 1, 2}} {
 		step.log.writeTo(t, served)
-		if result := must(Fetch(t.Context(), gateway, copies)); result.DownloadedCount != step.expectedDownloadedCount || result.UnchangedCount != step.expectedUnchangedCount {
+		if result := must(fetchLog(t, testPruner, gateway, copies)); result.DownloadedCount != step.expectedDownloadedCount || result.UnchangedCount != step.expectedUnchangedCount {
 			t.Errorf("fetch %d = %+v, expected %d downloaded and %d unchanged", index, result, step.expectedDownloadedCount, step.expectedUnchangedCount)
 		}
 	}
 	earlier.writeTo(t, served)
-	if _, err := Fetch(t.Context(), gateway, copies); !errors.Is(err, ErrRewritten) || len(listFiles(copies)) != 4 {
+	if _, err := fetchLog(t, testPruner, gateway, copies); !errors.Is(err, ErrRewritten) || len(listFiles(copies)) != 4 {
 		t.Errorf("Fetch() of a truncated log = %v with files %v, expected ErrRewritten and 4 files", err, listFiles(copies))
 	}
 	if report := must(verifyPaths(copies)); report.DeletionCount != 9*draftKeyCount {
 		t.Errorf("the copies have %d deletions, expected %d", report.DeletionCount, 9*draftKeyCount)
+	}
+}
+
+func fetchLog(t *testing.T, node testNode, remote Remote, directory string) (FetchResult, error) {
+	mirror := must(OpenMirror(directory))
+	err := mirror.Fetch(t.Context(), node.certificate.Position, remote)
+	return mirror.GetResult(), err
+}
+
+func TestFetchAndVerifyNameNodeThatDiscardsItsLog(t *testing.T) {
+	newLog, newChain := openOSLog(t)
+	requireNoError(t, logBatch(newLog, newIntent(100, 1)))
+	expired := newDraft().sign()
+	expired[0], expired[1] = nil, nil
+	for _, testCase := range []struct {
+		name, served       string
+		expectedFetchError error
+		isValid            bool
+	}{
+		{"new chain", newChain, ErrDiscarded, false},
+		{"no log", t.TempDir(), ErrDiscarded, true},
+		{"newest file removed", newDraft().sign()[:2].writeTo(t, t.TempDir()), ErrDiscarded, true},
+		{"oldest files expired", expired.writeTo(t, t.TempDir()), nil, true},
+	} {
+		copies, position := newDraft().sign().writeTo(t, t.TempDir()), testPruner.certificate.Position.String()
+		_, err := fetchLog(t, testPruner, serveDirectory(t, testCase.served), copies)
+		if !errors.Is(err, testCase.expectedFetchError) || err != nil && !strings.Contains(err.Error(), position) {
+			t.Errorf("%s: Fetch() = %v, expected %v with the node's position", testCase.name, err, testCase.expectedFetchError)
+		}
+		if _, err := verifyPaths(copies); (err == nil) != testCase.isValid || err != nil && !strings.Contains(err.Error(), position) {
+			t.Errorf("%s: Verify() = %v, expected validity %v and the node's position in an error", testCase.name, err, testCase.isValid)
+		}
+	}
+}
+
+func TestFetchSeparatesNodesWithOneChainID(t *testing.T) {
+	imitation, copies := newDraft(), t.TempDir()
+	imitation.signer, imitation.headers[0].pruner, imitation.files[0] = testOutsider.key, testOutsider.certificate, nil
+	for range 2 {
+		must(fetchLog(t, testOutsider, serveDirectory(t, imitation.sign()[:1].writeTo(t, t.TempDir())), copies))
+		must(fetchLog(t, testPruner, serveDirectory(t, newDraft().sign().writeTo(t, t.TempDir())), copies))
+	}
+	if report := must(verifyPaths(copies)); report.FileCount != 4 {
+		t.Errorf("the copies have %d files, expected 4", report.FileCount)
 	}
 }

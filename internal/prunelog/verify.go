@@ -55,6 +55,8 @@ type verification struct {
 	certificates     map[identity.Certificate]error
 	nonceLocations   map[proof.Nonce]entryLocation
 	revokedPositions map[placement.Position]bool
+	// chainStarts has the name of the first file of each pruner's chain.
+	chainStarts map[placement.Position]string
 
 	signatureWorkers, fetchWorkers errgroup.Group
 	problems                       problemList
@@ -90,6 +92,7 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 		ctx: ctx, options: options, report: Report{Notices: []Notice{}},
 		certificates:     map[identity.Certificate]error{},
 		nonceLocations:   map[proof.Nonce]entryLocation{},
+		chainStarts:      map[placement.Position]string{},
 		revokedPositions: map[placement.Position]bool{},
 	}
 	for _, revocation := range options.Network.Revocations {
