@@ -50,6 +50,8 @@ type interval struct{ start, end time.Duration }
 type nodeRun struct {
 	process   *simsched.Process
 	transport transport.Transport
+	// handler is the node's own handler of peer requests, or nil until it serves.
+	handler transport.Handler
 	// node is nil until node.Start has returned.
 	node *node.Node
 	// catchUpStart is when the process started, or resumed after a pause longer than a lease.
@@ -198,6 +200,7 @@ type replaceableTransport struct {
 }
 
 func (t replaceableTransport) Serve(honest transport.Handler) {
+	t.member.run.handler = honest
 	t.Transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 		if t.member.double != nil {
 			return t.member.double(honest, sender, class, request)

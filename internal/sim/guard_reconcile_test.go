@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+func TestCatchUpNeedsThreeCompleteSources(t *testing.T) {
+	for sourceCount, isExpected := range map[int]bool{2: false, 3: true} {
+		runGuardTest(t, fmt.Sprint(sourceCount, " sources"), guardMemberCount, func(f *guardFixture) {
+			voter := f.nearest[0]
+			f.limitResponders(wire.MethodSummarize, voter, f.nearest[1:][:sourceCount]...)
+			f.restartAndSettle(voter)
+			f.requireVote(voter, isExpected, allVotes...)
+		})
+	}
+}
+
+// Any of the restarted members could have a restored disk, so none votes absent while a member of the group is silent.
+func TestCatchUpAmongRestartedMembersNeedsFive(t *testing.T) {
+	for memberCount, isExpected := range map[int]bool{4: false, 5: true} {
+		runGuardTest(t, fmt.Sprint(memberCount, " members"), guardMemberCount, func(f *guardFixture) {
+			restarted := f.nearest[:memberCount]
+			for _, m := range restarted {
+				f.limitResponders(wire.MethodSummarize, m, restarted...)
+			}
+			f.restartAndSettle(restarted...)
+			f.requireVote(restarted[0], isExpected, receiptVote, proofVote)
+			f.requireVote(restarted[0], false, absentVote)
+		})
+	}
+}
+
+// Three silent members of the group, a silent newcomer and a member that was revoked since could be a write quorum.
+func TestSilentNewcomerPreventsAbsentVote(t *testing.T) {
+	for silentCount, isExpected := range map[int]bool{3: true, 4: false} {
+		runGuardTest(t, fmt.Sprint(silentCount, " silent"), guardMemberCount, func(f *guardFixture) {
+			voter := f.nearest[0]
+			f.announceState(f.admitAtKey(), identity.StateJoining, f.nearest...)
+			f.limitResponders(wire.MethodSummarize, voter, f.nearest[silentCount:]...)
+			f.restartAndSettle(voter)
+			f.requireVote(voter, isExpected, absentVote)
+		})
+	}
+}
+
+// A source in the old view could still give a receipt in the old group after its summary.
+func TestSourcesCountOnlyInTheSameView(t *testing.T) {
+	runGuardTest(t, "departure", guardMemberCount, func(f *guardFixture) {
+		departed, successor := f.nearest[0], f.nearest[groupSize]
+		f.dropGossip()
+		f.announceState(departed, identity.StateDeparted, successor)
+		f.sleep(settleDuration)
+		f.requireVote(successor, false, absentVote)
+		f.announceState(departed, identity.StateDeparted, f.nearest...)
+		f.sleep(settleDuration)
+		f.requireVote(successor, true, absentVote)
+	})
+}
+
+func TestMissedRecordIsNotVotedAbsent(t *testing.T) {
+	// Each function keeps voter from obtaining a record that the summaries of its sources include.
+	for name, obstruct := range map[string]func(f *guardFixture, voter *member){
+		"list is shorter than the summary": func(f *guardFixture, voter *member) {
+			f.replaceReplies(wire.MethodList, voter, wire.Encode(wire.StatusOK, &wire.EntryList{}))
+		},
+		"list fails":  func(f *guardFixture, voter *member) { f.limitResponders(wire.MethodList, voter) },
+		"fetch fails": func(f *guardFixture, voter *member) { f.limitResponders(wire.MethodFetch, voter) },
+		"fetch returns nothing": func(f *guardFixture, voter *member) {
+			f.replaceReplies(wire.MethodFetch, voter, wire.StatusOK.NewReply())
+		},
+		"disk is full": func(_ *guardFixture, voter *member) { voter.disk.fs.SetLimit(voter.disk.fs.GetAllocatedBytes()) },
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			voter, missed := f.nearest[0], f.createRecordInGroup()
+			f.stopNode(voter, false)
+			f.callThrough(f.getFarthest(), f.writeRecord, missed)
+			f.sleep(time.Second)
+			obstruct(f, voter)
+			f.restartAndSettle(voter)
+			f.require(!voter.disk.keys[missed.Key], "%v has fetched the record", voter)
+			f.requireVoteInReply(f.callHandler(f.getFarthest(), voter, f.buildRead(missed.Key)), false, absentVote)
+			f.require(!f.requestSummary(voter, missed.Key).Complete, "%v lacks the record, but reports its range as complete", voter)
+			f.removeFilters()
+			voter.disk.fs.SetLimit(math.MaxInt64)
+			f.checkConvergence()
+		})
+	}
+}
+
+// displaceBriefly takes the cell of the saved record from m, the farthest member of its group, and returns it at once.
+func (f *guardFixture) displaceBriefly(m *member) {
+	newcomer := f.admitAtKey()
+	f.announceState(newcomer, identity.StateActive, m)
+	f.announceState(newcomer, identity.StateDeparted, m)
+}
+
+func TestRegainedRangeIsReconciledAgain(t *testing.T) {
+	runGuardTest(t, "brief displacement", guardMemberCount, func(f *guardFixture) {
+		voter := f.nearest[groupSize-1]
+		f.limitResponders(wire.MethodSummarize, voter)
+		f.displaceBriefly(voter)
+		f.requireVote(voter, false, absentVote)
+		f.removeFilters()
+		f.sleep(settleDuration)
+		f.requireVote(voter, true, absentVote)
+	})
+}
+
+func TestInterruptedReconciliationIsDiscarded(t *testing.T) {
+	for _, testCase := range []struct {
+		name       string
+		interrupt  func(f *guardFixture, voter *member)
+		isExpected bool
+	}{
+		{"no change", func(*guardFixture, *member) {}, true},
+		{"range is lost", (*guardFixture).displaceBriefly, false},
+		{"lease lapses", func(f *guardFixture, voter *member) { f.expireLease(voter)() }, false},
+	} {
+		runGuardTest(t, testCase.name, guardMemberCount, func(f *guardFixture) {
+			departed, voter := f.nearest[0], f.nearest[groupSize]
+			// The summaries are computed before the interruption, and arrive after it. Later requests fail.
+			arrivalTime := f.scheduler.Now() + f.networkFile.LeaseDuration() + settleDuration + time.Second
+			f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, _, receiver *member) {
+				if packet.Request != nil && receiver == voter {
+					packet.Delay += max(0, arrivalTime-packet.SentAt)
+				}
+			})
+			f.dropGossip()
+			f.announceState(departed, identity.StateDeparted, f.nearest...)
+			f.sleep(100 * time.Millisecond)
+			f.limitResponders(wire.MethodSummarize, voter)
+			testCase.interrupt(f, voter)
+			f.sleep(arrivalTime + settleDuration - f.scheduler.Now())
+			f.requireVote(voter, testCase.isExpected, absentVote)
+		})
+	}
+}
+
+func (f *guardFixture) buildSummarize(key record.Key) transport.Message {
+	return wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: record.Span(key), Group: f.computeGroupID(), PartCount: 1})
+}
+
+func (f *guardFixture) requestSummary(source *member, key record.Key) *wire.SummarizeReply {
+	return decodeReply[wire.SummarizeReply](f, f.callHandler(f.getFarthest(), source, f.buildSummarize(key)))
+}
+
+// The first request races with a write in the old group and with the change of view.
+func TestSummaryInNewViewIncludesOldReceipts(t *testing.T) {
+	runGuardTest(t, "departure", guardMemberCount, func(f *guardFixture) {
+		source, departed, written := f.nearest[0], f.nearest[1], f.createRecordInGroup()
+		oldWrite := f.buildWrite(written.Record)
+		f.saved = written // The group after the departure depends on the key.
+		f.setActive(departed, false)
+		waitForReply := f.startRequest(f.getFarthest(), source, f.buildSummarize(written.Key))
+		f.requireVoteInReply(f.callHandler(f.getFarthest(), source, oldWrite), true, receiptVote)
+		f.announceState(departed, identity.StateDeparted, source)
+		racing, later := decodeReply[wire.SummarizeReply](f, waitForReply()), f.requestSummary(source, written.Key)
+		f.require(!racing.Agrees || racing.Parts[0].Count == 1, "racing summary %+v is in the new view, but lacks the record", racing)
+		f.require(later.Agrees && later.Parts[0].Count == 1, "later summary is %+v, expected the new view and the record", later)
+	})
+}
+
+func TestSummaryReportsSourceState(t *testing.T) {
+	type claims struct{ agrees, isComplete, isEstablished bool }
+	for _, testCase := range []struct {
+		name string
+		// prepare runs while source cannot reconcile.
+		prepare  func(f *guardFixture, source *member)
+		expected claims
+	}{
+		{"no change", func(*guardFixture, *member) {}, claims{true, true, true}},
+		{"restart", func(f *guardFixture, source *member) { f.restartAndSettle(source) }, claims{true, false, true}},
+		{"expired lease", func(f *guardFixture, source *member) { f.expireLease(source) }, claims{true, false, false}},
+		{"no first lease", func(f *guardFixture, source *member) {
+			f.limitResponders(wire.MethodHeartbeat, source)
+			f.restartAndSettle(source)
+		}, claims{}},
+		{"restored snapshot", func(f *guardFixture, source *member) {
+			snapshot := source.disk.fs.CloneDurable()
+			f.callThrough(source, f.writeRecord, f.createRecordInGroup())
+			f.sleep(2 * f.networkFile.LeaseDuration())
+			f.restoreSnapshot(source, snapshot)
+			f.restartAndSettle(source)
+		}, claims{true, false, false}},
+		// The eviction may have succeeded and been forgotten, in which case source has missed writes.
+		{"signed eviction", func(f *guardFixture, source *member) {
+			f.stopUntilEvictable(source)
+			for _, signer := range f.nearest[1:] {
+				f.requireEvictionVote(signer, source, true)
+			}
+			f.restartAndSettle(source)
+		}, claims{true, false, false}},
+	} {
+		runGuardTest(t, testCase.name, guardMemberCount, func(f *guardFixture) {
+			source := f.nearest[0]
+			f.limitResponders(wire.MethodSummarize, source)
+			testCase.prepare(f, source)
+			reply := f.requestSummary(source, f.saved.Key)
+			actual := claims{reply.Agrees, reply.Complete, reply.Established}
+			f.require(actual == testCase.expected, "summary claims %+v, expected %+v", actual, testCase.expected)
+		})
+	}
+}
