@@ -67,7 +67,7 @@ func WithHTTPClient(httpClient *http.Client) Option {
 	return func(c *Client) { c.httpClient = httpClient }
 }
 
-// New returns a client of the gateway at gatewayURL, such as "http://127.0.0.1:8080". The scheme defaults to http.
+// New returns a client of the gateway at gatewayURL, such as "http://127.0.0.1:7480". The scheme defaults to http.
 func New(gatewayURL string, options ...Option) (*Client, error) {
 	gatewayURL = strings.TrimSpace(gatewayURL)
 	if !strings.Contains(gatewayURL, "://") {
@@ -99,6 +99,9 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 	}
 	return c, nil
 }
+
+// URL returns the gateway's URL.
+func (c *Client) URL() string { return c.baseURL }
 
 // Close closes the idle connections. The client stays usable.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }

@@ -74,7 +74,7 @@ func TestAdministration(t *testing.T) {
 	node, logDirectory := fakenode.New(), t.TempDir()
 	node.Members = []api.Member{{Position: client.Position{9}, State: client.StateJoining}}
 	must(0, os.WriteFile(filepath.Join(logDirectory, "a b.log"), []byte("entries"), 0o600))
-	handler := gateway.New(gateway.Config{Node: node, Token: "secret", PruneLogDirectory: logDirectory})
+	handler := gateway.New(gateway.Config{Node: node, Token: "upload", AdminToken: "secret", PruneLogDirectory: logDirectory})
 	c, ctx := startClient(t, handler, client.WithToken("secret")), t.Context()
 
 	expectError(t, "Leave without the token", startClient(t, handler).Leave(ctx), client.ErrUnauthorized)

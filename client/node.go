@@ -54,7 +54,14 @@ func (c *Client) VisitLocalKeys(ctx context.Context, visit func(Key) error) erro
 	}})
 }
 
+// GetDataDirectory returns the path of the node's data directory. A gateway shows it only to clients on loopback.
+func (c *Client) GetDataDirectory(ctx context.Context) (string, error) {
+	directory, err := sendForJSON[schema.DataDirectory](ctx, c, http.MethodGet, "/v1/local/directory", nil)
+	return directory.Path, err
+}
+
 // Leave starts the node's graceful leave. The node exits once it has handed off and pruned every record.
+// The client's token must be the administration token, from the file admin.token of the node's data directory.
 func (c *Client) Leave(ctx context.Context) error {
 	return c.send(ctx, request{method: http.MethodPost, path: "/v1/leave"})
 }

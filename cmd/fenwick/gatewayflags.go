@@ -2,19 +2,25 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/operator"
 )
 
 // gatewayFlags are the flags of every command that calls a gateway.
 type gatewayFlags struct {
 	url, token string
 	retryCount int
+	// dataDirectory, unless empty, selects the gateway of the node in it. defaultURL applies if nothing selects one.
+	dataDirectory, defaultURL string
 }
 
 // addGatewayFlags adds --gateway, --token and --retries to command.
@@ -26,11 +32,52 @@ func addGatewayFlags(command *cobra.Command) *gatewayFlags {
 	return flags
 }
 
+// addNodeFlags is addGatewayFlags for a command about the user's own node. It also adds --data-dir.
+func addNodeFlags(command *cobra.Command) *gatewayFlags {
+	flags := addGatewayFlags(command)
+	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "use the gateway of the node in this `directory`")
+	command.MarkFlagsMutuallyExclusive("gateway", "data-dir")
+	return flags
+}
+
+// useLocalDefault makes the default address of a node's gateway the default of command.
+func (f *gatewayFlags) useLocalDefault(command *cobra.Command) *gatewayFlags {
+	f.defaultURL = "http://" + datadir.NewConfig().Gateway.Listen
+	command.Flags().Lookup("gateway").Usage = "`URL` of a node's gateway (default $FENWICK_GATEWAY, or else " + f.defaultURL + ")"
+	return f
+}
+
 func (f *gatewayFlags) newClient() (*client.Client, error) {
-	url := cmp.Or(f.url, os.Getenv("FENWICK_GATEWAY"))
+	url := cmp.Or(f.url, os.Getenv("FENWICK_GATEWAY"), f.defaultURL)
+	if f.dataDirectory != "" {
+		configured, err := operator.ReadGatewayURL(f.dataDirectory)
+		if err != nil {
+			return nil, err
+		}
+		url = configured.String()
+	}
 	if url == "" {
 		return nil, errors.New("no gateway given: pass --gateway URL or set FENWICK_GATEWAY")
 	}
 	token := strings.TrimSpace(cmp.Or(f.token, os.Getenv("FENWICK_TOKEN")))
 	return client.New(url, client.WithToken(token), client.WithRetries(f.retryCount))
+}
+
+// newAdminClient returns a client with adminToken or, if that is empty, with the token in the node's data directory.
+func (f *gatewayFlags) newAdminClient(ctx context.Context, adminToken string) (*client.Client, error) {
+	f.token = adminToken
+	connection, err := f.newClient()
+	if err != nil || adminToken != "" {
+		return connection, err
+	}
+	if f.dataDirectory == "" {
+		f.dataDirectory, err = operator.FindDataDirectory(ctx, connection)
+	}
+	if err == nil {
+		connection, err = operator.NewAdminClient(f.dataDirectory, client.WithRetries(f.retryCount))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("find the node's administration token: %w; run this on the node's machine as its user, or set FENWICK_ADMIN_TOKEN to the content of its %s", err, datadir.AdminTokenFile)
+	}
+	return connection, nil
 }

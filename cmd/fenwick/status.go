@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +14,7 @@ func init() { commandConstructors = append(commandConstructors, newStatusCommand
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show a node's state, disk use and surplus, and why anything is not pruned", Args: cobra.NoArgs}
-	gateway := addGatewayFlags(command)
+	gateway := addNodeFlags(command).useLocalDefault(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		connection, err := gateway.newClient()
@@ -37,10 +39,11 @@ func newLeaveCommand() *cobra.Command {
 		Long: "Make a node hand off its records and exit, and show its progress.\n" +
 			"The node deletes each record only with proofs. Interrupting this command does not stop the leave; run it again to follow it.",
 	}
-	gateway := addGatewayFlags(command)
+	gateway := addNodeFlags(command)
+	adminToken := command.Flags().String("admin-token", "", "the node's administration token (default $FENWICK_ADMIN_TOKEN, or else the one in its data directory)")
 	skipsWait := command.Flags().Bool("no-wait", false, "return once the leave has started")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		connection, err := gateway.newClient()
+		connection, err := gateway.newAdminClient(command.Context(), cmp.Or(*adminToken, os.Getenv("FENWICK_ADMIN_TOKEN")))
 		if err != nil {
 			return err
 		}

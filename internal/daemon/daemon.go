@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -72,6 +73,11 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	absolutePath, pathErr := filepath.Abs(options.DataDirectory)
+	adminToken, tokenErr := directory.LoadAdminToken()
+	if err := errors.Join(pathErr, tokenErr); err != nil { // A node with a full or failed disk must still start.
+		logger.Warn("cannot load the administration token, so the node refuses to leave until it is restarted", "error", err)
+	}
 	link, err := startLink(directory, config, credentials, logger)
 	if err != nil {
 		return err
@@ -87,6 +93,7 @@ func Run(ctx context.Context, options Options) error {
 
 	server := gateway.New(gateway.Config{
 		Node: running, PruneLogDirectory: directory.GetPath(datadir.PruneLogDirectory),
+		AdminToken: adminToken, DataDirectory: absolutePath,
 		Token: config.Gateway.Token, ListenAddress: listener.Addr().String(), Logger: logger,
 	})
 	logger.Info("node started", "position", credentials.Certificate.Position, "gateway", "http://"+listener.Addr().String(),

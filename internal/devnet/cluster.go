@@ -62,7 +62,7 @@ type Node struct {
 	// Gateway and Profiler are base URLs. Profiler serves /debug/pprof/ on loopback.
 	Gateway  string `json:"gateway"`
 	Profiler string `json:"profiler"`
-	// Token authorizes writes and administration. It is empty if the gateway listens on loopback.
+	// Token authorizes writes and checks. It is empty if the gateway listens on loopback.
 	Token         string       `json:"token,omitempty"`
 	PeerAddress   string       `json:"peer_address"`
 	DataDirectory string       `json:"data_dir"`

@@ -147,7 +147,7 @@ func (c *Cluster) requestLeave(ctx context.Context, names []string, shouldFollow
 	var group errgroup.Group
 	for _, node := range nodes {
 		group.Go(func() error {
-			connection, err := node.NewClient()
+			connection, err := operator.NewAdminClient(node.DataDirectory)
 			if err != nil {
 				return err
 			}

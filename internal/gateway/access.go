@@ -12,15 +12,16 @@ import (
 
 // accessPolicy decides which requests a gateway serves.
 type accessPolicy struct {
-	token []byte
+	token, adminToken string
 	// isPublic is true if the operator has exposed the gateway: by its listen address, or by a token for use behind a proxy.
 	isPublic    bool
 	crossOrigin *http.CrossOriginProtection
 }
 
-func newAccessPolicy(listenAddress, token string) accessPolicy {
+func newAccessPolicy(listenAddress, token, adminToken string) accessPolicy {
 	return accessPolicy{
-		token:       []byte(token),
+		token:       token,
+		adminToken:  adminToken,
 		isPublic:    token != "" || listenAddress != "" && !isLoopback(listenAddress),
 		crossOrigin: http.NewCrossOriginProtection(),
 	}
@@ -40,9 +41,11 @@ func (p *accessPolicy) authorizeWrite(r *http.Request) error {
 	if err := p.crossOrigin.Check(r); err != nil {
 		return newError(schema.CodeForbidden, "%s is refused: %v", r.Method, err)
 	}
-	if len(p.token) > 0 {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), p.token) != 1 {
+	if hasToken(r, p.adminToken) {
+		return nil
+	}
+	if p.token != "" {
+		if !hasToken(r, p.token) {
 			return newError(schema.CodeUnauthorized, "missing or wrong token: send \"Authorization: Bearer TOKEN\", or set FENWICK_TOKEN for the CLI")
 		}
 		return nil
@@ -51,6 +54,22 @@ func (p *accessPolicy) authorizeWrite(r *http.Request) error {
 		return newError(schema.CodeForbidden, "%s from %s needs a token, and this gateway has none configured", r.Method, r.RemoteAddr)
 	}
 	return checkHost(r)
+}
+
+// requireAdmin restricts serve to requests with the administration token.
+func (p *accessPolicy) requireAdmin(serve handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !hasToken(r, p.adminToken) {
+			return newError(schema.CodeUnauthorized, "missing or wrong administration token: it is in the file admin.token of the node's data directory")
+		}
+		return serve(w, r)
+	}
+}
+
+// hasToken reports whether r has the bearer token expected. No request has an empty one.
+func hasToken(r *http.Request, expected string) bool {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return expected != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
 }
 
 // checkHost refuses DNS rebinding, in which a browser sends the attacker's domain name as the Host.

@@ -40,9 +40,13 @@ type Config struct {
 	Node api.Node
 	// PruneLogDirectory is the node's prune-log directory, which the gateway only reads.
 	PruneLogDirectory string
-	// Token, if set, is required for every write and administrative request, on loopback too.
+	// Token, if set, is required for every write and check, on loopback too.
 	// If it is empty, only loopback clients can make such requests.
 	Token string
+	// AdminToken is required for a leave, and is also accepted in place of Token. If it is empty, every leave is refused.
+	AdminToken string
+	// DataDirectory is the absolute path at which the node's owner finds AdminToken.
+	DataDirectory string
 	// ListenAddress is the host:port that the listener is bound to. Empty means loopback.
 	ListenAddress string
 	// Logger defaults to slog.Default().
@@ -52,6 +56,7 @@ type Config struct {
 // Gateway is the HTTP interface of one node.
 type Gateway struct {
 	node              api.Node
+	dataDirectory     string
 	pruneLogDirectory string
 	logger            *slog.Logger
 	access            accessPolicy
@@ -75,9 +80,10 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{
 		node:              config.Node,
+		dataDirectory:     config.DataDirectory,
 		pruneLogDirectory: config.PruneLogDirectory,
 		logger:            config.Logger,
-		access:            newAccessPolicy(config.ListenAddress, config.Token),
+		access:            newAccessPolicy(config.ListenAddress, config.Token, config.AdminToken),
 		uploadBudget:      semaphore.NewWeighted(budgetBytes),
 		readBudget:        semaphore.NewWeighted(budgetBytes),
 		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
@@ -109,7 +115,8 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /v1/status":           g.serveStatus,
 		"GET /v1/members":          g.serveMembers,
 		"GET /v1/local/keys":       g.serveLocalKeys,
-		"POST /v1/leave":           g.startLeave,
+		"GET /v1/local/directory":  g.serveDataDirectory,
+		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
 		"POST /v1/revocations":     g.applyRevocations,
 		"GET /v1/prune-log":        g.listPruneLog,
 		"GET /v1/prune-log/{name}": g.servePruneLogFile,

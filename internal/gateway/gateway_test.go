@@ -291,7 +291,7 @@ func TestAccessPolicy(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			node := fakenode.New()
-			g := New(Config{Node: node, ListenAddress: testCase.listenAddress, Token: testCase.token})
+			g := New(Config{Node: node, ListenAddress: testCase.listenAddress, Token: testCase.token, AdminToken: "admin"})
 			send := func(method, path, body string, expected int) {
 				request := newRequest(method, path, []byte(body), testCase.headers...)
 				request.RemoteAddr, request.Host = testCase.remoteAddress, testCase.host
@@ -301,12 +301,22 @@ func TestAccessPolicy(t *testing.T) {
 			send("POST", "/v1/records", "", cmp.Or(testCase.expectedWrite, 201))
 			send("PUT", "/v1/records/"+record.ComputeKey(nil).String(), "", cmp.Or(testCase.expectedWrite, 201))
 			send("POST", "/v1/revocations", "[]", cmp.Or(testCase.expectedWrite, 204))
-			send("POST", "/v1/leave", "", cmp.Or(testCase.expectedWrite, 202))
-			if isChanged := node.GetWriteCount() > 0 || !node.GetStatus().Voting; isChanged != (testCase.expectedWrite == 0) {
+			send("POST", "/v1/leave", "", cmp.Or(testCase.expectedWrite, 401))
+			if isChanged := node.GetWriteCount() > 0; isChanged != (testCase.expectedWrite == 0) || !node.GetStatus().Voting {
 				t.Errorf("node changed: %v, expected %v", isChanged, !isChanged)
 			}
 		})
 	}
+}
+
+func TestLeaveNeedsAdminToken(t *testing.T) {
+	expectStatus(t, New(Config{Node: fakenode.New()}), newRequest("POST", "/v1/leave", nil, "Authorization", "Bearer "), 401)
+	g := New(Config{Node: fakenode.New(), Token: "upload", AdminToken: "admin"})
+	expectStatus(t, g, newRequest("POST", "/v1/leave", nil, "Authorization", "Bearer upload"), 401)
+	expectStatus(t, g, newRequest("POST", "/v1/leave", nil, "Authorization", "Bearer admin"), 202)
+	remote := newRequest("GET", "/v1/local/directory", nil)
+	remote.RemoteAddr = "192.0.2.1:50000"
+	expectStatus(t, g, remote, 403)
 }
 
 func TestPruneLogServesOnlyItsOwnFiles(t *testing.T) {

@@ -48,6 +48,13 @@ func (g *Gateway) serveLocalKeys(w http.ResponseWriter, _ *http.Request) error {
 	return nil
 }
 
+func (g *Gateway) serveDataDirectory(w http.ResponseWriter, r *http.Request) error {
+	if !isLoopback(r.RemoteAddr) || !isLoopback(r.Host) {
+		return newError(schema.CodeForbidden, "the data directory is shown only to clients on loopback")
+	}
+	return writeJSON(w, http.StatusOK, schema.DataDirectory{Path: g.dataDirectory})
+}
+
 func serveLiveness(w http.ResponseWriter, _ *http.Request) error {
 	writeBody(w, http.StatusOK, textType, []byte("ok\n"))
 	return nil

@@ -15,7 +15,7 @@ func TestOpenAPIMatchesGateway(t *testing.T) {
 	node := fakenode.New()
 	node.Members, node.Status.BlockedCells = newMembers(3), []api.BlockedCell{{Members: []api.BlockingMember{{}}}}
 	key := node.Store(nil, 7).String()
-	g := New(Config{Node: node})
+	g := New(Config{Node: node, AdminToken: "admin"})
 	description := must(openapi3.NewLoader().LoadFromData(expectStatus(t, g, newRequest("GET", "/openapi.yaml", nil), 200).Body.Bytes()))
 	if err := description.Validate(t.Context()); err != nil {
 		t.Fatal(err)
@@ -42,6 +42,7 @@ func TestOpenAPIMatchesGateway(t *testing.T) {
 		{"POST", "/v1/check", `{"keys":["` + key + `","` + strings.Repeat("0", 64) + `"]}`, 200},
 		{"GET", "/v1/status", "", 200},
 		{"GET", "/v1/members", "", 200},
+		{"GET", "/v1/local/directory", "", 200},
 		{"GET", "/v1/prune-log", "", 200},
 		{"GET", "/v1/dashboard", "", 200},
 		{"POST", "/v1/leave", "", 202},
@@ -54,7 +55,7 @@ func TestOpenAPIMatchesGateway(t *testing.T) {
 			described = responses.Default()
 		}
 		var document any
-		must(0, json.Unmarshal(expectStatus(t, g, newRequest(testCase.method, testCase.path, []byte(testCase.body)), testCase.expectedStatus).Body.Bytes(), &document))
+		must(0, json.Unmarshal(expectStatus(t, g, newRequest(testCase.method, testCase.path, []byte(testCase.body), "Authorization", "Bearer admin"), testCase.expectedStatus).Body.Bytes(), &document))
 		if err := described.Value.Content.Get("application/json").Schema.Value.VisitJSON(document); err != nil {
 			t.Errorf("%s %s: %v", testCase.method, testCase.path, err)
 		}

@@ -109,11 +109,18 @@ paths:
       summary: List the keys stored on this node
       responses:
         "200": {description: "One key per line, in ascending order.", content: &text {text/plain: {schema: {type: string}}}}
+  /v1/local/directory:
+    get:
+      operationId: getDataDirectory
+      summary: Show a client on loopback where the node's data directory is
+      responses:
+        "200": {description: The absolute path., content: {application/json: {schema: {type: object, required: [path], properties: {path: {type: string}}}}}}
+        default: *error
   /v1/leave:
     post:
       operationId: startLeave
       summary: Start a graceful leave
-      security: *writeSecurity
+      security: [{adminToken: []}]
       responses:
         "202": {$ref: "#/components/responses/Status"}
         default: *error
@@ -188,6 +195,7 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
+    adminToken: {type: http, scheme: bearer, description: The file admin.token of the data directory.}
   requestBodies:
     Record:
       description: Up to 4,194,304 bytes. The Content-Type is ignored.

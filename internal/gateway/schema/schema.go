@@ -56,3 +56,8 @@ type PruneLogFile struct {
 	Name string `json:"name"`
 	Size int64  `json:"size"`
 }
+
+// DataDirectory is the response of GET /v1/local/directory.
+type DataDirectory struct {
+	Path string `json:"path"`
+}

@@ -1,0 +1,59 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"path/filepath"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/node"
+)
+
+// ReadGatewayURL returns the URL at which this machine reaches the gateway of the node in dataDirectory.
+func ReadGatewayURL(dataDirectory string) (*url.URL, error) {
+	config, _, err := datadir.ReadConfig[node.Tuning](filepath.Join(dataDirectory, datadir.ConfigFile))
+	if err != nil {
+		return nil, err
+	}
+	host, port, _ := net.SplitHostPort(config.Gateway.Listen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return &url.URL{Scheme: "http", Host: net.JoinHostPort(host, port)}, nil
+}
+
+// NewAdminClient returns a client of the node in dataDirectory, with its administration token.
+// The token goes only to the address in that node's own configuration.
+func NewAdminClient(dataDirectory string, options ...client.Option) (*client.Client, error) {
+	gatewayURL, err := ReadGatewayURL(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	token, err := datadir.ReadAdminToken(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(gatewayURL.String(), append(options, client.WithToken(token))...)
+}
+
+// FindDataDirectory returns the data directory on this machine of the node behind gateway.
+func FindDataDirectory(ctx context.Context, gateway *client.Client) (string, error) {
+	requested, err := url.Parse(gateway.URL())
+	if err != nil || !datadir.IsLoopback(requested.Host) {
+		return "", errors.New("the gateway's URL is not a loopback address with a port")
+	}
+	path, err := gateway.GetDataDirectory(ctx)
+	if err != nil {
+		return "", err
+	}
+	// Behind a tunnel, the path is one of another machine, and may belong to another node here.
+	configured, err := ReadGatewayURL(path)
+	if err == nil && configured.Port() != requested.Port() {
+		err = fmt.Errorf("the gateway of %q listens on port %s, not %s", path, configured.Port(), requested.Port())
+	}
+	return path, err
+}
