@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	memberDomain   = "fenwick member v1\x00"
-	evictionDomain = "fenwick eviction v1\x00"
+	memberDomain          = "fenwick member v1\x00"
+	multiRingMemberDomain = "fenwick multi-ring member v1\x00"
+	evictionDomain        = "fenwick eviction v1\x00"
 
 	// MaxAddressCount, MaxAddressLength, MaxReachCount and MaxEvictionCount bound a member record.
 	MaxAddressCount  = 16
@@ -100,6 +101,9 @@ func (m Member) Sign(authority PublicKey, signer PrivateKey) Member {
 
 func (m *Member) buildMessage(authority PublicKey) []byte {
 	message := m.buildPrefix(memberDomain, authority)
+	if prefixes := m.Certificate.RingPrefixes; prefixes != "" { // Otherwise a peer could remove them and keep the record valid.
+		message = append(append(m.buildPrefix(multiRingMemberDomain, authority), byte(prefixes.GetRingCount())), prefixes...)
+	}
 	message = binary.BigEndian.AppendUint64(message, m.Sequence)
 	message = binary.BigEndian.AppendUint32(message, uint32(len(m.Addresses)))
 	for _, text := range append([]string{string(m.State)}, m.Addresses...) {

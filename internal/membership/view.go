@@ -59,7 +59,7 @@ func newView(self *identity.Member, members []*identity.Member) *View {
 	case identity.StateActive:
 		view.Retained = view.Responsibility
 	case identity.StateJoining:
-		view.Retained = view.Ring.WithHolder(self.Position()).FindResponsibility(self.Position())
+		view.Retained = view.Ring.WithHolder(self.Position(), self.Certificate.RingPrefixes).FindResponsibility(self.Position())
 	case identity.StateDeparted, identity.StateRevoked:
 		view.Retained = record.RangeSet{record.FullRange}
 	}

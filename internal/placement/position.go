@@ -1,4 +1,6 @@
-// Package placement maps keys to close groups on a ring of 2^256 positions. It performs no I/O.
+// Package placement maps keys to close groups on one or more rings of 2^256 points. It performs no I/O.
+//
+// The top bits of a key select its ring, so each ring is one contiguous key range, and a member has at most one position on each.
 package placement
 
 import (
@@ -13,7 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// Position is a member's point on the ring, as a big-endian integer.
+// Position is a point on a ring, as a big-endian integer. A member's position is its identity; see RingPositions for its points.
 type Position [record.KeySize]byte
 
 // ParsePosition parses 64 hexadecimal digits in either case.
@@ -43,7 +45,7 @@ func (p *Position) UnmarshalBinary(data []byte) error {
 // Compare returns -1, 0 or 1 as p is less than, equal to or greater than other.
 func (p Position) Compare(other Position) int { return bytes.Compare(p[:], other[:]) }
 
-// IsNearer reports whether a ranks before b for key: by the shorter way around the ring, then by the lower position.
+// IsNearer reports whether a ranks before b for key on a single ring: by the shorter way around the ring, then by the lower position.
 func IsNearer(key record.Key, a, b Position) bool {
 	point := toUint256(key)
 	return isNearer(point, toUint256(a), toUint256(b))
@@ -81,6 +83,14 @@ func (a uint256) toBytes() (value [record.KeySize]byte) {
 		binary.BigEndian.PutUint64(value[8*index:], word)
 	}
 	return value
+}
+
+// getPrefix returns the top 32 bits of a.
+func (a uint256) getPrefix() uint32 { return uint32(a.w3 >> 32) }
+
+func (a uint256) withPrefix(prefix uint32) uint256 {
+	a.w3 = uint64(prefix)<<32 | uint64(uint32(a.w3))
+	return a
 }
 
 func (a uint256) subtractWithBorrow(b uint256) (difference uint256, borrow uint64) {

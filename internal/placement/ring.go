@@ -3,7 +3,6 @@ package placement
 import (
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -12,42 +11,36 @@ import (
 // Holder is a member that is eligible for close groups.
 type Holder struct {
 	Position Position
+	Prefixes RingPrefixes
 	// Reach is the keys for which the holder is eligible. nil means every key.
 	Reach record.RangeSet
 }
 
-// Ring is an immutable set of holders.
+// Ring is an immutable set of holders on all the rings of a network. Its methods take keys and key ranges, and name holders by identity.
 type Ring struct {
-	holders []Holder // ascending by position
-	points  []uint256
-	// reachEnds has, in ascending order, each key after which some holder's eligibility changes.
-	reachEnds []record.Key
+	index       *positionIndex
+	holderCount int
+	// reachIndexes has, by slot, notHolder, unlimitedReach, or one more than an index in reaches.
+	reachIndexes []int32
+	reaches      []record.RangeSet
 }
 
-// Cell is a range of keys that all have the same close group.
-type Cell struct {
-	Range record.Range
-	Group Group
+const (
+	notHolder      = 0
+	unlimitedReach = -1
+	// An index keeps former holders, which usually return, while there is at most one for every formerHolderRatio holders.
+	formerHolderRatio = 4
+)
+
+// NewRings returns holders on ringCount rings. It reorders holders, whose positions must be distinct.
+func NewRings(ringCount int, holders []Holder) *Ring {
+	return (&Ring{index: &positionIndex{rings: make([]ringOrder, ringCount)}}).Derive(holders)
 }
 
-// NewRing takes ownership of holders, whose positions must be distinct.
-func NewRing(holders []Holder) *Ring {
-	slices.SortFunc(holders, func(a, b Holder) int { return a.Position.Compare(b.Position) })
-	ring := &Ring{holders: holders, points: make([]uint256, len(holders))}
-	for index, holder := range holders {
-		ring.points[index] = toUint256(holder.Position)
-		for _, reach := range holder.Reach {
-			ring.reachEnds = append(ring.reachEnds, reach.Last)
-			if previous, ok := reach.First.Previous(); ok {
-				ring.reachEnds = append(ring.reachEnds, previous)
-			}
-		}
-	}
-	slices.SortFunc(ring.reachEnds, record.Key.Compare)
-	return ring
-}
+// NewRing is NewRings for one ring, on which each holder is at its identity.
+func NewRing(holders []Holder) *Ring { return NewRings(1, holders) }
 
-// NewRingOf returns the ring in which every one of positions is eligible for every key.
+// NewRingOf returns one ring on which every one of positions is eligible for every key.
 func NewRingOf(positions []Position) *Ring {
 	holders := make([]Holder, len(positions))
 	for index, position := range positions {
@@ -56,179 +49,137 @@ func NewRingOf(positions []Position) *Ring {
 	return NewRing(holders)
 }
 
+func compareHolders(a, b Holder) int { return a.Position.Compare(b.Position) }
+
+// Derive is NewRings with the ring count of r, but faster. If the position index of r has all of holders, as it has the holders
+// of r, the result shares it, and the cost does not depend on the ring count. Otherwise the index is copied, but not sorted again.
+func (r *Ring) Derive(holders []Holder) *Ring {
+	slices.SortFunc(holders, compareHolders)
+	derived, slots := &Ring{index: r.index, holderCount: len(holders)}, r.index.findSlots(holders)
+	if slices.Contains(slots, -1) {
+		derived.index = r.index.rebuild(r.addFormerHolders(holders))
+		slots = derived.index.findSlots(holders)
+	}
+	derived.reachIndexes = make([]int32, len(derived.index.positions))
+	for index, slot := range slots {
+		if derived.reachIndexes[slot] = unlimitedReach; holders[index].Reach != nil {
+			derived.reaches = append(derived.reaches, holders[index].Reach)
+			derived.reachIndexes[slot] = int32(len(derived.reaches))
+		}
+	}
+	return derived
+}
+
+// addFormerHolders returns the ascending union of holders and the members of the index, or holders if the others are too many.
+func (r *Ring) addFormerHolders(holders []Holder) []Holder {
+	members, remaining := make([]Holder, 0, max(len(holders), len(r.index.positions)+1)), holders
+	for slot, position := range r.index.positions {
+		for len(remaining) > 0 && remaining[0].Position.Compare(position) < 0 {
+			members, remaining = append(members, remaining[0]), remaining[1:]
+		}
+		if len(remaining) == 0 || remaining[0].Position != position {
+			members = append(members, Holder{Position: position, Prefixes: r.index.prefixes[slot]})
+		}
+	}
+	if members = append(members, remaining...); (len(members)-len(holders))*formerHolderRatio > len(holders) {
+		return holders
+	}
+	return members
+}
+
+// WithHolder returns a copy of r in which the member at position, with prefixes, is eligible for every key.
+func (r *Ring) WithHolder(position Position, prefixes RingPrefixes) *Ring {
+	holders := make([]Holder, 0, r.holderCount+1)
+	for slot, other := range r.index.positions {
+		if r.isHolder(uint32(slot)) && other != position {
+			holders = append(holders, Holder{Position: other, Prefixes: r.index.prefixes[slot], Reach: r.getReach(uint32(slot))})
+		}
+	}
+	added := Holder{Position: position, Prefixes: prefixes}
+	index, _ := slices.BinarySearchFunc(holders, added, compareHolders)
+	return r.Derive(slices.Insert(holders, index, added))
+}
+
 // Len returns the number of holders.
-func (r *Ring) Len() int { return len(r.holders) }
+func (r *Ring) Len() int { return r.holderCount }
 
-// WithHolder returns a copy of r in which position is eligible for every key.
-func (r *Ring) WithHolder(position Position) *Ring {
-	holders := slices.DeleteFunc(slices.Clone(r.holders), func(holder Holder) bool { return holder.Position == position })
-	return NewRing(append(holders, Holder{Position: position}))
-}
+// GetRingCount returns the number of rings.
+func (r *Ring) GetRingCount() int { return len(r.index.rings) }
 
-func (r *Ring) isEligible(index int, key record.Key) bool {
-	return r.holders[index].Reach == nil || r.holders[index].Reach.Contains(key)
-}
+func (r *Ring) isHolder(slot uint32) bool { return r.reachIndexes[slot] != notHolder }
 
-// findSuccessor returns the index of the first holder at or after point, or Len if there is none.
-func (r *Ring) findSuccessor(point uint256) int {
-	return sort.Search(len(r.points), func(index int) bool { return !r.points[index].isLess(point) })
-}
-
-func (r *Ring) wrapIndex(index int) int { return (index%len(r.points) + len(r.points)) % len(r.points) }
-
-// walkNearest yields the index of every holder, nearest to key first. Indexes are not wrapped,
-// so that they ascend along the arc that is centred on key.
-func (r *Ring) walkNearest(key record.Key) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		point := toUint256(key)
-		after := r.findSuccessor(point)
-		before := after - 1
-		for range r.points {
-			index := after
-			indexBefore, indexAfter := r.wrapIndex(before), r.wrapIndex(after)
-			if indexBefore != indexAfter && isNearer(point, r.points[indexBefore], r.points[indexAfter]) {
-				index = before
-				before--
-			} else {
-				after++
-			}
-			if !yield(index) {
-				return
-			}
-		}
+// getReach returns nil unless the member at slot is a holder with a limited reach.
+func (r *Ring) getReach(slot uint32) record.RangeSet {
+	if index := r.reachIndexes[slot]; index > 0 {
+		return r.reaches[index-1]
 	}
+	return nil
 }
 
-// WalkNearest yields every holder's position, nearest to key first, whatever its reach.
-func (r *Ring) WalkNearest(key record.Key) iter.Seq[Position] {
+// locateKey returns the ring of key and its point there.
+func (r *Ring) locateKey(key record.Key) (*ringOrder, uint256) {
+	return &r.index.rings[FindRingIndex(key, r.GetRingCount())], toPoint(key, r.GetRingCount())
+}
+
+// WalkNearest yields every holder on the ring of key, nearest to key first, whatever its reach.
+func (r *Ring) WalkNearest(key record.Key) iter.Seq[Position] { return r.walkHolders(r.locateKey(key)) }
+
+// WalkNearestByIdentity yields every holder, whatever its rings and reach, in order of the distance of its identity from point.
+func (r *Ring) WalkNearestByIdentity(point record.Key) iter.Seq[Position] {
+	return r.walkHolders(&r.index.identities, toUint256(point))
+}
+
+func (r *Ring) walkHolders(order *ringOrder, point uint256) iter.Seq[Position] {
 	return func(yield func(Position) bool) {
-		for index := range r.walkNearest(key) {
-			if !yield(r.holders[r.wrapIndex(index)].Position) {
+		for _, slot := range order.walkNearest(point) {
+			if r.isHolder(slot) && !yield(r.index.positions[slot]) {
 				return
 			}
 		}
 	}
 }
 
-// findWindow returns key's close group, and the unwrapped indexes of the two ends of its arc.
-func (r *Ring) findWindow(key record.Key) (group Group, low, high int) {
-	group = make(Group, 0, quorum.GroupSize)
-	for index := range r.walkNearest(key) {
-		if !r.isEligible(r.wrapIndex(index), key) {
+// ListNeighbors returns the count holders on each side of member on each of its rings, whatever their reach, in ascending
+// order and without duplicates. member need not be a holder, and is not in the result.
+func (r *Ring) ListNeighbors(member RingPositions, count int) []Position {
+	var slots []uint32
+	for ringIndex := range r.index.rings {
+		point, isOnRing := member.getPoint(ringIndex)
+		if !isOnRing {
 			continue
 		}
-		if len(group) == 0 {
-			low, high = index, index
-		}
-		low, high = min(low, index), max(high, index)
-		if group = append(group, r.holders[r.wrapIndex(index)].Position); len(group) == quorum.GroupSize {
-			break
-		}
-	}
-	slices.SortFunc(group, Position.Compare)
-	return group, low, high
-}
-
-// FindGroup returns the quorum.GroupSize holders nearest to key among those eligible for it.
-func (r *Ring) FindGroup(key record.Key) Group {
-	group, _, _ := r.findWindow(key)
-	return group
-}
-
-// FindPhase returns the index, modulo quorum.GroupSize, of the cell of key. The cells of one holder's range have distinct phases, except where the ring wraps.
-func (r *Ring) FindPhase(key record.Key) int {
-	_, low, _ := r.findWindow(key)
-	return r.wrapIndex(low) % quorum.GroupSize
-}
-
-// findRun returns key's group and a key up to which the group certainly stays the same.
-func (r *Ring) findRun(key record.Key) (Group, record.Key) {
-	group, low, high := r.findWindow(key)
-	last := record.FullRange.Last
-	if index, _ := slices.BinarySearchFunc(r.reachEnds, key, record.Key.Compare); index < len(r.reachEnds) {
-		last = r.reachEnds[index]
-	}
-	for next := high + 1; len(group) == quorum.GroupSize && next < low+len(r.points); next++ {
-		if !r.isEligible(r.wrapIndex(next), key) {
-			continue
-		}
-		// The holder at next replaces the holder at low when the key passes their midpoint.
-		outgoing, incoming := r.points[r.wrapIndex(low)], r.points[r.wrapIndex(next)]
-		midpoint := computeMidpoint(outgoing, incoming)
-		if isNearer(midpoint, incoming, outgoing) {
-			midpoint = midpoint.subtract(uint256{w0: 1})
-		}
-		if end := record.Key(midpoint.toBytes()); end.Compare(key) >= 0 && end.Compare(last) < 0 {
-			last = end
-		}
-		break
-	}
-	return group, last
-}
-
-// FindCell returns the longest cell that starts at bounds.First and lies within bounds.
-func (r *Ring) FindCell(bounds record.Range) Cell {
-	group, last := r.findRun(bounds.First)
-	for last.Compare(bounds.Last) < 0 {
-		next, _ := last.Next()
-		nextGroup, nextLast := r.findRun(next)
-		if !slices.Equal(group, nextGroup) {
-			return Cell{Range: record.Range{First: bounds.First, Last: last}, Group: group}
-		}
-		last = nextLast
-	}
-	return Cell{Range: bounds, Group: group}
-}
-
-// SplitCells yields the cells that make up keys, in ascending order.
-func (r *Ring) SplitCells(keys record.RangeSet) iter.Seq[Cell] {
-	return func(yield func(Cell) bool) {
-		for _, remainder := range keys {
-			for ok := true; ok; {
-				cell := r.FindCell(remainder)
-				if !yield(cell) {
-					return
+		order := &r.index.rings[ringIndex]
+		successor := order.findSuccessor(point)
+		for _, step := range [...]int{1, -1} {
+			rank, limit := successor+min(step, 0), len(slots)+count
+			for visitedCount := 0; visitedCount < len(order.entries) && len(slots) < limit; visitedCount, rank = visitedCount+1, rank+step {
+				if slot := order.getSlot(rank); r.isHolder(slot) && order.getPoint(rank) != point {
+					slots = append(slots, slot)
 				}
-				remainder, ok = remainder.After(cell.Range.Last)
 			}
 		}
 	}
+	slices.Sort(slots)
+	slots = slices.Compact(slots)
+	neighbors := make([]Position, len(slots))
+	for index, slot := range slots {
+		neighbors[index] = r.index.positions[slot]
+	}
+	return neighbors
 }
 
-// FindResponsibility returns the keys whose close group contains position.
-func (r *Ring) FindResponsibility(position Position) record.RangeSet {
-	index := r.findSuccessor(toUint256(position))
-	if index == len(r.holders) || r.holders[index].Position != position {
-		return nil
-	}
-	var keys record.RangeSet
-	for cell := range r.SplitCells(r.findNeighborhood(index)) {
-		if cell.Group.Contains(position) {
-			keys = keys.Add(cell.Range)
-		}
-	}
-	return keys
-}
-
-// findNeighborhood returns a superset of the responsibility of the holder at index: the arc between
-// the quorum.GroupSize-th holders without a reach limit on either side.
-func (r *Ring) findNeighborhood(index int) record.RangeSet {
-	findEnd := func(step int) int {
-		end := index
-		for count := 0; count < quorum.GroupSize && (end-index)*step < len(r.holders); {
-			if end += step; r.holders[r.wrapIndex(end)].Reach == nil {
+// HasFullGroups reports whether every ring has at least GroupSize holders with an unlimited reach, apart from excluded.
+func (r *Ring) HasFullGroups(excluded ...Position) bool {
+	for _, order := range r.index.rings {
+		count := 0
+		for rank := 0; rank < len(order.entries) && count < quorum.GroupSize; rank++ {
+			if slot := order.getSlot(rank); r.reachIndexes[slot] == unlimitedReach && !slices.Contains(excluded, r.index.positions[slot]) {
 				count++
 			}
 		}
-		return end
+		if count < quorum.GroupSize {
+			return false
+		}
 	}
-	low, high := findEnd(-1), findEnd(1)
-	if high-low >= len(r.holders) {
-		return record.RangeSet{record.FullRange}
-	}
-	arc := record.Range{First: record.Key(r.holders[r.wrapIndex(low)].Position), Last: record.Key(r.holders[r.wrapIndex(high)].Position)}
-	if arc.IsValid() {
-		return record.RangeSet{arc}
-	}
-	return record.RangeSet{}.Add(record.Range{Last: arc.Last}, record.Range{First: arc.First, Last: record.FullRange.Last})
+	return true
 }

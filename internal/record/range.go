@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/big"
 	"slices"
+	"sort"
 )
 
 // Range is the keys from First to Last, both included. It never wraps: First <= Last.
@@ -66,12 +67,13 @@ func (s RangeSet) Contains(key Key) bool { return s.Covers(Range{First: key, Las
 
 // Covers reports whether every key of r is in s.
 func (s RangeSet) Covers(r Range) bool {
-	for index := range s {
-		if s[index].Last.Compare(r.Last) >= 0 {
-			return s[index].First.Compare(r.First) <= 0
-		}
-	}
-	return false
+	index := s.Search(r.Last)
+	return index < len(s) && s[index].First.Compare(r.First) <= 0
+}
+
+// Search returns the index of the first range that ends at or after key, or len(s) if there is none.
+func (s RangeSet) Search(key Key) int {
+	return sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Last[:], key[:]) >= 0 })
 }
 
 // Add returns the union of s and ranges.

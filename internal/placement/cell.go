@@ -1,0 +1,211 @@
+package placement
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// Cell is a range of keys on one ring that all have the same close group.
+type Cell struct {
+	Range record.Range
+	Group Group
+}
+
+// window is the close group of key.
+type window struct {
+	key record.Key
+	// The first size elements of slots are the members, in ascending order. The others are zero.
+	slots [quorum.GroupSize]uint32
+	size  int
+	// lowRank and highRank are the unwrapped ranks of the two ends of the group's arc.
+	lowRank, highRank int
+	// last is a key up to which no member that was examined changes its eligibility.
+	last record.Key
+}
+
+func (w *window) limitTo(last record.Key) {
+	if last.Compare(w.key) >= 0 && last.Compare(w.last) < 0 {
+		w.last = last
+	}
+}
+
+// examineMember reports whether the member at slot is eligible for w.key, and limits w.last to the keys with the same answer.
+func (r *Ring) examineMember(slot uint32, w *window) bool {
+	reach := r.getReach(slot)
+	if reach == nil {
+		return r.isHolder(slot)
+	}
+	index := reach.Search(w.key)
+	if index == len(reach) {
+		return false
+	}
+	if reach[index].Contains(w.key) {
+		w.limitTo(reach[index].Last)
+		return true
+	}
+	previous, _ := reach[index].First.Previous()
+	w.limitTo(previous)
+	return false
+}
+
+func (r *Ring) findWindow(key record.Key) window {
+	w := window{key: key, last: record.FullRange.Last}
+	order, point := r.locateKey(key)
+	for rank, slot := range order.walkNearest(point) {
+		if !r.examineMember(slot, &w) {
+			continue
+		}
+		if w.size == 0 {
+			w.lowRank, w.highRank = rank, rank
+		}
+		w.lowRank, w.highRank, w.slots[w.size] = min(w.lowRank, rank), max(w.highRank, rank), slot
+		if w.size++; w.size == quorum.GroupSize {
+			break
+		}
+	}
+	slices.Sort(w.slots[:w.size])
+	return w
+}
+
+func (r *Ring) toGroup(w window) Group {
+	group := make(Group, w.size, quorum.GroupSize)
+	for index := range group {
+		group[index] = r.index.positions[w.slots[index]]
+	}
+	return group
+}
+
+// FindGroup returns the GroupSize holders nearest to key on its ring, among those eligible for it.
+func (r *Ring) FindGroup(key record.Key) Group { return r.toGroup(r.findWindow(key)) }
+
+// FindPhase returns the index on its ring, modulo GroupSize, of the cell of key. The cells of one holder's range on a ring
+// have distinct phases, except where the ring wraps. Its cost is linear in the holder count if the index has other members.
+func (r *Ring) FindPhase(key record.Key) int {
+	order, _ := r.locateKey(key)
+	rank := wrapRank(r.findWindow(key).lowRank, max(len(order.entries), 1))
+	if r.holderCount < len(r.index.positions) {
+		for _, entry := range order.entries[:rank] {
+			if !r.isHolder(entry.slot) {
+				rank--
+			}
+		}
+	}
+	return rank % quorum.GroupSize
+}
+
+// findRun returns the window of key, in which last is a key up to which the group stays the same unless the ring ends.
+func (r *Ring) findRun(key record.Key) window {
+	w := r.findWindow(key)
+	order, _ := r.locateKey(key)
+	for next := w.highRank + 1; w.size == quorum.GroupSize && next < w.lowRank+len(order.entries); next++ {
+		if !r.examineMember(order.getSlot(next), &w) {
+			continue
+		}
+		// The holder at next replaces the holder at lowRank when the key passes their midpoint.
+		outgoing, incoming := order.getPoint(w.lowRank), order.getPoint(next)
+		midpoint := computeMidpoint(outgoing, incoming)
+		if isNearer(midpoint, incoming, outgoing) {
+			midpoint = midpoint.subtract(uint256{w0: 1})
+		}
+		w.limitTo(toKey(midpoint, FindRingIndex(key, r.GetRingCount()), r.GetRingCount()))
+		break
+	}
+	return w
+}
+
+// FindCell returns the longest cell that starts at bounds.First and lies within bounds.
+func (r *Ring) FindCell(bounds record.Range) Cell {
+	bounds, _ = bounds.Intersect(GetRingRange(FindRingIndex(bounds.First, r.GetRingCount()), r.GetRingCount()))
+	run := r.findRun(bounds.First)
+	for run.last.Compare(bounds.Last) < 0 {
+		key, _ := run.last.Next()
+		next := r.findRun(key)
+		if next.size != run.size || next.slots != run.slots {
+			bounds.Last = run.last
+			break
+		}
+		run = next
+	}
+	return Cell{Range: bounds, Group: r.toGroup(run)}
+}
+
+// SplitCells yields the cells that make up keys, in ascending order.
+func (r *Ring) SplitCells(keys record.RangeSet) iter.Seq[Cell] {
+	return func(yield func(Cell) bool) {
+		for _, remainder := range keys {
+			for ok := true; ok; {
+				cell := r.FindCell(remainder)
+				if !yield(cell) {
+					return
+				}
+				remainder, ok = remainder.After(cell.Range.Last)
+			}
+		}
+	}
+}
+
+// FindResponsibility returns the keys whose close group contains position.
+func (r *Ring) FindResponsibility(position Position) record.RangeSet {
+	index, found := slices.BinarySearchFunc(r.index.positions, position, Position.Compare)
+	slot := uint32(index)
+	if !found || !r.isHolder(slot) {
+		return nil
+	}
+	var keys record.RangeSet
+	for ringIndex := range r.index.rings {
+		for _, remainder := range r.findNeighborhood(slot, ringIndex) {
+			for ok := true; ok; {
+				run := r.findRun(remainder.First)
+				if run.limitTo(remainder.Last); slices.Contains(run.slots[:run.size], slot) {
+					keys = appendRange(keys, record.Range{First: run.key, Last: run.last})
+				}
+				remainder, ok = remainder.After(run.last)
+			}
+		}
+	}
+	return slices.Clip(keys)
+}
+
+// appendRange adds next, which is above every key of keys, in place.
+func appendRange(keys record.RangeSet, next record.Range) record.RangeSet {
+	if previous, _ := next.First.Previous(); len(keys) > 0 && keys[len(keys)-1].Last == previous {
+		keys[len(keys)-1].Last = next.Last
+		return keys
+	}
+	return append(keys, next)
+}
+
+// findNeighborhood returns, as ascending ranges, a superset of the responsibility of the holder at slot on ring ringIndex:
+// the arc between the GroupSize-th holders with an unlimited reach on either side.
+func (r *Ring) findNeighborhood(slot uint32, ringIndex int) []record.Range {
+	order, ringCount := &r.index.rings[ringIndex], r.GetRingCount()
+	point := order.suffixes[slot]
+	if prefixes := r.index.prefixes[slot]; ringCount > 1 {
+		if prefixes.GetRingCount() != ringCount || !prefixes.HasRing(ringIndex) {
+			return nil
+		}
+		point = point.withPrefix(prefixes.getPrefix(ringIndex))
+	}
+	rank := order.findSuccessor(point)
+	findEnd := func(step int) int {
+		end := rank
+		for count := 0; count < quorum.GroupSize && (end-rank)*step < len(order.entries); {
+			if end += step; r.reachIndexes[order.getSlot(end)] == unlimitedReach {
+				count++
+			}
+		}
+		return end
+	}
+	lowRank, highRank, ringRange := findEnd(-1), findEnd(1), GetRingRange(ringIndex, ringCount)
+	first, last := toKey(order.getPoint(lowRank), ringIndex, ringCount), toKey(order.getPoint(highRank), ringIndex, ringCount)
+	switch {
+	case lowRank >= 0 && highRank < len(order.entries):
+		return []record.Range{{First: first, Last: last}}
+	case highRank-lowRank >= len(order.entries) || first == last:
+		return []record.Range{ringRange}
+	}
+	return []record.Range{{First: ringRange.First, Last: last}, {First: first, Last: ringRange.Last}}
+}
