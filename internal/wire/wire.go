@@ -89,15 +89,6 @@ func Encode[Kind Method | Status, Header any](kind Kind, header *Header) transpo
 	return transport.Message{Kind: uint8(kind), Header: encoded}
 }
 
-// Decode parses the header of message. The decoder checks every declared length against the input before it allocates.
-func Decode[Header any](message transport.Message) (*Header, error) {
-	var header Header
-	if err := cbor.Unmarshal(message.Header, &header); err != nil {
-		return nil, fmt.Errorf("decode %T: %w", header, err)
-	}
-	return &header, nil
-}
-
 // Handle passes the header of request to handle, or returns StatusMalformed.
 func Handle[Header any](request transport.Message, handle func(*Header) transport.Message) transport.Message {
 	header, err := Decode[Header](request)
