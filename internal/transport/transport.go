@@ -20,6 +20,8 @@ const (
 var (
 	ErrTimeout     = errors.New("request timed out")
 	ErrUnreachable = errors.New("peer is unreachable")
+	// ErrIncompatiblePeer comes with ErrUnreachable. The peer has proved its key, and then refused the protocol.
+	ErrIncompatiblePeer = errors.New("peer belongs to another network or uses another wire version")
 	// ErrOverloaded reports that a bounded queue of the sender or of the receiver was full.
 	ErrOverloaded = errors.New("request queue is full")
 )

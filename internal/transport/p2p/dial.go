@@ -25,9 +25,6 @@ const (
 	maxPeerDialCount = 4
 )
 
-// ErrIncompatiblePeer reports a peer that belongs to another network or uses another wire version. It comes with transport.ErrUnreachable.
-var ErrIncompatiblePeer = errors.New("peer belongs to another network or uses another wire version")
-
 // updateAddressesLocked reports whether addresses replace different ones. The peer may then have lost its connection silently.
 func (r *remote) updateAddressesLocked(addresses []string) bool {
 	if len(addresses) == 0 || slices.Equal(addresses, r.addresses) {
@@ -83,7 +80,7 @@ func (t *Transport) dialAddresses(r *remote, texts []string) error {
 		t.adoptConnection(conn)
 		return nil
 	case errors.Is(err, multistream.ErrNotSupported[protocol.ID]{}):
-		return fmt.Errorf("%w: this node has network %s and wire version %d", ErrIncompatiblePeer, t.config.Network, wireVersion)
+		return fmt.Errorf("%w: this node has network %s and wire version %d", transport.ErrIncompatiblePeer, t.config.Network, wireVersion)
 	}
 	return errors.New(strings.Join(strings.Fields(err.Error()), " ")) // The swarm's errors span several lines.
 }

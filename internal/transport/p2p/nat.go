@@ -144,7 +144,8 @@ func (t *Transport) CheckReachable() error {
 		isUnknown && n.members.isPrivateNetwork():
 		return nil
 	case status == network.ReachabilityPrivate:
-		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
+		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it; "+
+			"a relay also needs this machine's clock to be less than an hour ahead",
 			ErrNotReachable, t.config.ListenAddresses)
 	}
 	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; that needs a member with a public address and NAT traversal on",

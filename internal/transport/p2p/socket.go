@@ -1,15 +1,12 @@
 package p2p
 
 import (
-	"context"
 	"net"
 	"sync"
 	"syscall"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
-	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/libp2p/go-libp2p/core/sec"
 )
 
 const (
@@ -78,33 +75,4 @@ func (s *socket) flush() error {
 	}
 	_, err := s.Conn.Write(buffer.Bytes())
 	return err
-}
-
-// securedConn is an authenticated connection together with the socket below it.
-type securedConn struct {
-	sec.SecureConn
-	socket        *socket
-	handshakeTime time.Duration
-}
-
-// socketSecurity runs libp2p's TLS handshake on a socket.
-type socketSecurity struct{ sec.SecureTransport }
-
-func (s socketSecurity) SecureInbound(ctx context.Context, conn net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return secureSocket(ctx, conn, id, s.SecureTransport.SecureInbound)
-}
-
-func (s socketSecurity) SecureOutbound(ctx context.Context, conn net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return secureSocket(ctx, conn, id, s.SecureTransport.SecureOutbound)
-}
-
-func secureSocket(ctx context.Context, conn net.Conn, id peer.ID,
-	handshake func(context.Context, net.Conn, peer.ID) (sec.SecureConn, error),
-) (sec.SecureConn, error) {
-	socket, startTime := newSocket(conn), time.Now()
-	secured, err := handshake(ctx, socket, id)
-	if err != nil {
-		return nil, err
-	}
-	return &securedConn{SecureConn: secured, socket: socket, handshakeTime: time.Since(startTime)}, nil
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -30,11 +29,12 @@ func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions 
 		return nil, nil, err
 	}
 	muxers := []upgrader.StreamMuxer{{ID: protocol.ID(fmt.Sprintf("/fenwick/%d/%s", wireVersion, t.config.Network)), Muxer: multiplexer{t}}}
-	security, err := libp2ptls.New(libp2ptls.ID, privateKey, muxers)
+	id := derivePeerID(key.Public())
+	security, err := newSecurity(privateKey, id, muxers[0].ID)
 	if err != nil {
 		return nil, nil, err
 	}
-	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{socketSecurity{security}}, muxers, nil, &t.resources, nil)
+	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{security}, muxers, nil, &t.resources, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -46,7 +46,6 @@ func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions 
 	if err != nil {
 		return nil, nil, err
 	}
-	id := derivePeerID(key.Public())
 	created, err := swarm.NewSwarm(id, peers, bus, swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout),
 		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
 	if err != nil {
@@ -71,7 +70,7 @@ func (m multiplexer) NewConn(conn net.Conn, isServer bool, _ network.PeerScope) 
 	if len(r.connections) >= maxPeerConnectionCount {
 		go r.connections[0].closeWithCause(errRetired)
 	}
-	return muxedConn{m.transport.startConnection(r, secured.SecureConn, secured.socket, isServer, secured.handshakeTime)}, nil
+	return muxedConn{m.transport.startConnection(r, secured.Conn, secured.socket, isServer, secured.handshakeTime)}, nil
 }
 
 // adoptConnection lets conn carry calls. It is idempotent.
