@@ -141,7 +141,7 @@ func TestReadHeaders(t *testing.T) {
 		for name, expected := range map[string]string{
 			"ETag": etag, "Repr-Digest": "sha-256=:" + base64.StdEncoding.EncodeToString(key[:]) + ":",
 			"Cache-Control": "public, max-age=31536000, immutable", "Accept-Ranges": "bytes",
-			"Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff", "Content-Security-Policy": "sandbox",
+			"Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff", "Content-Security-Policy": "sandbox allow-downloads",
 		} {
 			expectHeader(t, response.Header(), name, expected)
 		}

@@ -18,7 +18,7 @@ var (
 	noSniff          = []string{"nosniff"}
 	noStore          = []string{"no-store"}
 	immutableCaching = []string{"public, max-age=31536000, immutable"}
-	sandboxPolicy    = []string{"sandbox"}
+	sandboxPolicy    = []string{"sandbox allow-downloads"}
 	byteRanges       = []string{"bytes"}
 	binaryType       = []string{"application/octet-stream"}
 	htmlType         = []string{"text/html; charset=utf-8"}
@@ -83,6 +83,9 @@ func (g *Gateway) writeError(w http.ResponseWriter, r *http.Request, err error) 
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case schema.CodeInternal:
 		g.logger.Error("gateway request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+	}
+	if status := statusByCode[code]; isFromBrowser(r) && writePage(w, status, "error", errorPage{http.StatusText(status), adviceByCode[code], err.Error()}) == nil {
+		return
 	}
 	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: err.Error()}) // Two strings always encode.
 }

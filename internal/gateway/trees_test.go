@@ -38,7 +38,7 @@ func TestServeTree(t *testing.T) {
 	for name, expectedType := range map[string]string{"a.html": textType[0], "a.svg": textType[0], "a.js": textType[0], "a.png": "image/png"} {
 		response := expectStatus(t, g, newRequest("GET", root+"/"+name, nil), 200)
 		expectHeader(t, response.Header(), "Content-Type", expectedType)
-		expectHeader(t, response.Header(), "Content-Security-Policy", "sandbox")
+		expectHeader(t, response.Header(), "Content-Security-Policy", "sandbox allow-downloads")
 		expectHeader(t, response.Header(), "Repr-Digest", formatDigest(record.ComputeKey(script)))
 		expectStatus(t, g, newRequest("GET", root+"/"+name, nil, "If-None-Match", response.Header().Get("ETag")), 304)
 	}
@@ -87,5 +87,32 @@ func TestUnreadableChunkAbortsResponse(t *testing.T) {
 	response := must(http.Get("http://" + startGateway(t, New(Config{Node: node})) + root + "/large"))
 	if body, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.HasPrefix(large, body) {
 		t.Errorf("read %d bytes with error %v, expected a prefix of the file and io.ErrUnexpectedEOF", len(body), err)
+	}
+}
+
+func TestListingSurvivesUnavailableEntry(t *testing.T) {
+	node := fakenode.New()
+	root := importFiles(t, node, map[string][]byte{"large": generateBytes(1 << 20), "small": []byte("text")})
+	g := New(Config{Node: node})
+	large := must(tree.Resolve(t.Context(), g.fetchBlock, must(cid.Decode(strings.TrimPrefix(root, "/ipfs/"))), "large"))
+	node.BeforeRead = func(key record.Key) error {
+		if key == must(tree.ExtractKey(large.CID)) {
+			return api.ErrUnavailable
+		}
+		return nil
+	}
+	for accepted, expected := range map[string]string{"text/html": `"./large">large</a><td>unavailable`, "*/*": `"./large/">large</a><td>unavailable`} {
+		response := expectStatus(t, g, newRequest("GET", root+"/", nil, "Accept", accepted), 200)
+		expectHeader(t, response.Header(), "Cache-Control", "no-store")
+		if page := response.Body.String(); !strings.Contains(page, expected) || !strings.Contains(page, "small</a><td>4 B") || strings.Contains(page, "../") {
+			t.Errorf("expected %s, the size of the other file and no parent in:\n%s", expected, page)
+		}
+	}
+	expectHeader(t, expectStatus(t, g, newRequest("GET", root+"/large", nil, "Accept", "text/html"), 503).Header(), "Content-Type", htmlType[0])
+}
+
+func TestCharacterSplitByPrefixIsUTF8(t *testing.T) {
+	if split, whole := detectCharset([]byte("caf\xe9"), false), detectCharset([]byte("caf\xe9"), true); split != "utf-8" || whole != "windows-1252" {
+		t.Errorf("charset is %s for a prefix and %s for a whole file, expected utf-8 and windows-1252", split, whole)
 	}
 }

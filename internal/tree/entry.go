@@ -46,6 +46,8 @@ type Entry struct {
 type Link struct {
 	Name string
 	CID  cid.Cid
+	// Size is the declared total of the blocks at and below CID, in bytes.
+	Size uint64
 }
 
 // Resolve returns the entry that names lead to from root. It does not follow symbolic links.
@@ -111,7 +113,7 @@ func (e Entry) ListLinks(ctx context.Context, maxBytes int64) ([]Link, error) {
 	}
 	links := make([]Link, len(stored))
 	for index, link := range stored {
-		links[index] = Link{Name: link.Name, CID: link.Cid}
+		links[index] = Link{Name: link.Name, CID: link.Cid, Size: link.Size}
 	}
 	slices.SortFunc(links, func(a, b Link) int { return strings.Compare(a.Name, b.Name) })
 	for index, link := range links {
