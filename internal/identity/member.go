@@ -163,3 +163,17 @@ func (m *Member) findDefect() string {
 	}
 	return ""
 }
+
+// verifyRecords checks members, which are the value of field in the network file of authority.
+func verifyRecords(authority PublicKey, field string, members []Member) error {
+	for index := range members {
+		err := members[index].Verify(authority)
+		if err == nil && len(members[index].Evictions) > 0 {
+			err = fmt.Errorf("%w: position %s has eviction votes", ErrInvalidMember, members[index].Position())
+		}
+		if err != nil {
+			return fmt.Errorf("network file: %s[%d] is not as the authority signed it; get an unedited copy of the file: %w", field, index, err)
+		}
+	}
+	return nil
+}

@@ -57,6 +57,9 @@ func ParseNetwork(content []byte) (*Network, error) {
 	if err := network.Validate(); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(verifyRecords(network.Authority, "founders", network.Founders), verifyRecords(network.Authority, "revocations", network.Revocations)); err != nil {
+		return nil, err
+	}
 	return &network, nil
 }
 
