@@ -37,7 +37,7 @@ func TestListAffectedFindsEveryChangedPanel(t *testing.T) {
 		}
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
 		for _, index := range []int{0, 1, 2, memberCount / 2, memberCount - 1} {
-			view := newView(members[index], members)
+			view := newView(members[index], members, placement.NewRing(nil))
 			later := view.listOtherActive()[index/2].Position()
 			var actual []placement.Position
 			for _, member := range view.listAffected([]placement.Position{later}) {
@@ -112,7 +112,7 @@ func TestConcurrentActivationsNeedEveryDisplacedMember(t *testing.T) {
 		members := append(n.services[0].ListMembers(), newUnsignedMember(4*attempt+1, 1), newUnsignedMember(4*attempt+2, 1))
 		a, b = members[len(members)-2].Position(), members[len(members)-1].Position()
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
-		view := newView(members[0], members)
+		view := newView(members[0], members, placement.NewRing(nil))
 		own, together := slices.Concat(findAffected(view, a), findAffected(view, b)), slices.Concat(findAffected(view, a, b), findAffected(view, b, a))
 		displaced = slices.DeleteFunc(n.listIndexes(together, true), func(index int) bool { return slices.Contains(own, n.certificates[index].Position) })
 		unaffected = n.listIndexes(together, false)

@@ -154,7 +154,7 @@ func (r *confirmationRound) findOldCells() {
 			holders = append(holders, holder)
 		}
 	}
-	r.oldCells = slices.Collect(placement.NewRing(holders).SplitCells(r.standing.Unconfirmed))
+	r.oldCells = slices.Collect(r.standing.Ring.Derive(holders).SplitCells(r.standing.Unconfirmed))
 }
 
 // listUnawareKeys returns the keys with too many old members that have not replied.

@@ -140,13 +140,11 @@ func (s *Service) addEvictionVote(subject *identity.Member) bool {
 		member := view.GetMember(signed.Position)
 		return member == nil || member.Incarnation > signed.Incarnation
 	})
-	remainingCount := view.ActiveCount - 1
+	excluded := []placement.Position{subject.Position()}
 	for _, signed := range s.signedEvictions {
-		if view.GetMember(signed.Position).State == identity.StateActive {
-			remainingCount--
-		}
+		excluded = append(excluded, signed.Position)
 	}
-	if subject.State == identity.StateActive && remainingCount < quorum.GroupSize {
+	if subject.State == identity.StateActive && !view.Ring.HasFullGroups(excluded...) {
 		return false
 	}
 	s.signedEvictions = append(s.signedEvictions, wire.Evict{Position: subject.Position(), Incarnation: subject.Incarnation})

@@ -61,7 +61,7 @@ func (s *Service) pushAnnouncements() {
 	view := s.GetStanding().View
 	targets := view.findPanel(s.position, 1)
 	for _, member := range announcements[:min(len(announcements), gossipFanout)] {
-		targets = appendDistinct(targets, view.listNeighbors(member.Position(), quorum.GroupSize+1)...)
+		targets = appendDistinct(targets, view.GetMembers(view.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), quorum.GroupSize+1))...)
 	}
 	s.push(targets, announcements)
 }

@@ -13,7 +13,7 @@ import (
 // Building a view takes time in proportion to the table, and so does the rate of changes. Therefore only changes near the
 // local node are published at once. To the rest of the node, a deferred change looks like gossip that arrived later.
 const (
-	// neighborhoodSize is in active members on each side. It covers the groups of the node's range and the members nearby those.
+	// neighborhoodSize is in active members on each side, on each ring. It covers the groups of the node's range and the members nearby those.
 	neighborhoodSize = 3 * quorum.GroupSize
 	// viewDelayPerMember gives 2 s at 40,000 members.
 	viewDelayPerMember = 50 * time.Microsecond
@@ -22,7 +22,11 @@ const (
 // buildView requires mutex.
 func (s *Service) buildView() *View {
 	present := slices.DeleteFunc(slices.Clone(s.members), func(member *identity.Member) bool { return !member.IsPresent() })
-	return newView(s.entries[s.position].member, present)
+	base := placement.NewRings(s.network.GetRingCount(), nil)
+	if standing := s.GetStanding(); standing != nil {
+		base = standing.presentRing
+	}
+	return newView(s.entries[s.position].member, present, base)
 }
 
 // publishView publishes the table. The caller holds mutex.
@@ -65,20 +69,9 @@ func (s *Service) runViewUpdates() {
 	}
 }
 
-// isInNeighborhood reports whether fewer than neighborhoodSize active members lie between the local node and position,
-// which has an entry. The caller holds mutex.
-func (s *Service) isInNeighborhood(position placement.Position) bool {
-	ownIndex, _ := searchMembers(s.members, s.position)
-	for _, step := range []int{1, len(s.members) - 1} {
-		for index, activeCount := ownIndex, 0; activeCount <= neighborhoodSize; index = (index + step) % len(s.members) {
-			member := s.members[index]
-			if member.Position() == position {
-				return true
-			}
-			if index == ownIndex || member.GetState() == identity.StateActive {
-				activeCount++
-			}
-		}
-	}
-	return false
+// isInNeighborhood reports whether, on some ring, fewer than neighborhoodSize active members lie between the local node and member.
+func (v *View) isInNeighborhood(member *identity.Member) bool {
+	self := v.Self.Position()
+	return v.ActiveCount <= 2*neighborhoodSize || member.Position() == self ||
+		slices.Contains(v.getActiveRing().ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), self)
 }

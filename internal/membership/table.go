@@ -155,7 +155,7 @@ func (s *Service) storeMembers(members []*identity.Member, from origin) {
 		if !s.storeMember(member) {
 			continue
 		}
-		isChanged, isUrgent = true, isUrgent || s.isInNeighborhood(member.Position())
+		isChanged, isUrgent = true, isUrgent || s.GetStanding().isInNeighborhood(member)
 		switch {
 		case member.Position() == s.position:
 			// The node was evicted or has an old disk. Neither its lease nor its reconciliations apply to the adopted record.

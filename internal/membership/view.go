@@ -33,27 +33,34 @@ type View struct {
 	// GetFutureRing returns the ring after every joining member has become active.
 	GetFutureRing func() *placement.Ring
 
-	members        []*identity.Member // ascending by position
-	getPresentRing func() *placement.Ring
+	members []*identity.Member // ascending by position
+	// presentRing has every member. The other rings of the view, and those of the next view, share its position index.
+	presentRing *placement.Ring
+	// getActiveRing returns the ring of the active members and the local node.
+	getActiveRing func() *placement.Ring
 }
 
-func newView(self *identity.Member, members []*identity.Member) *View {
+// newView returns the view of members, which are present and ascending. base is any ring of the network, preferably a recent presentRing.
+func newView(self *identity.Member, members []*identity.Member, base *placement.Ring) *View {
 	view := &View{Self: self, members: members}
-	holders := make([]placement.Holder, 0, len(members))
-	for _, member := range members {
-		switch member.State {
+	holders := make([]placement.Holder, len(members))
+	for index, member := range members {
+		switch holders[index] = member.Certificate.ToHolder(); member.State {
 		case identity.StateActive:
 			view.ActiveCount++
 		case identity.StateJoining:
 			view.JoiningCount++
 		}
+	}
+	view.presentRing, holders = base.Derive(holders), holders[:0]
+	for _, member := range members {
 		if holder, isHolder := toHolder(member); isHolder {
 			holders = append(holders, holder)
 		}
 	}
-	view.Ring = placement.NewRing(holders)
-	view.GetFutureRing = view.deferRing(identity.StateActive, identity.StateJoining)
-	view.getPresentRing = view.deferRing(identity.StateActive, identity.StateJoining, identity.StateLeaving)
+	view.Ring = view.presentRing.Derive(holders)
+	view.GetFutureRing = view.deferRing(func(member *identity.Member) bool { return member.State == identity.StateJoining })
+	view.getActiveRing = view.deferRing(func(member *identity.Member) bool { return member == self })
 	view.Responsibility = view.Ring.FindResponsibility(self.Position())
 	switch self.GetState() {
 	case identity.StateActive:
@@ -68,26 +75,28 @@ func newView(self *identity.Member, members []*identity.Member) *View {
 
 // toHolder returns false if member, which is present, is eligible for no key.
 func toHolder(member *identity.Member) (placement.Holder, bool) {
+	holder := member.Certificate.ToHolder()
 	if member.State == identity.StateActive {
-		return placement.Holder{Position: member.Position()}, true
+		return holder, true
 	}
 	// A peer can re-encode an absent reach as an empty list without breaking the signature, so the length decides, not nil.
-	return placement.Holder{Position: member.Position(), Reach: member.Reach}, len(member.Reach) > 0
+	holder.Reach = member.Reach
+	return holder, len(member.Reach) > 0
 }
 
-// deferRing returns a function that builds the ring of the members in states once.
-func (v *View) deferRing(states ...identity.State) func() *placement.Ring {
+// deferRing returns a function that builds, once, the ring of the active members and of those for which isAdded is true.
+func (v *View) deferRing(isAdded func(*identity.Member) bool) func() *placement.Ring {
 	return sync.OnceValue(func() *placement.Ring {
 		if v.ActiveCount == len(v.members) {
 			return v.Ring
 		}
-		positions := make([]placement.Position, 0, len(v.members))
+		holders := make([]placement.Holder, 0, len(v.members))
 		for _, member := range v.members {
-			if slices.Contains(states, member.State) {
-				positions = append(positions, member.Position())
+			if member.State == identity.StateActive || isAdded(member) {
+				holders = append(holders, member.Certificate.ToHolder())
 			}
 		}
-		return placement.NewRingOf(positions)
+		return v.presentRing.Derive(holders)
 	})
 }
 
@@ -136,7 +145,7 @@ func (v *View) ListNearby(key record.Key, included []placement.Position) []*iden
 	var nearby []*identity.Member
 	activeCount := 0
 	missing := v.GetMembers(included)
-	for position := range v.getPresentRing().WalkNearest(key) {
+	for position := range v.presentRing.WalkNearest(key) {
 		member := v.GetMember(position)
 		missing = slices.DeleteFunc(missing, func(other *identity.Member) bool { return other == member })
 		if position != v.Self.Position() {
@@ -151,7 +160,7 @@ func (v *View) ListNearby(key record.Key, included []placement.Position) []*iden
 	return nearby
 }
 
-// listNeighbors returns the count present members on each side of position.
+// listNeighbors returns the count present members on each side of position, in the order of identities.
 func (v *View) listNeighbors(position placement.Position, count int) []*identity.Member {
 	successor, found := searchMembers(v.members, position)
 	predecessor := successor - 1 + count*len(v.members)
@@ -187,7 +196,7 @@ func (v *View) isPanelQuorum(count, size int) bool {
 func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
 	ring, isShort := v.Ring, v.ActiveCount < quorum.GroupSize
 	if isShort {
-		ring = v.getPresentRing()
+		ring = v.presentRing
 	}
 	return v.GetMembers(selectPanel(ring, subject, rankCount, func(position placement.Position) bool {
 		return isShort || v.GetMember(position).State == identity.StateActive
@@ -213,7 +222,7 @@ func computePanelPoints(subject placement.Position) (points [quorum.PanelSize]re
 func selectPanel(ring *placement.Ring, subject placement.Position, rankCount int, isEligible func(placement.Position) bool) (panel []placement.Position) {
 	for _, point := range computePanelPoints(subject) {
 		limit := len(panel) + rankCount
-		for position := range ring.WalkNearest(point) {
+		for position := range ring.WalkNearestByIdentity(point) {
 			if position != subject && !slices.Contains(panel, position) && (isEligible == nil || isEligible(position)) {
 				if panel = append(panel, position); len(panel) == limit {
 					break

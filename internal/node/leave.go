@@ -16,17 +16,14 @@ const leavePollInterval = 100 * time.Millisecond
 func (n *Node) StartLeave() error {
 	for {
 		standing := n.membership.GetStanding()
-		remainingCount := standing.ActiveCount
 		switch standing.Self.GetState() {
 		case identity.StateLeaving, identity.StateDeparted:
 			return nil
 		case identity.StateRevoked:
 			return fmt.Errorf("%w: the node's certificate is revoked", api.ErrRefused)
-		case identity.StateActive:
-			remainingCount--
 		}
-		if remainingCount < quorum.GroupSize {
-			return fmt.Errorf("%w: %d active members would remain, and a network needs %d", api.ErrRefused, remainingCount, quorum.GroupSize)
+		if !standing.Ring.HasFullGroups(standing.Self.Position()) {
+			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
 		}
 		if n.membership.ChangeState(standing.Self, identity.StateLeaving, nil) {
 			n.saveLeaveState()
@@ -50,7 +47,7 @@ func (n *Node) runLeave() {
 		switch {
 		case standing.Self.GetState() != identity.StateLeaving:
 			changed.Wait(sched.Forever)
-		case standing.ActiveCount < quorum.GroupSize && standing.HasLease(n.runtime.Now()):
+		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
 			n.membership.ChangeState(standing.Self, identity.StateJoining, nil)
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
