@@ -1,7 +1,5 @@
 package memfs
 
-import "github.com/fenwick-commons/fenwick/internal/vfs"
-
 // CloneDurable returns an independent copy of only the synced files and directory entries, without an interceptor.
 func (m *FS) CloneDurable() *FS {
 	m.mutex.Lock()
@@ -19,22 +17,4 @@ func (m *FS) CloneDurable() *FS {
 	}
 	clone.closeFiles()
 	return clone
-}
-
-// FlipBits models decay of the medium: it XORs mask into the byte at offset of name, synced or not, and syncs nothing.
-// It has no effect on a missing file or a hole.
-func (m *FS) FlipBits(name string, offset int64, mask byte) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	target, index := m.entries[name], offset/vfs.BlockSize
-	if target == nil {
-		return
-	}
-	target.durable = target.durable.clone() // It may be shared with a result of CloneDurable.
-	for _, version := range []content{target.current, target.durable} {
-		if original := version.getBlock(index); original != nil {
-			version.blocks[index] = new(*original)
-			version.blocks[index][offset%vfs.BlockSize] ^= mask
-		}
-	}
 }

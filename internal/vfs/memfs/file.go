@@ -43,8 +43,9 @@ type inode struct {
 	number           uint64
 	isDirectory      bool
 	current, durable content
-	allocatedBytes   int64 // of current
-	referenceCount   int   // directory entries and open files
+	allocatedBytes   int64  // of current
+	referenceCount   int    // directory entries and open files
+	isCached         []bool // by block index
 }
 
 func (n *inode) clone() *inode {
@@ -127,6 +128,7 @@ func (f *file) setBlock(index int64, replacement *block) error {
 		current.blocks = append(current.blocks, nil)
 	}
 	current.blocks[index] = replacement
+	f.inode.markCached(index)
 	return nil
 }
 
@@ -154,11 +156,16 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		}
 		current := f.inode.current
 		available := buffer[:max(0, min(int64(len(buffer)), current.size-offset))]
+		if len(available) == 0 {
+			return nil
+		}
+		endIndex, err := f.fs.loadBlocks(f.inode, offset/vfs.BlockSize, vfs.RoundUp(offset+int64(len(available)))/vfs.BlockSize)
+		available = available[:max(0, min(int64(len(available)), endIndex*vfs.BlockSize-offset))]
 		for count < len(available) {
 			position := offset + int64(count)
 			count += copy(available[count:], current.getBytes(position / vfs.BlockSize)[position%vfs.BlockSize:])
 		}
-		return nil
+		return err
 	})
 	if err == nil && count < len(buffer) {
 		err = io.EOF
@@ -191,6 +198,9 @@ func (f *file) Sync() error {
 	err := f.fs.intercept(OperationSync, f.name)
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
+	if err == nil && f.inode.hasUnsyncedChanges() {
+		err = f.fs.writeDevice()
+	}
 	switch {
 	case f.generation != f.fs.generation:
 		err = fs.ErrClosed

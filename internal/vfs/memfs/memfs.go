@@ -1,4 +1,4 @@
-// Package memfs is a deterministic in-memory vfs.FS that can lose power, fail operations and fill up.
+// Package memfs is a deterministic in-memory vfs.FS with a page cache. It can lose power, its device and single files, fail operations and fill up.
 // Its calls never block, apart from an interceptor that does.
 package memfs
 
@@ -45,6 +45,7 @@ type FS struct {
 	mutex          sync.Mutex // protects every field, and every inode
 	random         *rand.Rand
 	interceptor    Interceptor
+	device         device
 	limitBytes     int64
 	allocatedBytes int64
 	lastInode      uint64
@@ -103,7 +104,7 @@ func (m *FS) Kill() {
 	m.closeFiles()
 }
 
-// Crash models a power loss: it closes every open file, and drops a seeded part of the unsynced
+// Crash models a power loss: it closes every open file, empties the page cache, and drops a seeded part of the unsynced
 // sectors, size changes and directory changes, in any combination.
 func (m *FS) Crash() {
 	m.mutex.Lock()
@@ -120,6 +121,7 @@ func (m *FS) Crash() {
 			delete(m.durableEntries, name)
 		} else {
 			m.durableEntries[name].dropUnsynced(m.drawSurvival())
+			m.durableEntries[name].isCached = nil
 		}
 	}
 	m.entries = maps.Clone(m.durableEntries)
@@ -155,7 +157,7 @@ func (m *FS) Clone() *FS {
 // drawSurvival returns a function that decides whether each unsynced change survives: never, always, or at a drawn rate.
 func (m *FS) drawSurvival() func() bool {
 	rate := []float64{0, 0, 0.5, 0.95, 1}[m.random.IntN(5)]
-	return func() bool { return m.random.Float64() < rate }
+	return func() bool { return !m.device.isFailed && m.random.Float64() < rate }
 }
 
 func (m *FS) closeFiles() {
@@ -353,10 +355,12 @@ func (m *FS) SyncDirectory(directory string) error {
 	return m.run(OperationSyncDirectory, directory, func() error {
 		var remaining []entryChange
 		for _, change := range m.pendingChanges {
-			if isChild(change.oldName) || isChild(change.newName) {
-				change.applyTo(m.durableEntries)
-			} else {
+			if !isChild(change.oldName) && !isChild(change.newName) {
 				remaining = append(remaining, change)
+			} else if err := m.writeDevice(); err != nil {
+				return err
+			} else {
+				change.applyTo(m.durableEntries)
 			}
 		}
 		m.pendingChanges = remaining
