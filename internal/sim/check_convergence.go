@@ -25,6 +25,9 @@ func (s *simulation) checkConvergence() {
 	defer s.scheduler.After(timeout*2/3, s.revokeOnAlarm).Stop()
 	if s.waitUntil(timeout, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
 		s.logEvent("converged after %v", s.scheduler.Now()-startedAt)
+		if s.scheduler.Now()-startedAt > s.networkFile.Scale(30*time.Minute) {
+			s.useExemption(exemptUnscaledDelay)
+		}
 		return
 	}
 	for _, m := range s.selectMembers((*member).isServing) {
@@ -34,24 +37,29 @@ func (s *simulation) checkConvergence() {
 }
 
 // restartOrphans gives a working bootstrap peer to each newcomer that has never reached the network, because all of its
-// bootstrap peers were gone by then. No voting member knows it and it knows none, so only its operator can correct that.
+// bootstrap peers were gone by then. No voting member knows it and it has the address of none, so only its operator can correct that.
 func (s *simulation) restartOrphans() {
 	voting := s.selectMembers((*member).isVoting)
 	for _, m := range s.selectMembers((*member).isServing) {
-		if len(voting) > 0 && !slices.ContainsFunc(voting, func(other *member) bool { return m.knows(other) || other.knows(m) }) {
+		if len(voting) > 0 && !slices.ContainsFunc(voting, func(other *member) bool { return m.knows(other) || other.knows(m) || m.hasBootstrapPeer(other) }) {
 			m.extraBootstrap = []transport.Peer{voting[0].getPeer()}
-			s.counts["restarted orphans"]++
+			s.useExemption(exemptOrphanRestart)
 			s.stopNode(m, false)
 			s.startNode(m)
 		}
 	}
 }
 
+// hasBootstrapPeer reports whether the process of m was configured with the current address of other.
+func (m *member) hasBootstrapPeer(other *member) bool {
+	return slices.ContainsFunc(m.run.bootstrap, func(peer transport.Peer) bool { return slices.Contains(peer.Addresses, other.address) })
+}
+
 // revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good.
 func (s *simulation) revokeOnAlarm() {
 	retired := s.selectMembers(func(m *member) bool { return m.isRetired })
 	if len(retired) > maxLossCount && s.hasLossAlarm() {
-		s.counts["revocations after an alarm"]++
+		s.useExemption(exemptRevocation)
 		s.revokeMembers(retired)
 	}
 }
@@ -93,8 +101,8 @@ func (s *simulation) describeDivergence() string {
 		if !m.isServing() {
 			return fmt.Sprintf("%v has not started", m)
 		}
-		if status := m.run.node.GetStatus(); !status.Voting || !status.Synchronized || status.ActiveMemberCount != len(staying) || status.UnreclaimedBytes != 0 {
-			return fmt.Sprintf("%v has status %+v, expected it to vote, synchronized, among %d members, with all space reclaimed", m, status, len(staying))
+		if status := m.run.node.GetStatus(); !status.Voting || !status.Synchronized || status.ActiveMemberCount != len(staying) || status.UnreclaimedBytes != 0 || status.DamagedCount != 0 {
+			return fmt.Sprintf("%v has status %+v, expected it to vote, synchronized, among %d members, with all space reclaimed and no damaged copy", m, status, len(staying))
 		}
 	}
 	for _, m := range s.members {

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/store"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 )
 
 // The quorums of the promises. They repeat the product's constants, so that a change of those fails the checks.
@@ -53,6 +54,9 @@ func (s *simulation) inspectSyncedDisks() {
 
 // inspectStore updates m.disk.keys and returns the keys that have disappeared, in ascending order.
 func (s *simulation) inspectStore(m *member, durable vfs.FS) (missing []record.Key) {
+	if m.disk.fs.IsDeviceFailed() {
+		durable = memfs.New(0) // A restart would find nothing, whatever the page cache still returns.
+	}
 	keys := make(map[record.Key]bool, len(m.disk.keys)+1)
 	err := store.ListIntactKeys(durable, func(key record.Key) error {
 		keys[key] = true
@@ -120,12 +124,22 @@ func (d *disk) findIntent(key record.Key) (found *loggedIntent) {
 	return found
 }
 
+// isDuplicateLost reports whether a fault has taken one of two copies of key from the latest process of m. A rewrite
+// that has verified its output cannot notice such a loss before it removes its input.
+func (m *member) isDuplicateLost(key record.Key) bool {
+	return m.disk.fileLostAt[key] > max(m.startedAt, m.destroyedAt[key])
+}
+
 // checkDeletion checks P4 and P5 for a key that has just disappeared from pruner's disk.
 func (s *simulation) checkDeletion(pruner *member, key record.Key) {
 	s.counts["deletions"]++
 	s.logEvent("%v deleted %.8s, holders %v", pruner, key, s.listHolders(key))
 	intent := pruner.disk.findIntent(key)
-	if intent == nil {
+	if intent == nil && pruner.isDuplicateLost(key) {
+		s.useExemption(exemptLostDuplicate)
+		pruner.destroyedAt[key] = s.scheduler.Now()
+		return
+	} else if intent == nil {
 		s.fail(CheckLoggedFirst, "%v deleted %.8s without a synced log entry", pruner, key)
 		return
 	}

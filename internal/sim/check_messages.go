@@ -129,12 +129,16 @@ func (s *simulation) checkCaughtUp(voter *member, key record.Key, deliveredAt ti
 }
 
 // checkAbsentVote checks that voter has caught up on the records that were saved before it started.
-// A false receipt can defeat a correct catch-up, so that part applies only among honest peers.
+// A forged claim about key can defeat a correct catch-up.
 func (s *simulation) checkAbsentVote(voter *member, key record.Key, deliveredAt time.Duration) {
 	s.counts["absent votes"]++
 	s.checkCaughtUp(voter, key, deliveredAt)
 	tracked := s.recordsByKey[key]
-	if tracked != nil && tracked.isSavedBefore(min(voter.run.catchUpStart, deliveredAt)) && voter.destroyedAt[key] <= voter.run.catchUpStart && !s.hasDishonestPeers {
+	switch {
+	case tracked == nil || !tracked.isSavedBefore(min(voter.run.catchUpStart, deliveredAt)):
+	case s.hasForgedClaim(key):
+		s.useExemption(exemptAbsentVote)
+	default:
 		s.fail(CheckCatchUp, "%v, which returned at %v, voted %.8s absent; it was saved at %v and is on %v", voter, voter.run.catchUpStart, key, tracked.savedAt, s.listHolders(key))
 	}
 }

@@ -114,9 +114,14 @@ func (s *simulation) writeRecord(entry *member, tracked *trackedRecord) {
 		tracked.savedAt = s.scheduler.Now()
 	}
 	s.inspectSyncedDisks()
-	copies := s.selectMembers(func(m *member) bool { return m.hasHeldSince(tracked.Key, startedAt) || current.isDishonest[m] })
-	if len(copies) < writeQuorum || len(result.Replicas) < writeQuorum {
+	copies := s.selectMembers(func(m *member) bool { return m.hasHeldSince(tracked.Key, startedAt) })
+	forgers := s.selectMembers(func(m *member) bool {
+		return m.forgedKeys.Contains(tracked.Key) && slices.Contains(result.Replicas, m.certificate.Position) && !slices.Contains(copies, m)
+	})
+	if len(copies)+len(forgers) < writeQuorum || len(result.Replicas) < writeQuorum {
 		s.fail(CheckWriteQuorum, "%v acknowledged %.8s with %d receipts and synced copies on %v", entry, tracked.Key, len(result.Replicas), copies)
+	} else if len(copies) < writeQuorum {
+		s.useExemption(exemptForgedReceipt)
 	}
 }
 
@@ -140,14 +145,13 @@ func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 	}
 }
 
-// reportNotFound fails the run, except in the one case that the threat model excludes: a member lies, it and the members
-// that lack the record are more than 2 of the group, and every holder is impaired. That case is counted.
+// reportNotFound fails the run, except in the one case that the threat model excludes: a member has lied about the record,
+// it and the members that lack the record are more than 2 of the group, and every honest holder is impaired.
 func (s *simulation) reportNotFound(entry *member, tracked *trackedRecord) {
 	holders := s.listHolders(tracked.Key)
-	honestHolders := slices.DeleteFunc(slices.Clone(holders), func(m *member) bool { return s.round.isDishonest[m] })
-	if len(s.round.isDishonest) > 0 && len(honestHolders) > 0 && len(honestHolders) < writeQuorum &&
-		!slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] }) {
-		s.counts["not-found answers outside the threat model"]++
+	honestHolders := slices.DeleteFunc(slices.Clone(holders), func(m *member) bool { return m.forgedKeys.Contains(tracked.Key) })
+	if s.hasForgedClaim(tracked.Key) && len(honestHolders) < writeQuorum && !slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] }) {
+		s.useExemption(exemptNotFound)
 		return
 	}
 	s.fail(CheckNotFound, "%v did not find %.8s, which was saved at %v and is on %v", entry, tracked.Key, tracked.savedAt, holders)

@@ -11,7 +11,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 )
 
-const storeDirectory = "store"
+const (
+	storeDirectory = "store"
+	// probeFileName is the file that a node syncs to test its device. It holds no record.
+	probeFileName = storeDirectory + "/probe"
+)
 
 // disk is a member's filesystem, its faults, and what the checks last found on it.
 type disk struct {
@@ -27,9 +31,11 @@ type disk struct {
 	// trigger, if set, is called just before each operation takes effect. It may stop or pause the node.
 	trigger func(operation memfs.Operation, name string)
 
-	// keys has the records that are synced and intact, and intents the latest synced log entries that allow a deletion of each key.
+	// keys has the records that a restart would find intact, and intents the latest synced log entries that allow a deletion of each key.
 	keys    map[record.Key]bool
 	intents map[record.Key][]*loggedIntent
+	// fileLostAt has the last time at which a fault took a store file with a copy of each key.
+	fileLostAt map[record.Key]time.Duration
 	// hasDamagedLog is set once a fault has changed the prune log.
 	hasDamagedLog              bool
 	isStoreSynced, isLogSynced bool
@@ -38,9 +44,12 @@ type disk struct {
 func (s *simulation) newDisk() *disk {
 	return &disk{
 		fs: memfs.New(s.random.Uint64()), syncLatency: drawOne[time.Duration](s, 1, 5, 5, 30) * time.Millisecond,
-		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{},
+		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{}, fileLostAt: map[record.Key]time.Duration{},
 	}
 }
+
+// countErrors returns the number of I/O errors that faults have injected so far.
+func (d *disk) countErrors() int { return d.failureCount + d.fs.GetDeviceErrorCount() }
 
 // attachDisk makes every operation on m's filesystem a scheduling point.
 func (s *simulation) attachDisk(m *member) {
@@ -65,7 +74,7 @@ func (s *simulation) attachDisk(m *member) {
 		if s.options.LogMessages {
 			s.logEvent("    %v disk: %s %s", m, operation, name)
 		}
-		if isSync {
+		if isSync && name != probeFileName {
 			s.markSynced(m, name == "." || strings.HasPrefix(name, storeDirectory), name == "." || strings.HasPrefix(name, prunelog.Directory))
 		}
 		if d.isFailing != nil && d.isFailing(operation) {

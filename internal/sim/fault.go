@@ -63,6 +63,19 @@ func (s *simulation) claimLosses(candidates []*member) (claimed []*member) {
 	return s.impair(claimed...)
 }
 
+// claimManyLosses returns all of candidates, which are at most maxSurvivableLossCount, if the round's budget is unused.
+// More than maxLossCount use it up, so that no other fault takes the last copy or lies about it.
+func (s *simulation) claimManyLosses(candidates []*member) []*member {
+	if len(candidates) <= maxLossCount || len(s.round.hasLostData) > 0 {
+		return s.claimLosses(candidates)
+	}
+	for range maxLossCount {
+		s.claimAnonymousLoss()
+	}
+	s.counts["rounds with more than 2 losses"]++
+	return s.impair(candidates...)
+}
+
 // claimAnonymousLoss uses up one loss of the round's budget, for a fault that picks its own members.
 func (s *simulation) claimAnonymousLoss() bool { return len(s.claimLosses([]*member{{}})) > 0 }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"path"
@@ -29,6 +28,16 @@ var diskFaults = []fault{
 	{"full quota", (*simulation).lowerQuotas},
 	{"hung disk", (*simulation).hangDisks},
 	{"I/O errors", (*simulation).failOperations},
+}
+
+// undrawnFaults run only if Options.ForcedFaults names them, because the product does not tolerate them yet.
+var undrawnFaults = []fault{
+	{"disconnected devices", (*simulation).disconnectDevices},
+	{"destroyed devices", (*simulation).destroyDevices},
+	{"read errors", (*simulation).failReads},
+	{"file lost while running", func(s *simulation) { s.loseFiles(true) }},
+	{"file lost while stopped", func(s *simulation) { s.loseFiles(false) }},
+	{"segment lost on most holders", (*simulation).loseSegmentOfMostHolders},
 }
 
 func (s *simulation) claimSomeLosses() []*member {
@@ -81,25 +90,36 @@ func (s *simulation) wipeInTurn() {
 	}
 }
 
-// wipeAfterMinimalWrites leaves new records on three disks: two members of their group miss the writes and two lose them.
-// The three holders are then paused, restarted or leaving while clients read.
-func (s *simulation) wipeAfterMinimalWrites() {
-	first := s.createRecord()
-	group := s.listNearest(first.Key, s.selectMembers((*member).isStaying))[:groupSize]
+// impairShuffledGroup selects the close group of tracked for a fault, in random order.
+func (s *simulation) impairShuffledGroup(tracked *trackedRecord) []*member {
+	group := s.listNearest(tracked.Key, s.selectMembers((*member).isStaying))[:groupSize]
 	s.random.Shuffle(groupSize, func(a, b int) { group[a], group[b] = group[b], group[a] })
-	skipped, holders := s.impair(group...)[:2], group[2+maxLossCount:]
-	var snapshots []*memfs.FS
-	victims := s.claimLosses(group[2 : 2+maxLossCount])
-	for _, m := range victims {
-		snapshots = append(snapshots, drawOne(s, memfs.New(s.random.Uint64()), m.disk.fs.CloneDurable()))
-	}
-	written := []*trackedRecord{first, s.createRecord(), s.createRecord()}
+	return s.impair(group...)
+}
+
+// writeWithout starts a write of each of written, and drops the writes to skipped for as long as a first attempt takes.
+func (s *simulation) writeWithout(skipped []*member, written ...*trackedRecord) {
 	for _, tracked := range written {
 		s.startCall(func(entry *member) { s.writeRecord(entry, tracked) })
 	}
 	s.filterPackets(50*time.Millisecond+8*s.network.Conditions.Delay, func(packet *simnet.Packet) {
 		packet.IsDropped = packet.IsDropped || getMethod(packet) == wire.MethodWrite && slices.Contains(skipped, s.membersByKey[packet.To])
 	})
+}
+
+// wipeAfterMinimalWrites leaves new records on three disks: two members of their group miss the writes and two lose them.
+// The three holders are then paused, restarted or leaving while clients read.
+func (s *simulation) wipeAfterMinimalWrites() {
+	first := s.createRecord()
+	group := s.impairShuffledGroup(first)
+	skipped, holders := group[:2], group[2+maxLossCount:]
+	var snapshots []*memfs.FS
+	victims := s.claimLosses(group[2 : 2+maxLossCount])
+	for _, m := range victims {
+		snapshots = append(snapshots, drawOne(s, memfs.New(s.random.Uint64()), m.disk.fs.CloneDurable()))
+	}
+	written := []*trackedRecord{first, s.createRecord(), s.createRecord()}
+	s.writeWithout(skipped, written...)
 	for index, m := range victims {
 		s.restoreSnapshot(m, snapshots[index])
 		s.startNode(m)
@@ -162,7 +182,7 @@ func (s *simulation) removeFiles() {
 			for _, name := range listFiles(m.disk.fs, storeDirectory) {
 				if s.drawChance(0.5) {
 					s.logEvent("remove %s of %v", name, m)
-					requireSuccess(errors.Join(m.disk.fs.Remove(name), m.disk.fs.SyncDirectory(storeDirectory)))
+					m.disk.fs.LoseFile(name)
 				}
 			}
 		})
@@ -211,9 +231,7 @@ func (s *simulation) damageFile() {
 	for _, m := range victims {
 		s.stopNode(m, true)
 		s.destroyData(m, func() {
-			names := listFiles(m.disk.fs, drawOne(s, storeDirectory, storeDirectory, prunelog.Directory, "membership"))
-			if len(names) > 0 {
-				name := drawOne(s, names...)
+			if name, isFound := s.drawFile(m); isFound {
 				m.disk.hasDamagedLog = m.disk.hasDamagedLog || strings.HasPrefix(name, prunelog.Directory)
 				s.flipBit(m, name, func(content []byte) int { return s.random.IntN(len(content)) })
 			}

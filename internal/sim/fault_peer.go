@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -38,22 +39,37 @@ func (s *simulation) installDouble(m *member, forge forgery) {
 		if !isForged {
 			return answer()
 		}
-		if s.forgingMember = m; isPossessionClaim(request, reply) {
-			s.hasDishonestPeers, s.round.isDishonest[m] = true, true
-		}
+		s.forgingMember, m.forgedKeys = m, m.forgedKeys.Add(findClaimedKeys(request, reply)...)
 		return reply
 	}
 }
 
-// isPossessionClaim reports whether reply is a receipt, an absent vote, a summary or a key list. The receiver can verify none of them.
-func isPossessionClaim(request, reply transport.Message) bool {
-	switch wire.Method(request.Kind) {
-	case wire.MethodWrite, wire.MethodSummarize, wire.MethodList:
-		return wire.Status(reply.Kind) == wire.StatusOK
-	case wire.MethodRead:
-		return wire.Status(reply.Kind) == wire.StatusAbsent
+// findClaimedKeys returns the subject of reply if it is a receipt, an absent vote, a summary or a key list. The receiver can verify none of them.
+func findClaimedKeys(request, reply transport.Message) record.RangeSet {
+	switch method, status := wire.Method(request.Kind), wire.Status(reply.Kind); {
+	case method == wire.MethodWrite && status == wire.StatusOK:
+		return decodeKeys(request, func(header *wire.Write) record.Range { return record.Span(header.Key) })
+	case method == wire.MethodRead && status == wire.StatusAbsent:
+		return decodeKeys(request, func(header *wire.Read) record.Range { return record.Span(header.Key) })
+	case method == wire.MethodSummarize && status == wire.StatusOK:
+		return decodeKeys(request, func(header *wire.Summarize) record.Range { return header.Range })
+	case method == wire.MethodList && status == wire.StatusOK:
+		return decodeKeys(request, func(header *record.Range) record.Range { return *header })
 	}
-	return false
+	return nil
+}
+
+// decodeKeys returns the keys that getKeys finds in the header of request, or none if it is malformed.
+func decodeKeys[Header any](request transport.Message, getKeys func(*Header) record.Range) record.RangeSet {
+	if header, err := wire.Decode[Header](request); err == nil && getKeys(header).IsValid() {
+		return record.RangeSet{getKeys(header)}
+	}
+	return nil
+}
+
+// hasForgedClaim reports whether any test double has forged a claim of possession about key.
+func (s *simulation) hasForgedClaim(key record.Key) bool {
+	return slices.ContainsFunc(s.members, func(m *member) bool { return m.forgedKeys.Contains(key) })
 }
 
 // misbehave has one or two members misbehave, often during a join so that they are challenged.

@@ -29,6 +29,8 @@ type member struct {
 	extraBootstrap []transport.Peer
 	// run is nil while the node is stopped.
 	run *nodeRun
+	// startedAt is when the latest process started.
+	startedAt time.Duration
 	// double, if set, answers requests in place of the node, whose handler it may call.
 	double func(honest transport.Handler, sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message
 
@@ -40,6 +42,8 @@ type member struct {
 	missingSince, destroyedAt map[record.Key]time.Duration
 	// votes has the receipts and proofs that the member gave for each key.
 	votes map[record.Key][]interval
+	// forgedKeys has the keys about which the member's test double has forged a claim of possession.
+	forgedKeys record.RangeSet
 	// lastProofReceiver is the pruner to which the member last sent a proof.
 	lastProofReceiver *member
 }
@@ -53,7 +57,8 @@ type nodeRun struct {
 	// handler is the node's own handler of peer requests, or nil until it serves.
 	handler transport.Handler
 	// node is nil until node.Start has returned.
-	node *node.Node
+	node      *node.Node
+	bootstrap []transport.Peer
 	// catchUpStart is when the process started, or resumed after a pause longer than a lease.
 	catchUpStart time.Duration
 	// hasChallenged is set once the process has sent a challenge.
@@ -119,7 +124,7 @@ func (s *simulation) startNode(m *member) {
 	s.logEvent("start %v", m)
 	run := &nodeRun{process: s.scheduler.NewProcess(m.String()), catchUpStart: s.scheduler.Now(), summarySources: map[*member]bool{}}
 	run.transport = replaceableTransport{s.network.Attach(run.process, m.certificate.PublicKey, m.address), m}
-	m.run = run
+	m.run, m.startedAt = run, s.scheduler.Now()
 	s.attachDisk(m)
 	config := node.Config{
 		Network: s.networkFile, Key: m.key, Certificate: m.certificate, Addresses: []string{m.address},
@@ -130,12 +135,13 @@ func (s *simulation) startNode(m *member) {
 			config.Bootstrap = append(config.Bootstrap, peer.getPeer())
 		}
 	}
+	run.bootstrap = config.Bootstrap
 	run.process.Go(func() {
-		failureCount := m.disk.failureCount
+		errorCount := m.disk.countErrors()
 		started, err := node.Start(config, node.Environment{Runtime: run.process, FS: m.disk.fs, Transport: run.transport})
 		if err != nil {
 			// The node must start on any disk that returns no I/O error, even a full or damaged one.
-			if m.disk.failureCount == failureCount {
+			if m.disk.countErrors() == errorCount {
 				s.fail(CheckStart, "%v: %v", m, err)
 			}
 			s.stopNode(m, false)

@@ -20,6 +20,8 @@ const (
 	largeFounderCount = 26
 	// maxLossCount is the number of members per round that may lose data or lie. Five receipts then leave three copies.
 	maxLossCount = 2
+	// maxSurvivableLossCount members may lose data in a round with no other loss and no liar. Five receipts then leave one copy.
+	maxSurvivableLossCount = writeQuorum - 1
 )
 
 // round is a period of overlapping faults, which ends when the network has converged.
@@ -29,11 +31,10 @@ type round struct {
 	isQuiet    bool
 	isReadOnly bool
 	isHealed   bool
-	// isImpaired has the members that any fault has affected, hasLostData those that count towards maxLossCount,
-	// and isDishonest those whose test double has forged a claim of possession.
-	isImpaired, hasLostData, isDishonest map[*member]bool
-	filters                              []*packetFilter
-	callCounts                           map[*simsched.Process]int
+	// isImpaired has the members that any fault has affected, and hasLostData those that count towards maxLossCount.
+	isImpaired, hasLostData map[*member]bool
+	filters                 []*packetFilter
+	callCounts              map[*simsched.Process]int
 	// afterConvergence ends the faults that must not prevent convergence.
 	afterConvergence []func()
 }
@@ -44,7 +45,7 @@ type packetFilter struct{ applyTo func(*simnet.Packet) }
 func (s *simulation) startRound() *round {
 	s.round = &round{
 		initialMemberCount: len(s.members), callCounts: map[*simsched.Process]int{},
-		isImpaired: map[*member]bool{}, hasLostData: map[*member]bool{}, isDishonest: map[*member]bool{},
+		isImpaired: map[*member]bool{}, hasLostData: map[*member]bool{},
 	}
 	return s.round
 }
@@ -193,12 +194,13 @@ func (s *simulation) drawFaults() (selected []fault) {
 
 // drawForcedFaults returns the faults that Options.ForcedFaults names, and up to two others of all.
 func (s *simulation) drawForcedFaults(all []fault) (selected []fault) {
+	named := slices.Concat(all, undrawnFaults)
 	for _, name := range s.options.ForcedFaults {
-		index := slices.IndexFunc(all, func(candidate fault) bool { return candidate.name == name })
+		index := slices.IndexFunc(named, func(candidate fault) bool { return candidate.name == name })
 		if index < 0 {
 			panic(fmt.Sprintf("no fault has the name %q", name))
 		}
-		selected = append(selected, all[index])
+		selected = append(selected, named[index])
 	}
 	for range s.random.IntN(3) {
 		selected = append(selected, drawOne(s, all...))

@@ -99,8 +99,6 @@ type simulation struct {
 	challenges   map[proof.Nonce]*observedChallenge
 	// deliveryTimes has the time at which each unanswered request for a vote reached its handler.
 	deliveryTimes map[*simnet.Packet]time.Duration
-	// hasDishonestPeers is set once a test double has forged a claim of possession.
-	hasDishonestPeers bool
 	// forgingMember is the member whose test double has just forged the reply that is about to be sent.
 	forgingMember *member
 

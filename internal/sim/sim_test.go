@@ -41,10 +41,11 @@ func getSeedCount() uint64 {
 func TestSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes per worker.
 	var (
-		nextIndex atomic.Uint64
-		workers   sync.WaitGroup
-		mutex     sync.Mutex // protects totals
-		totals    = map[string]int{}
+		nextIndex   atomic.Uint64
+		workers     sync.WaitGroup
+		mutex       sync.Mutex // protects totals and exemptSeeds
+		exemptSeeds = map[exemption][]uint64{}
+		totals      = map[string]int{}
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -53,6 +54,12 @@ func TestSeeds(t *testing.T) {
 				mutex.Lock()
 				for name, count := range result.Counts {
 					totals[name] += count
+				}
+				for used := range maxExemptionRates {
+					if result.Counts[string(used)] > 0 {
+						exemptSeeds[used] = append(exemptSeeds[used], *firstSeed+index)
+						t.Logf("seed %d: %s", *firstSeed+index, used)
+					}
 				}
 				if totals["seeds"]++; result.Violation != nil {
 					t.Errorf("seed %d: %v", *firstSeed+index, result.Violation)
@@ -70,6 +77,13 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%12d %s", totals[name], name)
+	}
+	if len(forcedFaults) == 0 {
+		for used, maxRate := range maxExemptionRates {
+			if ceiling := computeExemptionCeiling(maxRate, totals["seeds"]); len(exemptSeeds[used]) > ceiling {
+				t.Errorf("check of the ceiling failed: seeds %v used the %s, expected at most %d", exemptSeeds[used], used, ceiling)
+			}
+		}
 	}
 	if t.Failed() {
 		t.Log("replay a seed with: go test ./internal/sim -v -run TestReplay -sim.seed SEED")

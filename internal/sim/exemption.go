@@ -1,0 +1,41 @@
+package sim
+
+import "math"
+
+// exemption is a case in which a check does not fail although its plain assertion is false. docs/simulator.md justifies each.
+type exemption string
+
+const (
+	exemptForgedReceipt exemption = "exemption: write quorum with a forged receipt"
+	exemptAbsentVote    exemption = "exemption: absent vote after a forged claim"
+	exemptNotFound      exemption = "exemption: not found after a forged claim"
+	exemptLostDuplicate exemption = "exemption: removal of a copy whose duplicate was lost"
+	exemptUnscaledDelay exemption = "exemption: convergence after 30 scaled minutes"
+	exemptOrphanRestart exemption = "exemption: new bootstrap peer for an orphan"
+	exemptRevocation    exemption = "exemption: revocation after an alarm"
+)
+
+// maxExemptionRates has the highest fraction of random scenarios that may use each exemption.
+// A regression that an exemption would hide makes it more frequent.
+var maxExemptionRates = map[exemption]float64{
+	exemptForgedReceipt: 0.02,
+	exemptAbsentVote:    0.001,
+	exemptNotFound:      0.0002,
+	exemptLostDuplicate: 0.001,
+	exemptUnscaledDelay: 0.006,
+	exemptOrphanRestart: 0.0002,
+	exemptRevocation:    0.001,
+}
+
+// computeExemptionCeiling returns how many of seedCount scenarios may use an exemption with maxRate.
+// Every commit changes what each seed does, so the ceiling is 4 standard deviations above the mean.
+func computeExemptionCeiling(maxRate float64, seedCount int) int {
+	mean := maxRate * float64(seedCount)
+	return int(math.Ceil(mean + 4*math.Sqrt(mean)))
+}
+
+// useExemption counts the run, once, as one that has needed used.
+func (s *simulation) useExemption(used exemption) {
+	s.logEvent("%s", used)
+	s.counts[string(used)] = 1
+}
