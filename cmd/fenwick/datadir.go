@@ -41,6 +41,9 @@ func newInitCommand() *cobra.Command {
 		if !datadir.IsLoopback(config.Gateway.Listen) {
 			config.Gateway.Token = rand.Text()
 		}
+		if err := datadir.CheckFilesystem(*path); err != nil {
+			return err
+		}
 		key := identity.GenerateKey()
 		if err := datadir.Create(*path, key, config, ""); err != nil {
 			return err

@@ -4,43 +4,67 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
-const (
-	ballastName = "reserve"
-	// ballastStepCount is the number of parts in which the ballast is given up, because other programs may take each one.
-	ballastStepCount = 8
-)
+// ballastNames lists the parts of the ballast. It is given up one part at a time, because other programs may take each one.
+var ballastNames = []string{"reserve", "reserve.1", "reserve.2", "reserve.3", "reserve.4", "reserve.5", "reserve.6", "reserve.7"}
 
-// ballast is a preallocated file that is shortened when the filesystem is full.
+// ballast is preallocated files that are unlinked when the filesystem is full. An unlink returns every
+// resource that a write can lack: blocks, an inode, metadata space, and the share of each in the user's quota.
 type ballast struct {
 	fs        vfs.FS
-	sizeBytes int64
+	partBytes int64
 	depleted  atomic.Bool
 	// userCount is the number of retries and restorations in progress. A restoration starts only at zero.
 	userCount atomic.Int32
 }
 
+// computePartBytes returns the size of each part of the ballast of a node with capacityBytes.
+func computePartBytes(capacityBytes int64, canPunchHoles bool) int64 {
+	minBytes := int64(2 << 20)
+	if !canPunchHoles {
+		minBytes = 32 << 20 // A compaction must copy the live records of a whole extent before that is freed.
+	}
+	return vfs.RoundUp(min(max(capacityBytes/1024, minBytes), capacityBytes/32, 64<<20) / int64(len(ballastNames)))
+}
+
+func (b *ballast) getSizeBytes() int64 { return b.partBytes * int64(len(ballastNames)) }
+
 func (b *ballast) allocate() error {
 	b.depleted.Store(true)
-	file, err := b.fs.Open(ballastName)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = b.fs.Create(ballastName)
-	}
-	if err == nil {
-		if err = file.Allocate(b.sizeBytes); err == nil {
-			err = file.Truncate(b.sizeBytes)
+	for _, name := range ballastNames {
+		if err := b.allocatePart(name); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return fmt.Errorf("allocate reserve of %d bytes: %w", b.getSizeBytes(), WrapNoSpace(err))
 		}
-		err = errors.Join(err, file.Close())
-	}
-	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
-		return fmt.Errorf("allocate reserve of %d bytes: %w", b.sizeBytes, WrapNoSpace(err))
 	}
 	b.depleted.Store(false)
 	return nil
+}
+
+// allocatePart completes the part name. It gets its full size last.
+func (b *ballast) allocatePart(name string) error {
+	info, err := b.fs.Stat(name)
+	if err == nil && info.Size == b.partBytes && info.AllocatedBytes >= b.partBytes {
+		return nil
+	}
+	var file vfs.File
+	if err == nil && info.Size <= b.partBytes {
+		file, err = b.fs.Open(name)
+	}
+	if err != nil || file == nil {
+		file, err = b.fs.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	if err = file.ReserveMetadata(b.partBytes / 2); err == nil {
+		err = file.Allocate(b.partBytes)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // restore returns nil if the ballast is complete or can be completed.
@@ -49,36 +73,36 @@ func (b *ballast) restore() error {
 		return nil
 	}
 	if !b.userCount.CompareAndSwap(0, 1) {
-		return fmt.Errorf("%w: the filesystem has no space outside the reserve of %d bytes", ErrFull, b.sizeBytes)
+		return fmt.Errorf("%w: the filesystem has no space outside the reserve of %d bytes", ErrFull, b.getSizeBytes())
 	}
 	defer b.userCount.Add(-1)
 	return b.allocate()
 }
 
-// retry shortens the ballast and runs write until it stops failing with ENOSPC. err is the first failure.
+// retry gives up parts of the ballast and runs write until it stops failing with ENOSPC. err is the first failure.
 func (b *ballast) retry(write func() error, err error) error {
 	b.userCount.Add(1)
 	defer b.userCount.Add(-1)
 	defer b.depleted.Store(true) // A restoration that was already running may have cleared it.
 	b.depleted.Store(true)
 	// One more step than parts covers such a restoration taking a part back.
-	for step := 0; step <= ballastStepCount && vfs.IsNoSpace(err); step++ {
-		if shrinkErr := b.shrink(); shrinkErr != nil {
-			return errors.Join(err, shrinkErr)
+	for step := 0; step <= len(ballastNames) && vfs.IsNoSpace(err); step++ {
+		if removeErr := b.removePart(); removeErr != nil {
+			return errors.Join(err, removeErr)
 		}
 		err = write()
 	}
 	return err
 }
 
-func (b *ballast) shrink() error {
-	file, err := b.fs.Open(ballastName)
-	if err != nil {
-		return err
+// removePart unlinks the last part that exists, if any.
+func (b *ballast) removePart() error {
+	for _, name := range slices.Backward(ballastNames) {
+		if err := b.fs.Remove(name); err == nil {
+			return b.fs.SyncFreedSpace()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	info, err := file.Stat()
-	if err == nil {
-		err = file.Truncate(max(0, info.Size-vfs.RoundUp(b.sizeBytes/ballastStepCount)))
-	}
-	return errors.Join(err, file.Close())
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -40,7 +41,7 @@ type Account struct {
 	usedBytes int64
 }
 
-// Open counts the allocated bytes under the root of fs and preallocates the ballast file. It succeeds on a full disk.
+// Open counts the allocated bytes under the root of fs and preallocates the ballast. It succeeds on a full disk.
 func Open(fs vfs.FS, capacityBytes int64) (*Account, error) {
 	if capacityBytes <= 0 {
 		return nil, fmt.Errorf("open quota: capacity is %d bytes, expected a positive value", capacityBytes)
@@ -50,8 +51,8 @@ func Open(fs vfs.FS, capacityBytes int64) (*Account, error) {
 		return nil, fmt.Errorf("measure data directory: %w", err)
 	}
 	reserveBytes := min(max(capacityBytes/64, 8<<20), capacityBytes/8, 1<<30)
-	account := &Account{ballast: ballast{fs: fs, sizeBytes: vfs.RoundUp(min(max(capacityBytes/1024, 2<<20), capacityBytes/32, 64<<20))}}
-	account.usedBytes = usedBytes + account.ballast.sizeBytes
+	account := &Account{ballast: ballast{fs: fs, partBytes: computePartBytes(capacityBytes, fs.CanPunchHoles())}}
+	account.usedBytes = usedBytes + account.ballast.getSizeBytes()
 	account.limits[PriorityRepair] = capacityBytes - reserveBytes
 	account.limits[PriorityClient] = account.limits[PriorityRepair] - capacityBytes/20
 	// A node whose capacity was lowered below its usage must still log the deletions that bring it back.
@@ -64,7 +65,7 @@ func Open(fs vfs.FS, capacityBytes int64) (*Account, error) {
 
 // measureTree returns the allocated bytes at and below name, except the ballast and entries that the node cannot open.
 func measureTree(filesystem vfs.FS, name string) (int64, error) {
-	if name == ballastName {
+	if slices.Contains(ballastNames, name) {
 		return 0, nil
 	}
 	children, err := filesystem.List(name)

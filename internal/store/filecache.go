@@ -50,6 +50,9 @@ func (c *fileCache) acquire(owner *segment) (*fileHandle, error) {
 		return nil, err
 	}
 	handle = &fileHandle{File: file, referenceCount: 1}
+	if vfs.IsShortOfDescriptors() {
+		return handle, nil
+	}
 	var evicted *fileHandle
 	c.mutex.Lock()
 	if owner.handle == nil && !owner.isUncacheable && !c.isClosed {

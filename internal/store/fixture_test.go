@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,7 +48,13 @@ func getKeys(records []record.Record) (keys []record.Key) {
 // measureStore returns the allocated bytes of the store's files, without calling the interceptor of fs.
 func measureStore(t *testing.T, fs *memfs.FS) int64 {
 	clone := fs.Clone()
-	if err := clone.Remove("reserve"); err != nil {
+	names, err := clone.List(".")
+	for _, name := range names {
+		if strings.HasPrefix(name, "reserve") {
+			err = errors.Join(err, clone.Remove(name))
+		}
+	}
+	if err != nil {
 		t.Errorf("remove ballast: %v", err)
 	}
 	return clone.GetAllocatedBytes()

@@ -323,8 +323,8 @@ func (m *model) stopAndCheckSpace() {
 		if stats.DamagedCount != 0 || stats.PendingRewriteBytes != 0 && m.capacityBytes == 1<<30 {
 			m.t.Errorf("stats at rest = %+v, expected no damaged record and no pending rewrite", stats)
 		}
-		// Two limits of docs/storage.md: compaction without holes needs spare space, and a failed unlink leaves a file uncharged.
-		if !m.hasFailedUnlink && (!m.isPunchUnsupported || m.capacityBytes == 1<<30) {
+		// A limit of docs/storage.md: a failed unlink leaves a file uncharged.
+		if !m.hasFailedUnlink {
 			checkSpace(m.t, m.store, m.fs, m.capacityBytes)
 		}
 	}

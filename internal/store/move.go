@@ -28,14 +28,17 @@ func (s *Store) moveEntries(entries []indexEntry, priority quota.Priority, mayUs
 	}
 	writer := &segmentWriter{disk: s.disk, segment: output}
 	var originals []indexEntry
-	write := func() (err error) {
-		originals, err = s.writeOutput(writer, entries)
+	// A smaller output needs no fewer inodes, so a compaction takes one from the ballast at once.
+	err = s.runWithBallast(priority == quota.PriorityReserve, func() (err error) {
+		writer.file, err = s.disk.create(output.name + temporarySuffix)
 		return err
-	}
-	if mayUseBallast {
-		err = s.account.RetryWithReserve(write)
-	} else {
-		err = write()
+	})
+	if err == nil {
+		err = s.runWithBallast(mayUseBallast, func() (err error) {
+			originals, err = s.writeOutput(writer, entries)
+			return err
+		})
+		err = errors.Join(err, writer.file.Close())
 	}
 	if err != nil {
 		s.account.Release(output.chargedBytes)
@@ -44,12 +47,20 @@ func (s *Store) moveEntries(entries []indexEntry, priority quota.Priority, mayUs
 	return s.installOutput(output, originals, writer.entries)
 }
 
-// writeOutput durably writes the temporary file of the writer's segment, and returns those of entries that it holds.
-func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry) (originals []indexEntry, err error) {
-	if writer.file, err = s.disk.create(writer.segment.name + temporarySuffix); err != nil {
-		return nil, err
+func (s *Store) runWithBallast(mayUseBallast bool, write func() error) error {
+	if mayUseBallast {
+		return s.account.RetryWithReserve(write)
 	}
-	defer func() { err = errors.Join(err, writer.file.Close()) }()
+	return write()
+}
+
+// writeOutput durably replaces the content of the writer's file, and returns those of entries that it holds.
+func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry) (originals []indexEntry, err error) {
+	if len(writer.entries) > 0 {
+		if err := s.disk.modify(func() error { return writer.file.Truncate(0) }); err != nil {
+			return nil, err
+		}
+	}
 	writer.entries, originals = make([]indexEntry, 0, len(entries)), make([]indexEntry, 0, len(entries))
 	var arena []byte
 	var keys []record.Key

@@ -64,9 +64,14 @@ func (s *Store) planCompaction(now sched.Instant) (*rewriteJob, time.Duration) {
 			timeout = min(timeout, remaining)
 			continue
 		}
-		if len(sources) == 0 || current.kind == kindArrival && sources[0].kind == kindArrival && !s.options.ArrivalOrder {
-			sources = append(sources, current)
-		}
+		sources = append(sources, current)
+	}
+	// The segment with the least to copy goes first, because it frees its space soonest on a full disk.
+	slices.SortStableFunc(sources, func(a, b *segment) int { return cmp.Compare(s.getMovableBytes(a), s.getMovableBytes(b)) })
+	if len(sources) > 0 && (sources[0].kind != kindArrival || s.options.ArrivalOrder) {
+		sources = sources[:1]
+	} else {
+		sources = slices.DeleteFunc(sources, func(source *segment) bool { return source.kind != kindArrival })
 	}
 	return newRewriteJob(sources, true, true), timeout
 }

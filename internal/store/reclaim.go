@@ -39,7 +39,7 @@ func (s *Store) runReclaimer() {
 	s.runTask(s.reclaimSignal, func() (time.Duration, error) {
 		err := s.flushTombstones()
 		timeout := s.sealSegments()
-		return timeout, errors.Join(err, s.freeSegments(), s.checkpointLog())
+		return timeout, errors.Join(err, s.freeSegments(), s.syncFreedSpace(), s.checkpointLog())
 	})
 }
 
@@ -106,7 +106,47 @@ func (s *Store) unlinkSegment(dead *segment) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.segments = slices.DeleteFunc(s.segments, func(current *segment) bool { return current == dead })
+	s.unlinkedBytes += dead.chargedBytes
 	s.setCharge(dead, 0)
+	return nil
+}
+
+func (s *Store) syncFreedSpace() error {
+	if s.unlinkedBytes == 0 { // Only this task writes it.
+		return nil
+	}
+	if err := s.disk.modify(s.disk.fs.SyncFreedSpace); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unlinkedBytes = 0
+	return nil
+}
+
+// truncateDeadTail cuts a sealed segment after the block of its last live entry, if the filesystem has no holes.
+// The footer goes too, so this is only a step of a compaction that ends by unlinking the segment.
+func (s *Store) truncateDeadTail(target *segment) error {
+	s.mutex.RLock()
+	dead, dataEnd := target.dead.extents, target.dataEnd
+	isEligible := s.isPunchUnsupported && target.state == stateSealed && !target.isDead()
+	s.mutex.RUnlock()
+	if !isEligible || len(dead) == 0 || dead[len(dead)-1].end != dataEnd {
+		return nil
+	}
+	size := vfs.RoundUp(int64(dead[len(dead)-1].start)) // Btrfs needs free space to cut within a block.
+	if size >= int64(dataEnd) {
+		return nil
+	}
+	err := s.files.useFile(target, func(file vfs.File) error {
+		return s.account.RetryWithReserve(func() error { return s.disk.modify(func() error { return file.Truncate(size) }) })
+	})
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setCharge(target, min(target.chargedBytes, size))
 	return nil
 }
 

@@ -112,6 +112,11 @@ func (r *rewriter) advanceJob(job *rewriteJob) (isFinished bool, err error) {
 	}
 	r.mutex.RUnlock()
 	r.sealSources(job)
+	if job.isCompaction && len(job.sources) == 1 {
+		if err := r.truncateDeadTail(job.sources[0]); err != nil {
+			return false, err
+		}
+	}
 
 	entries, isFinished := r.selectEntries(job, budget)
 	if len(entries) == 0 {
@@ -139,7 +144,7 @@ func (r *rewriter) sealSources(job *rewriteJob) {
 }
 
 // selectEntries returns the entries of the next output, about budget bytes, and whether the job ends with them.
-// Several sources are swept in key order. A single one gives its lowest offsets, so that the move leaves one hole.
+// Several sources are swept in key order. A single one gives its highest offsets, so that one hole or truncation frees them.
 func (r *rewriter) selectEntries(job *rewriteJob, budget int64) (entries []indexEntry, isFinished bool) {
 	ids := make([]segmentID, len(job.sources))
 	for index, source := range job.sources {
@@ -167,8 +172,9 @@ func (r *rewriter) selectEntries(job *rewriteJob, budget int64) (entries []index
 		return entries, isFinished
 	}
 	sortByOffset(entries)
+	slices.Reverse(entries)
 	entries = entries[:countWithinBudget(entries, budget)]
-	if !r.options.ArrivalOrder {
+	if slices.Reverse(entries); !r.options.ArrivalOrder {
 		sortByKey(entries)
 	}
 	return entries, true

@@ -152,10 +152,10 @@ func (s *Store) getMovableBytes(g *segment) int64 {
 
 // getExcessWaste returns the dead bytes of g that only a compaction can return, or 0 if they count as overhead.
 func (s *Store) getExcessWaste(g *segment) int64 {
-	wasteBytes := g.dead.remainderBytes
-	if s.isPunchUnsupported {
-		wasteBytes = g.dead.bytes
+	if s.isPunchUnsupported && g.dead.holeBytes > 0 {
+		return max(vfs.BlockSize, g.chargedBytes-(int64(g.dataEnd)-g.dead.bytes))
 	}
+	wasteBytes := g.dead.remainderBytes
 	if wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) {
 		return 0
 	}

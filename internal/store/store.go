@@ -78,6 +78,8 @@ type Store struct {
 	// queuedTombstones are not yet durable. pendingDeadBytes counts them and the uncommitted removals.
 	queuedTombstones []location
 	pendingDeadBytes int64
+	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
+	unlinkedBytes int64
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
 	// lastBurstAt is the latest bulk write, removal or filled segment. Sorting and merging wait for a pause in those.
@@ -100,7 +102,10 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 	for id := range s.lanes {
 		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
 	}
-	s.lanes[laneBulk].kind, s.lanes[laneClientSmall].prefillBytes = kindBulk, options.getPrefillBytes()
+	s.lanes[laneBulk].kind, s.isPunchUnsupported = kindBulk, !fs.CanPunchHoles()
+	if !s.isPunchUnsupported { // A filesystem that keeps the blocks of a hole also keeps those of overwritten zeros.
+		s.lanes[laneClientSmall].prefillBytes = options.getPrefillBytes()
+	}
 	return s
 }
 
@@ -226,7 +231,7 @@ func (s *Store) GetStats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
-	stats.UnreclaimedBytes = s.pendingDeadBytes + s.getObsoleteLogBytes()
+	stats.UnreclaimedBytes = s.pendingDeadBytes + s.unlinkedBytes + s.getObsoleteLogBytes()
 	for _, current := range s.segments {
 		stats.UnreclaimedBytes += s.getUnreclaimedBytes(current)
 	}

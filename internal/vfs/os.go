@@ -16,6 +16,7 @@ const statBlockSize = 512
 type OS struct {
 	root     *os.Root
 	rootInfo fs.FileInfo
+	typeName string
 	readOnly bool
 }
 
@@ -34,8 +35,21 @@ func openOS(directory string, readOnly bool) (*OS, error) {
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &OS{root: root, rootInfo: rootInfo, readOnly: readOnly}, nil
+	typeName, err := readTypeName(directory)
+	if err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "statfs", Path: directory, Err: err}, root.Close())
+	}
+	if !readOnly {
+		spareDescriptors.enable()
+	}
+	return &OS{root: root, rootInfo: rootInfo, typeName: typeName, readOnly: readOnly}, nil
 }
+
+// GetTypeName returns the type of the filesystem, such as "btrfs".
+func (o *OS) GetTypeName() string { return o.typeName }
+
+// CanPunchHoles implements FS. Btrfs frees an extent, and ZFS a record, only once no byte of it is in use.
+func (o *OS) CanPunchHoles() bool { return o.typeName != typeBtrfs && o.typeName != typeZFS }
 
 // Close releases the root directory. Open files stay usable.
 func (o *OS) Close() error { return o.root.Close() }
@@ -57,14 +71,24 @@ func (o *OS) Open(name string) (File, error) {
 }
 
 func (o *OS) openFile(name string, flags int) (File, error) {
-	file, err := o.root.OpenFile(name, flags|accessTimeFlag, 0o644)
+	file, err := o.openEntry(name, flags|accessTimeFlag)
 	if errors.Is(err, syscall.EPERM) { // Only the owner of a file may suppress its access time.
-		file, err = o.root.OpenFile(name, flags, 0o644)
+		file, err = o.openEntry(name, flags)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return file, nil
+}
+
+// openEntry opens the file or directory name.
+func (o *OS) openEntry(name string, flags int) (osFile, error) {
+	opened := osFile{fs: o}
+	err := runWithDescriptors(func() (err error) {
+		opened.File, err = o.root.OpenFile(name, flags, 0o644)
+		return err
+	})
+	return opened, err
 }
 
 // Stat implements FS.
@@ -76,7 +100,12 @@ func (o *OS) Stat(name string) (FileInfo, error) {
 	if !os.SameFile(resolvedRoot, o.rootInfo) {
 		return FileInfo{}, fmt.Errorf("directory %s was replaced or unmounted: %w", o.root.Name(), fs.ErrNotExist)
 	}
-	return convertInfo(o.root.Stat(name))
+	var info FileInfo
+	err = runWithDescriptors(func() (err error) {
+		info, err = o.convertInfo(o.root.Stat(name))
+		return err
+	})
+	return info, err
 }
 
 // Remove implements FS.
@@ -84,7 +113,7 @@ func (o *OS) Remove(name string) error {
 	if o.readOnly {
 		return newReadOnlyError("remove", name)
 	}
-	return o.root.Remove(name)
+	return runWithDescriptors(func() error { return o.root.Remove(name) })
 }
 
 // Rename implements FS.
@@ -92,7 +121,7 @@ func (o *OS) Rename(oldName, newName string) error {
 	if o.readOnly {
 		return newReadOnlyError("rename", oldName)
 	}
-	return o.root.Rename(oldName, newName)
+	return runWithDescriptors(func() error { return o.root.Rename(oldName, newName) })
 }
 
 // MakeDirectory implements FS.
@@ -100,7 +129,7 @@ func (o *OS) MakeDirectory(name string) error {
 	if o.readOnly {
 		return newReadOnlyError("mkdir", name)
 	}
-	if err := o.root.Mkdir(name, 0o755); !errors.Is(err, fs.ErrExist) {
+	if err := runWithDescriptors(func() error { return o.root.Mkdir(name, 0o755) }); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
@@ -108,7 +137,7 @@ func (o *OS) MakeDirectory(name string) error {
 
 // List implements FS.
 func (o *OS) List(directory string) ([]string, error) {
-	file, err := o.root.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	file, err := o.openEntry(directory, os.O_RDONLY|syscall.O_DIRECTORY)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +148,7 @@ func (o *OS) List(directory string) ([]string, error) {
 
 // SyncDirectory implements FS.
 func (o *OS) SyncDirectory(directory string) error {
-	file, err := o.root.Open(directory)
+	file, err := o.openEntry(directory, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -130,17 +159,29 @@ func newReadOnlyError(operation, name string) error {
 	return &fs.PathError{Op: operation, Path: name, Err: syscall.EROFS}
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	fs *OS
+}
 
-func (f osFile) Stat() (FileInfo, error) { return convertInfo(f.File.Stat()) }
+func (f osFile) Close() error {
+	defer spareDescriptors.refill()
+	return f.File.Close()
+}
 
-func convertInfo(info fs.FileInfo, err error) (FileInfo, error) {
+func (f osFile) Stat() (FileInfo, error) { return f.fs.convertInfo(f.File.Stat()) }
+
+func (o *OS) convertInfo(info fs.FileInfo, err error) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, err
 	}
 	status := info.Sys().(*syscall.Stat_t)
 	id := FileID{Device: uint64(status.Dev), Inode: status.Ino} //nolint:unconvert // Dev has 32 bits on macOS.
-	return FileInfo{ID: id, Size: info.Size(), AllocatedBytes: status.Blocks * statBlockSize}, nil
+	allocatedBytes := status.Blocks * statBlockSize
+	if !o.CanPunchHoles() {
+		allocatedBytes = max(allocatedBytes, RoundUp(info.Size()))
+	}
+	return FileInfo{ID: id, Size: info.Size(), AllocatedBytes: allocatedBytes}, nil
 }
 
 // runSystemCall runs call on the file's descriptor, again after EINTR, and labels an error with operation.

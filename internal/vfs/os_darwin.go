@@ -4,6 +4,18 @@ import "golang.org/x/sys/unix"
 
 const accessTimeFlag = 0
 
+func readTypeName(directory string) (string, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(directory, &status)
+	return unix.ByteSliceToString(status.Fstypename[:]), err
+}
+
+// SyncFreedSpace implements FS.
+func (*OS) SyncFreedSpace() error { return nil }
+
+// ReserveMetadata does nothing, because APFS and HFS+ take metadata from the same blocks as data.
+func (osFile) ReserveMetadata(int64) error { return nil }
+
 func (f osFile) PunchHole(offset, length int64) error {
 	return f.runSystemCall("punch hole", func(descriptor int) error {
 		// The layout of fpunchhole_t is a prefix of that of fstore_t.

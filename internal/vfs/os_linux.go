@@ -1,10 +1,47 @@
 package vfs
 
 import (
+	"cmp"
+	"fmt"
+
 	"golang.org/x/sys/unix"
 )
 
 const accessTimeFlag = unix.O_NOATIME
+
+const (
+	zfsMagic = 0x2fc12fc1
+	// btrfsExtentBytes bounds a preallocated extent on btrfs, where a truncation returns only whole extents.
+	btrfsExtentBytes = 1 << 20
+	// attributeBytes is the size of an extended attribute that fits the smallest tree node of btrfs.
+	attributeBytes = 3500
+)
+
+var typeNames = map[uint32]string{
+	unix.EXT4_SUPER_MAGIC: "ext2/ext3/ext4", unix.XFS_SUPER_MAGIC: "xfs", unix.BTRFS_SUPER_MAGIC: typeBtrfs, zfsMagic: typeZFS,
+	unix.TMPFS_MAGIC: "tmpfs", unix.RAMFS_MAGIC: "ramfs", unix.MSDOS_SUPER_MAGIC: "vfat", unix.EXFAT_SUPER_MAGIC: "exfat",
+	unix.NFS_SUPER_MAGIC: "nfs", unix.CIFS_SUPER_MAGIC: "cifs", unix.SMB2_SUPER_MAGIC: "smb", unix.V9FS_MAGIC: "9p",
+	unix.FUSE_SUPER_MAGIC: "fuse", unix.OVERLAYFS_SUPER_MAGIC: "overlay", unix.ECRYPTFS_SUPER_MAGIC: "ecryptfs",
+}
+
+func readTypeName(directory string) (string, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(directory, &status)
+	return cmp.Or(typeNames[uint32(status.Type)], fmt.Sprintf("type %#x", status.Type)), err
+}
+
+// SyncFreedSpace implements FS. Btrfs frees blocks when it commits a transaction, by default every 30 s.
+func (o *OS) SyncFreedSpace() error {
+	if o.typeName != typeBtrfs {
+		return nil
+	}
+	root, err := o.openEntry(".", unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return root.runSystemCall("syncfs", unix.Syncfs)
+}
 
 func (f osFile) Sync() error {
 	return f.runSystemCall("fdatasync", func(descriptor int) error {
@@ -25,5 +62,28 @@ func (f osFile) PunchHole(offset, length int64) error {
 }
 
 func (f osFile) Allocate(size int64) error {
-	return f.runSystemCall("allocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	stepBytes := size
+	if f.fs.typeName == typeBtrfs {
+		stepBytes = btrfsExtentBytes
+	}
+	return f.runSystemCall("allocate", func(descriptor int) (err error) {
+		for offset := int64(0); offset < size && err == nil; offset += stepBytes {
+			err = unix.Fallocate(descriptor, 0, offset, min(stepBytes, size-offset))
+		}
+		return err
+	})
+}
+
+// ReserveMetadata writes extended attributes, which btrfs keeps in its metadata block groups.
+func (f osFile) ReserveMetadata(size int64) error {
+	if f.fs.typeName != typeBtrfs {
+		return nil
+	}
+	value := make([]byte, attributeBytes)
+	return f.runSystemCall("reserve metadata", func(descriptor int) (err error) {
+		for index := int64(0); index*attributeBytes < size && err == nil; index++ {
+			err = unix.Fsetxattr(descriptor, fmt.Sprint("user.reserve.", index), value, 0)
+		}
+		return err
+	})
 }

@@ -40,6 +40,10 @@ type FS interface {
 	// List returns the names of the entries of directory in ascending order.
 	List(directory string) ([]string, error)
 	SyncDirectory(directory string) error
+	// CanPunchHoles returns false if the filesystem may accept a hole and keep its blocks. It never blocks.
+	CanPunchHoles() bool
+	// SyncFreedSpace returns once the filesystem counts the blocks of unlinked and closed files as free.
+	SyncFreedSpace() error
 }
 
 // File is an open file. Its methods are safe for concurrent use.
@@ -55,6 +59,8 @@ type File interface {
 	PunchHole(offset, length int64) error
 	// Allocate reserves disk space for the first size bytes, and extends a shorter file with zeros.
 	Allocate(size int64) error
+	// ReserveMetadata makes the file take about size bytes of metadata space, if the filesystem keeps that apart from data blocks.
+	ReserveMetadata(size int64) error
 	Stat() (FileInfo, error)
 }
 
@@ -65,7 +71,7 @@ type FileID struct{ Device, Inode uint64 }
 type FileInfo struct {
 	ID   FileID
 	Size int64
-	// AllocatedBytes is the space that the file occupies on disk.
+	// AllocatedBytes is the space that the file occupies on disk. Holes count too, unless FS.CanPunchHoles.
 	AllocatedBytes int64
 }
 

@@ -1,0 +1,2 @@
+// Package vfstest gives tests real filesystems on loop devices. It needs Linux and root.
+package vfstest
