@@ -121,9 +121,12 @@ func TestNewcomerMeasuresAPieceOnMembersThatDoNotKnowItYet(t *testing.T) {
 		s.startNetworkAt(placement.SpreadPositions(100), time.Hour)
 		newcomer := s.admitMember(s.drawBytes())
 		neighbors := s.listNearest(record.Key(newcomer.certificate.Position), s.members)[1 : 1+groupSize]
-		refusalCount, measuredCount := 0, 0
+		refusalCount, measuredCount, hasTableSource := 0, 0, false
 		s.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
 			switch isSummary := getMethod(packet) == wire.MethodSummarize; {
+			case sender == newcomer && !hasTableSource: // The table arrives by gossip, so its source must not be a neighbor.
+				hasTableSource = getMethod(packet) == wire.MethodCompareMembers
+				return slices.Contains(neighbors, receiver)
 			case !isSummary:
 				return getMethod(packet) == wire.MethodGossip && slices.Contains(neighbors, receiver) && refusalCount == 0
 			case sender == newcomer && packet.Request == nil:
