@@ -13,6 +13,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/bench"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/emulation"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
@@ -35,7 +36,10 @@ func newBenchCommand() *cobra.Command {
 		newBenchmarkCommand("deep", "Crash, reconcile and prune a node with millions of records", addBenchDeepFlags),
 		newBenchmarkCommand("churn", "Run 1,000 nodes idle, and then under departures, joins and pauses", addBenchChurnFlags),
 		newBenchmarkCommand("peak", "Sustain 15,000 uploads per second under churn, locally or through --gateway", addBenchPeakFlags),
-		newBenchmarkCommand("home", "Run the reclaim workload on a deployment with slow links and disks", addBenchHomeFlags),
+		newBenchmarkCommand("return", "Time a node's return until its last surplus byte is freed, on hard disks and home links", addBenchReturnFlags),
+		newBenchmarkCommand("home", "Time joins until their last surplus byte is freed, on hard disks and home links", addBenchHomeFlags),
+		newBenchmarkCommand("requests", "Measure reads and uploads of full-size records on hard disks and home links", addBenchRequestsFlags),
+		newBenchmarkCommand("preload", "Upload one part of the records of return, home or requests to a deployment", addBenchPreloadFlags),
 		newBenchmarkCommand("load", "Apply verified open-loop load to any deployment", addBenchLoadFlags),
 	)
 	return command
@@ -53,11 +57,11 @@ func newBenchmarkCommand(name, summary string, addFlags func(flags *pflag.FlagSe
 	flags.StringVar(&options.Directory, "dir", os.TempDir(), "`directory` on a disk filesystem in which to create the run's temporary directory")
 	flags.BoolVar(&options.KeepDirectory, "keep", false, "keep the nodes' directories and logs")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the records and faults (default: fresh)")
-	flags.DurationVar(&options.Timeout, "timeout", 8*time.Minute, "longest wait for the nodes to reach any one state")
+	flags.DurationVar(&options.Timeout, "timeout", 20*time.Minute, "longest wait for the nodes to reach any one state")
 	if flags.Lookup("gateway") != nil {
 		flags.StringVar(&options.Token, "token", "", "the gateways' token, if they have one (default $FENWICK_TOKEN)")
 	}
-	if name != "home" && name != "load" {
+	if flags.Lookup("gateway") == nil || flags.Lookup("nodes") != nil {
 		flags.StringVar(&options.Executable, "binary", "", "`path` of the fenwick executable that runs the nodes (default: this one)")
 		flags.StringVar(&options.Tuning, "tuning", "", "`TOML` for the nodes' [tuning] table, with dotted keys")
 		flags.Var(&options.ProbeBytes, "probe-size", "bytes written by each measurement of disk bandwidth")
@@ -69,9 +73,15 @@ func newBenchmarkCommand(name, summary string, addFlags func(flags *pflag.FlagSe
 		if err != nil {
 			return err
 		}
-		options.Executable, options.Progress = cmp.Or(options.Executable, executable), command.ErrOrStderr()
+		options.Executable, options.Progress, options.Input = cmp.Or(options.Executable, executable), command.ErrOrStderr(), command.InOrStdin()
 		options.Token = strings.TrimSpace(cmp.Or(options.Token, os.Getenv("FENWICK_TOKEN")))
-		report, err := bench.Run(command.Context(), name, buildBenchmark(), options)
+		benchmark := buildBenchmark()
+		if setup, ok := benchmark.(interface{ IsEmulated() bool }); ok && setup.IsEmulated() {
+			if err := emulation.Isolate(); err != nil {
+				return err
+			}
+		}
+		report, err := bench.Run(command.Context(), name, benchmark, options)
 		if err != nil {
 			return err
 		}
@@ -231,17 +241,6 @@ func addBenchPeakFlags(flags *pflag.FlagSet) benchmarkBuilder {
 		}
 		return bench.Load{Deployment: deployment, RecordCount: churn.RecordCount, Rates: churn.Rates, Duration: churn.Duration, MaxReadMilliseconds: bench.MaxChurnReadMilliseconds}
 	}
-}
-
-func addBenchHomeFlags(flags *pflag.FlagSet) benchmarkBuilder {
-	var home bench.Home
-	addDeploymentFlags(flags, &home.Deployment)
-	flags.StringSliceVar(&home.Newcomers, "newcomer", nil, "`URLs` of the gateways of the nodes that you will start when asked to")
-	flags.IntVar(&home.RecordCount, "records", 300_000, "records of mixed sizes to upload first")
-	flags.Float64Var(&home.LinkMegabits, "link-mbit", 100, "each node's link in Mbit/s; rates left at 0 use half of the link or the disk")
-	flags.Float64Var(&home.DiskOperations, "disk-iops", 150, "each node's disk operations per second")
-	addRateFlags(flags, &home.Rates, bench.Rates{})
-	return func() bench.Benchmark { return home }
 }
 
 func addBenchLoadFlags(flags *pflag.FlagSet) benchmarkBuilder {

@@ -84,7 +84,7 @@ func (d Deep) measureSize(ctx context.Context, s *session) error {
 		if _, err := c.measureUsage(ctx, "", func() error { return s.runWave(ctx, joins) }); err != nil {
 			return err
 		}
-		s.report.AddViolation(c.checkSpaceReturned(ctx, []*node{measured}))
+		s.report.AddViolation(c.session.checkSpaceReturned(ctx, []*node{measured}))
 		memory, err := readMemoryUsage(measured.pid)
 		s.report.AddHeadline("peak_resident_mib", memory.peakResident)
 		return err

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
+	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
@@ -25,6 +28,8 @@ type Deployment struct {
 	Gateways []string
 	// NetworkPath, unless empty, names the network file and enables the checks of placement and prune logs.
 	NetworkPath string
+	// ReadBackBytes, unless zero, limits the final read of the records to a random sample.
+	ReadBackBytes datadir.Size
 }
 
 func checkGateways(flag string, gateways []string) error {
@@ -62,6 +67,11 @@ func (s *session) runOnDeployment(ctx context.Context, deployment Deployment, me
 	if err != nil {
 		return err
 	}
+	return s.runOnNodes(ctx, network, nodes, deployment.ReadBackBytes, measure)
+}
+
+// runOnNodes is runOnDeployment for connected nodes. network may be nil.
+func (s *session) runOnNodes(ctx context.Context, network *identity.Network, nodes []*node, readBackBytes datadir.Size, measure func(entries []*node) ([]*node, error)) (err error) {
 	if _, err := getStatuses(ctx, nodes); err != nil {
 		return err
 	}
@@ -71,8 +81,11 @@ func (s *session) runOnDeployment(ctx context.Context, deployment Deployment, me
 	if nodes, err = measure(nodes); err != nil {
 		return err
 	}
-	s.printProgress("reading back %d records", len(s.workload.Ledger.ListEntries()))
-	if err := s.workload.ReadAll(ctx, s.driver, readBackClientCount); err != nil {
+	entries := s.workload.Ledger.ListEntries()
+	sample := load.DrawSample(entries, cmp.Or(int64(readBackBytes), math.MaxInt64))
+	s.printProgress("reading back %d of %d records", len(sample), len(entries))
+	s.report.Add("read_back_fraction", float64(len(sample))/float64(len(entries)))
+	if err := s.workload.ReadAll(ctx, s.driver, readBackClientCount, sample); err != nil {
 		return fmt.Errorf("read back: %w", err)
 	}
 	if network == nil {

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/emulation"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
@@ -61,7 +64,8 @@ func (p Prune) createSurplus(ctx context.Context, c *cluster) error {
 	if err != nil || !p.IsCacheCold {
 		return err
 	}
-	return visitNodes(nodes, maxParallelCalls, func(_ int, current *node) error { return evictPageCache(current.dataDirectory) })
+	unix.Sync() // Dirty pages cannot be evicted.
+	return visitNodes(nodes, maxParallelCalls, func(_ int, current *node) error { return emulation.EvictPageCache(current.dataDirectory) })
 }
 
 func (p Prune) measurePruning(ctx context.Context, c *cluster, oldNodes []*node) error {
@@ -90,7 +94,7 @@ func (p Prune) measurePruning(ctx context.Context, c *cluster, oldNodes []*node)
 	if err != nil {
 		return err
 	}
-	s.report.AddViolation(c.checkSpaceReturned(ctx, oldNodes))
+	s.report.AddViolation(c.session.checkSpaceReturned(ctx, oldNodes))
 	s.report.AddHeadline("prune_seconds", seconds)
 	s.reportDeletions(total, seconds)
 	s.report.AddHeadline("deletions_per_cpu_second", total.prunedCount/usage.CPUSeconds)

@@ -59,7 +59,7 @@ func (r Read) measureSize(ctx context.Context, c *cluster, size datadir.Size) er
 	if scenarioRate == 0 {
 		return nil
 	}
-	foreground := traffic{Rates{Reads: scenarioRate, Uploads: r.Rates.Uploads}, load.NewFixedSize(int(size)), selectKey}
+	foreground := traffic{rates: Rates{Reads: scenarioRate, Uploads: r.Rates.Uploads}, sizes: load.NewFixedSize(int(size)), selectKey: selectKey}
 	if err := r.measureHotRecord(ctx, s, foreground); err != nil {
 		return err
 	}

@@ -106,7 +106,7 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, paused []*no
 		usage, err := c.measureUsage(ctx, "", func() error { return s.runWave(ctx, &measured.wave) })
 		if err == nil {
 			s.report.AddHeadline("deletions_per_cpu_second", measured.activity.prunedCount/usage.CPUSeconds)
-			s.report.AddViolation(c.checkSpaceReturned(ctx, measured.oldNodes))
+			s.report.AddViolation(c.session.checkSpaceReturned(ctx, measured.oldNodes))
 		}
 		return err
 	})

@@ -45,6 +45,8 @@ type Options struct {
 	// Token is sent to gateways that the benchmark did not start.
 	Token    string
 	Progress io.Writer
+	// Input has the answers of a deployment's operator.
+	Input io.Reader
 }
 
 // Benchmark is one workload with its sizes.
@@ -136,19 +138,31 @@ type traffic struct {
 	rates     Rates
 	sizes     load.SizeDistribution
 	selectKey load.Selector
+	// readSizes, unless nil, has the size of each record that selectKey chooses.
+	readSizes map[record.Key]int
 }
 
 // newMixedTraffic returns uploads of mixed sizes, and skewed reads of the records acknowledged so far.
 func (s *session) newMixedTraffic(rates Rates) traffic {
-	return traffic{rates, load.DrawMixedSize, load.NewSkewedSelector(s.workload.Ledger.ListEntries())}
+	return traffic{rates: rates, sizes: load.DrawMixedSize, selectKey: load.NewSkewedSelector(s.workload.Ledger.ListEntries())}
 }
 
 // runTraffic applies open-loop load while phase runs, and reports it with names that start with prefix.
 func (s *session) runTraffic(ctx context.Context, prefix string, foreground traffic, phase func() error) (reads, uploads *load.Measurement, err error) {
+	reads, uploads, err = s.applyTraffic(ctx, foreground, phase)
+	s.reportTraffic(prefix, reads, uploads)
+	return reads, uploads, err
+}
+
+// applyTraffic is runTraffic without a report.
+func (s *session) applyTraffic(ctx context.Context, foreground traffic, phase func() error) (reads, uploads *load.Measurement, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var loops sync.WaitGroup
 	loops.Go(func() {
-		reads = load.RunOpenLoop(ctx, foreground.rates.Reads, s.workload.NewRead(s.driver, foreground.selectKey))
+		reads = load.RunSizedOpenLoop(ctx, foreground.rates.Reads, func() (int, error) {
+			key := foreground.selectKey()
+			return foreground.readSizes[key], s.workload.ReadRecord(s.driver, key)
+		})
 	})
 	loops.Go(func() {
 		uploads = load.RunOpenLoop(ctx, foreground.rates.Uploads, s.workload.NewUpload(s.driver, foreground.sizes))
@@ -156,10 +170,29 @@ func (s *session) runTraffic(ctx context.Context, prefix string, foreground traf
 	err = phase()
 	cancel()
 	loops.Wait()
+	return reads, uploads, err
+}
+
+func (s *session) reportTraffic(prefix string, reads, uploads *load.Measurement) {
 	s.reportMeasurement(prefix+"read", reads)
 	s.reportMeasurement(prefix+"upload", uploads)
 	s.report.Add(prefix+"generator_delay_p99_ms", max(reads.ComputeStartDelay(0.99), uploads.ComputeStartDelay(0.99)))
-	return reads, uploads, err
+}
+
+// reportWithPrefix calls measure, and puts prefix before the names of the figures that it reports.
+func (s *session) reportWithPrefix(prefix string, measure func() error) error {
+	whole, part := s.report, &Report{}
+	s.report = part
+	err := measure()
+	s.report = whole
+	for _, figure := range part.Figures {
+		whole.Add(prefix+figure.Name, figure.Value)
+	}
+	for _, name := range part.headlines {
+		whole.promote(prefix + name)
+	}
+	whole.Violations = append(whole.Violations, part.Violations...)
+	return err
 }
 
 func (s *session) reportMeasurement(prefix string, measurement *load.Measurement) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestMain(m *testing.M) {
 func runBenchmark(t *testing.T, benchmark Benchmark) (*Report, error) {
 	t.Helper()
 	report, err := Run(t.Context(), t.Name(), benchmark, Options{
-		Executable: fenwickExecutable, Directory: t.TempDir(), Seed: 1, Timeout: 2 * time.Minute, ProbeBytes: 1 << 20, Progress: t.Output(),
+		Executable: fenwickExecutable, Directory: t.TempDir(), Seed: 1, Timeout: 2 * time.Minute, ProbeBytes: 1 << 20, Progress: t.Output(), Input: strings.NewReader(""),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -64,5 +64,5 @@ func (u Upload) measureCase(ctx context.Context, c *cluster, prefix string, size
 		return nil
 	}
 	rates := Rates{Reads: u.ReadRate, Uploads: scenarioLoadFraction * s.report.GetFigure(prefix+"_per_second")}
-	return u.measureFaults(ctx, c, traffic{rates, sizes, load.NewSkewedSelector(s.workload.Ledger.ListEntries())})
+	return u.measureFaults(ctx, c, traffic{rates: rates, sizes: sizes, selectKey: load.NewSkewedSelector(s.workload.Ledger.ListEntries())})
 }

@@ -53,7 +53,7 @@ func (s *session) waitUntilPlaced(ctx context.Context, nodes []*node, positions 
 
 // checkSpaceReturned checks the allocated blocks of running nodes at the moment that they claim to have freed everything.
 // Uploads may be in progress, so data that awaits a rewrite may be on disk twice.
-func (c *cluster) checkSpaceReturned(ctx context.Context, nodes []*node) error {
+func (s *session) checkSpaceReturned(ctx context.Context, nodes []*node) error {
 	return visitNodes(nodes, maxParallelCalls, func(_ int, current *node) error {
 		before, beforeError := current.getStatus(ctx)
 		allocatedBytes, err := measureAllocatedBytes(filepath.Join(current.dataDirectory, storeDirectory))
@@ -62,7 +62,7 @@ func (c *cluster) checkSpaceReturned(ctx context.Context, nodes []*node) error {
 			return err
 		}
 		recordBytes := after.RecordBytes + max(sumRewriteBytes(before), sumRewriteBytes(after))
-		return checkAllocatedBytes(allocatedBytes, after.RecordCount, recordBytes, c.session.countLargeDeletions(after))
+		return checkAllocatedBytes(allocatedBytes, after.RecordCount, recordBytes, s.countLargeDeletions(after))
 	})
 }
 

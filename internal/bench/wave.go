@@ -24,6 +24,7 @@ type wave struct {
 	// The other fields are set by runWave.
 	newcomers, nodes             []*node
 	handoffSeconds, totalSeconds float64
+	initialStatuses              []api.Status // parallel to oldNodes
 	finalStatuses                []api.Status // parallel to nodes
 	activity                     activity
 }
@@ -37,9 +38,8 @@ func (c *cluster) newWaveStarter(ctx context.Context, positions []placement.Posi
 	}
 }
 
-func (s *session) runWave(ctx context.Context, w *wave) error {
-	initialStatuses, err := getStatuses(ctx, w.oldNodes)
-	if err != nil {
+func (s *session) runWave(ctx context.Context, w *wave) (err error) {
+	if w.initialStatuses, err = getStatuses(ctx, w.oldNodes); err != nil {
 		return err
 	}
 	var heldNodes []*node
@@ -54,7 +54,7 @@ func (s *session) runWave(ctx context.Context, w *wave) error {
 		return err
 	}
 	w.nodes = slices.Concat(w.oldNodes, w.newcomers)
-	s.printProgress("%d newcomers are joining", len(w.newcomers))
+	s.printProgress("%d started nodes are joining", len(w.newcomers))
 	if _, err := s.waitUntil(ctx, "the hand-off ends", w.newcomers, checkSynchronized); err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (s *session) runWave(ctx context.Context, w *wave) error {
 		return err
 	}
 	w.totalSeconds = time.Since(startedAt).Seconds()
-	w.activity = sumActivity(initialStatuses, w.finalStatuses)
+	w.activity = sumActivity(w.initialStatuses, w.finalStatuses)
 	s.report.AddHeadline("prune_seconds", w.totalSeconds-w.handoffSeconds)
 	s.report.AddHeadline("time_to_reclaim_seconds", w.totalSeconds)
 	s.reportDeletions(w.activity, w.totalSeconds)

@@ -18,6 +18,9 @@ import (
 // MeanMixedSize is the approximate mean of DrawMixedSize in bytes.
 const MeanMixedSize = 4500
 
+// MeanFullSize is the approximate mean of DrawFullSize in bytes.
+const MeanFullSize = 195_000
+
 // SizeDistribution draws a record size in bytes.
 type SizeDistribution func(random *rand.Rand) int
 
@@ -31,6 +34,11 @@ func DrawMixedSize(random *rand.Rand) int {
 		return int((64 << 10) * math.Pow(record.MaxSize/(64<<10), random.Float64()))
 	}
 	return int(min(max(2048*math.Exp(random.NormFloat64()), 1024), record.MaxSize))
+}
+
+// DrawFullSize is lognormal with median 64 KiB and sigma 1.5, from 1 KiB to 4 MiB.
+func DrawFullSize(random *rand.Rand) int {
+	return int(min(max((64<<10)*math.Exp(1.5*random.NormFloat64()), 1024), record.MaxSize))
 }
 
 // Generator derives distinct, incompressible records from a seed. It is safe for concurrent use.
@@ -54,6 +62,9 @@ func NewGenerator(seed uint64) *Generator {
 func (g *Generator) GenerateRecord(sizes SizeDistribution, buffer []byte) record.Record {
 	return g.deriveRecord(g.serial.Add(1), sizes, buffer)
 }
+
+// SkipRecords advances the sequence by recordCount records.
+func (g *Generator) SkipRecords(recordCount int) { g.serial.Add(uint64(recordCount)) }
 
 func (g *Generator) deriveRecord(serial uint64, sizes SizeDistribution, buffer []byte) record.Record {
 	var counter [aes.BlockSize]byte

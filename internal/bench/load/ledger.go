@@ -61,6 +61,17 @@ func (l *Ledger) ListCopies(holder placement.Position, minSize uint32) (keys []r
 	return keys
 }
 
+// DrawSample returns entries in random order, up to the first with which they have maxBytes.
+func DrawSample(entries []record.Entry, maxBytes int64) (sample []record.Entry) {
+	for _, index := range rand.Perm(len(entries)) {
+		if maxBytes <= 0 {
+			break
+		}
+		sample, maxBytes = append(sample, entries[index]), maxBytes-int64(entries[index].Size)
+	}
+	return sample
+}
+
 // Selector chooses the next record to read. It is safe for concurrent use.
 type Selector func() record.Key
 

@@ -85,7 +85,7 @@ func TestFailedRequestsHaveInfiniteLatency(t *testing.T) {
 		if index < 10 {
 			err = io.EOF
 		}
-		measurement.addSample(time.Duration(index)*10*time.Millisecond, 0, time.Millisecond, err)
+		measurement.addSample(time.Duration(index)*10*time.Millisecond, 0, time.Millisecond, 0, err)
 	}
 	if actual := measurement.ComputeLatency(0.99); actual != 1 {
 		t.Errorf("p99 with 1%% errors is %v, expected 1", actual)
@@ -93,7 +93,7 @@ func TestFailedRequestsHaveInfiniteLatency(t *testing.T) {
 	if actual := measurement.ComputeWorstLatency(0.99, time.Second); !math.IsInf(actual, 1) {
 		t.Errorf("p99 of the second with the errors is %v, expected infinity", actual)
 	}
-	measurement.addSample(0, 0, time.Millisecond, io.EOF)
+	measurement.addSample(0, 0, time.Millisecond, 0, io.EOF)
 	if actual := measurement.ComputeLatency(0.99); !math.IsInf(actual, 1) {
 		t.Errorf("p99 with over 1%% errors is %v, expected infinity", actual)
 	}

@@ -30,7 +30,7 @@ type Operation func() error
 type openLoop struct {
 	start       time.Time
 	rate        float64
-	operation   Operation
+	operation   func() (size int, err error)
 	measurement Measurement
 	// nextIndex is the first request that is not claimed. None that is scheduled after endAt is ever claimed.
 	nextIndex, endAt atomic.Int64
@@ -46,10 +46,15 @@ type openLoop struct {
 // RunOpenLoop starts operation at fixed intervals, rate times a second, whether or not earlier calls have returned.
 // Once ctx is done it sends the requests that are due, and waits for the calls in flight. Latencies run from the scheduled start.
 func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measurement {
+	return RunSizedOpenLoop(ctx, rate, func() (int, error) { return 0, operation() })
+}
+
+// RunSizedOpenLoop is RunOpenLoop for an operation that returns the size of its record, for Measurement.SplitBySize.
+func RunSizedOpenLoop(ctx context.Context, rate float64, operation func() (size int, err error)) *Measurement {
 	l := &openLoop{start: time.Now(), rate: rate, operation: operation, handoff: make(chan time.Duration)}
 	l.endAt.Store(math.MaxInt64)
 	if err := l.runSchedule(ctx); err != nil {
-		l.measurement.addSample(0, 0, 0, err)
+		l.measurement.addSample(0, 0, 0, 0, err)
 	}
 	close(l.handoff)
 	l.workers.Wait()
@@ -125,11 +130,11 @@ func (l *openLoop) runWorker(scheduledAt time.Duration, hasRequest bool) {
 		scheduledAt, hasRequest = l.waitForRequest()
 	}
 	for ; hasRequest; scheduledAt, hasRequest = l.waitForRequest() {
-		startDelay, err := time.Since(l.start)-scheduledAt, errTooManyPending
+		startDelay, size, err := time.Since(l.start)-scheduledAt, 0, errTooManyPending
 		if startDelay <= RequestTimeout {
-			err = l.operation()
+			size, err = l.operation()
 		}
-		part.addSample(scheduledAt, startDelay, time.Since(l.start)-scheduledAt, err)
+		part.addSample(scheduledAt, startDelay, time.Since(l.start)-scheduledAt, size, err)
 	}
 }
 
@@ -183,7 +188,7 @@ func RunClosedLoop(ctx context.Context, clientCount, requestLimit int, operation
 			for ctx.Err() == nil && startedCount.Add(1) <= int64(requestLimit) {
 				startedAt := time.Since(start)
 				err := operation()
-				part.addSample(startedAt, 0, time.Since(start)-startedAt, err)
+				part.addSample(startedAt, 0, time.Since(start)-startedAt, 0, err)
 			}
 		})
 	}

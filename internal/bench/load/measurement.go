@@ -25,12 +25,13 @@ type sample struct {
 	scheduledAt float32 // from the start of the loop
 	startDelay  float32 // from the scheduled to the actual start
 	latency     float32 // from the scheduled start
+	size        int32   // of the record in bytes, if the loop knows it
 }
 
 func toMilliseconds(duration time.Duration) float32 { return float32(duration.Seconds() * 1000) }
 
-func (m *Measurement) addSample(scheduledAt, startDelay, latency time.Duration, err error) {
-	added := sample{toMilliseconds(scheduledAt), toMilliseconds(startDelay), toMilliseconds(latency)}
+func (m *Measurement) addSample(scheduledAt, startDelay, latency time.Duration, size int, err error) {
+	added := sample{toMilliseconds(scheduledAt), toMilliseconds(startDelay), toMilliseconds(latency), int32(size)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err != nil {
@@ -47,6 +48,34 @@ func (m *Measurement) merge(part *Measurement) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.samples, m.ErrorCount, m.FirstError = append(m.samples, part.samples...), m.ErrorCount+part.ErrorCount, cmp.Or(m.FirstError, part.FirstError)
+}
+
+// SkipStart returns the measurement without the requests that were scheduled in the first duration.
+func (m *Measurement) SkipStart(duration time.Duration) *Measurement {
+	part := m.selectSamples(func(request sample) bool { return request.scheduledAt >= toMilliseconds(duration) })
+	part.Elapsed -= duration
+	for index := range part.samples {
+		part.samples[index].scheduledAt -= toMilliseconds(duration)
+	}
+	return part
+}
+
+// SplitBySize returns the requests for records of at most size bytes, and the others.
+func (m *Measurement) SplitBySize(size int32) (small, large *Measurement) {
+	return m.selectSamples(func(request sample) bool { return request.size <= size }), m.selectSamples(func(request sample) bool { return request.size > size })
+}
+
+func (m *Measurement) selectSamples(isSelected func(sample) bool) *Measurement {
+	part := &Measurement{Elapsed: m.Elapsed, FirstError: m.FirstError}
+	for _, request := range m.samples {
+		if !isSelected(request) {
+			continue
+		}
+		if part.samples = append(part.samples, request); math.IsInf(float64(request.latency), 1) {
+			part.ErrorCount++
+		}
+	}
+	return part
 }
 
 // GetRequestCount returns the number of requests, failed ones included.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,24 +102,26 @@ func (w *Workload) NewUpload(driver Driver, sizes SizeDistribution) Operation {
 
 // NewRead returns the operation that reads one acknowledged record and verifies its hash.
 func (w *Workload) NewRead(driver Driver, selectKey Selector) Operation {
-	return func() error {
-		buffer := w.buffers.Get().(*[]byte)
-		defer w.buffers.Put(buffer)
-		key := selectKey()
-		return w.sendRequest("read", key, func(gateway string) error {
-			data, err := driver.Read(gateway, key, *buffer)
-			switch {
-			case errors.Is(err, api.ErrNotFound):
-				return fmt.Errorf("%w: %w", ErrWrongAnswer, err)
-			case err != nil:
-				return err
-			case record.ComputeKey(data) != key:
-				return fmt.Errorf("%w: received %d bytes with hash %s", ErrWrongAnswer, len(data), record.ComputeKey(data))
-			}
-			*buffer = data
-			return nil
-		})
-	}
+	return func() error { return w.ReadRecord(driver, selectKey()) }
+}
+
+// ReadRecord reads the acknowledged record with key through a random entry node, and verifies its hash.
+func (w *Workload) ReadRecord(driver Driver, key record.Key) error {
+	buffer := w.buffers.Get().(*[]byte)
+	defer w.buffers.Put(buffer)
+	return w.sendRequest("read", key, func(gateway string) error {
+		data, err := driver.Read(gateway, key, *buffer)
+		switch {
+		case errors.Is(err, api.ErrNotFound):
+			return fmt.Errorf("%w: %w", ErrWrongAnswer, err)
+		case err != nil:
+			return err
+		case record.ComputeKey(data) != key:
+			return fmt.Errorf("%w: received %d bytes with hash %s", ErrWrongAnswer, len(data), record.ComputeKey(data))
+		}
+		*buffer = data
+		return nil
+	})
 }
 
 // Preload uploads recordCount new records whose keys are in keys, from clientCount clients. It retries failed uploads.
@@ -132,13 +135,23 @@ func (w *Workload) Preload(ctx context.Context, driver Driver, clientCount, reco
 	})
 }
 
-// ReadAll reads every acknowledged record once, from clientCount clients. It retries failed reads.
-func (w *Workload) ReadAll(ctx context.Context, driver Driver, clientCount int) error {
-	entries := w.Ledger.ListEntries()
+// AssumeUploaded enters the next recordCount records into the ledger. Other processes with the same seed have uploaded them.
+func (w *Workload) AssumeUploaded(ctx context.Context, recordCount int, sizes SizeDistribution) error {
+	_, err := RunUntilError(ctx, runtime.NumCPU(), recordCount, func() error {
+		return w.useRecord(w.Generator.serial.Add(1), sizes, func(item record.Record) error {
+			w.Ledger.Add(item.Key, len(item.Data), nil)
+			return nil
+		})
+	})
+	return err
+}
+
+// ReadAll reads each of entries once, from clientCount clients. It retries failed reads.
+func (w *Workload) ReadAll(ctx context.Context, driver Driver, clientCount int, entries []record.Entry) error {
 	crawl := NewCrawlSelector(entries)
 	_, err := RunUntilError(ctx, clientCount, len(entries), func() error {
 		key := crawl()
-		return retryOperation(ctx, w.NewRead(driver, func() record.Key { return key }))
+		return retryOperation(ctx, func() error { return w.ReadRecord(driver, key) })
 	})
 	return err
 }
