@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/prune"
@@ -72,7 +73,7 @@ var _ api.Node = (*Node)(nil)
 
 // Start recovers the data directory, and starts serving peers. A node that is not a member yet starts to join.
 func Start(config Config, environment Environment) (n *Node, err error) {
-	runtime, fs, logger := environment.Runtime, environment.FS, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	runtime, fs, logger := environment.Runtime, diskhealth.Wrap(environment.Runtime, environment.FS), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if path := config.Tuning.Replication.WritePath; path != "" && path != replication.WritePathFanout && path != replication.WritePathForward {
 		return nil, fmt.Errorf("write_path is %q, expected %q or %q", path, replication.WritePathFanout, replication.WritePathForward)
 	}
@@ -99,6 +100,10 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if n.isStoreEmpty() {
 		n.membership.ForgetEstablished()
 	}
+	n.reportLostFiles()
+	runtime.Go(func() {
+		logger.Error("the disk has failed, so the node does not vote until it restarts", "error", fs.WaitForFailure())
+	})
 	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
 	n.store.SetThrottle(func(bytes int) {
 		class := qos.ClassMaintenance

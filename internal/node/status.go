@@ -27,13 +27,11 @@ func (n *Node) GetStatus() api.Status {
 	stored, replicated := n.store.GetStats(), n.replication.GetStats()
 	status.RecordCount, status.RecordBytes, status.DamagedCount = stored.RecordCount, stored.RecordBytes, stored.DamagedCount
 	status.UnreclaimedBytes, status.PendingRewriteBytes, status.WantedCount = stored.UnreclaimedBytes, stored.PendingRewriteBytes, replicated.WantedCount
-	status.Counters = api.Counters{DiskWrittenBytes: stored.WrittenBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
+	status.Counters = api.Counters{DiskReadBytes: stored.ReadBytes, DiskWrittenBytes: stored.WrittenBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
 	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
 	n.prune.AddStatus(&status)
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
-	if err := n.getDiskFailure(); err != nil {
-		status.Alarms = append(status.Alarms, fmt.Sprintf("the disk has failed: %v", err))
-	}
+	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
 	return status
 }
 

@@ -86,6 +86,9 @@ func (s *Service) runAudit(current audit) auditResult {
 		return auditResult{reason: "local copies are damaged", hasProgressed: true}
 	}
 	r.collect(digests, requiredCount)
+	if len(r.invalidProvers) > 0 && !r.isProved(quorum.Proof) {
+		s.Governor.Run(qos.Flow{Class: qos.ClassAudit}, current.byteCount, sched.Forever, func() { s.Store.VerifyBatch(keys) })
+	}
 
 	result := auditResult{isGroupFailed: len(r.proofs) < quorum.Proof}
 	proved := proof.FindProvedKeys(len(keys), r.proofs)

@@ -30,14 +30,21 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	}
 	var held proof.Bitmap
 	var digests []proof.Digest
-	flow := qos.Flow{Class: qos.ClassAudit, Peer: sender.Position()}
+	flow, diskCheck := qos.Flow{Class: qos.ClassAudit, Peer: sender.Position()}, s.Store.BeginDiskCheck()
 	if !s.Governor.Run(flow, byteCount, s.Network.ProofLifetime()/2, func() {
+		diskCheck.StartProbe()
+		if request.VerifyHashes {
+			s.Store.VerifyBatch(request.Keys)
+		}
 		s.Guard.CancelAudits(request.Keys...)
 		held, digests = s.computeDigests(request.Nonce, request.Keys)
 	}) {
 		return wire.Encode(wire.StatusBusy, &wire.Busy{RetryAfter: busyRetryDelay})
 	}
 	s.provedBytes.Add(int64(byteCount))
+	if diskCheck.Finish() != nil {
+		return wire.StatusDiskFailed.NewReply()
+	}
 	group, status := s.checkStanding(keys, request.Group)
 	if status != wire.StatusOK {
 		return status.NewReply()

@@ -41,6 +41,8 @@ type round struct {
 	reasons []string
 	// fetching has the provers that are still reconciling the range.
 	fetching []placement.Position
+	// invalidProvers has the members whose digests differed from the local ones. Either side may have a bad copy.
+	invalidProvers []*identity.Member
 	// receiptGivers has the provers whose copies count towards the write quorum.
 	receiptGivers []placement.Position
 	// hasUnfinishedWork reports that a prover was busy or did not finish in time.
@@ -144,6 +146,12 @@ func (r *round) accept(verifier *proof.Verifier, message rpc.Reply) bool {
 	received := proof.Proof{Prover: member.Position(), Held: reply.Held, Signature: reply.Signature}
 	if err := verifier.Verify(received, member.Certificate.PublicKey); err != nil {
 		*reason = "gave an invalid proof"
+		if !slices.Contains(r.invalidProvers, member) {
+			r.invalidProvers = append(r.invalidProvers, member)
+			r.fanout.Send(member, wire.Encode(wire.MethodChallenge, &wire.Challenge{
+				Group: r.challenge.Group.ComputeID(), Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: true,
+			}))
+		}
 		return false
 	}
 	r.proofs = append(r.proofs, received)

@@ -79,6 +79,9 @@ func (s *Service) replaceDamaged(keys []record.Key) {
 	tasks := sched.NewTaskGroup(s.Runtime, 2*fetchWindow)
 	for _, key := range keys {
 		tasks.Go(func() {
+			if _, err := s.Store.Get(key); err == nil {
+				return // The read error was transient.
+			}
 			if data, err := s.ReadRecord(key); err == nil && s.Store.Has(key) {
 				s.Governor.Pace(qos.ClassRepair, len(data))
 				s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})

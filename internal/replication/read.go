@@ -267,7 +267,7 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 	switch _, isSameGroup := standing.MatchGroup(keys, request.Group); {
 	case !isSameGroup || latest.View != standing.View:
 		return wire.StatusViewMismatch.NewReply()
-	case !standing.MayVoteAbsent(now, keys) || !latest.MayVoteAbsent(s.Runtime.Now(), keys) || s.Store.GetFailure() != nil:
+	case !standing.MayVoteAbsent(now, keys) || !latest.MayVoteAbsent(s.Runtime.Now(), keys) || s.Store.VerifyDirectory() != nil:
 		return wire.StatusNotHeld.NewReply()
 	}
 	return wire.StatusAbsent.NewReply()

@@ -17,10 +17,13 @@ import (
 const (
 	directoryName = "store"
 	// The format version is the name of an empty file, so that no damaged byte can alter it.
-	formatPrefix     = "format-"
-	formatVersion    = 1
-	tombstoneLogName = directoryName + "/tombstones"
-	temporarySuffix  = ".tmp"
+	formatPrefix  = "format-"
+	formatVersion = 2
+	// uncatalogedVersion is the format without a catalog, which Open upgrades.
+	uncatalogedVersion = 1
+	tombstoneLogName   = directoryName + "/tombstones"
+	probeName          = directoryName + "/probe"
+	temporarySuffix    = ".tmp"
 
 	// An entry is checksum (8 bytes), size (4), CRC-32C of the data (4), key, data.
 	entryHeaderSize = 16 + record.KeySize
@@ -30,7 +33,7 @@ const (
 	// A footer item is key, offset (4 bytes), size (4).
 	footerItemSize      = record.KeySize + 8
 	footerItemsPerBlock = (vfs.BlockSize - footerHeaderSize) / footerItemSize
-	// A tombstone is checksum (8 bytes), salt (8), start (4), end (4).
+	// A tombstone is checksum (8 bytes), salt (8), start (4), end (4). The other log records have the same size.
 	tombstoneSize = 24
 	// maxFileSize keeps every offset, rounded up to a block, within 32 bits.
 	maxFileSize = 1<<32 - vfs.BlockSize
@@ -53,6 +56,10 @@ const (
 	kindBulk    segmentKind = "bulk"    // batches, each in key order
 	kindSorted  segmentKind = "sorted"  // key order
 )
+
+func formatMarkerName(version int) string {
+	return path.Join(directoryName, formatPrefix+strconv.Itoa(version))
+}
 
 func formatSegmentName(salt salt, kind segmentKind) string {
 	return fmt.Sprintf("%s/%016x.%s", directoryName, salt, kind)
@@ -154,22 +161,65 @@ func appendFooterItems(entries []indexEntry, block []byte, dataEnd uint32) []ind
 	return entries
 }
 
+// logRecordKind is added to the seed of a log record's checksum.
+type logRecordKind uint32
+
+const (
+	logTombstone logRecordKind = iota // start, end
+	logSegment                        // 1 if sealed and otherwise 0, end of the entries
+	logComplete                       // no values: the catalog lists every segment that the store should have
+)
+
+func appendLogRecord(buffer []byte, kind logRecordKind, owner salt, first, second uint32) []byte {
+	buffer = byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, 0), uint64(owner))
+	buffer = byteOrder.AppendUint32(byteOrder.AppendUint32(buffer, first), second)
+	owner.writeChecksum(buffer[len(buffer)-tombstoneSize:], uint32(kind))
+	return buffer
+}
+
 func appendTombstones(buffer []byte, owner salt, extents extentSet) []byte {
 	for _, dead := range extents {
-		buffer = byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, 0), uint64(owner))
-		buffer = byteOrder.AppendUint32(byteOrder.AppendUint32(buffer, dead.start), dead.end)
-		owner.writeChecksum(buffer[len(buffer)-tombstoneSize:], 0)
+		buffer = appendLogRecord(buffer, logTombstone, owner, dead.start, dead.end)
 	}
 	return buffer
 }
 
-// parseTombstones returns the extents of the intact tombstones in log, by segment.
-func parseTombstones(log []byte) map[salt][]extent {
-	extents := map[salt][]extent{}
+func appendCatalogEntry(buffer []byte, owner salt, entry catalogEntry) []byte {
+	switch {
+	case entry.isSealed:
+		return appendLogRecord(buffer, logSegment, owner, 1, entry.dataEnd)
+	case entry.isListed:
+		return appendLogRecord(buffer, logSegment, owner, 0, entry.dataEnd)
+	default:
+		return buffer
+	}
+}
+
+// logContent is the intact records of the tombstone log.
+type logContent struct {
+	tombstones map[salt][]extent
+	catalog    map[salt]catalogEntry
+	isComplete bool
+	// hasReadError reports that a part of the log is left out, and may be readable later.
+	hasReadError bool
+}
+
+func (c logContent) getTombstones(owner salt) extentSet {
+	return extentSet{}.add(c.tombstones[owner]...)
+}
+
+func parseLog(log []byte) logContent {
+	content := logContent{tombstones: map[salt][]extent{}, catalog: map[salt]catalogEntry{}}
 	for ; len(log) >= tombstoneSize; log = log[tombstoneSize:] {
-		if owner := salt(byteOrder.Uint64(log[8:])); owner.hasValidChecksum(log[:tombstoneSize], 0) {
-			extents[owner] = append(extents[owner], extent{byteOrder.Uint32(log[16:]), byteOrder.Uint32(log[20:])})
+		owner, first, second := salt(byteOrder.Uint64(log[8:])), byteOrder.Uint32(log[16:]), byteOrder.Uint32(log[20:])
+		switch encoded := log[:tombstoneSize]; {
+		case owner.hasValidChecksum(encoded, uint32(logTombstone)):
+			content.tombstones[owner] = append(content.tombstones[owner], extent{first, second})
+		case owner.hasValidChecksum(encoded, uint32(logSegment)):
+			content.catalog[owner] = content.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first == 1, dataEnd: second})
+		case owner.hasValidChecksum(encoded, uint32(logComplete)):
+			content.isComplete = true
 		}
 	}
-	return extents
+	return content
 }

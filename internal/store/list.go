@@ -29,7 +29,7 @@ func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) (err error)
 		if s.log.file, err = filesystem.Open(tombstoneLogName); err != nil {
 			return err
 		}
-		if loader.tombstones, _, err = readTombstones(s.log.file); err != nil {
+		if loader.logContent, _, err = readLog(s.log.file); err != nil {
 			return err
 		}
 	}

@@ -37,12 +37,16 @@ var faultyOperations = map[syscall.Errno][]memfs.Operation{
 	},
 }
 
+// readOperations lists the operations into which transient errors are injected, during recovery too.
+var readOperations = []memfs.Operation{memfs.OperationRead, memfs.OperationOpen, memfs.OperationStat, memfs.OperationList}
+
 // modelRecord tracks what the store's contract requires of one key while operations on it overlap.
 type modelRecord struct {
 	record.Record
 	// isRequired: a Put was acknowledged, and no Remove has run since it began.
 	// isAllowed: a Put has begun that no committed removal is known to follow.
-	isRequired, isAllowed             bool
+	// isHidden: it is required again at the next recovery that can read every segment.
+	isRequired, isAllowed, isHidden   bool
 	putCount, removeCount             int
 	runningPutCount, uncommittedCount int
 }
@@ -61,14 +65,24 @@ type model struct {
 	// faultRate is the probability that an operation fails with faultErr.
 	faultRate float64
 	faultErr  syscall.Errno
+	// readErrorRates has the probability of an EIO for some of readOperations. readErrorCount counts every error in those.
+	readErrorRates map[memfs.Operation]float64
+	readErrorCount int
+	// logErrorCount counts the read errors in the tombstone log in this process. A block is lost at its third.
+	logErrorCount int
+	// After hasLostTombstones, a record that recovery finds may be a removed one, and damaged.
+	hasLostTombstones bool
+	// mayRestoreRemoved is set from a recovery that could not read everything through the next one that could.
+	mayRestoreRemoved bool
 	// hasFailedUnlink reports an injected failure of an unlink in the current process.
 	hasFailedUnlink bool
 
-	process     *simsched.Process
-	account     *quota.Account
-	store       *Store
-	workerCount int
-	isStopping  bool
+	process      *simsched.Process
+	account      *quota.Account
+	store        *Store
+	workerCount  int
+	isOpenFailed bool
+	isStopping   bool
 }
 
 func TestModel(t *testing.T) {
@@ -108,7 +122,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	return m
 }
 
-func (m *model) intercept(operation memfs.Operation, _ string) error {
+func (m *model) intercept(operation memfs.Operation, name string) error {
 	latency := 200 * time.Microsecond
 	if operation == memfs.OperationSync || operation == memfs.OperationSyncDirectory {
 		latency = 20 * time.Millisecond
@@ -119,7 +133,17 @@ func (m *model) intercept(operation memfs.Operation, _ string) error {
 		return syscall.EOPNOTSUPP
 	case m.random.Float64() < m.faultRate && slices.Contains(faultyOperations[m.faultErr], operation):
 		m.hasFailedUnlink = m.hasFailedUnlink || operation == memfs.OperationRemove
+		if slices.Contains(readOperations, operation) {
+			m.readErrorCount++
+		}
 		return m.faultErr
+	case m.random.Float64() < m.readErrorRates[operation]:
+		if m.readErrorCount++; operation == memfs.OperationRead && name == tombstoneLogName {
+			if m.logErrorCount++; m.logErrorCount >= 3 {
+				m.hasLostTombstones, m.mayRestoreRemoved = true, true
+			}
+		}
+		return syscall.EIO
 	}
 	return nil
 }
@@ -128,14 +152,19 @@ func (m *model) intercept(operation memfs.Operation, _ string) error {
 func (m *model) runProcess() {
 	m.process, m.store, m.workerCount, m.isStopping, m.faultRate = m.scheduler.NewProcess("store"), nil, 0, false, 0
 	m.hasFailedUnlink = false
+	if m.readErrorRates, m.logErrorCount = nil, 0; m.random.IntN(4) == 0 {
+		m.readErrorRates = map[memfs.Operation]float64{memfs.OperationRead: []float64{0.02, 0.3, 0.6}[m.random.IntN(3)]}
+		m.readErrorRates[readOperations[m.random.IntN(len(readOperations))]] += 0.02
+	}
+	m.isOpenFailed = false
 	m.process.Go(m.openAndStartWorkers)
 	if m.random.IntN(6) == 0 {
 		m.scheduler.RunFor(time.Duration(m.random.Int64N(int64(150 * time.Millisecond)))) // often within recovery
 	} else {
-		m.scheduler.RunUntil(time.Minute, func() bool { return m.store != nil || m.t.Failed() })
+		m.scheduler.RunUntil(time.Minute, func() bool { return m.store != nil || m.isOpenFailed || m.t.Failed() })
 		m.injectFault()
 		m.scheduler.RunFor(time.Duration(m.random.Int64N(int64(8 * time.Second))))
-		if !m.t.Failed() && m.random.IntN(3) == 0 {
+		if m.store != nil && m.random.IntN(3) == 0 {
 			m.stopAndCheckSpace()
 		}
 	}
@@ -161,25 +190,45 @@ func (m *model) injectFault() {
 	}
 }
 
-func (m *model) openAndStartWorkers() {
-	var err error
-	if m.account, err = quota.Open(m.fs, m.capacityBytes); err != nil {
-		m.t.Errorf("quota.Open: %v", err)
-		return
+// checkRecovery compares the index of opened with the model, and returns false if they differ.
+func (m *model) checkRecovery(opened *Store, hadReadErrors bool) bool {
+	losses := opened.ListLosses()
+	if len(losses) > 0 && !hadReadErrors && !m.hasLostTombstones {
+		m.t.Errorf("ListLosses = %q, expected none", losses)
+		return false
 	}
-	opened, err := Open(m.process, m.fs, m.account, m.options)
-	if err != nil {
-		m.t.Errorf("Open: %v", err)
-		return
-	}
-	// What recovery finds, or does not find, must survive every later crash.
+	// What a complete recovery finds, or does not find, must survive every later crash.
+	isPartial := len(losses) > 0 && hadReadErrors
 	for _, current := range m.records {
-		isPresent := opened.Has(current.Key)
-		if isPresent && !current.isAllowed || !isPresent && current.isRequired {
-			m.t.Errorf("after recovery Has(%s) = %t, but isRequired = %t and isAllowed = %t", current.Key, isPresent, current.isRequired, current.isAllowed)
-			return
+		isPresent, wasRequired := opened.Has(current.Key), current.isRequired || current.isHidden
+		if isPresent && !current.isAllowed && !m.mayRestoreRemoved || !isPresent && wasRequired && !isPartial {
+			m.t.Errorf("after recovery Has(%s) = %t, but isRequired = %t and isAllowed = %t", current.Key, isPresent, wasRequired, current.isAllowed)
+			return false
 		}
-		*current = modelRecord{Record: current.Record, isRequired: isPresent, isAllowed: isPresent}
+		*current = modelRecord{
+			Record: current.Record, isRequired: isPresent && (wasRequired || !m.hasLostTombstones), isAllowed: isPresent, isHidden: wasRequired && isPartial,
+		}
+		if isPartial && m.hasLostTombstones {
+			current.isRequired = false // The indexed copy may be a removed one, while the intact copy is unreadable.
+		}
+	}
+	m.mayRestoreRemoved = isPartial
+	opened.AcknowledgeLosses()
+	return true
+}
+
+func (m *model) openAndStartWorkers() {
+	var opened *Store
+	var err error
+	oldErrorCount := m.readErrorCount
+	if m.account, err = quota.Open(m.fs, m.capacityBytes); err == nil {
+		opened, err = Open(m.process, m.fs, m.account, m.options)
+	}
+	if m.isOpenFailed = err != nil; m.isOpenFailed && !errors.Is(err, syscall.EIO) {
+		m.t.Errorf("Open: %v", err)
+	}
+	if m.isOpenFailed || !m.checkRecovery(opened, m.readErrorCount > oldErrorCount) {
+		return
 	}
 	m.store, m.workerCount = opened, 1+m.random.IntN(6)
 	m.process.Go(func() { m.readBatch(m.records) })
@@ -226,7 +275,7 @@ func takeSnapshots(selected []*modelRecord) (snapshots []modelRecord, records []
 }
 
 func (m *model) checkWriteError(err error) {
-	isInjected := m.faultRate > 0 && errors.Is(err, m.faultErr)
+	isInjected := m.faultRate > 0 && errors.Is(err, m.faultErr) || m.readErrorRates != nil && errors.Is(err, syscall.EIO)
 	if err != nil && !isInjected && (!errors.Is(err, quota.ErrFull) || errors.Is(err, ErrFailed)) {
 		m.t.Errorf("unexpected error: %v", err)
 	}
@@ -248,6 +297,7 @@ func (m *model) put(selected []*modelRecord) {
 func (m *model) remove(selected []*modelRecord) {
 	snapshots, records := takeSnapshots(selected)
 	for _, current := range selected {
+		current.isHidden = false
 		current.isRequired, current.removeCount, current.uncommittedCount = false, current.removeCount+1, current.uncommittedCount+1
 	}
 	removal := m.store.Remove(getKeys(records))
@@ -274,35 +324,43 @@ func (m *model) checkRead(before modelRecord, current *modelRecord, data []byte,
 		m.t.Errorf("read of %s returned wrong bytes", current.Key)
 	case isFound && !before.isAllowed && before.putCount == current.putCount:
 		m.t.Errorf("read of %s found a removed record", current.Key)
-	case !isFound && before.isRequired && before.removeCount == current.removeCount && (m.faultRate == 0 || m.faultErr != syscall.EMFILE):
+	case !isFound && before.isRequired && before.removeCount == current.removeCount:
 		m.t.Errorf("read of %s missed an acknowledged record", current.Key)
 	}
 }
 
 func (m *model) get(current *modelRecord) {
-	before := *current
-	data, err := m.store.Get(current.Key)
-	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, syscall.EMFILE) {
-		m.t.Errorf("Get: %v", err)
-	} else if !errors.Is(err, syscall.EMFILE) {
+	before, oldErrorCount := *current, m.readErrorCount
+	if data, err := m.store.Get(current.Key); err == nil || errors.Is(err, ErrNotFound) || m.readErrorCount == oldErrorCount {
 		m.checkRead(before, current, data, err == nil)
+		if err != nil && !errors.Is(err, ErrNotFound) && !m.hasLostTombstones {
+			m.t.Errorf("Get: %v", err)
+		}
 	}
 }
 
 func (m *model) readBatch(selected []*modelRecord) {
 	m.workerCount++
 	snapshots, records := takeSnapshots(selected)
-	isVisited := make([]bool, len(selected))
+	isVisited, oldErrorCount := make([]bool, len(selected)), m.readErrorCount
 	m.store.ReadBatch(getKeys(records), func(index int, data []byte) {
 		isVisited[index] = true
 		m.checkRead(snapshots[index], selected[index], data, true)
 	})
 	for index := range selected {
-		if !isVisited[index] {
+		if !isVisited[index] && m.readErrorCount == oldErrorCount {
 			m.checkRead(snapshots[index], selected[index], nil, false)
 		}
 	}
 	m.workerCount--
+}
+
+// scrubStore reads every record, which clears the flags of transient errors, and removes those that lost tombstones brought back damaged.
+func (m *model) scrubStore() {
+	m.readBatch(m.records)
+	if damaged := m.store.ListDamaged(len(m.records)); m.hasLostTombstones && m.store.GetFailure() == nil {
+		m.remove(slices.DeleteFunc(slices.Clone(m.records), func(current *modelRecord) bool { return !slices.Contains(damaged, current.Key) }))
+	}
 }
 
 // stopAndCheckSpace stops the workers and then the faults, and requires the background work to finish.
@@ -311,8 +369,9 @@ func (m *model) stopAndCheckSpace() {
 	if !m.scheduler.RunUntil(time.Hour, func() bool { return m.workerCount == 0 }) {
 		m.t.Errorf("%d workers are blocked", m.workerCount)
 	}
-	m.faultRate = 0
+	m.faultRate, m.readErrorRates = 0, nil
 	m.fs.SetLimit(math.MaxInt64)
+	m.process.Go(m.scrubStore)
 	m.scheduler.RunFor(2 * time.Minute)
 	writtenBytes := m.store.GetStats().WrittenBytes
 	m.scheduler.RunFor(time.Minute)
@@ -323,8 +382,8 @@ func (m *model) stopAndCheckSpace() {
 		if stats.DamagedCount != 0 || stats.PendingRewriteBytes != 0 && m.capacityBytes == 1<<30 {
 			m.t.Errorf("stats at rest = %+v, expected no damaged record and no pending rewrite", stats)
 		}
-		// A limit of docs/storage.md: a failed unlink leaves a file uncharged.
-		if !m.hasFailedUnlink {
+		// Two limits of docs/storage.md: a failed unlink leaves a file uncharged, and data that recovery could not read is neither live nor freed.
+		if !m.hasFailedUnlink && !slices.ContainsFunc(m.store.segments, func(current *segment) bool { return current.isPartlyRead }) {
 			checkSpace(m.t, m.store, m.fs, m.capacityBytes)
 		}
 	}

@@ -141,7 +141,7 @@ func (s *Store) installOutput(output *segment, originals, copies []indexEntry) e
 		}
 	})
 	s.mutex.Lock()
-	output.state, output.tier = stateSealed, computeTier(output)
+	output.state, output.tier, output.isAbandoned = stateSealed, computeTier(output), err != nil
 	s.mutex.Unlock()
 	if err != nil {
 		return errors.Join(err, s.disk.removeTemporary(output.name))

@@ -29,7 +29,7 @@ type segmentParser struct {
 	entries      []indexEntry
 }
 
-// read returns the bytes of span, valid until the next read. Blocks that cannot be read are returned as zeros.
+// read returns the bytes of span, valid until the next read. Blocks that fail three reads are returned as zeros.
 func (p *segmentParser) read(span extent) []byte {
 	p.buffer = slices.Grow(p.buffer[:0], int(span.getLength()))[:span.getLength()]
 	if _, err := p.file.ReadAt(p.buffer, int64(span.start)); err == nil {
@@ -37,7 +37,11 @@ func (p *segmentParser) read(span extent) []byte {
 	}
 	for offset := int64(span.start); offset < int64(span.end); offset = vfs.RoundUp(offset + 1) {
 		block := p.buffer[offset-int64(span.start) : min(int64(span.end), vfs.RoundUp(offset+1))-int64(span.start)]
-		if count, err := p.file.ReadAt(block, offset); err != nil {
+		count, err := p.file.ReadAt(block, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			count, err = p.file.ReadAt(block, offset)
+		}
+		if err != nil {
 			clear(block[count:])
 			p.hasReadError = p.hasReadError || !errors.Is(err, io.EOF)
 		}

@@ -19,7 +19,7 @@ const (
 )
 
 // Put stores records, whose keys the caller has verified, and returns once all are durable and indexed. For a key
-// that is already stored it verifies the copy, and replaces it if damaged. It does not keep or modify records.
+// that is already stored it verifies the copy and the disk, and replaces a damaged copy. It does not keep or modify records.
 // An error wraps quota.ErrFull or ErrFailed if that is the cause; some of the records may then be stored.
 func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 	for _, stored := range records {
@@ -30,7 +30,9 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
-	for missing := s.selectMissing(records); len(missing) > 0; {
+	check := s.BeginDiskCheck()
+	missing, hasDuplicates := s.selectMissing(records, check)
+	for len(missing) > 0 {
 		count, storedBytes := 0, int64(0)
 		for ; count < len(missing) && storedBytes < maxRequestBytes; count++ {
 			storedBytes += getStoredBytes(len(missing[count].Data))
@@ -40,28 +42,34 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 		}
 		missing = missing[count:]
 	}
+	if hasDuplicates {
+		return check.Finish()
+	}
 	return nil
 }
 
 // selectMissing returns the records that have no intact copy, distinct and in key order unless ArrivalOrder is set.
-func (s *Store) selectMissing(records []record.Record) []record.Record {
+func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing []record.Record, hasDuplicates bool) {
 	keys := make([]record.Key, len(records))
 	for index := range records {
 		keys[index] = records[index].Key
 	}
+	if len(keys) == 1 && s.Has(keys[0]) {
+		check.StartProbe()
+	}
 	isIntact := make([]bool, len(records))
 	s.ReadBatch(keys, func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) })
-	missing := make([]record.Record, 0, len(records))
+	missing = make([]record.Record, 0, len(records))
 	for index, stored := range records {
 		if !isIntact[index] {
 			missing = append(missing, stored)
 		}
 	}
-	if s.options.ArrivalOrder {
-		return missing
+	if hasDuplicates = len(missing) < len(records); s.options.ArrivalOrder {
+		return missing, hasDuplicates
 	}
 	slices.SortFunc(missing, func(a, b record.Record) int { return a.Key.Compare(b.Key) })
-	return slices.CompactFunc(missing, func(a, b record.Record) bool { return a.Key == b.Key })
+	return slices.CompactFunc(missing, func(a, b record.Record) bool { return a.Key == b.Key }), hasDuplicates
 }
 
 func (s *Store) writeBatch(priority quota.Priority, records []record.Record, storedBytes int64) error {
@@ -72,6 +80,7 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 	if err != nil {
 		s.account.Release(storedBytes)
 	}
+	s.catalogSignal.Notify()
 	return err
 }
 

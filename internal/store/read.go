@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
@@ -15,8 +18,21 @@ const maxReadGap = 16 << 10
 
 var errChecksum = errors.New("checksum mismatch")
 
+// checkLevel is what a read verifies. Each level includes those before it.
+type checkLevel int
+
+const (
+	checkCRC checkLevel = iota
+	// checkPath fails the store if a restart would not find the file. The read itself still succeeds.
+	checkPath
+	checkHash
+)
+
 // Get returns the checksum-verified bytes of key, which the caller owns, or an error wrapping ErrNotFound or ErrDamaged.
-func (s *Store) Get(key record.Key) ([]byte, error) {
+// It reads a copy that is flagged as damaged again, and clears the flag if its SHA-256 is right.
+func (s *Store) Get(key record.Key) ([]byte, error) { return s.readRecord(key, checkCRC) }
+
+func (s *Store) readRecord(key record.Key, level checkLevel) ([]byte, error) {
 	// Nothing pins a copy while it is read. If it is freed meanwhile, the read fails and the index tells what became of it.
 	for {
 		s.mutex.RLock()
@@ -26,16 +42,21 @@ func (s *Store) Get(key record.Key) ([]byte, error) {
 			return nil, ErrNotFound
 		}
 		if entry.isDamaged() {
-			return nil, fmt.Errorf("%w: key %s in %s at offset %d", ErrDamaged, key, owner.name, entry.offset)
+			level = checkHash
 		}
-		data, err := s.readCopy(owner, entry)
-		if err == nil {
+		data, err := s.readCopy(owner, entry, level)
+		switch {
+		case err == nil:
+			if entry.isDamaged() {
+				s.setDamaged(entry, false)
+			}
 			return data, nil
-		}
-		if isResourceShortage(err) {
+		case diskhealth.IsResourceShortage(err):
 			return nil, fmt.Errorf("read record %s: %w", key, err)
-		}
-		if s.markDamaged(entry) {
+		case s.setDamaged(entry, true):
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+				s.disk.fs.Fail(fmt.Errorf("%s is missing or truncated: %w", owner.name, err))
+			}
 			return nil, fmt.Errorf("%w: key %s in %s at offset %d: %w", ErrDamaged, key, owner.name, entry.offset, err)
 		}
 	}
@@ -55,32 +76,39 @@ func (s *Store) isIndexed(entry indexEntry) bool {
 	return current != nil && current.getDiskOrder() == entry.getDiskOrder()
 }
 
-func (s *Store) readAt(owner *segment, buffer []byte, offset uint32) error {
+func (s *Store) readAt(owner *segment, buffer []byte, offset uint32, level checkLevel) error {
 	return s.files.useFile(owner, func(file vfs.File) error {
-		_, err := file.ReadAt(buffer, int64(offset))
+		err := s.disk.read(file, buffer, offset)
+		if level >= checkPath {
+			_ = s.disk.fs.VerifyPath(owner.name) // The error is sticky.
+		}
 		return err
 	})
 }
 
-func (s *Store) readCopy(owner *segment, entry indexEntry) ([]byte, error) {
+func (s *Store) readCopy(owner *segment, entry indexEntry, level checkLevel) ([]byte, error) {
 	encoded := make([]byte, entry.getExtent().getLength())
-	if err := s.readAt(owner, encoded, entry.offset); err != nil {
+	if err := s.readAt(owner, encoded, entry.offset, level); err != nil {
 		return nil, err
 	}
-	if !owner.salt.isIntactEntry(encoded, entry) {
+	data := encoded[entryHeaderSize:]
+	if !owner.salt.isIntactEntry(encoded, entry) || level >= checkHash && record.ComputeKey(data) != entry.key {
 		return nil, errChecksum
 	}
-	return encoded[entryHeaderSize:], nil
+	return data, nil
 }
 
-// markDamaged flags the copy entry, and returns false if the index no longer refers to it.
-func (s *Store) markDamaged(entry indexEntry) bool {
+// setDamaged sets or clears the flag of the copy entry, and returns false if the index no longer refers to it.
+func (s *Store) setDamaged(entry indexEntry, isDamaged bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isIndexed(entry) {
 		return false
 	}
-	entry.sizeAndFlags |= damagedFlag
+	if entry.sizeAndFlags |= damagedFlag; !isDamaged {
+		entry.sizeAndFlags &^= damagedFlag
+		s.rewriteSignal.Notify() // No rewrite has moved the copy while it was flagged.
+	}
 	s.indexCopy(entry)
 	return true
 }
@@ -92,7 +120,8 @@ type batchItem struct {
 }
 
 // ReadBatch calls visit, in disk order, with the index in keys and the checksum-verified bytes of each intact record.
-// It skips absent and damaged records. data is valid only during visit, which may block and may call the store.
+// It skips absent and damaged records, and fails the store if a restart would not find a file that it has read.
+// data is valid only during visit, which may block and may call the store.
 func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte)) {
 	s.ReadChunks(keys, func(indexes []int, contents [][]byte) {
 		for position, index := range indexes {
@@ -108,7 +137,7 @@ func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents
 	var owner *segment
 	runInBatches(s.mutex.RLocker(), len(keys), func(index int) {
 		entry := s.index.findNext(&next, &keys[index])
-		if entry == nil || entry.isDamaged() {
+		if entry == nil {
 			return
 		}
 		if items == nil {
@@ -140,7 +169,9 @@ func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents
 // span is the items that one read covers.
 type span struct {
 	extent
-	items []batchItem
+	items   []batchItem
+	content []byte
+	isRead  bool
 }
 
 // chunk is the spans that share a buffer, and their intact records.
@@ -160,25 +191,46 @@ func takeSpan(items []batchItem, maxBytes int64) span {
 		}
 		covered.end = next.end
 	}
-	return span{covered, items[:count]}
+	return span{extent: covered, items: items[:count]}
 }
 
 // readChunk reads the spans of current into buffer, and lists their intact records.
 func (s *Store) readChunk(keys []record.Key, current *chunk, buffer []byte) {
+	for index := range current.spans {
+		covered := &current.spans[index]
+		covered.content, buffer = buffer[:covered.getLength()], buffer[covered.getLength():]
+	}
+	for spans := current.spans; len(spans) > 0; {
+		spans = spans[s.readFirstSegment(spans):]
+	}
 	current.indexes, current.contents = current.indexes[:0], current.contents[:0]
 	for _, covered := range current.spans {
-		readErr := s.readAt(covered.items[0].owner, buffer[:covered.getLength()], covered.start)
 		for _, item := range covered.items {
 			key, end := keys[item.keyIndex], item.getExtent().end-covered.start
-			encoded := buffer[item.offset-covered.start : end : end]
-			data, err := encoded[entryHeaderSize:], readErr
-			if err != nil || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
-				data, err = s.Get(key) // Get follows a moved record and flags a damaged one.
+			encoded := covered.content[item.offset-covered.start : end : end]
+			data, err := encoded[entryHeaderSize:], error(nil)
+			if !covered.isRead || item.isDamaged() || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
+				data, err = s.readRecord(key, checkPath) // It follows a moved record, and updates the damage flag.
 			}
 			if err == nil {
 				current.indexes, current.contents = append(current.indexes, int(item.keyIndex)), append(current.contents, data)
 			}
 		}
-		buffer = buffer[covered.getLength():]
 	}
+}
+
+// readFirstSegment reads those of spans that share the segment of the first, verifies its path, and returns their number.
+func (s *Store) readFirstSegment(spans []span) (count int) {
+	owner := spans[0].items[0].owner
+	for count < len(spans) && spans[count].items[0].owner == owner {
+		count++
+	}
+	// After an error, the records of a span are read one by one. A lost path is a sticky failure.
+	_ = s.files.useFile(owner, func(file vfs.File) error {
+		for index := range spans[:count] {
+			spans[index].isRead = s.disk.read(file, spans[index].content, spans[index].start) == nil
+		}
+		return s.disk.fs.VerifyPath(owner.name)
+	})
+	return count
 }

@@ -99,6 +99,9 @@ func (s *Store) freeSegments() (err error) {
 }
 
 func (s *Store) unlinkSegment(dead *segment) error {
+	if err := s.catalogBeforeUnlink(dead); err != nil {
+		return err
+	}
 	if err := s.disk.remove(dead.name); err != nil {
 		return err
 	}

@@ -24,8 +24,8 @@ const (
 func listDirectory(fs vfs.FS) ([]string, error) {
 	names, err := fs.List(directoryName)
 	for index, name := range names {
-		if version, isMarker := strings.CutPrefix(name, formatPrefix); isMarker && version != strconv.Itoa(formatVersion) {
-			return nil, fmt.Errorf("directory %q has format version %s, but this program supports only version %d: upgrade it", directoryName, version, formatVersion)
+		if version, isMarker := strings.CutPrefix(name, formatPrefix); isMarker && version != strconv.Itoa(formatVersion) && version != strconv.Itoa(uncatalogedVersion) {
+			return nil, fmt.Errorf("directory %q has format version %s, but this program supports versions up to %d: upgrade it", directoryName, version, formatVersion)
 		}
 		names[index] = path.Join(directoryName, name)
 	}
@@ -49,11 +49,9 @@ func (s *Store) recoverDirectory() error {
 			}
 		}
 	}
-	for _, name := range []string{path.Join(directoryName, formatPrefix+strconv.Itoa(formatVersion)), tombstoneLogName} {
-		if !slices.Contains(names, name) {
-			if err := s.account.RetryWithReserve(func() error { return createEmptyFile(fs, name) }); err != nil {
-				return err
-			}
+	if !slices.Contains(names, tombstoneLogName) {
+		if err := s.account.RetryWithReserve(func() error { return createEmptyFile(fs, tombstoneLogName) }); err != nil {
+			return err
 		}
 	}
 	if s.log.file, err = fs.Open(tombstoneLogName); err != nil {
@@ -62,7 +60,7 @@ func (s *Store) recoverDirectory() error {
 	if err := errors.Join(s.log.file.Sync(), fs.SyncDirectory(directoryName), fs.SyncDirectory(".")); err != nil {
 		return err
 	}
-	tombstones, info, err := readTombstones(s.log.file)
+	log, info, err := readLog(s.log.file)
 	if err != nil {
 		return err
 	}
@@ -72,7 +70,7 @@ func (s *Store) recoverDirectory() error {
 	loaders, tasks := make([]segmentLoader, loaderCount), sched.NewTaskGroup(s.runtime, loaderCount)
 	errs := make([]error, loaderCount)
 	for first := range loaders {
-		loaders[first] = segmentLoader{Store: s, tombstones: tombstones, isWritable: true}
+		loaders[first] = segmentLoader{Store: s, logContent: log, isWritable: true}
 		tasks.Go(func() {
 			for index := first; index < len(segments) && errs[first] == nil; index += loaderCount {
 				errs[first] = loaders[first].loadSegment(segments[index])
@@ -84,13 +82,59 @@ func (s *Store) recoverDirectory() error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
+	if err := s.recoverCatalog(log, names); err != nil {
+		return err
+	}
 	for index := range loaders {
 		loaders[index].resolveDuplicates()
 	}
 	for _, current := range segments {
 		current.tier = computeTier(current)
 	}
-	return nil
+	return fs.EnableProbe(probeName, s.account)
+}
+
+// recoverCatalog records the losses that log shows, and then makes the log describe the loaded segments. names lists the directory.
+func (s *Store) recoverCatalog(log logContent, names []string) error {
+	hasMarker, isUncataloged := slices.Contains(names, formatMarkerName(formatVersion)), slices.Contains(names, formatMarkerName(uncatalogedVersion))
+	s.findMissingSegments(log)
+	switch {
+	case log.hasReadError:
+		s.addLoss(tombstoneLogName + " is partly unreadable")
+		// The copies under the unread tombstones are indexed again. Those tombstones must never take effect after that.
+		if err := s.account.RetryWithReserve(s.rewriteLog); err != nil {
+			s.disk.fs.Fail(fmt.Errorf("replace the unreadable file %s: %w", tombstoneLogName, err))
+			return nil
+		}
+	case !log.isComplete && (hasMarker || !isUncataloged && len(s.segments) > 0):
+		s.addLoss(tombstoneLogName + " has no complete list of the segments")
+	}
+	// The first write logs the gaps, and the second the ends that rely on them.
+	err := errors.Join(s.flushCatalog(), s.flushCatalog())
+	if err == nil && !log.isComplete && !s.isLossPending {
+		err = s.writeLogRecords(appendLogRecord(nil, logComplete, 0, 0, 0))
+	}
+	if err == nil && !hasMarker {
+		err = s.writeFormatMarker(isUncataloged)
+	}
+	if errors.Is(err, quota.ErrFull) { // The background tasks complete the catalog, and the next Open writes the marker.
+		s.isCheckpointDue = !log.isComplete && !s.isLossPending
+		return nil
+	}
+	return err
+}
+
+func (s *Store) writeFormatMarker(hasOldMarker bool) error {
+	err := s.account.RetryWithReserve(func() error {
+		if hasOldMarker {
+			return s.disk.fs.Rename(formatMarkerName(uncatalogedVersion), formatMarkerName(formatVersion))
+		}
+		return createEmptyFile(s.disk.fs, formatMarkerName(formatVersion))
+	})
+	if err != nil {
+		return err
+	}
+	return s.disk.syncDirectory()
 }
 
 func createEmptyFile(fs vfs.FS, name string) error {
@@ -114,10 +158,12 @@ func (s *Store) removeLeftover(name string) error {
 	return nil
 }
 
-func readTombstones(log vfs.File) (map[salt][]extent, vfs.FileInfo, error) {
-	info, err := log.Stat()
-	parser := segmentParser{file: log}
-	return parseTombstones(parser.read(extent{0, uint32(min(info.Size, maxFileSize))})), info, err
+func readLog(file vfs.File) (logContent, vfs.FileInfo, error) {
+	info, err := file.Stat()
+	parser := segmentParser{file: file}
+	content := parseLog(parser.read(extent{0, uint32(min(info.Size, maxFileSize))}))
+	content.hasReadError = parser.hasReadError
+	return content, info, err
 }
 
 // addSegments adds, and returns, a segment for each of names that is one.
@@ -133,7 +179,7 @@ func (s *Store) addSegments(names []string) []*segment {
 // segmentLoader indexes segment files, one at a time.
 type segmentLoader struct {
 	*Store
-	tombstones map[salt][]extent
+	logContent logContent
 	isWritable bool
 	parser     segmentParser
 	batch      []indexEntry
@@ -161,7 +207,9 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 			return err
 		}
 	}
-	content := l.parser.parse(size, extentSet{}.add(l.tombstones[loaded.salt]...))
+	tombstones := l.logContent.getTombstones(loaded.salt)
+	content := l.parser.parse(size, tombstones)
+	l.compareWithCatalog(loaded, &content, tombstones)
 	if !isSealed && l.isWritable && !l.parser.hasReadError {
 		if info, err = l.sealRecovered(loaded, file, size, &content); err != nil {
 			return err
@@ -183,6 +231,16 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 		}
 	}
 	return nil
+}
+
+// compareWithCatalog records a loss if content lacks data that the catalog lists, and sets the catalog fields of loaded.
+func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentContent, tombstones extentSet) {
+	cataloged := l.logContent.catalog[loaded.salt]
+	loaded.cataloged, loaded.isPartlyRead = cataloged, content.unreadableCount > 0
+	loaded.unloggedGaps = content.dead.subtract(tombstones.add(extent{0, cataloged.dataEnd}))
+	if cataloged.hasLostEntries(content, tombstones) {
+		l.addLoss(loaded.name + " is truncated, damaged or partly unreadable")
+	}
 }
 
 // indexBatch indexes the collected entries in key order, so that consecutive insertions find their page in the CPU cache.
@@ -218,18 +276,31 @@ func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size ui
 	return info, err
 }
 
-// resolveDuplicates keeps one copy, intact if there is one, of each key that a crash left in two segments.
+// resolveDuplicates indexes one copy, intact if there is one, of each key that a crash left in two segments.
+// It discards the other only if that is known to be no better.
 func (l *segmentLoader) resolveDuplicates() {
-	for _, discarded := range l.duplicates {
-		indexed, owner := l.findCopy(discarded.key)
-		preferred, other := indexed, discarded
-		if owner.kind != kindSorted && l.getSegment(discarded.segment).kind == kindSorted {
+	readCopy := func(entry indexEntry) error {
+		_, err := l.readCopy(l.getSegment(entry.segment), entry, checkHash)
+		return err
+	}
+	for _, displaced := range l.duplicates {
+		preferred, owner := l.findCopy(displaced.key)
+		other := displaced
+		if owner.kind != kindSorted && l.getSegment(displaced.segment).kind == kindSorted {
 			preferred, other = other, preferred // This completes an interrupted rewrite.
 		}
-		if _, err := l.readCopy(l.getSegment(preferred.segment), preferred); err != nil && !isResourceShortage(err) {
-			preferred, other = other, preferred
+		mayDiscard := true
+		if preferredErr := readCopy(preferred); preferredErr != nil {
+			if otherErr := readCopy(other); otherErr == nil || errors.Is(preferredErr, errChecksum) {
+				preferred, other = other, preferred
+			} else {
+				mayDiscard = errors.Is(otherErr, errChecksum)
+			}
 		}
-		l.indexCopy(preferred)
-		l.discardCopy(other.location)
+		if l.indexCopy(preferred); mayDiscard {
+			l.discardCopy(other.location)
+		} else {
+			l.spareCopies[other.key] = append(l.spareCopies[other.key], other.location)
+		}
 	}
 }

@@ -82,8 +82,9 @@ func TestDamagedTombstoneAffectsOnlyItsRecord(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 6, 100)
 		f.putEach(records)
+		firstOffset := f.log.size
 		f.remove([]record.Record{records[0], records[2], records[4]})
-		f.flipByte(tombstoneLogName, tombstoneSize+17)
+		f.flipByte(tombstoneLogName, firstOffset+tombstoneSize+17)
 		f.restart()
 		f.checkContent([]record.Record{records[1], records[2], records[3], records[5]})
 	})
@@ -142,8 +143,8 @@ func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 		})
 		f.remove(removed)
 		uncommittedCount := len(snapshots)
-		if f.sleep(settleTime); f.log.size != 0 {
-			t.Errorf("log has %d bytes, expected a checkpoint to empty it", f.log.size)
+		if f.sleep(settleTime); f.log.size != tombstoneSize*int64(1+len(f.segments)) {
+			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog", f.log.size)
 		}
 		for index, snapshot := range snapshots {
 			for attempt := range 40 {
@@ -168,10 +169,10 @@ func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		f.kill()
-		f.check(f.fs.Rename("store/format-1", "store/format-2"))
+		f.check(f.fs.Rename(formatMarkerName(formatVersion), "store/format-99"))
 		for _, err := range []error{f.open(), ListIntactKeys(f.fs, nil)} {
-			if err == nil || !strings.Contains(err.Error(), "format version 2") {
-				t.Errorf("error = %v, expected one that names format version 2", err)
+			if err == nil || !strings.Contains(err.Error(), "format version 99") {
+				t.Errorf("error = %v, expected one that names format version 99", err)
 			}
 		}
 	})
@@ -231,6 +232,6 @@ func FuzzSegmentParser(f *testing.F) {
 		if coveredBytes != int64(content.dataEnd) || int(content.dataEnd) > len(file) {
 			t.Fatalf("entries and dead extents cover %d bytes, data ends at %d, file at %d", coveredBytes, content.dataEnd, len(file))
 		}
-		parseTombstones(file)
+		parseLog(file)
 	})
 }

@@ -47,6 +47,12 @@ type segment struct {
 	// chargedBytes is the segment's share of the quota account.
 	chargedBytes int64
 
+	// cataloged is the durable catalog entry. unloggedGaps is torn data beyond it, which needs tombstones before the entry advances.
+	cataloged    catalogEntry
+	unloggedGaps extentSet
+	// isPartlyRead marks a segment whose end Open could not establish, and isAbandoned a rewrite that never got its final name.
+	isPartlyRead, isAbandoned bool
+
 	// smallBytes and largeBytes cover the intact indexed entries. pinnedCount counts those that no rewrite moves: large or damaged.
 	smallBytes, largeBytes, pinnedCount int64
 	// bounds contains every key that was indexed here, if hasBounds.

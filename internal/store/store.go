@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -28,7 +29,8 @@ var (
 	ErrNotFound = errors.New("record is not stored")
 	// ErrDamaged reports a stored copy that is unreadable or fails its checksum.
 	ErrDamaged = errors.New("stored record is damaged")
-	// ErrFailed reports that a write or fsync failed. The store then only reads, until it is opened again.
+	// ErrFailed reports that a modification in the data directory failed, or that a file in use was lost.
+	// The store then only reads, until it is opened again.
 	ErrFailed = errors.New("store has failed")
 
 	errClosed = errors.New("store is closed")
@@ -44,14 +46,15 @@ const (
 // Stats is a snapshot of a store's counters.
 type Stats struct {
 	// RecordCount and RecordBytes cover the indexed records, DamagedCount of which are damaged.
+	// DamagedCount also counts each of ListLosses once, until AcknowledgeLosses.
 	RecordCount, RecordBytes, DamagedCount int64
 	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
 	UnreclaimedBytes int64
 	// PendingRewriteBytes is the data that waits to be sorted or merged.
 	PendingRewriteBytes int64
-	// WrittenBytes is every byte written since Open.
-	WrittenBytes int64
-	// Failure wraps ErrFailed. It is sticky after a failed write or fsync, and is also set while one is hung.
+	// WrittenBytes is every byte of segments and tombstones written since Open, and ReadBytes every byte read after it.
+	WrittenBytes, ReadBytes int64
+	// Failure wraps ErrFailed. It is sticky, except while a write or fsync is only hung.
 	Failure error
 }
 
@@ -66,13 +69,15 @@ type Store struct {
 	log      tombstoneLog
 	throttle atomic.Pointer[func(bytes int)]
 
-	isClosed                     atomic.Bool
-	tasks                        *sched.TaskGroup
-	reclaimSignal, rewriteSignal sched.Signal
+	isClosed                                                 atomic.Bool
+	tasks                                                    *sched.TaskGroup
+	reclaimSignal, rewriteSignal, catalogSignal, closeSignal sched.Signal
 
-	mutex         sync.RWMutex // protects the fields below and the mutable fields of every segment
-	index         index
-	damagedKeys   map[record.Key]struct{}
+	mutex       sync.RWMutex // protects the fields below and the mutable fields of every segment
+	index       index
+	damagedKeys map[record.Key]struct{}
+	// spareCopies are the duplicates that Open could not compare with the indexed copy. They stay until the key is removed or the next Open.
+	spareCopies   map[record.Key][]location
 	segments      []*segment // ascending by id
 	lastSegmentID segmentID
 	// queuedTombstones are not yet durable. pendingDeadBytes counts them and the uncommitted removals.
@@ -80,6 +85,9 @@ type Store struct {
 	pendingDeadBytes int64
 	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
 	unlinkedBytes int64
+	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
+	losses                         []string
+	isLossPending, isCheckpointDue bool
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
 	// lastBurstAt is the latest bulk write, removal or filled segment. Sorting and merging wait for a pause in those.
@@ -90,14 +98,15 @@ type Store struct {
 }
 
 func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) *Store {
+	monitor := diskhealth.Wrap(runtime, fs)
 	s := &Store{
 		runtime: runtime, account: account, options: options,
-		disk:          newDisk(runtime, fs),
-		files:         &fileCache{fs: fs, capacity: options.MaxOpenFiles},
+		disk:          &disk{runtime: runtime, fs: monitor},
+		files:         &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
 		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
-		tasks:         sched.NewTaskGroup(runtime, 2),
-		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(),
-		damagedKeys: map[record.Key]struct{}{},
+		tasks:         sched.NewTaskGroup(runtime, 3),
+		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
+		damagedKeys: map[record.Key]struct{}{}, spareCopies: map[record.Key][]location{},
 	}
 	for id := range s.lanes {
 		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
@@ -122,6 +131,7 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	}
 	s.tasks.Go(s.runReclaimer)
 	s.tasks.Go(s.runRewriter)
+	s.tasks.Go(s.runCataloger)
 	return s, nil
 }
 
@@ -132,12 +142,15 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.notifyTasks()
+	s.catalogSignal.Notify()
+	s.closeSignal.Notify()
 	s.tasks.Wait()
 	for id := range s.lanes {
 		s.lanes[id].seal()
 	}
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
+	_ = s.appendToLog() // The next Open catalogs whatever it finds.
 	return s.closeFiles()
 }
 
@@ -213,7 +226,7 @@ func (s *Store) CountRange(bounds record.Range) (count, bytes int64) {
 	return s.index.countRange(bounds)
 }
 
-// ListDamaged returns the lowest keys, at most limit, whose copies a read has found damaged since Open.
+// ListDamaged returns the lowest keys, at most limit, whose copies the latest read has found damaged.
 func (s *Store) ListDamaged(limit int) []record.Key {
 	s.mutex.RLock()
 	keys := slices.Collect(maps.Keys(s.damagedKeys))
@@ -223,15 +236,20 @@ func (s *Store) ListDamaged(limit int) []record.Key {
 }
 
 // GetFailure returns Stats.Failure in constant time. It never blocks.
-func (s *Store) GetFailure() error { return cmp.Or(s.disk.getFailure(), s.disk.checkHung()) }
+func (s *Store) GetFailure() error {
+	return cmp.Or(s.disk.getFailure(), wrapFailure(s.disk.fs.CheckHung()))
+}
 
 // GetStats returns the current counters, in time linear in the number of segments. It never blocks.
 func (s *Store) GetStats() Stats {
-	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), Failure: s.GetFailure()}
+	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), ReadBytes: s.disk.readBytes.Load(), Failure: s.GetFailure()}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
 	stats.UnreclaimedBytes = s.pendingDeadBytes + s.unlinkedBytes + s.getObsoleteLogBytes()
+	if s.isLossPending {
+		stats.DamagedCount += int64(len(s.losses))
+	}
 	for _, current := range s.segments {
 		stats.UnreclaimedBytes += s.getUnreclaimedBytes(current)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -59,6 +60,8 @@ func TestRangeQueries(t *testing.T) {
 
 func TestConcurrentPutsShareSyncs(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		first := makeEqualRecords(2, 1, 1000)
+		f.putEach(first) // This creates and catalogs the segment.
 		syncCount := 0
 		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
 			if operation == memfs.OperationSync {
@@ -75,7 +78,7 @@ func TestConcurrentPutsShareSyncs(t *testing.T) {
 		if syncCount > 2 {
 			t.Errorf("100 concurrent Puts made %d fsyncs, expected at most 2", syncCount)
 		}
-		f.checkContent(records)
+		f.checkContent(append(records, first...))
 	})
 }
 
@@ -104,7 +107,7 @@ func TestHungBulkSyncIsReportedAndDelaysNoClient(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
 			if operation == memfs.OperationSync && strings.HasSuffix(name, string(kindBulk)) {
-				f.sleep(2 * hangTimeout)
+				f.sleep(2 * diskhealth.HangTimeout)
 			}
 			return nil
 		})
@@ -115,10 +118,10 @@ func TestHungBulkSyncIsReportedAndDelaysNoClient(t *testing.T) {
 		if f.Has(batch[0].Key) || f.GetStats().Failure != nil {
 			t.Errorf("the client Put waited for the bulk fsync, or that was indexed or reported too early")
 		}
-		if f.sleep(hangTimeout); !errors.Is(f.GetStats().Failure, ErrFailed) {
+		if f.sleep(diskhealth.HangTimeout); !errors.Is(f.GetStats().Failure, ErrFailed) {
 			t.Errorf("Failure = %v during a hung fsync, expected ErrFailed", f.GetStats().Failure)
 		}
-		if f.sleep(hangTimeout); f.GetStats().Failure != nil {
+		if f.sleep(diskhealth.HangTimeout); f.GetStats().Failure != nil {
 			t.Errorf("Failure = %v after the fsync returned, expected nil", f.GetStats().Failure)
 		}
 	})

@@ -13,7 +13,7 @@ import (
 // minCheckpointBytes is the least amount of obsolete tombstones for which the log is rewritten.
 const minCheckpointBytes = 32 << 10
 
-// tombstoneLog is the file that lists the dead extents of all segments, so that a removal costs one fsync.
+// tombstoneLog is the file that lists all segments and their dead extents, so that a removal costs one fsync.
 type tombstoneLog struct {
 	mutex sched.Mutex // protects the other fields; taken before Store.mutex
 	file  vfs.File
@@ -39,14 +39,22 @@ func (s *Store) flushTombstones() error {
 
 // writeQueuedTombstones is flushTombstones for a caller that holds the log's mutex.
 func (s *Store) writeQueuedTombstones() error {
-	if err := s.checkWritable(); err != nil {
+	s.mutex.RLock()
+	isEmpty := len(s.queuedTombstones) == 0
+	s.mutex.RUnlock()
+	if err := s.checkWritable(); err != nil || isEmpty {
 		return err
 	}
+	return s.appendToLog()
+}
+
+// appendToLog writes the queued tombstones and the changes of the catalog with one fsync. The caller holds the log's mutex.
+func (s *Store) appendToLog() error {
 	s.mutex.Lock()
-	queued := s.queuedTombstones
+	queued, updates := s.queuedTombstones, s.listCatalogUpdates()
 	s.queuedTombstones = nil
 	s.mutex.Unlock()
-	if len(queued) == 0 {
+	if len(queued)+len(updates) == 0 {
 		return nil
 	}
 	changes := s.groupBySegment(queued)
@@ -54,22 +62,35 @@ func (s *Store) writeQueuedTombstones() error {
 	for _, change := range changes {
 		encoded = appendTombstones(encoded, change.owner.salt, change.extents)
 	}
-	err := s.account.RetryWithReserve(func() error { return s.disk.write(s.log.file, encoded, s.log.size) })
-	if err == nil {
-		err = s.disk.sync(s.log.file)
+	for _, update := range updates {
+		encoded = appendCatalogEntry(appendTombstones(encoded, update.owner.salt, update.owner.unloggedGaps), update.owner.salt, update.entry)
 	}
-	if err != nil {
+	if err := s.writeLogRecords(encoded); err != nil {
 		s.mutex.Lock()
 		s.queuedTombstones = append(s.queuedTombstones, queued...)
 		s.mutex.Unlock()
 		return err
 	}
-	s.setLogSize(s.log.size + int64(len(encoded)))
+	s.updateInBatches(len(updates), func(index int) {
+		updates[index].owner.cataloged, updates[index].owner.unloggedGaps = updates[index].entry, nil
+	})
 	for _, change := range changes {
 		s.addDeadExtents(change.owner, change.extents)
 	}
 	s.notifyTasks()
 	return nil
+}
+
+// writeLogRecords durably appends encoded. The caller holds the log's mutex.
+func (s *Store) writeLogRecords(encoded []byte) error {
+	err := s.account.RetryWithReserve(func() error { return s.disk.write(s.log.file, encoded, s.log.size) })
+	if err == nil {
+		err = s.disk.sync(s.log.file)
+	}
+	if err == nil {
+		s.setLogSize(s.log.size + int64(len(encoded)))
+	}
+	return err
 }
 
 // addDeadExtents recomputes the dead space of owner, with extents that were pending. The caller holds the log's mutex.
@@ -108,7 +129,7 @@ func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
 func (s *Store) getObsoleteLogBytes() int64 {
 	var neededBytes int64
 	for _, current := range s.segments {
-		neededBytes += tombstoneSize * int64(len(current.dead.extents))
+		neededBytes += tombstoneSize * int64(1+len(current.dead.extents))
 	}
 	if s.log.size < 2*neededBytes+minCheckpointBytes {
 		return 0
@@ -116,25 +137,40 @@ func (s *Store) getObsoleteLogBytes() int64 {
 	return s.log.size - neededBytes
 }
 
-// checkpointLog replaces the log by the dead extents of the existing segments, if those are less than half of it.
+// checkpointLog rewrites the log if over half of it is obsolete, or if it lists a loss that has been acknowledged.
 func (s *Store) checkpointLog() error {
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	s.mutex.RLock()
-	segments, obsoleteBytes := slices.Clone(s.segments), s.getObsoleteLogBytes()
+	isDue := s.isCheckpointDue || s.getObsoleteLogBytes() > 0
 	s.mutex.RUnlock()
-	if obsoleteBytes == 0 {
+	if !isDue {
 		return nil
 	}
-	neededBytes := s.log.size - obsoleteBytes
+	return s.rewriteLog()
+}
+
+// rewriteLog replaces the log by the entries and dead extents of the existing segments. The caller holds the log's mutex.
+func (s *Store) rewriteLog() error {
+	s.mutex.RLock()
+	entries, isComplete := make([]catalogUpdate, len(s.segments)), !s.isLossPending
+	for index, current := range s.segments {
+		entries[index] = catalogUpdate{current, current.cataloged}
+		entries[index].entry.dataEnd = min(current.cataloged.dataEnd, current.dataEnd) // The tombstones of a truncated tail are dropped.
+	}
+	s.mutex.RUnlock()
+	var encoded []byte
+	for _, listed := range entries {
+		encoded = appendCatalogEntry(appendTombstones(encoded, listed.owner.salt, listed.owner.dead.extents), listed.owner.salt, listed.entry)
+	}
+	if isComplete { // Otherwise the absence of this record takes the place of the entries that showed the loss.
+		encoded = appendLogRecord(encoded, logComplete, 0, 0, 0)
+	}
+	neededBytes := int64(len(encoded))
 	if err := s.account.Reserve(quota.PriorityReserve, neededBytes); err != nil {
 		return err
 	}
 	defer s.account.Release(neededBytes)
-	encoded := make([]byte, 0, neededBytes)
-	for _, current := range segments {
-		encoded = appendTombstones(encoded, current.salt, current.dead.extents)
-	}
 	if err := s.disk.syncDirectory(); err != nil { // The unlinks must be durable before their tombstones are dropped.
 		return err
 	}
@@ -153,5 +189,8 @@ func (s *Store) checkpointLog() error {
 	}
 	file, s.log.file = s.log.file, file
 	s.setLogSize(neededBytes)
+	s.mutex.Lock()
+	s.isCheckpointDue = s.isCheckpointDue && !isComplete
+	s.mutex.Unlock()
 	return file.Close()
 }

@@ -1,37 +1,56 @@
 package store
 
 import (
+	"crypto/sha256"
 	"hash/crc32"
 
+	"github.com/fenwick-commons/fenwick/internal/batchhash"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// VerifyBatch reads every byte of keys, and flags the damaged copies. It reads a record that exceeds bufferSize in parts, to keep an idle node small.
+// VerifyBatch compares the SHA-256 of each stored copy of keys with its key, and sets or clears its damage flag. It also checks
+// the paths of the node's open files. It reads a record that exceeds bufferSize in parts, to keep an idle node small.
 func (s *Store) VerifyBatch(keys []record.Key) {
-	var remaining []record.Key
+	var small, suspects []record.Key
 	for _, key := range keys {
 		s.mutex.RLock()
 		entry, owner := s.findCopy(key)
 		s.mutex.RUnlock()
-		// ReadBatch tells a damaged copy from one that was moved or removed during the read.
-		if owner != nil && (entry.getExtent().getLength() <= bufferSize || !s.isIntactInParts(owner, entry)) {
-			remaining = append(remaining, key)
+		switch {
+		case owner == nil:
+		case entry.getExtent().getLength() <= bufferSize:
+			small = append(small, key)
+		case entry.isDamaged() || !s.isIntactInParts(owner, entry):
+			suspects = append(suspects, key)
 		}
 	}
-	s.ReadBatch(remaining, func(int, []byte) {})
+	hasher := batchhash.NewSHA256()
+	s.ReadChunks(small, func(indexes []int, contents [][]byte) {
+		for position, sum := range hasher.ComputeSums(contents) {
+			if key := small[indexes[position]]; record.Key(sum) != key {
+				suspects = append(suspects, key)
+			}
+		}
+	})
+	for _, key := range suspects {
+		_, _ = s.readRecord(key, checkHash) // It tells a damaged copy from one that was moved or removed, and flags it.
+	}
+	_ = s.disk.fs.VerifyOpenFiles() // The error is sticky.
 }
 
 func (s *Store) isIntactInParts(owner *segment, entry indexEntry) (isIntact bool) {
 	useBuffer(bufferSize, func(buffer []byte) {
 		var header [entryHeaderSize]byte
 		var checksum uint32
-		err := s.readAt(owner, header[:], entry.offset)
+		hash := sha256.New()
+		err := s.readAt(owner, header[:], entry.offset, checkCRC)
 		for offset, end := entry.offset+entryHeaderSize, entry.getExtent().end; offset < end && err == nil; offset += bufferSize {
 			part := buffer[:min(end-offset, bufferSize)]
-			err = s.readAt(owner, part, offset)
+			err = s.readAt(owner, part, offset, checkCRC)
 			checksum = crc32.Update(checksum, crc32cTable, part)
+			hash.Write(part)
 		}
-		isIntact = err == nil && owner.salt.isMatchingHeader(header[:], entry, checksum)
+		isIntact = err == nil && owner.salt.isMatchingHeader(header[:], entry, checksum) && record.Key(hash.Sum(nil)) == entry.key
 	})
 	return isIntact
 }

@@ -195,6 +195,8 @@ type Challenge struct {
 	Group placement.GroupID
 	Nonce proof.Nonce
 	Keys  KeyList
+	// VerifyHashes follows an invalid proof. The prover first compares the SHA-256 of its copies with their keys.
+	VerifyHashes bool
 }
 
 // ChallengeReply is a possession proof.

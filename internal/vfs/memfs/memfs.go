@@ -331,7 +331,9 @@ func (m *FS) List(directory string) (names []string, err error) {
 	directory = path.Clean(directory)
 	err = m.run(OperationList, directory, func() error {
 		_, err := m.findEntry(directory, true)
-		names = m.listChildren(directory)
+		if err == nil {
+			names = m.listChildren(directory)
+		}
 		return err
 	})
 	return names, err
