@@ -89,11 +89,12 @@ func (s *Service) measureRecords(keys []record.Key) int {
 // computeDigests reads every byte of each of keys that the store holds intact.
 func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key) (proof.Bitmap, []proof.Digest) {
 	held, digests, hasher := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), batchhash.NewHMAC(nonce)
-	s.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) {
+	s.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) bool {
 		for position, digest := range hasher.ComputeSums(contents) {
 			held.Set(indexes[position])
 			digests[indexes[position]] = digest
 		}
+		return true
 	})
 	return held, digests
 }

@@ -123,15 +123,16 @@ type batchItem struct {
 // It skips absent and damaged records, and fails the store if a restart would not find a file that it has read.
 // data is valid only during visit, which may block and may call the store.
 func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte)) {
-	s.ReadChunks(keys, func(indexes []int, contents [][]byte) {
+	s.ReadChunks(keys, func(indexes []int, contents [][]byte) bool {
 		for position, index := range indexes {
 			visit(index, contents[position])
 		}
+		return true
 	})
 }
 
-// ReadChunks is ReadBatch with one call of visit for each buffer of records. contents is parallel to indexes.
-func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte)) {
+// ReadChunks is ReadBatch with one call of visit for each buffer of records, until visit returns false. contents is parallel to indexes.
+func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
 	var items []batchItem
 	var next cursor
 	var owner *segment
@@ -150,7 +151,7 @@ func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents
 	})
 	slices.SortFunc(items, func(a, b batchItem) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
 	var current chunk
-	for len(items) > 0 {
+	for shouldContinue := true; shouldContinue && len(items) > 0; {
 		var byteCount int64
 		for current.spans = current.spans[:0]; len(items) > 0; {
 			next := takeSpan(items, bufferSize-byteCount)
@@ -161,7 +162,7 @@ func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents
 		}
 		useBuffer(byteCount, func(buffer []byte) {
 			s.readChunk(keys, &current, buffer)
-			visit(current.indexes, current.contents)
+			shouldContinue = visit(current.indexes, current.contents)
 		})
 	}
 }

@@ -20,7 +20,7 @@ func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
 		f.check(f.Put(quota.PriorityRepair, records))
 		lastKey, visitCount := kept[len(kept)-1].Key, 0
 		initial, _ := f.findCopy(lastKey)
-		f.ReadChunks(getKeys(kept), func(indexes []int, contents [][]byte) {
+		f.ReadChunks(getKeys(kept), func(indexes []int, contents [][]byte) bool {
 			if visitCount == 0 { // No block holds only removed records, so the store must rewrite the others.
 				f.check(f.Remove(getKeys(removed)).Commit())
 				sched.Sleep(f.process, 5*time.Minute)
@@ -30,6 +30,7 @@ func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
 					t.Errorf("ReadChunks returned wrong bytes at index %d", index)
 				}
 			}
+			return true
 		})
 		if f.isIndexed(initial) {
 			t.Error("the last record is still at its initial location, expected a rewrite")

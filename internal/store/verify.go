@@ -25,12 +25,13 @@ func (s *Store) VerifyBatch(keys []record.Key) {
 		}
 	}
 	hasher := batchhash.NewSHA256()
-	s.ReadChunks(small, func(indexes []int, contents [][]byte) {
+	s.ReadChunks(small, func(indexes []int, contents [][]byte) bool {
 		for position, sum := range hasher.ComputeSums(contents) {
 			if key := small[indexes[position]]; record.Key(sum) != key {
 				suspects = append(suspects, key)
 			}
 		}
+		return true
 	})
 	for _, key := range suspects {
 		_, _ = s.readRecord(key, checkHash) // It tells a damaged copy from one that was moved or removed, and flags it.
