@@ -49,6 +49,8 @@ Acknowledging a loss by tombstones for the lost range was the first idea. It wou
 The copies under unread tombstones were indexed, won against their live duplicates, and died when the next start read the tombstones.
 Refusing to start would turn one bad sector into a lost node. The log is now replaced before anything else happens, so an unread tombstone never takes effect.
 
+Unreadable parts of segments first waited for the next start, as before. The simulator's transient read errors then failed 4 of 32 seeds: surplus that was in no index stayed on the disk for good. A background task now reads them again.
+
 ## Cost
 
 `go test ./internal/diskhealth -bench Checks`, three runs on a virtual ext4 disk under heavy unrelated load, so the times are noisy:

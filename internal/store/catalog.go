@@ -38,7 +38,12 @@ func (e catalogEntry) hasLostEntries(content *segmentContent, tombstones extentS
 		return e.isListed && !e.isSealed || e.hasLostEntries(&segmentContent{}, tombstones)
 	}
 	withoutEntry := content.dead.add(extent{content.dataEnd, maxFileSize}).subtract(tombstones)
-	return content.unreadableCount > 0 || len(withoutEntry) > 0 && withoutEntry[0].start < e.dataEnd
+	return len(content.unreadable) > 0 || len(withoutEntry) > 0 && withoutEntry[0].start < e.dataEnd
+}
+
+// selectTornData returns the part of gaps that was never cataloged. A tombstone for the rest would hide its loss.
+func (e catalogEntry) selectTornData(gaps extentSet) extentSet {
+	return gaps.subtract(extentSet{}.append(extent{0, e.dataEnd}))
 }
 
 // catalogUpdate is the next entry of a segment.
@@ -52,7 +57,7 @@ func (g *segment) getCatalogEntry() catalogEntry {
 	switch {
 	case g.state == stateInstalling || g.isAbandoned:
 		return g.cataloged
-	case g.isPartlyRead || len(g.unloggedGaps) > 0:
+	case len(g.unreadable) > 0 || len(g.unloggedGaps) > 0:
 		return g.cataloged.merge(catalogEntry{isListed: true})
 	default:
 		return g.cataloged.merge(catalogEntry{isListed: true, isSealed: g.state == stateSealed, dataEnd: g.dataEnd})

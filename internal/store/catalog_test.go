@@ -46,7 +46,7 @@ func TestHasLostEntries(t *testing.T) {
 		{"dead tail truncated", sealed, &segmentContent{dataEnd: 50}, extentSet{{50, 100}}, false},
 		{"gap before the end", open, &segmentContent{dataEnd: 200, dead: extentSet{{99, 150}}}, nil, true},
 		{"torn write after the end", open, &segmentContent{dataEnd: 200, dead: extentSet{{100, 150}}}, nil, false},
-		{"unreadable and not listed", catalogEntry{}, &segmentContent{dataEnd: 100, unreadableCount: 1}, nil, true},
+		{"unreadable and not listed", catalogEntry{}, &segmentContent{dataEnd: 100, unreadable: extentSet{{0, 100}}}, nil, true},
 	} {
 		if actual := testCase.entry.hasLostEntries(testCase.content, testCase.tombstones); actual != testCase.expected {
 			t.Errorf("%s: hasLostEntries = %t, expected %t", testCase.name, actual, testCase.expected)

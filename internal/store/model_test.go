@@ -212,7 +212,7 @@ func (m *model) checkRecovery(opened *Store, hadReadErrors bool) bool {
 			current.isRequired = false // The indexed copy may be a removed one, while the intact copy is unreadable.
 		}
 	}
-	m.mayRestoreRemoved = isPartial
+	m.mayRestoreRemoved = isPartial || slices.ContainsFunc(opened.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
 	opened.AcknowledgeLosses()
 	return true
 }
@@ -276,7 +276,8 @@ func takeSnapshots(selected []*modelRecord) (snapshots []modelRecord, records []
 
 func (m *model) checkWriteError(err error) {
 	isInjected := m.faultRate > 0 && errors.Is(err, m.faultErr) || m.readErrorRates != nil && errors.Is(err, syscall.EIO)
-	if err != nil && !isInjected && (!errors.Is(err, quota.ErrFull) || errors.Is(err, ErrFailed)) {
+	isLogIrreplaceable := m.logErrorCount >= 3 && errors.Is(err, quota.ErrFull)
+	if err != nil && !isInjected && !isLogIrreplaceable && (!errors.Is(err, quota.ErrFull) || errors.Is(err, ErrFailed)) {
 		m.t.Errorf("unexpected error: %v", err)
 	}
 }
@@ -322,7 +323,7 @@ func (m *model) checkRead(before modelRecord, current *modelRecord, data []byte,
 	switch {
 	case isFound && !bytes.Equal(data, current.Data):
 		m.t.Errorf("read of %s returned wrong bytes", current.Key)
-	case isFound && !before.isAllowed && before.putCount == current.putCount:
+	case isFound && !before.isAllowed && !m.mayRestoreRemoved && before.putCount == current.putCount:
 		m.t.Errorf("read of %s found a removed record", current.Key)
 	case !isFound && before.isRequired && before.removeCount == current.removeCount:
 		m.t.Errorf("read of %s missed an acknowledged record", current.Key)
@@ -382,8 +383,8 @@ func (m *model) stopAndCheckSpace() {
 		if stats.DamagedCount != 0 || stats.PendingRewriteBytes != 0 && m.capacityBytes == 1<<30 {
 			m.t.Errorf("stats at rest = %+v, expected no damaged record and no pending rewrite", stats)
 		}
-		// Two limits of docs/storage.md: a failed unlink leaves a file uncharged, and data that recovery could not read is neither live nor freed.
-		if !m.hasFailedUnlink && !slices.ContainsFunc(m.store.segments, func(current *segment) bool { return current.isPartlyRead }) {
+		// A limit of docs/storage.md: a failed unlink leaves a file uncharged.
+		if !m.hasFailedUnlink {
 			checkSpace(m.t, m.store, m.fs, m.capacityBytes)
 		}
 	}

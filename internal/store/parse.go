@@ -16,8 +16,8 @@ type segmentContent struct {
 	footerSpans []extent // empty without a footer
 	// dead is the data outside entries: under a tombstone, torn or damaged.
 	dead extentSet
-	// unreadableCount is the number of gaps that are left out of dead because a read failed, and may succeed later.
-	unreadableCount int
+	// unreadable is the gaps that are left out of dead because a read failed, and may succeed later.
+	unreadable extentSet
 }
 
 // segmentParser reads segment files. It reuses its buffers, so a result is valid until the next call.
@@ -79,8 +79,8 @@ func (p *segmentParser) parse(size uint32, tombstones extentSet) segmentContent 
 	}
 	content.entries, content.dead = p.entries, p.findGaps(content.dataEnd)
 	if p.hasReadError {
-		unreadable := content.dead.subtract(tombstones)
-		content.dead, content.unreadableCount = content.dead.subtract(unreadable), len(unreadable)
+		content.unreadable = content.dead.subtract(tombstones)
+		content.dead = content.dead.subtract(content.unreadable)
 	}
 	return content
 }

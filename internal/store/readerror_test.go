@@ -53,6 +53,7 @@ func TestUnreadableSegmentIsALoss(t *testing.T) {
 		f.checkLoss("unreadable segment", true)
 		f.AcknowledgeLosses()
 		f.sleep(settleTime)
+		f.checkContent(records)
 		f.restart()
 		f.checkLoss("readable segment", false)
 		f.checkContent(records)

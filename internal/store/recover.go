@@ -215,8 +215,9 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 			return err
 		}
 	}
-	loaded.dataEnd, loaded.footerSpans, loaded.pinnedCount = content.dataEnd, content.footerSpans, int64(content.unreadableCount)
-	if content.unreadableCount > 0 {
+	loaded.dataEnd, loaded.footerSpans = content.dataEnd, content.footerSpans
+	loaded.setUnreadable(content.unreadable)
+	if len(content.unreadable) > 0 {
 		loaded.footerSpans = nil // An unreadable footer block must not be taken for a free one.
 	}
 	loaded.dead = computeDeadSpace(content.dead, loaded.dataEnd, loaded.footerSpans, false)
@@ -236,8 +237,8 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 // compareWithCatalog records a loss if content lacks data that the catalog lists, and sets the catalog fields of loaded.
 func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentContent, tombstones extentSet) {
 	cataloged := l.logContent.catalog[loaded.salt]
-	loaded.cataloged, loaded.isPartlyRead = cataloged, content.unreadableCount > 0
-	loaded.unloggedGaps = content.dead.subtract(tombstones.add(extent{0, cataloged.dataEnd}))
+	loaded.cataloged = cataloged
+	loaded.unloggedGaps = cataloged.selectTornData(content.dead.subtract(tombstones))
 	if cataloged.hasLostEntries(content, tombstones) {
 		l.addLoss(loaded.name + " is truncated, damaged or partly unreadable")
 	}
@@ -300,7 +301,8 @@ func (l *segmentLoader) resolveDuplicates() {
 		if l.indexCopy(preferred); mayDiscard {
 			l.discardCopy(other.location)
 		} else {
-			l.spareCopies[other.key] = append(l.spareCopies[other.key], other.location)
+			holder := l.getSegment(other.segment)
+			holder.setUnreadable(holder.unreadable.add(other.getExtent()))
 		}
 	}
 }

@@ -22,11 +22,8 @@ func (s *Store) Remove(keys []record.Key) *Removal {
 			return
 		}
 		s.countCopy(entry, -1)
-		removal.addCopy(entry.location)
-		for _, spare := range s.spareCopies[entry.key] {
-			removal.addCopy(spare)
-		}
-		delete(s.spareCopies, entry.key)
+		s.pendingDeadBytes += entry.getExtent().getLength()
+		removal.copies = append(removal.copies, entry.location)
 		owner := s.getSegment(entry.segment)
 		if now.Sub(owner.lastRemovalAt) > removalPause {
 			owner.firstRemovalAt = now
@@ -34,12 +31,6 @@ func (s *Store) Remove(keys []record.Key) *Removal {
 		owner.lastRemovalAt, s.lastBurstAt = now, now
 	})
 	return removal
-}
-
-// addCopy adds a copy that is not indexed. The caller holds the mutex.
-func (r *Removal) addCopy(removed location) {
-	r.store.pendingDeadBytes += removed.getExtent().getLength()
-	r.copies = append(r.copies, removed)
 }
 
 // Commit makes the removal durable, with one fsync that concurrent commits share, and has its space freed in the

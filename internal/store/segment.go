@@ -50,8 +50,10 @@ type segment struct {
 	// cataloged is the durable catalog entry. unloggedGaps is torn data beyond it, which needs tombstones before the entry advances.
 	cataloged    catalogEntry
 	unloggedGaps extentSet
-	// isPartlyRead marks a segment whose end Open could not establish, and isAbandoned a rewrite that never got its final name.
-	isPartlyRead, isAbandoned bool
+	// unreadable is the data that is neither indexed nor dead, because no read of it has succeeded yet.
+	unreadable extentSet
+	// isAbandoned marks a rewrite that never got its final name.
+	isAbandoned bool
 
 	// smallBytes and largeBytes cover the intact indexed entries. pinnedCount counts those that no rewrite moves: large or damaged.
 	smallBytes, largeBytes, pinnedCount int64

@@ -69,15 +69,13 @@ type Store struct {
 	log      tombstoneLog
 	throttle atomic.Pointer[func(bytes int)]
 
-	isClosed                                                 atomic.Bool
-	tasks                                                    *sched.TaskGroup
-	reclaimSignal, rewriteSignal, catalogSignal, closeSignal sched.Signal
+	isClosed                                                               atomic.Bool
+	tasks                                                                  *sched.TaskGroup
+	reclaimSignal, rewriteSignal, catalogSignal, reloadSignal, closeSignal sched.Signal
 
-	mutex       sync.RWMutex // protects the fields below and the mutable fields of every segment
-	index       index
-	damagedKeys map[record.Key]struct{}
-	// spareCopies are the duplicates that Open could not compare with the indexed copy. They stay until the key is removed or the next Open.
-	spareCopies   map[record.Key][]location
+	mutex         sync.RWMutex // protects the fields below and the mutable fields of every segment
+	index         index
+	damagedKeys   map[record.Key]struct{}
 	segments      []*segment // ascending by id
 	lastSegmentID segmentID
 	// queuedTombstones are not yet durable. pendingDeadBytes counts them and the uncommitted removals.
@@ -104,9 +102,10 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		disk:          &disk{runtime: runtime, fs: monitor},
 		files:         &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
 		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
-		tasks:         sched.NewTaskGroup(runtime, 3),
-		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
-		damagedKeys: map[record.Key]struct{}{}, spareCopies: map[record.Key][]location{},
+		tasks:         sched.NewTaskGroup(runtime, 4),
+		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
+		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
+		damagedKeys: map[record.Key]struct{}{},
 	}
 	for id := range s.lanes {
 		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
@@ -132,6 +131,7 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	s.tasks.Go(s.runReclaimer)
 	s.tasks.Go(s.runRewriter)
 	s.tasks.Go(s.runCataloger)
+	s.tasks.Go(s.runReloader)
 	return s, nil
 }
 
@@ -143,6 +143,7 @@ func (s *Store) Close() error {
 	}
 	s.notifyTasks()
 	s.catalogSignal.Notify()
+	s.reloadSignal.Notify()
 	s.closeSignal.Notify()
 	s.tasks.Wait()
 	for id := range s.lanes {

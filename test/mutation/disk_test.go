@@ -64,6 +64,9 @@ func init() {
 		{"unreadable duplicate is discarded", detectByTest("store", "TestUnreadableDuplicateIsKept"), []edit{
 			{"store/recover.go", "mayDiscard = errors.Is(otherErr, errChecksum)", ""},
 		}},
+		{"unreadable data is not read again", detectByTest("store", "TestUnreadableSegmentIsALoss"), []edit{
+			{"store/store.go", "s.tasks.Go(s.runReloader)", ""},
+		}},
 		{"damage flag is permanent", detectByTest("store", "TestCopyIsReadAgainAfterTransientError"), []edit{
 			{"store/read.go", "s.setDamaged(entry, false)", ""},
 		}},

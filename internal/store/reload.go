@@ -1,0 +1,65 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// maxReloadDelay is long, because each read of a bad sector can occupy the disk for seconds.
+const maxReloadDelay = 6 * time.Hour
+
+// setUnreadable replaces g.unreadable, which no rewrite moves. The caller holds the mutex.
+func (g *segment) setUnreadable(gaps extentSet) {
+	g.unreadable, g.pinnedCount = gaps, g.pinnedCount+int64(len(gaps)-len(g.unreadable))
+}
+
+// runReloader reads the data that Open could not read, until none is left.
+func (s *Store) runReloader() {
+	s.mutex.RLock()
+	pending := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return len(current.unreadable) == 0 })
+	s.mutex.RUnlock()
+	for backoff := (sched.Backoff{First: time.Second, Max: maxReloadDelay}); len(pending) > 0; {
+		if s.reloadSignal.Wait(backoff.NextDelay()); s.checkWritable() != nil {
+			return
+		}
+		pending = slices.DeleteFunc(pending, func(current *segment) bool {
+			for _, gap := range current.unreadable { // Only this task writes the field.
+				s.reloadGap(current, gap)
+			}
+			return len(current.unreadable) == 0
+		})
+	}
+}
+
+// reloadGap indexes the entries in gap, and makes the rest of it dead, unless a read fails again.
+func (s *Store) reloadGap(owner *segment, gap extent) {
+	parser := segmentParser{salt: owner.salt}
+	err := s.files.useFile(owner, func(file vfs.File) error {
+		parser.file = file
+		parser.scan(gap)
+		return nil
+	})
+	if err != nil || parser.hasReadError {
+		return
+	}
+	dead := parser.findGaps(gap.end).subtract(extentSet{}.append(extent{0, gap.start}))
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	s.updateInBatches(len(parser.entries), func(index int) {
+		entry := parser.entries[index]
+		entry.segment = owner.id
+		if replaced, isReplacement := s.indexCopy(entry); isReplacement {
+			s.discardCopy(replaced.location)
+		}
+	})
+	s.mutex.Lock()
+	owner.setUnreadable(owner.unreadable.subtract(extentSet{gap}))
+	owner.unloggedGaps = owner.unloggedGaps.add(owner.cataloged.selectTornData(dead)...)
+	s.pendingDeadBytes += dead.getLength()
+	s.mutex.Unlock()
+	s.addDeadExtents(owner, dead)
+	s.notifyTasks()
+}
