@@ -1,6 +1,7 @@
 package prunelog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -42,6 +43,7 @@ type Log struct {
 	queue           []*appendRequest
 	openIntentCount int // admitted intents that may still get an outcome
 	failure         error
+	readFailure     error // set while the newest file is unreadable
 }
 
 // tail is the end of the chain.
@@ -75,10 +77,11 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, network iden
 		openInstant:   runtime.Now(),
 		admissionLock: sched.NewMutex(runtime), drained: runtime.NewSignal(), writeLock: sched.NewMutex(runtime),
 	}
-	if err := log.recoverTail(); err != nil {
+	if err := log.tryRecovery(); err != nil {
 		return nil, fmt.Errorf("open prune log: %w", err)
 	}
 	runtime.Go(func() {
+		log.retryRecovery()
 		for {
 			sched.Sleep(runtime, maintenanceInterval)
 			// The next pass retries, and a failed fsync is reported by GetFailure.
@@ -95,7 +98,7 @@ func (l *Log) GetDeletionCount() int64 { return l.deletionCount.Load() }
 func (l *Log) GetFailure() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.failure
+	return cmp.Or(l.failure, l.readFailure)
 }
 
 // recordFailure stops the log if cause is not nil, and returns the log's failure.

@@ -419,9 +419,11 @@ func TestReadErrorAtStartKeepsTheChainValid(t *testing.T) {
 	if err := m.logBatch(1); !errors.Is(err, ErrFailed) || !errors.Is(m.log.GetFailure(), syscall.EIO) {
 		t.Fatalf("an append gives %v and GetFailure() = %v, expected ErrFailed and EIO", err, m.log.GetFailure())
 	}
+	m.scheduler.RunFor(2 * time.Second)
+	requireNoError(t, m.logBatch(1))
 	m.restart()
 	requireNoError(t, m.logBatch(1))
-	m.requireValid(2)
+	m.requireValid(3)
 }
 
 func TestReservationRefusesMisuse(t *testing.T) {
