@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
@@ -61,6 +63,18 @@ func TestSpaceCheckCountsBlocksAndNotLengths(t *testing.T) {
 		allocatedBytes, err := measureAllocatedBytes(directory)
 		requireError(t, errors.Join(writeError, err), "")
 		requireError(t, checkAllocatedBytes(allocatedBytes, 256, 1<<20, testCase.largeDeletionCount), testCase.expected)
+	}
+}
+
+func TestUnmeasuredLatencyVoidsRun(t *testing.T) {
+	report := &Report{}
+	report.Add("read_p99_ms", 1)
+	report.Add("worst_read_p99_ms", new(load.Measurement).ComputeWorstLatency(0.99, time.Second))
+	report.checkLatency("upload_p99_ms", 50)
+	report.checkLatency("worst_read_p99_ms", 50)
+	report.checkLatency("read_p99_ms", 2*report.GetFigure("baseline_read_p99_ms"))
+	if len(report.Violations) != 3 {
+		t.Errorf("Violations = %v, expected one for each of the 3 checks", report.Violations)
 	}
 }
 

@@ -71,9 +71,9 @@ func (r *Report) AddMeasurement(prefix string, measurement *load.Measurement) {
 // promote makes headlines of figures that were already added.
 func (r *Report) promote(names ...string) { r.headlines = append(r.headlines, names...) }
 
-// checkLatency makes the run void if the figure with name exceeds boundMilliseconds.
+// checkLatency makes the run void if the figure with name exceeds boundMilliseconds, or if either is NaN because no request was measured.
 func (r *Report) checkLatency(name string, boundMilliseconds float64) {
-	if value := r.GetFigure(name); value > boundMilliseconds {
+	if value := r.GetFigure(name); value > boundMilliseconds || math.IsNaN(value) || math.IsNaN(boundMilliseconds) {
 		r.AddViolation(fmt.Errorf("%w: %s is %.4g, expected at most %.4g", ErrLatencyBound, name, value, boundMilliseconds))
 	}
 }

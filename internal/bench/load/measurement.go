@@ -97,8 +97,11 @@ func (m *Measurement) ComputeStartDelay(quantile float64) float64 {
 }
 
 // ComputeWorstLatency splits the schedule into equal intervals, each at least window long unless the
-// whole schedule is shorter, and returns the highest value that the quantile has in any of them.
+// whole schedule is shorter, and returns the highest value that the quantile has in any of them, or NaN for no samples.
 func (m *Measurement) ComputeWorstLatency(quantile float64, window time.Duration) (worst float64) {
+	if len(m.samples) == 0 {
+		return math.NaN()
+	}
 	end := computeQuantile(m.samples, 1, func(request sample) float32 { return request.scheduledAt }) + 1
 	intervals := make([][]sample, max(1, int(end/float64(toMilliseconds(window)))))
 	for _, request := range m.samples {
