@@ -135,6 +135,9 @@ type nodeStatus struct {
 	Position Hash
 	Voting   bool
 	Reason   string `json:"not_voting_reason"`
+	// A rewrite is running or due unless both are zero.
+	PendingRewriteBytes int64 `json:"pending_rewrite_bytes"`
+	UnreclaimedBytes    int64 `json:"unreclaimed_bytes"`
 }
 
 func (c gatewayClient) fetchStatus(ctx context.Context, url string) (status nodeStatus, err error) {

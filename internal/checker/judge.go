@@ -22,7 +22,7 @@ type judge struct {
 	holdings map[Hash][]holding
 	// deletions lists, by copy, the audits whose outcome deleted it.
 	deletions map[replica][]*Audit
-	// interruptions lists, by copy, the times in which an intent with a quorum of proofs and no outcome may have deleted it.
+	// interruptions lists, by copy, the times in which a valid intent without an outcome may have deleted it.
 	interruptions map[replica][]Interval
 }
 
@@ -37,9 +37,10 @@ func Judge(history *History, logs []PruneLog, clockSkew time.Duration) *Report {
 		interruptions: map[replica][]Interval{},
 	}
 	j.checkWrites()
-	j.checkReads()
 	j.checkLogs(logs)
 	j.checkExclusion()
+	j.addInventoryHoldings()
+	j.checkReads()
 	j.checkDisks()
 	j.checkReturns()
 	j.checkFinalDisks()

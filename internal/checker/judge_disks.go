@@ -15,9 +15,8 @@ type holding struct {
 
 var evidenceNames = map[promise]string{promiseDurableWrite: "a receipt", promiseProvedDeletion: "a proof", promiseLoggedDeletion: "an inventory entry"}
 
-// checkDisks judges that each copy that a receipt (P1), a proof (P4) or an inventory (P5) attests is on every later
-// inventory of that disk, unless the node logged its deletion in between or an injected fault destroyed it.
-func (j *judge) checkDisks() {
+// addInventoryHoldings adds the evidence of every inventory to holdings.
+func (j *judge) addInventoryHoldings() {
 	for _, inventory := range j.history.Inventories {
 		for _, key := range inventory.Keys {
 			if !j.wasCorrupted(inventory.Node, key) {
@@ -25,6 +24,11 @@ func (j *judge) checkDisks() {
 			}
 		}
 	}
+}
+
+// checkDisks judges that each copy that a receipt (P1), a proof (P4) or an inventory (P5) attests is on every later
+// inventory of that disk, unless the node logged its deletion in between or an injected fault destroyed it.
+func (j *judge) checkDisks() {
 	type finding struct {
 		replica
 		promise promise
@@ -88,19 +92,21 @@ func (j *judge) checkFinalDisks() {
 		j.report.addNote("final inventories began %v after the last fault; P6 allows %v", settlement.End.Sub(settlement.Start).Round(10*time.Millisecond), j.header.getReclaimTimeout())
 		return
 	}
-	copyCounts := map[Hash]int{}
+	copyCounts, uncollectedCount := map[Hash]int{}, 0
 	for _, node := range j.ring {
 		disk, isCollected := disks[node]
 		if !isCollected {
-			j.report.addNote("copies were not counted: there is no final inventory of %s", j.getName(node))
-			return
+			j.report.addNote("there is no final inventory of %s", j.getName(node))
+			uncollectedCount++
 		}
 		for _, key := range disk.Keys {
 			copyCounts[key]++
 		}
 	}
 	for key := range j.savedAt {
-		if j.report.countCheck(promiseDurableWrite, copyCounts[key] < writeQuorum) {
+		if copyCounts[key] < writeQuorum && copyCounts[key]+uncollectedCount >= writeQuorum {
+			j.report.countUnjudged(promiseDurableWrite)
+		} else if j.report.countCheck(promiseDurableWrite, copyCounts[key] < writeQuorum) {
 			j.report.addViolation(promiseDurableWrite, "saved record %s is on %d disks, expected at least %d", key.Hex(), copyCounts[key], writeQuorum)
 		}
 	}
@@ -118,10 +124,7 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 		if j.report.countCheck(promiseReclaimed, len(surplus) > 0) {
 			j.report.addViolation(promiseReclaimed, "%s still stores %d surplus records, such as %s", j.getName(node), len(surplus), surplus[0].Hex())
 		} else if disk.Scan != nil {
-			// Nodes are killed before the deadline only after a scan of their files has met the allocation bound.
-			// A rewrite that began after that scan briefly holds records twice.
-			isJudged := disk.Scan.SurplusBlockCount > 0 || settlement.End.Sub(settlement.Start) >= j.header.getReclaimTimeout()
-			if defect := disk.Scan.findUnreclaimed(); j.report.countCheck(promiseReclaimed, isJudged && defect != "") {
+			if defect := disk.Scan.findUnreclaimed(); j.report.countCheck(promiseReclaimed, defect != "") {
 				j.report.addViolation(promiseReclaimed, "%s: %s", j.getName(node), defect)
 			}
 		}
@@ -133,14 +136,17 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 	}
 	for key := range j.savedAt {
 		for _, node := range members.findNearest(key, groupSize, nil) {
-			if _, isCollected := disks[node]; !isCollected || j.savedAt[key].After(settlement.End) {
+			if j.savedAt[key].After(settlement.End) {
 				continue
 			}
 			violated := promiseReadable
 			if len(j.faults[node]) > 0 {
 				violated = promiseCatchUp
 			}
-			if j.report.countCheck(violated, !stored[replica{node, key}] && !j.wasCorrupted(node, key)) {
+			// A node replaces a corrupted copy only once it has read it, which the history does not show.
+			if _, isCollected := disks[node]; !isCollected || !stored[replica{node, key}] && j.wasCorrupted(node, key) {
+				j.report.countUnjudged(violated)
+			} else if j.report.countCheck(violated, !stored[replica{node, key}]) {
 				j.report.addViolation(violated, "%s is in the close group of %s, saved at %s, but ends without it", j.getName(node), key.Hex(), formatTime(j.savedAt[key]))
 			}
 		}

@@ -38,11 +38,11 @@ func (j *judge) checkLogs(logs []PruneLog) {
 			for _, prover := range provers {
 				j.holdings[prover] = append(j.holdings[prover], holding{audit.getInterval().widen(j.clockSkew, j.clockSkew), key, promiseProvedDeletion})
 			}
-			if audit.Deleted == nil && len(provers) >= proofQuorum {
-				deleted := replica{audit.Pruner, key}
-				j.interruptions[deleted] = append(j.interruptions[deleted], Interval{audit.ChallengedAt, audit.ChallengedAt.Add(j.header.getProofLifetime())})
+			if audit.Deleted == nil {
+				j.addInterruption(*audit, index, provers)
+				continue
 			}
-			if audit.Deleted == nil || !audit.Deleted.hasBit(index) {
+			if !audit.Deleted.hasBit(index) {
 				continue
 			}
 			confirmedCount++
@@ -53,6 +53,14 @@ func (j *judge) checkLogs(logs []PruneLog) {
 		}
 	}
 	j.report.addNote("deletions: %d in %d audits, of which %d have no outcome", confirmedCount, len(audits), unconfirmedCount)
+}
+
+// addInterruption lets audit, which has no outcome, account for a deletion of its key at index, if that deletion would satisfy P4.
+func (j *judge) addInterruption(audit Audit, index int, provers []Hash) {
+	audit.Deleted, audit.DecidedAt = bitmap{}, audit.ChallengedAt.Add(j.header.getProofLifetime())
+	if deleted := (replica{audit.Pruner, audit.Keys[index]}); j.findDeletionDefect(&audit, index, provers) == "" {
+		j.interruptions[deleted] = append(j.interruptions[deleted], audit.getInterval())
+	}
 }
 
 func computeDigest(nonce Hash, data []byte) Hash {

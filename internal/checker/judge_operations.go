@@ -78,21 +78,35 @@ func (j *judge) checkReads() {
 		}
 		switch {
 		case !isSaved:
-		case j.mustBeAvailable(read) && !j.mayBeStranded(read.Key, read.Gateway, read.Interval):
+		case !j.mustBeAvailable(read):
+			if !read.isSuccess() {
+				excusedCount++
+			}
+		case !read.isSuccess() && j.mayAllHoldersBeDown(read.Key, read.Gateway, read.Interval):
+			j.report.countUnjudged(promiseReadable)
+		default:
 			if j.report.countCheck(promiseReadable, !read.isSuccess()) {
 				j.report.addViolation(promiseReadable, "%s while %d of its group were down", j.describeOperation(read), j.countDown(read.Key, read.Gateway, read.Interval))
 			}
-		case !read.isSuccess():
-			excusedCount++
 		}
 	}
 	j.report.addNote("reads: %d sent, %d failed while the gateway or more than 2 of the group were down", sentCount, excusedCount)
 }
 
-// mayBeStranded reports whether a write quorum of the group that saved key was down during window. Every copy may then
-// be on those nodes, whoever has replaced them.
-func (j *judge) mayBeStranded(key, viewer Hash, window Interval) bool {
-	return j.countDownInGroup(key, viewer, Interval{j.savedAt[key], j.savedAt[key]}, window) >= writeQuorum
+// mayAllHoldersBeDown reports whether a write quorum of the group that saved key was down during window, and no member of
+// its current group that was up is known to hold it. Every copy may then be on the former, whoever has replaced them.
+func (j *judge) mayAllHoldersBeDown(key, viewer Hash, window Interval) bool {
+	group := j.ring.findNearest(key, groupSize, func(node Hash) bool { return j.isCertainMember(node, window) })
+	return j.countDownInGroup(key, viewer, Interval{j.savedAt[key], j.savedAt[key]}, window) >= writeQuorum &&
+		!slices.ContainsFunc(group, func(node Hash) bool { return !j.isDown(node, viewer, window) && j.isKnownHolder(node, key, window) })
+}
+
+// isKnownHolder reports whether node held key before window, and neither deleted nor lost it until the end of window.
+func (j *judge) isKnownHolder(node, key Hash, window Interval) bool {
+	return slices.ContainsFunc(j.holdings[node], func(held holding) bool {
+		since := Interval{held.Start, window.End}
+		return held.key == key && held.End.Before(window.Start) && !j.mayHaveLost(node, key, since) && !j.isDeletionLogged(replica{node, key}, since)
+	})
 }
 
 func (j *judge) findReadDefect(read Operation, isSaved bool) string {
@@ -137,7 +151,8 @@ func (j *judge) checkReturns() {
 				continue
 			}
 			// With more than 2 others down, the record may be unfetchable, which does not block a catch-up.
-			if !held[key] && (j.countDown(key, inventory.Node, window) > maxDownCount || j.mayBeStranded(key, inventory.Node, window)) {
+			if !held[key] && (j.countDown(key, inventory.Node, window) > maxDownCount || j.mayAllHoldersBeDown(key, inventory.Node, window)) {
+				j.report.countUnjudged(promiseCatchUp)
 				continue
 			}
 			if j.report.countCheck(promiseCatchUp, !held[key]) {

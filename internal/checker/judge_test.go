@@ -82,7 +82,7 @@ func newTestRun() *testRun {
 	r.Inventories = append(r.Inventories,
 		Inventory{Interval: getTestInterval(78, 79), Node: r.nodes[1], Source: SourceReturn, ReturnedAt: getTestTime(77), Keys: []Hash{r.key}},
 		Inventory{Interval: getTestInterval(10, 11), Node: r.nodes[7], Source: SourceGateway, Keys: []Hash{r.key}})
-	r.Settlement = &Settlement{Interval: getTestInterval(70, 100), Members: r.nodes}
+	r.Settlement = &Settlement{Interval: getTestInterval(77, 100), Members: r.nodes}
 	return r
 }
 
@@ -133,7 +133,14 @@ func TestJudge(t *testing.T) {
 			r.addFault(EffectStopped, 59, 62, r.nodes[5:8]...)
 		}, "P2"},
 		{"unavailable with 4 of the saving group down", func(r *testRun) { r.failReadAfterJoins(4) }, "P2"},
-		{"unavailable with 5 of the saving group down", func(r *testRun) { r.failReadAfterJoins(5) }, ""},
+		{"unavailable with 5 of the saving group down", func(r *testRun) { r.failReadAfterJoins(5) }, "P2"},
+		{"unavailable with every known holder down", func(r *testRun) {
+			r.failReadAfterJoins(5)
+			r.getWrite().Replicas = r.nodes[5:]
+			r.getAudit().ChallengedAt, r.getAudit().DecidedAt = getTestTime(90), getTestTime(91)
+			r.addFault(EffectDataLost, 95, 96, r.nodes[8:]...)
+			r.Operations = append(r.Operations, Operation{Interval: getTestInterval(50, 51), Method: "GET", Gateway: r.nodes[9], Key: r.key, Status: 200, BodyHash: r.key})
+		}, ""},
 		{"unavailable with 3 full", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectFull, 50, 62, r.nodes[2:5]...) }, "P2"},
 		{"unavailable at a gateway that is cut off", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectPartitioned, 59, 62, r.nodes[9]) }, ""},
 		{"no reply from a killed gateway", func(r *testRun) { r.getRead().Status = 0; r.addFault(EffectStopped, 60.5, 62, r.nodes[9]) }, ""},
@@ -171,6 +178,10 @@ func TestJudge(t *testing.T) {
 		{"deletion without a log entry", func(r *testRun) { r.logs = nil }, "P5"},
 		{"deletion without an outcome", func(r *testRun) { r.getAudit().Deleted = nil }, "P5"},
 		{"outcome that a power loss discards", func(r *testRun) { r.getAudit().Deleted = nil; r.addFault(EffectDegraded, 41, 42, r.nodes[7]) }, ""},
+		{"lost outcome of an intent in an outdated group", func(r *testRun) {
+			r.getAudit().Deleted, r.getAudit().Group[6] = nil, r.nodes[8]
+			r.addFault(EffectDegraded, 41, 42, r.nodes[7])
+		}, "P5"},
 		{"second deletion of a record stored again", func(r *testRun) { r.Inventories[11].Interval = getTestInterval(50, 51) }, "P5"},
 		{"invalid log", func(r *testRun) { r.logs[0].Err = errors.New("broken chain") }, "P5"},
 
@@ -197,6 +208,16 @@ func TestJudge(t *testing.T) {
 				t.Errorf("violated promises = %q, expected %q:\n%s", actual, testCase.expected, report)
 			}
 		})
+	}
+}
+
+func TestUnjudgedRunDoesNotPass(t *testing.T) {
+	uncollected := newTestRun()
+	uncollected.Inventories = nil
+	for name, history := range map[string]*History{"empty history": {}, "no inventories": uncollected.History} {
+		if report := Judge(history, nil, 0); report.IsPassed() {
+			t.Errorf("%s: IsPassed = true, expected false:\n%s", name, report)
+		}
 	}
 }
 

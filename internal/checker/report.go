@@ -37,10 +37,15 @@ type Verdict struct {
 	Promise string `json:"promise"`
 	Title   string `json:"title"`
 	// CheckCount is the number of facts that could have violated the promise. If it is zero, the run did not exercise the promise.
-	CheckCount     int      `json:"check_count"`
+	CheckCount int `json:"check_count"`
+	// UnjudgedCount is the number of further facts that the history can neither confirm nor refute.
+	UnjudgedCount  int      `json:"unjudged_count"`
 	ViolationCount int      `json:"violation_count"`
 	Examples       []string `json:"examples,omitempty"`
 }
+
+// isInconclusive reports whether most of the facts about the promise could not be judged.
+func (v Verdict) isInconclusive() bool { return v.UnjudgedCount > v.CheckCount }
 
 // Report is the result of judging a history.
 type Report struct {
@@ -65,6 +70,8 @@ func (r *Report) countCheck(checked promise, isViolated bool) bool {
 	return isViolated
 }
 
+func (r *Report) countUnjudged(skipped promise) { r.Verdicts[skipped].UnjudgedCount++ }
+
 func (r *Report) addViolation(violated promise, format string, arguments ...any) {
 	verdict := &r.Verdicts[violated]
 	if verdict.ViolationCount++; len(verdict.Examples) < maxExampleCount {
@@ -76,14 +83,16 @@ func (r *Report) addNote(format string, arguments ...any) {
 	r.Notes = append(r.Notes, fmt.Sprintf(format, arguments...))
 }
 
-// IsPassed reports whether there was no violation and no incident.
+// IsPassed reports whether something was checked, with no violation, no inconclusive verdict and no incident.
 func (r *Report) IsPassed() bool {
+	checkCount := 0
 	for _, verdict := range r.Verdicts {
-		if verdict.ViolationCount > 0 {
+		if verdict.ViolationCount > 0 || verdict.isInconclusive() {
 			return false
 		}
+		checkCount += verdict.CheckCount
 	}
-	return len(r.Incidents) == 0
+	return checkCount > 0 && len(r.Incidents) == 0
 }
 
 // String formats the report for a terminal.
@@ -93,10 +102,16 @@ func (r *Report) String() string {
 		result := "held"
 		if verdict.ViolationCount > 0 {
 			result = "VIOLATED"
+		} else if verdict.isInconclusive() {
+			result = "UNJUDGED"
 		} else if verdict.CheckCount == 0 {
 			result = "untested"
 		}
-		fmt.Fprintf(&text, "%s %-8s  %-54s %8d checks, %d violations\n", verdict.Promise, result, verdict.Title, verdict.CheckCount, verdict.ViolationCount)
+		fmt.Fprintf(&text, "%s %-8s  %-54s %8d checks, %d violations", verdict.Promise, result, verdict.Title, verdict.CheckCount, verdict.ViolationCount)
+		if verdict.UnjudgedCount > 0 {
+			fmt.Fprintf(&text, ", %d unjudged", verdict.UnjudgedCount)
+		}
+		text.WriteString("\n")
 		for _, example := range verdict.Examples {
 			fmt.Fprintf(&text, "     %s\n", example)
 		}

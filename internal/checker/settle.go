@@ -10,25 +10,32 @@ import (
 	"time"
 )
 
-const settlePollInterval = 500 * time.Millisecond
+const (
+	settlePollInterval = 500 * time.Millisecond
+	// minSettledDuration exceeds the idle time after which a store seals and rewrites its last segment. A rewrite holds records twice.
+	minSettledDuration = 3 * time.Second
+)
 
-// waitUntilSettled returns when the nodes look converged, or when the time that P6 allows is up.
+// waitUntilSettled returns when the nodes have looked converged for minSettledDuration, or when the time that P6 allows is up.
 // It decides only when to stop the nodes. The verdicts come from their disks.
 func (h *harness) waitUntilSettled(ctx context.Context) (Settlement, error) {
 	members := h.pool.listMembers()
 	settlement := Settlement{Interval: Interval{Start: *h.lastFaultAt.Load()}, Members: listPositions(members)}
 	h.logger.Printf("faults have ended; waiting for %d members to converge", len(members))
 	deadline := settlement.Start.Add(h.header.getReclaimTimeout())
-	for round := 1; ; round++ {
+	for round, lastPendingAt := 1, time.Now(); ; round++ {
 		pending := h.findPendingWork(ctx, members)
-		if pending == nil {
+		now := time.Now()
+		if pending != nil {
+			lastPendingAt = now
+		} else if now.Sub(lastPendingAt) >= minSettledDuration || now.After(deadline) {
 			return settlement, nil
 		}
-		if time.Now().After(deadline) {
+		if now.After(deadline) {
 			h.logger.Printf("not converged: %v", pending)
 			break
 		}
-		if round%10 == 0 {
+		if pending != nil && round%10 == 0 {
 			h.logger.Printf("waiting: %v", pending)
 		}
 		if err := sleepContext(ctx, min(settlePollInterval, time.Until(deadline))); err != nil {
@@ -59,8 +66,12 @@ func (h *harness) findPendingWork(ctx context.Context, members []process) error 
 	}
 	if err := runConcurrently(len(members), func(index int) error {
 		node := members[index]
-		if status, err := h.observer.client.fetchStatus(ctx, node.getGateway().url); err != nil || !status.Voting {
+		status, err := h.observer.client.fetchStatus(ctx, node.getGateway().url)
+		if err != nil || !status.Voting {
 			return errors.Join(fmt.Errorf("%s does not vote", node.Name), err)
+		}
+		if status.PendingRewriteBytes+status.UnreclaimedBytes > 0 {
+			return fmt.Errorf("%s has %d bytes to rewrite and %d to reclaim", node.Name, status.PendingRewriteBytes, status.UnreclaimedBytes)
 		}
 		inventory, err := h.observer.client.fetchInventory(ctx, node.getGateway(), SourceGateway)
 		held := makeSet(inventory.Keys)
