@@ -71,7 +71,7 @@ func newIdleConfigOn(t testing.TB, fs vfs.FS) Config {
 		Network: &identity.Network{
 			Authority: authority.Public(), Hour: identity.Duration(time.Hour), Founders: []identity.Member{identity.NewFounder(authority, certificate, nil)},
 		},
-		IsDiskFailed: func() bool { return false }, IsStoreEmpty: func() bool { return false },
+		IsDiskFailed: func() bool { return false },
 	}
 }
 
@@ -89,7 +89,7 @@ func addTombstones(t testing.TB, service *Service, firstIndex, count int) {
 		member := newUnsignedMember(firstIndex+index, 1)
 		member.Evictions = make([]identity.EvictionVote, quorum.PanelSize-2)
 		service.storeMember(member)
-		service.unsettled = nil
+		service.departures = nil
 	}
 	if err := service.SaveTable(); err != nil {
 		t.Fatal(err)

@@ -197,7 +197,7 @@ func TestJoinerCatchesUpAfterLapsedLease(t *testing.T) {
 	n.changeState(newcomer, identity.StateActive)
 	standing := n.services[newcomer].GetStanding()
 	if !n.hasLease(newcomer) || standing.MayVote(n.processes[newcomer].Now(), standing.Responsibility[0]) {
-		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(newcomer), standing.CatchingUp)
+		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(newcomer), standing.Ledger.IsCatchingUp())
 	}
 }
 

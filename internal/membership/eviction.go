@@ -8,7 +8,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
-	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -198,42 +197,6 @@ func (s *Service) checkEviction(evicted, known *identity.Member) error {
 		s.disputed = append(s.disputed, evicted.Position())
 	}
 	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)
-}
-
-// ListUnsettledEvictions returns the evicted members that are in included or would be among the nearby members of keys if they returned,
-// and may have taken the only copies of records with them. An eviction is settled by a return, by a revocation, or once this node
-// has its whole range complete well after it. hasJoining reports that one of them was joining.
-func (s *Service) ListUnsettledEvictions(keys record.Range, included []placement.Position) (positions []placement.Position, hasJoining bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if len(s.unsettled) == 0 {
-		return nil, false
-	}
-	// Joins may have displaced a holder from the group while it was silent, so the group alone is too narrow.
-	view := s.GetStanding().View
-	nearFirst, nearLast := view.ListNearby(keys.First, nil), view.ListNearby(keys.Last, nil)
-	for _, evicted := range s.unsettled {
-		if view.ActiveCount <= nearbyActiveCount || slices.Contains(included, evicted) || keys.Contains(record.Key(evicted)) ||
-			placement.IsNearer(keys.First, evicted, nearFirst[len(nearFirst)-1].Position()) || placement.IsNearer(keys.Last, evicted, nearLast[len(nearLast)-1].Position()) {
-			positions, hasJoining = append(positions, evicted), hasJoining || s.entries[evicted].member.State == identity.StateJoining
-		}
-	}
-	return positions, hasJoining
-}
-
-// settleEvictions waits three departure timeouts, so that it does not forget the first members of a group that is still being evicted.
-func (s *Service) settleEvictions() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	standing, now := s.GetStanding(), s.runtime.Now()
-	if len(s.unsettled) == 0 || !standing.HasLease(now) || len(standing.Responsibility.Subtract(standing.Complete)) > 0 {
-		return
-	}
-	count := len(s.unsettled)
-	s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool {
-		return now.Sub(s.entries[position].lastHeardAt) > 3*s.network.DepartureTimeout()
-	})
-	s.changeCount += count - len(s.unsettled)
 }
 
 // runEvictedProbes offers the table to the evicted members between this node and the next present one, so that each has one such node.

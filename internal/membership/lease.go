@@ -42,7 +42,7 @@ func (s *Service) runHeartbeats() {
 			silent, previous = s.runFullRound(), partialRound{}
 		}
 		monitor.update(silent)
-		s.settleEvictions()
+		s.expireLedger()
 		if s.GetStanding().HasLease(s.runtime.Now()) {
 			retryInterval = firstRetryInterval
 		} else {
@@ -132,7 +132,7 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 	if isPartial {
 		fanout.Quorum = len(targets) // One wake-up for all replies.
 	}
-	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed(), ProgressMark: s.advanceProgressMark()})
+	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed()})
 	// The dials are spaced in the background, so that the first replies can grant the lease before the last dial.
 	var dialDelay time.Duration
 	for _, member := range silent {
@@ -160,9 +160,6 @@ func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identi
 		reply, _ := rpc.Decode[wire.HeartbeatReply](message)
 		if reply == nil {
 			continue
-		}
-		if standing.LeasedAt == 0 && slices.Contains(panel, message.Peer) {
-			s.checkProgressMark(reply.ProgressMark)
 		}
 		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled, message.Peer) // An invalid record is ignored.
 		if !reply.DiskFailed {
@@ -209,7 +206,7 @@ func (s *Service) finishHeartbeatRound(self *identity.Member, sentAt sched.Insta
 		next.Incarnation++
 		s.signSelf(next)
 		// The eviction may have succeeded, and a restart of the whole network forgotten it. The node has then missed writes.
-		s.updateStanding(func(standing *Standing) { standing.Established = standing.Complete })
+		s.updateStanding(s.distrustAfterEviction)
 		s.publishView()
 		s.heartbeatSignal.Notify()
 	}
@@ -230,7 +227,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	standing := s.GetStanding()
 	reply.Leased = standing.HasLease(now)
 	if known := s.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
-		reply.ProgressMark = s.recordHeartbeat(known.member.Position(), request.ProgressMark)
+		s.recordHeartbeat(known.member.Position())
 		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
 			known.lastHeardAt = now
 			reply.EvictionSigned = s.hasSignedEviction(known.member)

@@ -42,7 +42,7 @@ func (s *Service) load(fileSystem vfs.FS) (table savedState, err error) {
 	} else if err != nil {
 		s.logger.Warn("skipped a damaged membership file", "error", err)
 	}
-	s.isRestarted, s.signedEvictions = len(table.Members) > 0, votes.SignedEvictions
+	s.signedEvictions = votes.SignedEvictions
 	for _, table = range append([]savedState{table}, entries...) {
 		for _, saved := range table.Members {
 			if s.storeMember(saved.Member) {
@@ -50,11 +50,7 @@ func (s *Service) load(fileSystem vfs.FS) (table savedState, err error) {
 			}
 		}
 	}
-	if tableErr == nil {
-		s.unsettled = slices.DeleteFunc(s.unsettled, func(position placement.Position) bool { return !slices.Contains(table.Unsettled, position) })
-	}
-	s.absentHolders, s.laterActivations, s.grantees, s.progressMark = table.AbsentHolders, table.LaterActivations, table.Grantees, table.ProgressMark
-	s.wasStoreEmpty = table.WasStoreEmpty
+	s.laterActivations, s.grantees = table.LaterActivations, table.Grantees
 	return table, nil
 }
 
@@ -104,7 +100,7 @@ func (s *Service) saveState(shouldRewrite bool) error {
 	if !shouldRewrite && s.generation != 0 {
 		state, changeCount := s.takeChanges(false)
 		if state.Generation = s.generation; s.logFile.appendEntry(state) == nil {
-			s.markSaved(state, changeCount)
+			s.markSaved(changeCount)
 			return nil
 		}
 	}
@@ -117,7 +113,7 @@ func (s *Service) saveState(shouldRewrite bool) error {
 	if err := s.tableFile.replaceState(state); err != nil {
 		return errors.Join(err, archiveErr)
 	}
-	s.markSaved(state, changeCount)
+	s.markSaved(changeCount)
 	if err := s.logFile.resetLog(); err != nil {
 		return errors.Join(err, archiveErr)
 	}
@@ -135,10 +131,9 @@ func (s *Service) takeChanges(hasEveryMember bool) (state savedState, changeCoun
 		members = s.members
 	}
 	state = savedState{
-		Members: make([]savedMember, 0, len(members)), Unsettled: slices.Clone(s.unsettled), AbsentHolders: slices.Clone(s.absentHolders),
-		Established: standing.Established, Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed,
-		LaterActivations: slices.Clone(s.laterActivations), Grantees: slices.Clone(s.grantees), ProgressMark: s.progressMark, HasLostData: standing.HasLostData,
-		WasStoreEmpty: s.wasStoreEmpty,
+		Members: make([]savedMember, 0, len(members)), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
+		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed,
+		LaterActivations: slices.Clone(s.laterActivations), Grantees: slices.Clone(s.grantees),
 	}
 	for _, member := range members {
 		if known := s.entries[member.Position()]; known != nil && known.member == member {
@@ -148,10 +143,10 @@ func (s *Service) takeChanges(hasEveryMember bool) (state savedState, changeCoun
 	return state, s.changeCount
 }
 
-func (s *Service) markSaved(state savedState, changeCount int) {
+func (s *Service) markSaved(changeCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.savedChangeCount, s.savedProgressMark = changeCount, state.ProgressMark
+	s.savedChangeCount = changeCount
 }
 
 // retireTombstones drops the expired tombstones, and moves the oldest of the rest to the archive.
@@ -173,7 +168,7 @@ func (s *Service) retireTombstones() error {
 	return errors.Join(err, expiryErr)
 }
 
-// listRemovableTombstones returns the settled tombstones of other members, oldest first.
+// listRemovableTombstones returns the tombstones of other members that are not former holders, oldest first.
 // A founder's tombstone stays, because the network file would bring its first record back.
 func (s *Service) listRemovableTombstones() (tombstones []*entry) {
 	isKept := map[placement.Position]bool{s.position: true}
@@ -181,8 +176,8 @@ func (s *Service) listRemovableTombstones() (tombstones []*entry) {
 		isKept[s.network.Founders[index].Position()] = true
 	}
 	s.mutex.RLock()
-	for _, position := range s.unsettled {
-		isKept[position] = true
+	for holder := range s.GetStanding().Ledger.WalkFormerHolders() {
+		isKept[holder.Position] = true
 	}
 	for _, member := range s.members {
 		if member.GetState() == identity.StateDeparted && !isKept[member.Position()] {

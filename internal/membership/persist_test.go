@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
@@ -51,7 +53,7 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 			crashed := disk.Clone()
 			crashed.Crash()
 			recovered := newIdleService(t, newIdleConfigOn(t, crashed))
-			step := int(recovered.progressMark)
+			step := len(recovered.laterActivations)
 			if step < savedStep {
 				t.Fatalf("failed operation %d: recovered step %d, but step %d was saved", failedIndex, step, savedStep)
 			}
@@ -72,7 +74,7 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 		})
 		for step := 1; step <= stepCount; step++ {
 			service.storeMember(newUnsignedMember(step%memberCount, uint64(step)))
-			service.progressMark = uint64(step)
+			service.laterActivations = make([]placement.Position, step)
 			save := service.saveChanges
 			if step%5 == 0 {
 				save = service.SaveTable
@@ -90,16 +92,19 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 func TestLogIsMergedIntoTheTable(t *testing.T) {
 	n := startTestNetwork(t, 8)
 	service := n.services[0]
-	for range 200 {
-		service.NoteStoredRecords()
+	var expected *identity.Member
+	for sequence := range uint64(200) {
+		expected = newUnsignedMember(0, sequence+1)
+		expected.State = identity.StateDeparted
+		service.storeMember(expected)
+		service.requestSave()
 		n.scheduler.RunFor(2 * time.Second)
 		if service.logFile.size > minLogLimitBytes+4096 {
 			t.Fatalf("the log has %d bytes, expected about %d at most", service.logFile.size, minLogLimitBytes)
 		}
 	}
-	expected := service.savedProgressMark
-	if n.restartAfterPowerLoss(0); expected < 199 || n.services[0].progressMark != expected {
-		t.Errorf("the progress mark is %d after a restart and was %d before, expected the same and at least 199", n.services[0].progressMark, expected)
+	if n.restartAfterPowerLoss(0); !reflect.DeepEqual(n.services[0].FindMember(expected.Position()), expected) {
+		t.Errorf("the record is %+v after a restart, expected %+v", n.services[0].FindMember(expected.Position()), expected)
 	}
 }
 
@@ -122,8 +127,9 @@ func TestFormatVersion1Loads(t *testing.T) {
 	}
 	n.startMember(0)
 	standing := n.services[0].GetStanding()
-	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(standing.Established, standing.Responsibility) || len(n.services[0].signedEvictions) != 1 {
-		t.Errorf("loaded state %s, established keys %v and votes %v; expected departed, the whole range and one vote", state, standing.Established, n.services[0].signedEvictions)
+	complete := standing.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete
+	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(complete, standing.Responsibility) || len(n.services[0].signedEvictions) != 1 {
+		t.Errorf("loaded state %s, previously complete keys %v and votes %v; expected departed, the whole range and one vote", state, complete, n.services[0].signedEvictions)
 	}
 }
 
@@ -135,7 +141,7 @@ func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index := range uint64(entryCount) {
-		if err := file.appendEntry(savedState{Generation: 1, ProgressMark: index + 1}); err != nil {
+		if err := file.appendEntry(savedState{Generation: 1, Grantees: []grantee{{Unused: index + 1}}}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -149,7 +155,7 @@ func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 		if err := vfs.ReplaceFile(config.FS, file.name, damaged); err != nil {
 			t.Fatal(err)
 		}
-		expected := []savedState{{Generation: 1, ProgressMark: 1}, {Generation: 1, ProgressMark: 2}, {Generation: 1, ProgressMark: 3}}
+		expected := []savedState{{Generation: 1, Grantees: []grantee{{Unused: 1}}}, {Generation: 1, Grantees: []grantee{{Unused: 2}}}, {Generation: 1, Grantees: []grantee{{Unused: 3}}}}
 		expected = slices.Delete(expected, damagedIndex, damagedIndex+1)
 		isTail := damagedIndex == entryCount-1
 		if entries, err := file.loadLog(1); !reflect.DeepEqual(entries, expected) || (err == nil) != isTail {

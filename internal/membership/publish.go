@@ -35,7 +35,8 @@ func (s *Service) publishView() {
 	s.isViewStale = false
 	s.updateStanding(func(standing *Standing) {
 		s.markUnconfirmed(standing, view)
-		standing.View = view
+		s.applyViewToLedger(standing, view)
+		standing.View, standing.Unconfirmed = view, standing.Unconfirmed.Intersect(view.Responsibility)
 		if !view.Self.IsPresent() {
 			standing.LeaseExpiry = 0
 		}

@@ -5,7 +5,6 @@
 //   - A signer of an eviction has granted that incarnation no lease for a departure timeout, and never grants it one again.
 //   - A signer of an eviction holds a lease, and more than a third of the subject's panel are witnesses among the signers.
 //   - A node counts towards no write, lease or eviction quorum until the members that it joins have saved its record.
-//   - Standing.Complete contains only keys that the node has been responsible for, with an unbroken lease, since it reconciled them.
 package membership
 
 import (
@@ -38,8 +37,8 @@ type Config struct {
 	Certificate identity.Certificate
 	Addresses   []string
 	Bootstrap   []transport.Peer
-	// IsDiskFailed and IsStoreEmpty must not wait for the disk.
-	IsDiskFailed, IsStoreEmpty func() bool
+	// IsDiskFailed must not wait for the disk.
+	IsDiskFailed func() bool
 }
 
 // Service is one node's membership state.
@@ -52,7 +51,6 @@ type Service struct {
 	position     placement.Position
 	bootstrap    []*identity.Member
 	isDiskFailed func() bool
-	isStoreEmpty func() bool
 
 	saveMutex          sched.Mutex // protects the four fields below
 	tableFile, logFile *stateFile
@@ -70,8 +68,6 @@ type Service struct {
 	standing atomic.Pointer[Standing] // stored under mutex
 	// silentAffected belongs to the task that calls MayActivate.
 	silentAffected []placement.Position
-	// hasStoredRecords is set if the node has stored a record since it last raised progressMark.
-	hasStoredRecords atomic.Bool
 
 	mutex     sync.RWMutex // protects the fields below, and the entries
 	addresses []string
@@ -83,19 +79,16 @@ type Service struct {
 	buckets [wire.BucketCount][]*entry
 	digests [wire.BucketCount]wire.Version
 	// isViewStale is set while the view lacks changes of distant members.
-	isViewStale     bool
-	subscribers     []sched.Signal
-	reconciliations []*Reconciliation
+	isViewStale bool
+	subscribers []sched.Signal
 	// outbox has the records to gossip to a few members, and announcements those to push to every member that they concern.
 	outbox, announcements []*identity.Member
 	// syncs has, for each table comparison in progress, the tasks that wait for it.
 	syncs map[identity.PublicKey][]sched.Signal
 	// disputed has the members with an eviction that did not verify in this view.
 	disputed []placement.Position
-	// unsettled has the evicted members whose records may exist only on their disks. See ListUnsettledEvictions.
-	unsettled []placement.Position
-	// absentHolders has the members that a possible-loss alarm was about.
-	absentHolders []absentHolder
+	// departures has the members that were evicted or began to leave since the last view.
+	departures []*identity.Member
 	// signedEvictions has the latest incarnation of each member that this node voted to evict.
 	signedEvictions []wire.Evict
 	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.
@@ -104,8 +97,6 @@ type Service struct {
 	abstainingUntil sched.Instant
 	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
 	nextRaiseAt sched.Instant
-	// isRestarted is true from a start with a saved table until the first lease.
-	isRestarted bool
 	// confirming is the unconfirmed keys that the node has not gained anew since the current confirmation round began.
 	confirming record.RangeSet
 	// changeCount counts the changes of the table, of which the first savedChangeCount are durable.
@@ -115,10 +106,6 @@ type Service struct {
 	// laterActivations has the members that became active in the table while this node's own activation was unconfirmed.
 	laterActivations []placement.Position
 	grantees         []grantee
-	// savedProgressMark is the last progressMark that this process has made durable, or zero.
-	progressMark, savedProgressMark uint64
-	// wasStoreEmpty is the result of isStoreEmpty at the last heartbeat round with a progress mark. It survives restarts.
-	wasStoreEmpty bool
 }
 
 // New loads the saved table. The service sends nothing until Start.
@@ -132,7 +119,7 @@ func New(config Config) (*Service, error) {
 	runtime := config.Runtime
 	s := &Service{
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
-		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, isStoreEmpty: config.IsStoreEmpty, addresses: config.Addresses,
+		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
 		tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"), votesFile: newStateFile(config, "votes"),
 		archive: &archive{fs: config.FS, account: config.Account}, votesMutex: sched.NewMutex(runtime),
 		saveMutex: sched.NewMutex(runtime), saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),
@@ -145,14 +132,16 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	if own := s.entries[s.position]; own == nil {
+	own := s.entries[s.position]
+	if own == nil {
 		s.signSelf(identity.Member{Certificate: config.Certificate, Incarnation: 1, State: identity.StateJoining})
 	} else if own.member.Certificate != config.Certificate {
 		return nil, fmt.Errorf("position %s belongs to public key %s, not to this node", s.position, own.member.Certificate.PublicKey)
 	}
 	s.repairSelf()
+	view := s.buildView()
 	s.standing.Store(&Standing{
-		View: s.buildView(), CatchingUp: true, Established: saved.Established, Unconfirmed: saved.Unconfirmed, HasLostData: saved.HasLostData,
+		View: view, Ledger: s.restoreLedger(saved, view, own != nil), Unconfirmed: saved.Unconfirmed,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.entries[s.position].member.GetState() == identity.StateActive,
 	})
 	s.publishView()

@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (n *testNetwork) startMember(index int) {
 	client := rpc.NewClient(process, n.links.Attach(process, n.keys[index], ""), n.keys[index])
 	service, err := New(Config{
 		Runtime: process, FS: fs, Account: account, Client: client, Logger: slog.New(slog.DiscardHandler), Network: n.file,
-		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false }, IsStoreEmpty: func() bool { return false },
+		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false },
 	})
 	if err != nil {
 		n.Fatal(err)
@@ -213,22 +214,32 @@ func TestEvictionWithoutQuorumIsRejected(t *testing.T) {
 	}
 }
 
+// completeRange applies complete comparisons of the whole range, which began at standing.
+func completeRange(t *testing.T, service *Service, standing *Standing) {
+	t.Helper()
+	for _, keys := range standing.Responsibility {
+		if err := service.ApplyComparison(voting.Comparison{Keys: keys, Epoch: standing.Ledger.GetEpoch(), Outcome: voting.OutcomeComplete}, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestLapsedLeaseDiscardsReconciliation(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	service := n.services[0]
 	responsibility := service.GetStanding().Responsibility
-	service.BeginReconciliation().Finish(responsibility, true)
-	if standing := service.GetStanding(); standing.CatchingUp || !standing.MayVoteAbsent(n.processes[0].Now(), responsibility[0]) {
+	completeRange(t, service, service.GetStanding())
+	if standing := service.GetStanding(); standing.Ledger.IsCatchingUp() || !standing.MayVoteAbsent(n.processes[0].Now(), responsibility[0]) {
 		t.Fatal("the member may not vote after it has reconciled its range")
 	}
-	reconciliation := service.BeginReconciliation()
+	beforeLapse := service.GetStanding()
 	n.processes[0].Pause()
 	n.scheduler.RunFor(6 * time.Second)
 	n.processes[0].Resume()
 	n.scheduler.RunFor(time.Second)
-	reconciliation.Finish(responsibility, true)
+	completeRange(t, service, beforeLapse)
 	if standing := service.GetStanding(); !n.hasLease(0) || standing.MayVote(n.processes[0].Now(), responsibility[0]) {
-		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(0), standing.CatchingUp)
+		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(0), standing.Ledger.IsCatchingUp())
 	}
 }
 

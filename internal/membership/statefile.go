@@ -14,13 +14,15 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
 	stateDirectory = "membership"
 	// stateFormatVersion 2 adds the log and the fields from Generation on. Version 1 loads with those at zero.
-	stateFormatVersion = 2
+	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 11 to 13.
+	stateFormatVersion = 3
 	logLengthSize      = 4
 )
 
@@ -40,9 +42,14 @@ type savedState struct {
 	Generation       uint64               `cbor:"8,keyasint,omitempty"`
 	LaterActivations []placement.Position `cbor:"9,keyasint,omitempty"`
 	Grantees         []grantee            `cbor:"10,keyasint,omitempty"`
-	ProgressMark     uint64               `cbor:"11,keyasint,omitempty"`
-	HasLostData      bool                 `cbor:"12,keyasint,omitempty"`
-	WasStoreEmpty    bool                 `cbor:"13,keyasint,omitempty"`
+	Ledger           voting.Saved         `cbor:"14,keyasint,omitempty"`
+}
+
+// absentHolder is a former holder in format version 2.
+type absentHolder struct {
+	_        struct{} `cbor:",toarray"`
+	Position placement.Position
+	Keys     record.RangeSet
 }
 
 type savedMember struct {

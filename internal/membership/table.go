@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -24,6 +24,8 @@ type entry struct {
 	// lastHeardAt is when this node last had a heartbeat from the member, or learned this record.
 	lastHeardAt sched.Instant
 	storedAt    time.Time
+	// hasLeft reports that this incarnation has finished a leave.
+	hasLeft bool
 	// evictionReporters are the peers that have reported an eviction of the member that this node could not verify.
 	evictionReporters []identity.PublicKey
 }
@@ -72,15 +74,12 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	position, hasLeft, wasActive := member.Position(), false, false
 	if known := s.entries[position]; known != nil {
 		// A node that missed the end of a leave has the member evicted, although it holds no record any more.
-		hasLeft = known.member.State == identity.StateDeparted && known.member.Incarnation == member.Incarnation
+		hasLeft = known.hasLeft && !member.IsPresent() && known.member.Incarnation == member.Incarnation
 		wasActive = known.member.GetState() == identity.StateActive
 		if compareMembers(member, known.member) <= 0 {
 			return false
 		}
 		s.toggleVersion(known)
-		if len(known.member.Evictions) > 0 {
-			s.unsettled = slices.DeleteFunc(s.unsettled, func(other placement.Position) bool { return other == position })
-		}
 		delete(s.positions, known.member.Certificate.PublicKey)
 	}
 	stored := &entry{member: member, lastHeardAt: s.runtime.Now(), storedAt: s.runtime.WallTime()}
@@ -95,8 +94,8 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	} else {
 		s.members = slices.Insert(s.members, index, member)
 	}
-	if len(member.Evictions) > 0 && !hasLeft {
-		s.unsettled = append(s.unsettled, position)
+	if stored.hasLeft = hasLeft || member.State == identity.StateDeparted; !stored.hasLeft {
+		s.noteDeparture(member)
 	}
 	if standing := s.GetStanding(); standing != nil && standing.IsActivationUnconfirmed && !wasActive && member.GetState() == identity.StateActive &&
 		!slices.Contains(s.laterActivations, position) {
@@ -158,11 +157,12 @@ func (s *Service) storeMembers(members []*identity.Member, from origin) {
 		isChanged, isUrgent = true, isUrgent || s.GetStanding().isInNeighborhood(member)
 		switch {
 		case member.Position() == s.position:
-			// The node was evicted or has an old disk. Neither its lease nor its reconciliations apply to the adopted record.
+			// The node was evicted or has an old disk. Neither its lease nor its comparisons apply to the adopted record.
 			s.repairSelf()
 			s.updateStanding(func(standing *Standing) {
-				standing.LeaseExpiry, standing.Established = 0, nil
-				s.restartCatchUp(standing)
+				standing.LeaseExpiry = 0
+				standing.Ledger.RestartCatchUp()
+				standing.Ledger.DistrustDisk(record.RangeSet{record.FullRange})
 			})
 			s.heartbeatSignal.Notify()
 		case from == originLocal:

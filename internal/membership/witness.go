@@ -5,18 +5,14 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
-	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
-
-// maxGranteeCount bounds the grantees that are kept after their eviction. A node is on about 16 panels.
-const maxGranteeCount = 4 * quorum.PanelSize
 
 // grantee is a member that has sent this node a heartbeat, and on whose panel this node has been since.
 type grantee struct {
 	_        struct{} `cbor:",toarray"`
 	Position placement.Position
-	// ProgressMark is from the member's latest heartbeat that had one.
-	ProgressMark uint64
+	// Unused keeps the encoding of format version 2.
+	Unused uint64
 }
 
 // findGrantee returns an index in grantees, or -1. The caller holds mutex.
@@ -24,37 +20,20 @@ func (s *Service) findGrantee(position placement.Position) int {
 	return slices.IndexFunc(s.grantees, func(known grantee) bool { return known.Position == position })
 }
 
-// recordHeartbeat stores progressMark unless it is zero, and returns the previous mark of the member at position. The caller holds mutex.
-func (s *Service) recordHeartbeat(position placement.Position, progressMark uint64) (previousMark uint64) {
-	index := s.findGrantee(position)
-	if index < 0 {
-		if !s.GetStanding().isOnPanel(position) {
-			return 0
-		}
-		index, s.grantees = len(s.grantees), append(s.grantees, grantee{Position: position})
+// recordHeartbeat makes the member at position a grantee, if this node is on its panel. The caller holds mutex.
+func (s *Service) recordHeartbeat(position placement.Position) {
+	if s.findGrantee(position) < 0 && s.GetStanding().isOnPanel(position) {
+		s.grantees = append(s.grantees, grantee{Position: position})
 		s.changeCount++
 	}
-	known := &s.grantees[index]
-	if previousMark = known.ProgressMark; progressMark != 0 && progressMark != previousMark {
-		known.ProgressMark = progressMark
-		s.changeCount++
-	}
-	return previousMark
 }
 
-// dropFormerGrantees forgets the members that have left, and those whose panel this node has left. An evicted member may
-// return with a restored disk, so its mark stays while there is room. The caller holds mutex.
+// dropFormerGrantees forgets the members that have departed, and those whose panel this node has left. The caller holds mutex.
 func (s *Service) dropFormerGrantees() {
-	view, excessCount := s.GetStanding().View, len(s.grantees)-maxGranteeCount
+	view := s.GetStanding().View
 	s.grantees = slices.DeleteFunc(s.grantees, func(known grantee) bool {
-		switch stored := s.entries[known.Position]; {
-		case stored != nil && stored.member.IsPresent():
-			return !view.isOnPanel(known.Position)
-		case stored != nil && len(stored.member.Evictions) > 0 && excessCount <= 0:
-			return false
-		}
-		excessCount--
-		return true
+		stored := s.entries[known.Position]
+		return stored == nil || !stored.member.IsPresent() || !view.isOnPanel(known.Position)
 	})
 }
 

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -43,60 +42,5 @@ func TestMemberWithoutLeaseSignsNoEviction(t *testing.T) {
 	n.scheduler.RunFor(30 * time.Second)
 	if signed, _ := n.services[1].decideEviction(&wire.Evict{Position: n.certificates[0].Position}); signed != nil || n.hasLease(1) {
 		t.Errorf("signs = %v with lease = %v, expected neither", signed != nil, n.hasLease(1))
-	}
-}
-
-func TestProgressMarkTellsARestoredDiskFromACrash(t *testing.T) {
-	n := startTestNetwork(t, 20)
-	n.services[0].NoteStoredRecords()
-	n.scheduler.RunFor(5 * time.Second)
-	snapshot := n.disks[0].CloneDurable()
-	for _, step := range []struct {
-		name                 string
-		isRestored, expected bool
-	}{
-		{"a crash", false, false},
-		{"a restore", true, true},
-		{"a crash before the catch-up", false, true},
-	} {
-		n.services[0].NoteStoredRecords()
-		n.scheduler.RunFor(5 * time.Second)
-		if n.processes[0].Crash(); step.isRestored {
-			n.disks[0] = snapshot
-		}
-		n.restartAfterPowerLoss(0)
-		if n.scheduler.RunFor(2 * time.Second); n.services[0].GetStanding().HasLostData != step.expected {
-			t.Fatalf("after %s, HasLostData = %v, expected %v", step.name, !step.expected, step.expected)
-		}
-	}
-	n.services[0].BeginReconciliation().Finish(n.services[0].GetStanding().Responsibility, true)
-	n.scheduler.RunFor(2 * time.Second)
-	n.restartAfterPowerLoss(0)
-	if n.scheduler.RunFor(2 * time.Second); n.services[0].GetStanding().HasLostData {
-		t.Error("after a catch-up and a crash, HasLostData = true, expected false")
-	}
-}
-
-func TestEmptyStoreIsALossOnlyIfItHadRecords(t *testing.T) {
-	for _, wasEmpty := range []bool{false, true} {
-		n := startTestNetwork(t, 8)
-		n.services[0].NoteStoredRecords()
-		n.services[0].isStoreEmpty = func() bool { return wasEmpty }
-		n.services[0].BeginReconciliation().Finish(n.services[0].GetStanding().Responsibility, true)
-		n.scheduler.RunFor(5 * time.Second)
-		n.restartAfterPowerLoss(0)
-		if n.services[0].ForgetEstablished(); n.services[0].GetStanding().HasLostData == wasEmpty {
-			t.Errorf("with wasEmpty = %v, HasLostData = %v, expected %v", wasEmpty, wasEmpty, !wasEmpty)
-		}
-	}
-}
-
-func TestLossRaisesTheProgressMarkAboveTheRememberedOnes(t *testing.T) {
-	service := startTestNetwork(t, 8).services[0]
-	for _, step := range []struct{ remembered, expected uint64 }{{5, 6}, {9, 10}, {7, 10}, {math.MaxUint64, maxAdoptedMark + 1}} {
-		if service.checkProgressMark(step.remembered); service.progressMark != step.expected || !service.GetStanding().HasLostData {
-			t.Errorf("after a remembered mark of %d, the mark is %d and HasLostData = %v, expected %d and true",
-				step.remembered, service.progressMark, service.GetStanding().HasLostData, step.expected)
-		}
 	}
 }

@@ -35,10 +35,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return n.replication.HandlePush(request)
 	case wire.MethodChallenge:
 		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.prune.HandleChallenge(sender, header) })
-	case wire.MethodGetStoreVersion:
-		return n.replication.HandleGetStoreVersion()
 	case wire.MethodHintRepair:
-		return n.replication.HandleHintRepair()
+		return wire.Handle(request, n.replication.HandleHintRepair)
 	}
 	return wire.StatusMalformed.NewReply()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -18,7 +19,7 @@ func (n *Node) reportLostFiles() {
 	for _, loss := range losses {
 		n.config.Logger.Error("the store has lost records", "cause", loss)
 	}
-	n.membership.ReportLostRecords()
+	n.membership.ReportLostRecords(record.RangeSet{record.FullRange})
 	n.runtime.Go(func() {
 		for n.membership.SaveTable() != nil {
 			sched.Sleep(n.runtime, lossSaveRetryDelay)
@@ -31,7 +32,7 @@ func (n *Node) listDiskAlarms() (alarms []string) {
 	if err := n.getDiskFailure(); err != nil {
 		alarms = append(alarms, fmt.Sprintf("the disk has failed: %v", err))
 	}
-	if losses := n.store.ListLosses(); len(losses) > 0 && n.membership.GetStanding().HasLostData {
+	if losses := n.store.ListLosses(); len(losses) > 0 && n.membership.GetStanding().Ledger.HasSuspectKeys() {
 		alarms = append(alarms, fmt.Sprintf("the store has lost records, and is fetching them again: %s (lost files: %d)", losses[0], len(losses)))
 	}
 	return alarms

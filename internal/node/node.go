@@ -86,7 +86,6 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap,
 		IsDiskFailed: func() bool { return n.getDiskFailure() != nil },
-		IsStoreEmpty: n.isStoreEmpty,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load the membership: %w", err)
@@ -98,7 +97,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	if n.isStoreEmpty() {
-		n.membership.ForgetEstablished()
+		n.membership.ReportLostRecords(record.RangeSet{record.FullRange}) // The list of the store's files may have been removed with them.
 	}
 	n.reportLostFiles()
 	runtime.Go(func() {

@@ -18,7 +18,7 @@ func (n *Node) GetStatus() api.Status {
 		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
 	}
 	status.Voting = status.NotVotingReason == ""
-	status.Synchronized = status.Voting && standing.IsConfirmed() && len(standing.Responsibility.Subtract(standing.Complete)) == 0
+	status.Synchronized = status.Voting && standing.IsConfirmed() && standing.Ledger.IsComplete()
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
 	for _, surplus := range standing.Retained.Complement() {
 		count, bytes := n.store.CountRange(surplus)
@@ -45,7 +45,7 @@ func (n *Node) findNotVotingReason(standing *membership.Standing) string {
 		return "the node has no lease: too few members of its panel respond"
 	case state == identity.StateJoining:
 		return "the node is joining: it is copying its range"
-	case standing.CatchingUp:
+	case standing.Ledger.IsCatchingUp():
 		return "the node is catching up with its close groups"
 	}
 	return ""

@@ -53,7 +53,7 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	challenge := proof.Challenge{Network: s.Network.Authority, Pruner: sender.Position(), Group: group, Nonce: request.Nonce, Keys: request.Keys}
 	signed := proof.Sign(challenge, standing.Self.Position(), s.Key, held, digests)
 	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{
-		Held: held, Signature: signed.Signature, Fetching: !standing.Reconciled.Covers(keys), MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
+		Held: held, Signature: signed.Signature, Fetching: !standing.Ledger.GetState(keys).IsCompared(), MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
 	})
 }
 

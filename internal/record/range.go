@@ -71,6 +71,12 @@ func (s RangeSet) Covers(r Range) bool {
 	return index < len(s) && s[index].First.Compare(r.First) <= 0
 }
 
+// Overlaps reports whether any key of r is in s.
+func (s RangeSet) Overlaps(r Range) bool {
+	index := s.Search(r.First)
+	return index < len(s) && s[index].First.Compare(r.Last) <= 0
+}
+
 // Search returns the index of the first range that ends at or after key, or len(s) if there is none.
 func (s RangeSet) Search(key Key) int {
 	return sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Last[:], key[:]) >= 0 })

@@ -18,8 +18,8 @@ type GatedStore struct {
 	*store.Store
 	// gate is held for reading during each Put, and for writing once the store is closed. No task waits for it.
 	gate sync.RWMutex
-	// putCount counts the calls of Put, each after its records have become visible.
-	putCount atomic.Uint64
+	// putCounts counts the records of every Put by the first byte of their keys, each after it has become visible.
+	putCounts [256]atomic.Uint32
 }
 
 // Put is store.Store.Put, but fails once the store is closed.
@@ -28,8 +28,20 @@ func (s *GatedStore) Put(priority quota.Priority, records []record.Record) error
 		return errStoreClosed
 	}
 	defer s.gate.RUnlock()
-	defer s.putCount.Add(1)
+	defer func() {
+		for index := range records {
+			s.putCounts[records[index].Key[0]].Add(1)
+		}
+	}()
 	return s.Store.Put(priority, records)
+}
+
+// getVersion returns a number that changes whenever a Put may have stored a record in keys.
+func (s *GatedStore) getVersion(keys record.Range) (version uint32) {
+	for index := int(keys.First[0]); index <= int(keys.Last[0]); index++ {
+		version += s.putCounts[index].Load()
+	}
+	return version
 }
 
 // CloseIf calls shouldClose unless a Put is in progress. Put fails during that call, and for good if the result is true.

@@ -9,10 +9,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
-	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
-	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -167,7 +166,7 @@ func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) {
 		standing := s.Membership.GetStanding()
 		displaced := slices.DeleteFunc(slices.Clone(piece.Group), standing.Ring.FindGroup(piece.Range.First).Contains)
 		if standing.Self.GetState() != identity.StateJoining ||
-			standing.Self.Reach.Covers(piece.Range) && s.measurePiece(standing, placement.Cell{Range: piece.Range, Group: displaced}).Bytes <= remainingBytes {
+			standing.Self.Reach.Covers(piece.Range) && s.measureCell(standing, placement.Cell{Range: piece.Range, Group: displaced}).Bytes <= remainingBytes {
 			return
 		}
 	}
@@ -211,39 +210,37 @@ func (j *join) choosePiece(standing *membership.Standing, available record.Range
 // copyPiece fetches a prefix of piece that has at most a step's share of records, and returns it. It returns nil on failure.
 func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) record.RangeSet {
 	const maxPartCount = 1024
-	size := s.measurePiece(standing, piece)
+	size := s.measureCell(standing, piece)
 	// A part with less than one record would cost a comparison and copy nothing.
 	partCount := min(size.Bytes/max(s.getStepBytes()/concurrentPieceCount, 1)+1, max(size.Count, 1))
 	piece.Range.Last = piece.Range.Interpolate(1, int(min(partCount, maxPartCount)))
-	s.mutex.Lock()
-	for _, position := range piece.Group {
-		if !slices.Contains(s.formerHolders, position) {
-			s.formerHolders = append(s.formerHolders, position)
-		}
-	}
-	s.mutex.Unlock()
-	if result := s.syncCell(standing, piece, transport.ClassHandoff); result == syncFailed || result == syncFull {
+	if !s.copyCell(piece) {
 		return nil
 	}
 	return record.RangeSet{piece.Range}
 }
 
-// measurePiece returns the count and size of the records in piece on the first member to answer, or zero.
-func (s *Service) measurePiece(standing *membership.Standing, piece placement.Cell) wire.Summary {
-	members, _ := s.rankMembers(standing.GetMembers(piece.Group))
-	fanout, request := s.Client.NewFanout(transport.ClassRepair, summaryTimeout), wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: piece.Range})
-	for _, member := range members[:min(len(members), completeQuorum)] {
-		fanout.Send(member, request)
+// measureCell returns the count and size of the records in cell on the first member to answer, or zero.
+func (s *Service) measureCell(standing *membership.Standing, cell placement.Cell) wire.Summary {
+	members, _ := s.rankMembers(standing.GetMembers(cell.Group))
+	members = members[:min(len(members), quorum.Intersecting)]
+	results, query := sched.NewQueue[summaryResult](s.Runtime), wire.SummaryQuery{Range: cell.Range}
+	for _, member := range members {
+		s.summaries.request(member, query, results.Push)
 	}
-	resendCount := 0
-	for message, ok := fanout.ReceiveUnlessStalled(summaryTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(summaryTimeout) {
-		if reply, _ := rpc.Decode[wire.SummarizeReply](message); reply != nil && len(reply.Parts) == 1 {
-			return wire.Summary{Count: max(reply.Parts[0].Count, 0), Bytes: max(reply.Parts[0].Bytes, 0)}
+	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount; receivedCount++ {
+		result, _ := results.Pop(sched.Forever)
+		if result.answer != nil {
+			return wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)}
 		}
 		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.
-		if s.Membership.SyncTableOnMismatch(message) != nil && resendCount < 2*completeQuorum {
+		if result.reply.GetStatus() == wire.StatusUnknownPeer && resendCount < 2*quorum.Intersecting {
 			resendCount++
-			fanout.SendAfter(time.Duration(resendCount)*firstSyncRetryDelay, message.Peer, request)
+			delay := time.Duration(resendCount) * firstSyncRetryDelay
+			s.Runtime.Go(func() {
+				sched.Sleep(s.Runtime, delay)
+				s.summaries.request(result.reply.Peer, query, results.Push)
+			})
 		}
 	}
 	return wire.Summary{}

@@ -11,10 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
-	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
-	"github.com/fenwick-commons/fenwick/internal/transport"
-	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
@@ -37,7 +34,7 @@ func (s *Service) runMaintenance() {
 	var isReplacing atomic.Bool
 	for {
 		sleptAt, timeout := s.Runtime.Now(), maintenanceInterval
-		if !s.Membership.GetStanding().CatchingUp && !isReplacing.Load() {
+		if !s.Membership.GetStanding().Ledger.IsCatchingUp() && !isReplacing.Load() {
 			timeout += min(maxIdleMaintenanceDelay, s.Network.DepartureTimeout()/5)
 		}
 		if s.missedWriteSignal.Wait(timeout) {
@@ -45,7 +42,7 @@ func (s *Service) runMaintenance() {
 			timeout += maintenanceInterval
 		}
 		if s.Runtime.Now().Sub(sleptAt) > timeout+maintenanceInterval {
-			s.HandleHintRepair() // The process was paused, so it has missed writes.
+			s.requestComparison(record.RangeSet{record.FullRange}) // The process was paused, so it has missed writes.
 		}
 		s.sendRepairHints()
 		s.checkCatchUp(&catchUp)
@@ -55,21 +52,6 @@ func (s *Service) runMaintenance() {
 				isReplacing.Store(false)
 			})
 		}
-	}
-}
-
-// sendRepairHints tells each member that missed a write. A member that stays silent is asked in one round of eight.
-func (s *Service) sendRepairHints() {
-	s.mutex.Lock()
-	positions := s.missedWrites
-	s.missedWrites = nil
-	s.mutex.Unlock()
-	for _, member := range s.Membership.GetStanding().GetMembers(positions) {
-		if !s.Client.IsConnected(member) && sched.DrawInt(s.Runtime, 8) > 0 {
-			s.noteMissedWrite(rpc.Reply{Peer: member, Message: wire.StatusNoReply.NewReply()})
-			continue
-		}
-		s.Client.Send(member, transport.ClassControl, wire.MethodHintRepair.NewRequest(), 4*maintenanceInterval, s.noteMissedWrite)
 	}
 }
 
@@ -101,7 +83,7 @@ type catchUpProgress struct {
 // so that its groups get a seventh voter in the meantime.
 func (s *Service) checkCatchUp(progress *catchUpProgress) {
 	standing, fetchedBytes := s.Membership.GetStanding(), s.fetchedBytes.Load()
-	if !standing.CatchingUp || standing.Self.GetState() != identity.StateActive {
+	if !standing.Ledger.IsCatchingUp() || standing.Self.GetState() != identity.StateActive {
 		progress.fetchingTime = 0
 	} else if fetchedBytes > progress.fetchedBytes {
 		progress.fetchingTime += maintenanceInterval

@@ -241,7 +241,10 @@ func (s *Service) readStore(key record.Key) ([]byte, error) {
 }
 
 func isCatchingUp(standing *membership.Standing, now sched.Instant, keys record.Range) bool {
-	return !standing.HasLease(now) || standing.CatchingUp && !standing.Reconciled.Covers(keys)
+	if standing.Responsibility.Covers(keys) {
+		return !standing.MayVote(now, keys)
+	}
+	return !standing.HasLease(now) || standing.Ledger.IsCatchingUp()
 }
 
 // HandleRead answers wire.MethodRead.
@@ -259,7 +262,7 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 	if err == nil {
 		return transport.Message{Kind: uint8(wire.StatusOK), Body: data}
 	}
-	if !errors.Is(err, store.ErrNotFound) || s.isWanted(request.Key) {
+	if !errors.Is(err, store.ErrNotFound) || s.isUnfetchable(request.Key) {
 		return wire.StatusListed.NewReply()
 	}
 	// The standing must hold before and after the lookup: a fetch may have completed the range, or a prune may have followed a view change.

@@ -2,8 +2,8 @@ package replication
 
 import (
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -11,168 +11,79 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
-	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
-	// A saved record is missing on at most 2 complete members of its group, so any 3 of them include a holder.
-	completeQuorum = quorum.Intersecting
-	// Two more members cover established members whose disks were rolled back. An established node counts itself.
-	establishedQuorum = completeQuorum + 2
-	// minNearbyCount is the fewest other members that a node without a group quorum must cover.
-	minNearbyCount = completeQuorum + 1
-
-	// listThreshold is the record count up to which listing a range is cheaper than splitting it.
-	listThreshold  = 128
-	maxSplitDepth  = 6
 	summaryTimeout = 20 * time.Second
-	// stragglerDelay bounds the wait for members that respond to pings but send no summary, once there is a quorum.
+	// stragglerDelay bounds the wait for members that respond to pings but send no summary, once the outcome does not depend on them.
 	stragglerDelay = 500 * time.Millisecond
 )
 
-// syncResult is the outcome of reconciling a cell.
-type syncResult int
-
-const (
-	// syncFailed means that too few members took part.
-	syncFailed syncResult = iota
-	// syncFull means that enough members took part, but the store cannot hold what it lacks.
-	syncFull
-	// syncIncomplete means that the store has what the remaining members have, but evicted or silent members may hold more.
-	syncIncomplete
-	syncComplete
-)
-
-// sourceTally counts the members whose keys a reconciliation has covered.
-type sourceTally struct {
-	askedCount, coveredCount int
-	// disagreeingCount is of members that have another group for the cell or no first lease, and so are not covered.
-	disagreeingCount int
-	// completeCount and establishedCount are of members of the group.
-	completeCount, establishedCount int
-	// wipedCount is of members of the group, this node included, that may have lost their disks.
-	wipedCount int
-	// lostCount is of members, this node included, that know that they have lost records, and have not been complete since.
-	lostCount int
-	// evictedCount is the most unsettled evictions near the cell that this node or a covered member knows of.
-	evictedCount int
-}
-
-// hasGroupQuorum reports whether the covered members of the group include a holder of every saved record.
-func (t sourceTally) hasGroupQuorum() bool {
-	return t.completeCount >= completeQuorum || t.establishedCount >= establishedQuorum
-}
-
-// hasNearbyQuorum is the same for all members that may hold copies. A saved record had WriteQuorum holders among them.
-func (t sourceTally) hasNearbyQuorum() bool {
-	silentCount := t.askedCount - t.coveredCount
-	return t.coveredCount >= minNearbyCount && (silentCount == 0 || silentCount < completeQuorum && silentCount+t.wipedCount < quorum.Write)
-}
-
-func (t sourceTally) countUncovered() int { return t.askedCount - t.coveredCount + t.evictedCount }
-
-// isLossPossible reports that, without a group quorum, all holders of a saved record could be among the members not covered.
-// It assumes that two holders have lost the record, because a rolled-back disk, or an empty one that has caught up since, is not recognizable.
-func (t sourceTally) isLossPossible() bool {
-	uncoveredCount := t.countUncovered()
-	return !t.hasGroupQuorum() && t.evictedCount > 0 && (uncoveredCount >= completeQuorum || uncoveredCount+max(t.wipedCount, t.lostCount) >= quorum.Write)
-}
-
-// isRollbackPossible reports that the quorum rests on members that have restarted or lost records. A snapshot from the last seconds of a run
-// is not recognizable, so a single member that is not covered could be the last holder of a record.
-func (t sourceTally) isRollbackPossible() bool {
-	return t.isQuorumUnproved() && (t.establishedCount > t.completeCount || t.lostCount >= completeQuorum)
-}
-
-// isQuorumUnproved reports that a member is not covered, and that too few of the others are complete to vouch for its records.
-func (t sourceTally) isQuorumUnproved() bool {
-	return t.completeCount < completeQuorum && t.coveredCount < t.askedCount
-}
-
-func hasLostData(standing *membership.Standing, keys record.Range) bool {
-	return standing.HasLostData && !standing.Complete.Covers(keys)
-}
-
-// cellSync is one reconciliation of a cell.
+// cellSync is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
 type cellSync struct {
 	service *Service
-	cell    placement.Cell
-	class   transport.Class
+	// standing is from before the first request.
+	standing *membership.Standing
+	cell     placement.Cell
+	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
+	isCopy  bool
 	fetcher *fetcher
-	tally   sourceTally
+	// ownReport is this node's report, and answers has those of the other sources.
+	ownReport voting.Report
+	answers   []summaryResult
+	// asked has the members that were asked, and named the former holders that the requests name.
+	asked []*identity.Member
+	named []voting.Tenure
+	// hasAskedNearby reports that asked includes every member near the cell.
+	hasAskedNearby bool
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
-	// uncovered has the members that were asked and are not counted in tally.coveredCount.
-	uncovered []placement.Position
-	// lost has the members in tally.lostCount.
-	lost []placement.Position
-	// isReconciled reports that the node already gives receipts in the cell, so that waiting for a slow member delays only its absent votes.
-	isReconciled bool
-	// comparedCount is the number of records that the current member has shown so far, in matching summaries or in lists.
-	comparedCount int64
 }
 
-// syncCell fetches the records of cell that the local store lacks. It asks the group first, and the members around it
-// only if the group alone gives no quorum.
-func (s *Service) syncCell(standing *membership.Standing, cell placement.Cell, class transport.Class) syncResult {
-	self := standing.Self.Position()
-	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member.Position() == self })
-	sync := cellSync{service: s, cell: cell, class: class, fetcher: s.newFetcher(class, members), isReconciled: standing.Reconciled.Covers(cell.Range)}
-	sync.covered = append(sync.covered, s.summarize(cell.Range, 1)[0].Fingerprint)
-	if standing.Established.Covers(cell.Range) {
-		sync.tally.establishedCount++
-	} else if standing.CatchingUp && cell.Group.Contains(self) {
-		sync.tally.wipedCount++
+// newCellSync returns nil if cell no longer has its group, or the node has no lease.
+func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellSync {
+	standing, report := s.Membership.BuildReport(cell.Range, nil)
+	if _, isSameGroup := standing.MatchGroup(cell.Range, cell.Group.ComputeID()); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
+		return nil
 	}
-	if hasLostData(standing, cell.Range) {
-		sync.tally.lostCount++
+	c := &cellSync{service: s, standing: standing, cell: cell, ownReport: report, named: report.FormerHolders}
+	c.fetcher = s.newFetcher(class, c.listUnasked(standing.GetMembers(cell.Group)))
+	return c
+}
+
+// compareCell compares a cell of the node's range, and returns true if the comparison was complete.
+func (s *Service) compareCell(cell placement.Cell) bool {
+	c := s.newCellSync(cell, transport.ClassRepair)
+	return c != nil && c.run() == voting.OutcomeComplete
+}
+
+// copyCell fetches a cell that the node is about to take over, and returns true if it may do so. Any number of calls may run at a time.
+func (s *Service) copyCell(cell placement.Cell) bool {
+	c := s.newCellSync(cell, transport.ClassHandoff)
+	if c == nil {
+		return false
 	}
-	evicted, hasEvictedJoiner := s.Membership.ListUnsettledEvictions(cell.Range, s.Membership.ListAbsentHolders(cell.Range))
-	sync.tally.evictedCount = len(evicted)
-	sync.coverMembers(members)
-	hasQuorum := sync.tally.hasGroupQuorum()
-	isSplitPossible := hasQuorum && class == transport.ClassRepair && sync.checkForSplit(standing.View, hasEvictedJoiner)
-	if !hasQuorum && sync.isGroupCurrent() && sync.tally.disagreeingCount < completeQuorum { // Too many that disagree also rule out a nearby quorum.
-		sync.coverMembers(s.listOutsideSources(standing.View, cell))
-		// By now the silent members would have been evicted, unless the network is too small. Members that merely
-		// crashed before they saved what they had established must not wait for them for ever.
-		if standing.CatchingUp && s.Runtime.Now().Sub(standing.LeasedAt) > 3*s.Network.DepartureTimeout()/2 {
-			sync.tally.wipedCount = 0
+	c.isCopy = true
+	return c.run() != voting.OutcomeFailed && !c.fetcher.isFull
+}
+
+// run asks the group first, then the former holders, and then every nearby member, until the verdict is complete.
+func (c *cellSync) run() voting.Outcome {
+	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group))
+	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() {
+		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
+		if len(members) == 0 && (c.hasAskedNearby || verdict.Outcome == voting.OutcomeFailed) {
+			break
+		} else if len(members) == 0 {
+			members, c.hasAskedNearby = slices.Concat(c.standing.ListNearby(c.cell.Range.First, nil), c.standing.ListNearby(c.cell.Range.Last, nil)), true
 		}
-		hasQuorum = sync.tally.hasNearbyQuorum()
+		verdict = c.askMembers(members)
 	}
-	isExhaustive := hasQuorum && sync.tally.coveredCount == sync.tally.askedCount && !sync.fetcher.isFull
-	s.updateWanted(cell.Range, sync.fetcher.unfetched, isExhaustive)
-	if !isExhaustive || len(sync.fetcher.unfetched) > 0 {
-		s.partialSyncCount.Add(1)
-	}
-	switch {
-	case !hasQuorum || sync.fetcher.isDiskFailed:
-		return syncFailed
-	case sync.fetcher.isFull:
-		s.setAlarm(alarmFull, "the disk is too full to hold every record of this node's range")
-		return syncFull
-	case isSplitPossible && sync.tally.evictedCount == 0:
-		return syncIncomplete // Silent members may still answer, so this needs no operator yet.
-	case sync.tally.isLossPossible() || isSplitPossible:
-		if err := s.Membership.AddAbsentHolders(cell.Range, slices.Concat(evicted, sync.uncovered, sync.lost)); err != nil {
-			s.Logger.Warn("cannot save the absent holders of a cell", "first_key", cell.Range.First, "error", err)
-			return syncFailed
-		}
-		// Silent members answer or are evicted without an operator, and a node that is complete already goes on voting absent.
-		if sync.tally.coveredCount == sync.tally.askedCount && !standing.Complete.Covers(cell.Range) {
-			s.setAlarm(alarmPossibleLoss, fmt.Sprintf("possible data loss: %d evicted members may have the only copies of records with keys from %s to %s; "+
-				"a read that finds no copy there is unavailable until those members return or are revoked", sync.tally.evictedCount, cell.Range.First, cell.Range.Last))
-		}
-		return syncIncomplete
-	case sync.tally.isRollbackPossible():
-		return syncIncomplete // The member answers or is evicted.
-	case standing.ActiveCount <= quorum.GroupSize && sync.tally.isQuorumUnproved():
-		return syncIncomplete // No eviction marks a silent holder here, and the panels that remember lost disks may be lost themselves.
-	}
-	return syncComplete
+	return c.applyVerdict(verdict)
 }
 
 // isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.
@@ -181,203 +92,143 @@ func (c *cellSync) isGroupCurrent() bool {
 	return isSameGroup
 }
 
-// checkForSplit reports whether a write quorum could exist among the members not covered, in spite of a group quorum.
-// Behind a partition, a joining member may have taken the cell over and given receipts without this side's knowledge.
-func (c *cellSync) checkForSplit(view *membership.View, hasEvictedJoiner bool) bool {
-	const minHolderCount = quorum.Write - 1 // One holder may have been revoked since.
-	var joiners []*identity.Member
-	for future := range view.GetFutureRing().SplitCells(record.RangeSet{c.cell.Range}) {
-		for _, member := range view.GetMembers(future.Group) {
-			if !c.cell.Group.Contains(member.Position()) && !slices.Contains(joiners, member) {
-				joiners = append(joiners, member)
-			}
+// listUnasked returns the distinct members of candidates that have not been asked, without this node.
+func (c *cellSync) listUnasked(candidates []*identity.Member) (members []*identity.Member) {
+	for _, member := range candidates {
+		if member.Position() != c.standing.Self.Position() && !slices.Contains(c.asked, member) && !slices.Contains(members, member) {
+			members = append(members, member)
 		}
 	}
-	uncoveredCount := c.tally.countUncovered()
-	if uncoveredCount+len(joiners) < minHolderCount {
-		return false
-	}
-	c.coverMembers(joiners)
-	return c.tally.countUncovered() >= minHolderCount && (hasEvictedJoiner || c.tally.countUncovered() > uncoveredCount)
+	return members
 }
 
-// listOutsideSources returns the members outside the group of cell that may hold its records.
-func (s *Service) listOutsideSources(view *membership.View, cell placement.Cell) (sources []*identity.Member) {
-	absent := s.Membership.ListAbsentHolders(cell.Range)
-	s.mutex.Lock()
-	included := slices.Concat([]placement.Position(cell.Group), s.formerHolders, absent)
-	s.mutex.Unlock()
-	for _, member := range slices.Concat(view.ListNearby(cell.Range.First, included), view.ListNearby(cell.Range.Last, included)) {
-		if !cell.Group.Contains(member.Position()) && !slices.Contains(sources, member) {
-			sources = append(sources, member)
+// askMembers asks members for a summary at once, and compares with each in the order of their replies.
+func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
+	s, pending := c.service, c.listUnasked(members)
+	results := sched.NewQueue[summaryResult](s.Runtime)
+	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.cell.Group.ComputeID(), PartCount: 1, FormerHolders: c.named}
+	for _, member := range pending {
+		s.summaries.request(member, query, func(result summaryResult) {
+			c.fetcher.observeReply(result.reply)
+			results.Push(result)
+		})
+	}
+	for c.asked = append(c.asked, pending...); ; {
+		verdict := c.evaluate()
+		result, ok := results.Pop(c.getReplyTimeout(verdict.Outcome, pending))
+		if !ok || c.isCopy && verdict.Outcome == voting.OutcomeComplete {
+			return verdict
+		}
+		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.reply.Peer })
+		if answer := result.answer; answer != nil && c.coverMember(result.reply.Peer, answer.Parts[0]) && answer.Agrees {
+			c.answers = append(c.answers, result)
 		}
 	}
-	return sources
 }
 
-func (c *cellSync) buildSummarize(keys record.Range, partCount int) transport.Message {
-	return wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: keys, Group: c.cell.Group.ComputeID(), PartCount: partCount})
+// getReplyTimeout returns how long the replies of pending are worth waiting for.
+func (c *cellSync) getReplyTimeout(outcome voting.Outcome, pending []*identity.Member) time.Duration {
+	// An incomplete comparison is enough for receipts, so only its repetition waits for slow members.
+	isDecided := outcome == voting.OutcomeComplete || outcome == voting.OutcomeIncomplete && !c.standing.Ledger.GetState(c.cell.Range).IsCompared()
+	switch {
+	case len(pending) == 0 || c.isCopy && outcome == voting.OutcomeComplete || !isDecided && !c.isGroupCurrent():
+		return 0
+	case !isDecided:
+		return summaryTimeout
+	case c.service.countResponsive(pending) == 0:
+		return 0
+	}
+	return stragglerDelay
 }
 
-// coverMembers asks all members for a summary at once, and reconciles with each in the order of their replies.
-func (c *cellSync) coverMembers(members []*identity.Member) {
-	s := c.service
-	fanout, request := s.Client.NewFanout(transport.ClassRepair, summaryTimeout), c.buildSummarize(c.cell.Range, 1)
-	fanout.Observe = c.fetcher.observeReply
+func (s *Service) countResponsive(members []*identity.Member) (count int) {
 	for _, member := range members {
-		fanout.Send(member, request)
-		c.uncovered = append(c.uncovered, member.Position())
-	}
-	c.tally.askedCount += len(members)
-	for {
-		timeout := summaryTimeout
-		if c.tally.hasGroupQuorum() && c.class == transport.ClassHandoff {
-			return // The node reconciles with every member after it has taken the cell over.
-		} else if c.tally.hasGroupQuorum() && (!c.isReconciled || !c.tally.isRollbackPossible()) {
-			timeout = fanout.LimitOptionalWait(stragglerDelay)
-		} else if !c.isGroupCurrent() {
-			timeout = 0
-		}
-		message, ok := fanout.ReceiveUnlessStalled(timeout)
-		if !ok {
-			return
-		}
-		s.reconciliationBytes.Add(int64(len(request.Header) + len(message.Header)))
-		s.Membership.SyncTableOnMismatch(message)
-		reply, _ := rpc.Decode[wire.SummarizeReply](message)
-		if reply == nil || len(reply.Parts) != 1 {
-			continue
-		}
-		if !reply.Agrees {
-			c.tally.disagreeingCount++
-			s.Membership.SyncTable(message.Peer)
-		}
-		if c.coverMember(message.Peer, reply.Parts[0]) && reply.Agrees {
-			c.countMember(message.Peer, reply)
+		if !s.Client.GetHealth(member).IsStalled {
+			count++
 		}
 	}
+	return count
 }
 
-func (c *cellSync) countMember(member *identity.Member, reply *wire.SummarizeReply) {
-	c.uncovered = slices.DeleteFunc(c.uncovered, func(position placement.Position) bool { return position == member.Position() })
-	c.tally.evictedCount = max(c.tally.evictedCount, min(reply.EvictedCount, quorum.GroupSize))
-	if reply.HasLostData {
-		c.tally.lostCount, c.lost = c.tally.lostCount+1, append(c.lost, member.Position())
-	}
-	if c.tally.coveredCount++; !c.cell.Group.Contains(member.Position()) {
-		return
-	}
-	if reply.Complete {
-		c.tally.completeCount++
-	}
-	if reply.Established {
-		c.tally.establishedCount++
-	} else if reply.CatchingUp {
-		c.tally.wipedCount++
-	}
-}
-
-// coverMember returns true once every key that member has in the cell is stored, or is known to be unfetchable.
-func (c *cellSync) coverMember(member *identity.Member, summary wire.Summary) bool {
-	if summary.Count == 0 || slices.Contains(c.covered, summary.Fingerprint) || c.fetcher.isStopped() {
-		return true
-	}
-	summary.Last, c.comparedCount = c.cell.Range.Last, 0
-	isListed := c.compareParts(member, c.cell.Range, []wire.Summary{summary}, 0)
-	// The member may have stored more since its summary, so only the local fingerprint is known to be covered.
-	isFetched := c.fetcher.finishMember(member)
-	c.covered = append(c.covered, c.service.summarize(c.cell.Range, 1)[0].Fingerprint)
-	// A member of the group prunes nothing here. If it shows fewer records than in its summary, it has lost its disk or left the group since.
-	hasShrunk := c.comparedCount < summary.Count && c.cell.Group.Contains(member.Position()) && !c.fetcher.isStopped()
-	return isListed && isFetched && !hasShrunk
-}
-
-// compareParts descends into those of member's parts of keys that differ from the local store.
-func (c *cellSync) compareParts(member *identity.Member, keys record.Range, parts []wire.Summary, depth int) bool {
+// evaluate returns the verdict on the sources so far.
+func (c *cellSync) evaluate() voting.Verdict {
 	s := c.service
-	var listed record.RangeSet // Adjacent parts share a request.
-	remainder, hasRemainder := keys, true
-	for _, remote := range parts {
-		if !hasRemainder || !remainder.Contains(remote.Last) {
-			return false
+	survey := voting.Survey{
+		Group: c.cell.Group, Sources: []voting.Source{{Position: c.standing.Self.Position(), Report: c.ownReport}},
+		FindPresence: s.Membership.FindPresence, IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked),
+	}
+	for _, result := range c.answers {
+		source := voting.Source{Position: result.reply.Peer.Position(), Report: result.answer.Report}
+		// The source lacks a record that may be saved, and this node does not know that record.
+		if len(result.answer.Unfetchable) >= maxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
+			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
+		}) {
+			source.Report.Disk, source.Report.Resolved = voting.DiskSuspect, nil
 		}
-		part := record.Range{First: remainder.First, Last: remote.Last}
-		remainder, hasRemainder = remainder.After(remote.Last)
-		local := s.summarize(part, 1)[0]
-		switch {
-		case remote.Count == 0 || remote.Fingerprint == local.Fingerprint:
-			c.comparedCount += remote.Count
-		case remote.Count <= listThreshold || remote.Count-local.Count > remote.Count/listThreshold || depth == maxSplitDepth:
-			listed = listed.Add(part)
-		default:
-			reply, _ := rpc.Decode[wire.SummarizeReply](c.call(member, c.buildSummarize(part, splitCount)))
-			if reply == nil || len(reply.Parts) > splitCount || !c.compareParts(member, part, reply.Parts, depth+1) {
-				return false
-			}
+		survey.Sources = append(survey.Sources, source)
+	}
+	verdict := survey.Evaluate()
+	if verdict.Outcome == voting.OutcomeComplete || len(verdict.Evicted) == 0 {
+		return verdict
+	}
+	_, report := s.Membership.BuildReport(c.cell.Range, verdict.Evicted)
+	survey.Sources[0].Report.Resolved = report.Resolved
+	return survey.Evaluate()
+}
+
+// applyVerdict publishes the result of the comparison.
+func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
+	s, keys := c.service, c.cell.Range
+	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome, Resolved: verdict.Resolved}
+	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
+	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed {
+		return voting.OutcomeFailed
+	}
+	if c.fetcher.isFull {
+		finished.Outcome, finished.Resolved = voting.OutcomeIncomplete, nil
+	}
+	var adopted []voting.Tenure
+	// A node that is complete already goes on voting absent.
+	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && c.standing.Ledger.GetState(keys) != voting.StateComplete
+	if isUndecided {
+		adopted = slices.DeleteFunc(verdict.FormerHolders, func(tenure voting.Tenure) bool { return !c.isCredible(tenure) })
+	}
+	if err := s.Membership.ApplyComparison(finished, adopted); err != nil {
+		s.Logger.Warn("cannot save the former holders of a cell", "first_key", keys.First, "error", err)
+		return voting.OutcomeFailed
+	}
+	// Silent members answer or are evicted without an operator, and a source may resolve a former holder once a request names it.
+	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && slices.ContainsFunc(verdict.Evicted, func(tenure voting.Tenure) bool { return tenure.IsAmong(c.named) })
+	if isOperatorNeeded {
+		s.raiseCellAlarm(alarmPossibleLoss, keys, describePossibleLoss(keys, verdict.Evicted))
+	} else if !isUndecided || len(verdict.Evicted) == 0 {
+		s.clearCellAlarm(alarmPossibleLoss, record.RangeSet{keys})
+	}
+	if c.fetcher.isFull {
+		s.raiseCellAlarm(alarmFull, keys, "the disk is too full to hold every record of this node's range")
+	} else {
+		s.clearCellAlarm(alarmFull, record.RangeSet{keys})
+	}
+	return finished.Outcome
+}
+
+// isCredible reports whether tenure is of a real member. A position that a dishonest source has made up could never be revoked.
+func (c *cellSync) isCredible(tenure voting.Tenure) bool {
+	reporterCount := 0
+	for _, result := range c.answers {
+		if tenure.IsAmong(result.answer.Report.FormerHolders) {
+			reporterCount++
 		}
 	}
-	return !hasRemainder && !slices.ContainsFunc(listed, func(part record.Range) bool { return !c.fetchListed(member, part) })
+	known := c.service.Membership.FindMember(tenure.Position)
+	return reporterCount >= quorum.Intersecting || known != nil && known.Incarnation >= tenure.Incarnation
 }
 
-func (c *cellSync) call(member *identity.Member, request transport.Message) rpc.Reply {
-	reply := c.service.Client.Call(member, transport.ClassRepair, request, summaryTimeout)
-	c.service.reconciliationBytes.Add(int64(len(request.Header) + len(reply.Header)))
-	return reply
-}
-
-// fetchListed queues the records that member lists in keys and that the local store lacks.
-func (c *cellSync) fetchListed(member *identity.Member, keys record.Range) bool {
-	for hasMore := true; hasMore && !c.fetcher.isStopped(); {
-		page, _ := rpc.Decode[wire.EntryList](c.call(member, wire.Encode(wire.MethodList, &keys)))
-		if page == nil || c.fetcher.hasFailed() {
-			return false
-		}
-		c.comparedCount += int64(len(*page))
-		for _, entry := range *page {
-			if !keys.Contains(entry.Key) {
-				return false
-			}
-			if !c.service.Store.Has(entry.Key) {
-				c.fetcher.add(member, entry)
-			}
-		}
-		if hasMore = len(*page) == wire.MaxListCount; hasMore {
-			keys, hasMore = keys.After((*page)[wire.MaxListCount-1].Key)
-		}
+func describePossibleLoss(keys record.Range, evicted []voting.Tenure) string {
+	var positions []string
+	for _, tenure := range evicted {
+		positions = append(positions, tenure.Position.String())
 	}
-	return true
-}
-
-// updateWanted adds unfetched to the wanted keys. If isExhaustive, no other key in keys is wanted any more.
-func (s *Service) updateWanted(keys record.Range, unfetched []record.Key, isExhaustive bool) {
-	retained := s.Membership.GetStanding().Retained
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, key := range unfetched {
-		s.wanted[key] = struct{}{}
-	}
-	slices.SortFunc(unfetched, record.Key.Compare)
-	maps.DeleteFunc(s.wanted, func(key record.Key, _ struct{}) bool {
-		_, isUnfetched := slices.BinarySearchFunc(unfetched, key, record.Key.Compare)
-		return isExhaustive && keys.Contains(key) && !isUnfetched || !retained.Contains(key) || s.Store.Has(key)
-	})
-}
-
-// isWanted also reports a key that has been stored, because a key stops being wanted only after that.
-func (s *Service) isWanted(key record.Key) bool {
-	s.mutex.Lock()
-	_, found := s.wanted[key]
-	s.mutex.Unlock()
-	return found || s.Store.Has(key)
-}
-
-func (s *Service) hasWanted(keys record.Range) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for key := range s.wanted {
-		if keys.Contains(key) {
-			return true
-		}
-	}
-	return false
+	return fmt.Sprintf("possible data loss: %d evicted members may have the only copies of records with keys from %s to %s; "+
+		"a read that finds no copy there is unavailable until these members return or are revoked: %s", len(evicted), keys.First, keys.Last, strings.Join(positions, ", "))
 }

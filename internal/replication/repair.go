@@ -1,26 +1,21 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
-	"github.com/fenwick-commons/fenwick/internal/transport"
-	"github.com/fenwick-commons/fenwick/internal/wire"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 const (
-	concurrentCellCount = 3
 	firstSyncRetryDelay = 20 * time.Millisecond
-	// minComparisonInterval spaces the comparisons of the whole range that hints request.
+	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
 	minComparisonInterval = time.Second
-	// comparisonTimeoutCount is the period of the comparison, in departure timeouts. It finds only missed writes whose hint was lost,
+	// comparisonTimeoutCount is the period of the comparison of every cell, in departure timeouts. It finds only missed writes whose hint was lost,
 	// and must do so within 3 departure timeouts, jitter included.
 	comparisonTimeoutCount = 2
 )
@@ -30,113 +25,164 @@ func (s *Service) getMaxRetryDelay() time.Duration {
 	return max(s.Network.Scale(5*time.Second), 500*time.Millisecond)
 }
 
-// HandleHintRepair answers wire.MethodHintRepair, by which an entry node reports that this node missed a write.
-func (s *Service) HandleHintRepair() transport.Message {
-	s.isRepairHinted.Store(true)
-	s.repairSignal.Notify()
-	return wire.StatusOK.NewReply()
+// retryQueue has keys whose comparison has failed, and is repeated at retryAt.
+type retryQueue struct {
+	keys    record.RangeSet
+	retryAt sched.Instant
+	backoff sched.Backoff
 }
 
-// runRepair completes the keys that the node has gained, and compares its whole range periodically and on hints.
+func (q *retryQueue) add(runtime sched.Runtime, keys record.Range) {
+	if len(q.keys) == 0 {
+		q.retryAt = runtime.Now().Add(sched.AddJitter(runtime, q.backoff.NextDelay()))
+	}
+	q.keys = q.keys.Add(keys)
+}
+
+func (q *retryQueue) takeDueKeys(now sched.Instant) (keys record.RangeSet) {
+	if now >= q.retryAt {
+		keys, q.keys = q.keys, nil
+	}
+	return keys
+}
+
+type comparisonResult struct {
+	keys       record.Range
+	isComplete bool
+}
+
+// repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so no cell delays another. One task owns it.
+type repairScheduler struct {
+	service *Service
+	// previous is the standing of the last pass.
+	previous *membership.Standing
+	results  *sched.Queue[comparisonResult]
+	running  record.RangeSet
+
+	// requested has the complete keys to compare again, from requestedAt on.
+	requested   record.RangeSet
+	requestedAt sched.Instant
+	// incompleteRetries has the keys that are not complete after a comparison, and completeRetries those that were complete before a failed one.
+	incompleteRetries, completeRetries retryQueue
+	// periodicAt is the time of the next comparison of every cell, and resolveAt that of the cells with displaced members, or zero.
+	periodicAt, resolveAt sched.Instant
+}
+
+// runRepair completes the keys that the node has gained, and compares the others periodically, on hints and after departures.
 func (s *Service) runRepair() {
-	var (
-		comparedAt                          = s.Runtime.Now()
-		nextComparisonAt, earliestHintedAt  sched.Instant
-		retryDelay, comparisonRetryInterval = firstSyncRetryDelay, minComparisonInterval
-	)
-	comparer := rangeComparer{service: s}
-	period := comparisonTimeoutCount * s.Network.DepartureTimeout()
-	nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, period))
-	for previous := s.Membership.GetStanding(); ; {
-		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
-		// The node gains keys when a neighbor leaves its groups. The successors there may hold records that no other member has.
-		if standing.Self == previous.Self && len(standing.Responsibility.Subtract(previous.Responsibility)) > 0 {
-			s.isRepairHinted.Store(true)
-		}
-		previous = standing
-		if !standing.HasLease(now) {
-			s.repairSignal.Wait(sched.Forever)
-			continue
-		}
+	r := repairScheduler{
+		service: s, previous: s.Membership.GetStanding(), results: sched.NewQueue[comparisonResult](s.Runtime), periodicAt: s.drawPeriodicTime(),
+		incompleteRetries: retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
+		completeRetries:   retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
+	}
+	for {
 		timeout := sched.Forever
-		if incomplete := standing.Responsibility.Subtract(standing.Complete); len(incomplete) == 0 {
-			retryDelay = firstSyncRetryDelay
-			s.forgetFormerHolders(standing)
-		} else if s.syncKeys(standing, incomplete) {
-			continue
-		} else {
-			timeout, retryDelay = sched.AddJitter(s.Runtime, retryDelay), min(2*retryDelay, s.getMaxRetryDelay())
+		r.collectResults()
+		if standing, now := s.Membership.GetStanding(), s.Runtime.Now(); standing.HasLease(now) {
+			r.runPass(standing, now)
+			timeout = r.findNextPassTime().Sub(now)
 		}
-		if s.isRepairHinted.Swap(false) {
-			nextComparisonAt = min(nextComparisonAt, max(now, earliestHintedAt))
-		}
-		if now = s.Runtime.Now(); now >= nextComparisonAt {
-			interval := period
-			if isPeriodic := now.Sub(comparedAt) > period/2; comparer.compareRange(isPeriodic) {
-				comparisonRetryInterval = minComparisonInterval
-			} else {
-				interval, comparisonRetryInterval = comparisonRetryInterval, min(2*comparisonRetryInterval, s.Network.DepartureTimeout())
-			}
-			comparedAt = s.Runtime.Now()
-			earliestHintedAt = comparedAt.Add(max(minComparisonInterval, min(4*comparedAt.Sub(now), s.getMaxRetryDelay())))
-			nextComparisonAt = comparedAt.Add(sched.AddJitter(s.Runtime, interval))
-			continue
-		}
-		s.repairSignal.Wait(min(timeout, nextComparisonAt.Sub(now)))
+		s.repairSignal.Wait(timeout)
 	}
 }
 
-// syncKeys reconciles the cells of keys, those with the fewest responsive members first. It returns true if all are complete.
-func (s *Service) syncKeys(standing *membership.Standing, keys record.RangeSet) bool {
-	type rankedCell struct {
-		cell            placement.Cell
-		responsiveCount int
+func (s *Service) drawPeriodicTime() sched.Instant {
+	return s.Runtime.Now().Add(sched.AddJitter(s.Runtime, comparisonTimeoutCount*s.Network.DepartureTimeout()))
+}
+
+func (r *repairScheduler) collectResults() {
+	s := r.service
+	for result, ok := r.results.Pop(0); ok; result, ok = r.results.Pop(0) {
+		switch r.running = r.running.Subtract(record.RangeSet{result.keys}); {
+		case result.isComplete:
+		case s.Membership.GetStanding().Ledger.GetState(result.keys) == voting.StateComplete:
+			r.completeRetries.add(s.Runtime, result.keys)
+		default:
+			r.incompleteRetries.add(s.Runtime, result.keys)
+		}
 	}
-	var cells []rankedCell
-	for cell := range standing.Ring.SplitCells(keys) {
-		members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return s.Client.GetHealth(member).IsStalled })
-		cells = append(cells, rankedCell{cell, len(members)})
+}
+
+// runPass starts the comparisons that are due at now.
+func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Instant) {
+	s, due := r.service, standing.Ledger.ListDueKeys(now)
+	if standing.View != r.previous.View || standing.LeasedAt != r.previous.LeasedAt {
+		r.incompleteRetries.keys = nil
+		r.incompleteRetries.backoff.Reset()
+		s.clearCellAlarm(alarmPossibleLoss, standing.Retained.Complement())
+		s.clearCellAlarm(alarmFull, standing.Retained.Complement())
 	}
-	slices.SortStableFunc(cells, func(a, b rankedCell) int { return cmp.Compare(a.responsiveCount, b.responsiveCount) })
-	var hasFailed atomic.Bool
-	tasks := sched.NewTaskGroup(s.Runtime, concurrentCellCount)
-	for _, ranked := range cells {
-		tasks.Go(func() {
-			if !s.repairRange(ranked.cell.Range) {
-				hasFailed.Store(true)
-			}
+	r.incompleteRetries.takeDueKeys(now)
+	due = due.Subtract(r.incompleteRetries.keys)
+	r.collectRequests(standing, now)
+	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
+	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt {
+		due = due.Add(startable.Intersect(standing.Ledger.ListKeys(voting.StateComplete))...)
+		r.requested, r.requestedAt = r.requested.Subtract(startable), now.Add(minComparisonInterval)
+	}
+	due = due.Subtract(r.running)
+	r.running, r.previous = r.running.Add(due...), standing
+	for cell := range standing.Ring.SplitCells(due) {
+		s.Runtime.Go(func() {
+			r.results.Push(comparisonResult{cell.Range, s.compareCell(cell)})
+			s.repairSignal.Notify()
 		})
 	}
-	tasks.Wait()
-	if !hasFailed.Load() && len(standing.Responsibility.Subtract(s.Membership.GetStanding().Complete)) == 0 {
-		s.setAlarm(alarmFull, "")
+	if len(r.running)+len(r.requested)+len(r.completeRetries.keys) == 0 {
+		r.completeRetries.backoff.Reset()
 	}
-	return !hasFailed.Load()
 }
 
-// repairRange reconciles the part of keys that the node is still responsible for, in the current view.
-func (s *Service) repairRange(keys record.Range) bool {
-	reconciliation := s.Membership.BeginReconciliation()
-	standing := s.Membership.GetStanding()
-	var reconciled record.RangeSet
-	isComplete := standing.HasLease(s.Runtime.Now())
-	for cell := range standing.Ring.SplitCells(standing.Responsibility.Intersect(record.RangeSet{keys})) {
-		result := s.syncCell(standing, cell, transport.ClassRepair)
-		if isComplete = isComplete && result == syncComplete; result != syncFailed {
-			reconciled = reconciled.Add(cell.Range)
+// collectRequests adds the cells that have a reason for another comparison to requested.
+func (r *repairScheduler) collectRequests(standing *membership.Standing, now sched.Instant) {
+	s, requested := r.service, r.completeRetries.takeDueKeys(now)
+	if now >= r.periodicAt {
+		requested, r.periodicAt = append(requested, standing.Responsibility...), s.drawPeriodicTime()
+	}
+	if hinted := s.takeHintedKeys(); len(hinted) > 0 {
+		for cell := range standing.Ring.SplitCells(standing.Responsibility.Intersect(expandToRings(hinted, standing.Ring.GetRingCount()))) {
+			if hinted.Overlaps(cell.Range) {
+				requested = append(requested, cell.Range)
+			}
 		}
 	}
-	reconciliation.Finish(reconciled, isComplete)
-	return isComplete
+	isResolveDue, hasFormerHolder := r.resolveAt != 0 && now >= r.resolveAt, false
+	for holder := range standing.Ledger.WalkFormerHolders() {
+		if !slices.ContainsFunc(holder.Keys, standing.Responsibility.Overlaps) {
+			continue
+		}
+		// A displaced member hands its records over itself. After a departure, the successors on those rings may hold records that no other member has.
+		if hasFormerHolder = true; isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(standing.GetMember(holder.Position)) {
+			requested = append(requested, expandToRings(holder.Keys.Intersect(standing.Responsibility), standing.Ring.GetRingCount())...)
+		} else if isResolveDue {
+			requested = append(requested, holder.Keys...)
+		}
+	}
+	if isResolveDue || !hasFormerHolder {
+		r.resolveAt = 0
+	} else if r.resolveAt == 0 {
+		r.resolveAt = now.Add(s.Network.LeaseDuration())
+	}
+	r.requested = r.requested.Add(requested...)
 }
 
-// forgetFormerHolders drops the sources of a finished join, and the alarm about them. The node's whole range is complete.
-func (s *Service) forgetFormerHolders(standing *membership.Standing) {
-	if standing.Self.State == identity.StateActive {
-		s.Membership.ForgetAbsentHolders()
-		s.setAlarm(alarmPossibleLoss, "")
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.formerHolders = nil
+// isInGroups reports whether member, which may be nil, is active or joining.
+func isInGroups(member *identity.Member) bool {
+	return member != nil && member.State != identity.StateLeaving
+}
+
+func (r *repairScheduler) findNextPassTime() sched.Instant {
+	next := r.periodicAt
+	for _, queue := range []*retryQueue{&r.incompleteRetries, &r.completeRetries} {
+		if len(queue.keys) > 0 {
+			next = min(next, queue.retryAt)
+		}
 	}
+	if len(r.requested.Subtract(r.running)) > 0 {
+		next = min(next, r.requestedAt)
+	}
+	if r.resolveAt != 0 {
+		next = min(next, r.resolveAt)
+	}
+	return next
 }

@@ -3,18 +3,16 @@
 // Invariants:
 //   - A receipt follows the cancellation of the node's own audit, a durable write, and a second check of group and lease.
 //   - A read answers "not found" only on AbsentQuorum votes of one group, with no reply that lists the key.
-//   - A range becomes complete only after a comparison with enough members that already have the same group for it.
+//   - A range becomes complete only on a voting.Verdict, whose sources already have the same group for it.
 package replication
 
 import (
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -56,32 +54,37 @@ type Service struct {
 	Config
 	cache      *recordCache
 	hedgeDelay latencyEstimate
-	storeEpoch uint64
+	summaries  *summaryBatcher
+	slots      transferSlots
 	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
 	repairSignal, missedWriteSignal sched.Signal
 
 	fetchedBytes, reconciliationBytes atomic.Int64
-	// partialSyncCount counts the reconciliations of a cell that left a member uncovered or a key unfetched.
-	partialSyncCount atomic.Int64
-	isRepairHinted   atomic.Bool
 
 	mutex sync.Mutex // protects the fields below
-	// wanted has the keys that a peer listed but no peer could supply.
-	wanted map[record.Key]struct{}
-	// missedWrites has the members that did not confirm a write and have not been told so.
-	missedWrites []placement.Position
-	// formerHolders has the members of the groups from which this node copied keys that it has not completed yet.
-	formerHolders []placement.Position
-	alarms        map[alarmKind]string
+	// unfetchableKeys has the keys that a peer listed but no peer could supply.
+	unfetchableKeys map[record.Key]struct{}
+	cachedSummaries map[record.Range]cachedSummary
+	// missedWrites has the hints to send, and hintedKeys those that the repair task has not taken yet.
+	missedWrites []missedWrites
+	hintedKeys   record.RangeSet
+	alarms       map[alarmKind]string
+	// alarmKeys has the cells that an alarm is about.
+	alarmKeys [alarmKindCount]record.RangeSet
 }
 
 // New returns a service that answers requests, but starts no background task until Start.
 func New(config Config) *Service {
-	return &Service{
+	s := &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
-		wanted: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
-		storeEpoch: uint64(sched.DrawInt(config.Runtime, math.MaxInt)),
+		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
+		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
 	}
+	s.summaries = &summaryBatcher{
+		runtime: config.Runtime, call: s.callForComparison, pending: map[*identity.Member][]pendingQuery{},
+		syncTable: func(member *identity.Member) { config.Membership.SyncTable(member) },
+	}
+	return s
 }
 
 // Start starts the background tasks.
@@ -105,6 +108,26 @@ const (
 func (s *Service) setAlarm(kind alarmKind, text string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.setAlarmLocked(kind, text)
+}
+
+// raiseCellAlarm raises an alarm that lasts until clearCellAlarm has been called for keys and for those of every other call.
+func (s *Service) raiseCellAlarm(kind alarmKind, keys record.Range, text string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.alarmKeys[kind] = s.alarmKeys[kind].Add(keys)
+	s.setAlarmLocked(kind, text)
+}
+
+func (s *Service) clearCellAlarm(kind alarmKind, keys record.RangeSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.alarmKeys[kind] = s.alarmKeys[kind].Subtract(keys); len(s.alarmKeys[kind]) == 0 {
+		s.setAlarmLocked(kind, "")
+	}
+}
+
+func (s *Service) setAlarmLocked(kind alarmKind, text string) {
 	if text != "" && s.alarms[kind] == "" {
 		s.Logger.Error(text)
 	} else if text == "" && s.alarms[kind] != "" {
@@ -123,7 +146,7 @@ type Stats struct {
 func (s *Service) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stats := Stats{FetchedBytes: s.fetchedBytes.Load(), ReconciliationBytes: s.reconciliationBytes.Load(), WantedCount: int64(len(s.wanted))}
+	stats := Stats{FetchedBytes: s.fetchedBytes.Load(), ReconciliationBytes: s.reconciliationBytes.Load(), WantedCount: int64(len(s.unfetchableKeys))}
 	for kind := range alarmKindCount {
 		if s.alarms[kind] != "" {
 			stats.Alarms = append(stats.Alarms, s.alarms[kind])

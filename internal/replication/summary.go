@@ -3,6 +3,7 @@ package replication
 import (
 	"crypto/sha256"
 	"iter"
+	"slices"
 	"sync"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -20,6 +21,8 @@ const (
 	splitCount = 32
 	// scanPageSize bounds how long a scan holds the index lock.
 	scanPageSize = 512
+	// maxCachedSummaryCount is several times the cells of a node on 32 rings.
+	maxCachedSummaryCount = 2048
 )
 
 var scanPagePool = sync.Pool{New: func() any { return new([scanPageSize]record.Entry) }}
@@ -73,36 +76,84 @@ func (s *Service) summarize(keys record.Range, partCount int) (parts []wire.Summ
 	return parts
 }
 
-// HandleSummarize answers wire.MethodSummarize. It reads the standing before the index: every write that this node
-// confirmed in an earlier view is then in the summary.
+// cachedSummary is the summary of a cell at a version of the store.
+type cachedSummary struct {
+	version uint32
+	summary wire.Summary
+}
+
+// summarizeCell is summarize for one part. It scans the index only if a record may have been stored or removed there since the last call.
+func (s *Service) summarizeCell(keys record.Range) wire.Summary {
+	version := s.Store.getVersion(keys)
+	count, _ := s.Store.CountRange(keys)
+	if count <= listThreshold {
+		return s.summarize(keys, 1)[0]
+	}
+	s.mutex.Lock()
+	cached := s.cachedSummaries[keys]
+	s.mutex.Unlock()
+	if cached.version == version && cached.summary.Count == count {
+		return cached.summary
+	}
+	cached = cachedSummary{version, s.summarize(keys, 1)[0]}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.cachedSummaries) >= maxCachedSummaryCount {
+		clear(s.cachedSummaries)
+	}
+	s.cachedSummaries[keys] = cached
+	return cached.summary
+}
+
+// HandleSummarize answers wire.MethodSummarize.
 func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
-	if !request.Range.IsValid() || request.PartCount < 0 || request.PartCount > splitCount {
+	if len(request.Queries) > wire.MaxQueryCount || slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool {
+		return !query.Range.IsValid() || query.PartCount < 0 || query.PartCount > splitCount || len(query.FormerHolders) > wire.MaxTenureCount
+	}) {
 		return wire.StatusMalformed.NewReply()
 	}
 	if s.Store.GetFailure() != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
-	standing := s.Membership.GetStanding()
-	reply := wire.SummarizeReply{CatchingUp: standing.CatchingUp, HasLostData: hasLostData(standing, request.Range)}
-	_, isSameGroup := standing.MatchGroup(request.Range, request.Group)
-	reply.Agrees = isSameGroup && standing.LeasedAt != 0 // Before its first lease, the node does not know whether it has lost records.
-	evicted, _ := s.Membership.ListUnsettledEvictions(request.Range, s.Membership.ListAbsentHolders(request.Range))
-	reply.EvictedCount = len(evicted)
-	if !s.hasWanted(request.Range) {
-		// Without a lease, the node may not know yet that its disk was rolled back.
-		now := s.Runtime.Now()
-		reply.Complete, reply.Established = standing.MayVoteAbsent(now, request.Range), standing.HasLease(now) && standing.Established.Covers(request.Range)
+	reply := wire.SummarizeReply{Answers: make([]wire.SummaryAnswer, len(request.Queries))}
+	for index := range request.Queries {
+		reply.Answers[index] = s.answerQuery(&request.Queries[index])
 	}
-	reply.Parts = s.summarize(request.Range, request.PartCount)
 	return wire.Encode(wire.StatusOK, &reply)
 }
 
+// answerQuery reads the standing before the index: every write that this node confirmed in an earlier view is then in the summary.
+func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
+	if !query.IsReportRequested() {
+		return wire.SummaryAnswer{Parts: s.summarizeParts(query)}
+	}
+	standing, report := s.Membership.BuildReport(query.Range, query.FormerHolders)
+	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
+	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
+	answer.Parts = s.summarizeParts(query)
+	// Before its first lease, the node's table may lack former holders.
+	answer.Agrees = isSameGroup && standing.LeasedAt != 0 && !s.Membership.GetStanding().Ledger.IsDistrustedSince(standing.Ledger.GetEpoch())
+	return answer
+}
+
+func (s *Service) summarizeParts(query *wire.SummaryQuery) []wire.Summary {
+	if query.PartCount == 1 {
+		return []wire.Summary{s.summarizeCell(query.Range)}
+	}
+	return s.summarize(query.Range, query.PartCount)
+}
+
 // HandleList answers wire.MethodList with the first wire.MaxListCount entries in keys.
-func (s *Service) HandleList(keys *record.Range) transport.Message {
-	if !keys.IsValid() {
+func (s *Service) HandleList(keys *record.RangeSet) transport.Message {
+	if !keys.IsValid() || len(*keys) > wire.MaxRangeCount {
 		return wire.StatusMalformed.NewReply()
 	}
-	entries := wire.EntryList(s.Store.AppendEntries(nil, *keys, wire.MaxListCount))
+	var entries wire.EntryList
+	for _, part := range *keys {
+		if len(entries) < wire.MaxListCount {
+			entries = append(entries, s.Store.AppendEntries(nil, part, wire.MaxListCount-len(entries))...)
+		}
+	}
 	return wire.Encode(wire.StatusOK, &entries)
 }
 

@@ -152,7 +152,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	request := wire.Encode(wire.MethodWrite, &header)
 	request.Body = data
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
-	fanout.Observe, fanout.Quorum = s.noteMissedWrite, min(quorum.Write, len(current.group))
+	fanout.Observe, fanout.Quorum = s.observeMissedWrites(header.Key), min(quorum.Write, len(current.group))
 	for _, member := range view.GetMembers(current.group) {
 		fanout.Send(member, request)
 	}
@@ -195,19 +195,6 @@ func (s *Service) copyToJoiners(view *membership.View, group placement.Group, ke
 			request.Body = data
 			s.Client.Send(view.GetMember(position), transport.ClassWrite, request, requestTimeout, func(rpc.Reply) {})
 		}
-	}
-}
-
-func (s *Service) noteMissedWrite(reply rpc.Reply) {
-	// With any other status the member has stored the record, cannot store it, or has a reconciliation ahead of it.
-	if status := reply.GetStatus(); status != wire.StatusNoReply && status != wire.StatusBusy && status != wire.StatusUnknownPeer {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !slices.Contains(s.missedWrites, reply.Peer.Position()) {
-		s.missedWrites = append(s.missedWrites, reply.Peer.Position())
-		s.missedWriteSignal.Notify()
 	}
 }
 
@@ -324,7 +311,6 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 func (s *Service) storeRecords(priority quota.Priority, records []record.Record) wire.Status {
 	switch err := s.Store.Put(priority, records); {
 	case err == nil:
-		s.Membership.NoteStoredRecords()
 		return wire.StatusOK
 	case errors.Is(err, quota.ErrFull):
 		return wire.StatusFull

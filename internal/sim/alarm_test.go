@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 func (s *simulation) expectLossAlarm(moment string, duration time.Duration, expected bool) {
@@ -77,8 +79,39 @@ func TestFinishedDiskReplacementsLeaveNoLossAlarm(t *testing.T) {
 		s.wipeInTurn()
 		s.wipeDisk(s.members[0])
 		s.members[0].isRetired = true
+		s.checkConvergence()
+		s.sleep(2 * time.Second) // Each member saves that it has compared its range since the eviction.
 		s.restartMembers(s.members[1:])
+		s.expectLossAlarm("during the catch-up", 3*s.networkFile.DepartureTimeout(), false)
 		s.checkConvergence()
 		s.expectLossAlarm("after the catch-up", time.Second, false)
 	})
+}
+
+// With 4 restarts, the destroyed member and the restarted ones could be all 5 holders of a record that snapshots lack.
+func TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts(t *testing.T) {
+	for _, restartCount := range []int{3, 4} {
+		runGuardTest(t, fmt.Sprint(restartCount, " restarts"), 24, func(f *guardFixture) {
+			destroyed, restarted, paused := f.nearest[0], f.nearest[1:1+restartCount], f.nearest[1+restartCount:groupSize]
+			f.sleep(f.networkFile.LeaseDuration())
+			for _, m := range f.nearest {
+				f.limitResponders(wire.MethodSummarize, m)
+			}
+			for _, m := range paused {
+				f.expireLease(m)()
+			}
+			f.wipeDisk(destroyed)
+			destroyed.isRetired = true
+			f.restartAndSettle(restarted...)
+			f.sleep(2 * f.networkFile.DepartureTimeout())
+			f.removeFilters()
+			f.setActive(destroyed, false)
+			f.expectLossAlarm("after the eviction", f.networkFile.DepartureTimeout(), restartCount == 4)
+			f.requireVote(restarted[0], restartCount == 3, absentVote)
+			f.revokeMembers([]*member{destroyed})
+			f.sleep(settleDuration)
+			f.expectLossAlarm("after the revocation", time.Second, false)
+			f.requireVote(restarted[0], true, absentVote)
+		})
+	}
 }

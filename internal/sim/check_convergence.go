@@ -24,6 +24,9 @@ func (s *simulation) checkConvergence() {
 	defer s.scheduler.After(timeout/3, s.restartOrphans).Stop()
 	defer s.scheduler.After(timeout*2/3, s.revokeOnAlarm).Stop()
 	if s.waitUntil(timeout, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
+		for _, m := range s.members {
+			m.converged.run, m.converged.incarnation = m.run, m.getIncarnation()
+		}
 		s.logEvent("converged after %v", s.scheduler.Now()-startedAt)
 		if s.scheduler.Now()-startedAt > s.networkFile.Scale(30*time.Minute) {
 			s.useExemption(exemptUnscaledDelay)
@@ -55,10 +58,14 @@ func (m *member) hasBootstrapPeer(other *member) bool {
 	return slices.ContainsFunc(m.run.bootstrap, func(peer transport.Peer) bool { return slices.Contains(peer.Addresses, other.address) })
 }
 
-// revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good.
+// revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good,
+// or if those and the members that have restarted or been evicted since the last convergence could be a write quorum.
 func (s *simulation) revokeOnAlarm() {
 	retired := s.selectMembers(func(m *member) bool { return m.isRetired })
-	if len(retired) > maxLossCount && s.hasLossAlarm() {
+	suspects := s.selectMembers(func(m *member) bool {
+		return m.run == nil || m.run != m.converged.run || m.getIncarnation() != m.converged.incarnation
+	})
+	if (len(retired) > maxLossCount || len(retired) > 0 && len(suspects) >= writeQuorum) && s.hasLossAlarm() {
 		s.useExemption(exemptRevocation)
 		s.revokeMembers(retired)
 	}

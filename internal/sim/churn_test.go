@@ -104,7 +104,8 @@ func TestJoinCopiesARecordLargerThanAStepInFewPieces(t *testing.T) {
 		s.dropPackets(func(packet *simnet.Packet, sender, _ *member) bool {
 			// Each piece is measured on 3 members first.
 			request, err := wire.Decode[wire.Summarize](packet.Message)
-			if sender == newcomer && getMethod(packet) == wire.MethodSummarize && err == nil && request.PartCount == 0 && request.Range.Contains(tracked.Key) {
+			if sender == newcomer && getMethod(packet) == wire.MethodSummarize && err == nil &&
+				slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool { return query.PartCount == 0 && query.Range.Contains(tracked.Key) }) {
 				pieceCount++
 			}
 			return false
@@ -130,7 +131,8 @@ func TestNewcomerMeasuresAPieceOnMembersThatDoNotKnowItYet(t *testing.T) {
 			case !isSummary:
 				return getMethod(packet) == wire.MethodGossip && slices.Contains(neighbors, receiver) && refusalCount == 0
 			case sender == newcomer && packet.Request == nil:
-				if request, err := wire.Decode[wire.Summarize](packet.Message); err == nil && request.PartCount > 0 && measuredCount == 0 {
+				if request, err := wire.Decode[wire.Summarize](packet.Message); err == nil && measuredCount == 0 &&
+					slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool { return query.PartCount > 0 }) {
 					s.fail(checkScript, "the newcomer copies a piece of unknown size after %d refusals", refusalCount)
 				}
 			case receiver == newcomer && wire.Status(packet.Message.Kind) == wire.StatusUnknownPeer:

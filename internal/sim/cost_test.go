@@ -31,16 +31,6 @@ func runOnQuietNetwork(t *testing.T, path replication.WritePath, script func(*si
 	}
 }
 
-func TestUnchangedStoresAreNotComparedAgain(t *testing.T) {
-	runOnQuietNetwork(t, replication.WritePathFanout, func(s *simulation) {
-		counts := map[wire.Method]int{}
-		s.filterPackets(6*s.networkFile.DepartureTimeout(), func(packet *simnet.Packet) { counts[getMethod(packet)]++ })
-		if counts[wire.MethodSummarize] != 0 || counts[wire.MethodGetStoreVersion] == 0 {
-			t.Errorf("%d summary packets and %d store version packets, expected only the latter", counts[wire.MethodSummarize], counts[wire.MethodGetStoreVersion])
-		}
-	})
-}
-
 func TestPeriodicComparisonFindsARecordThatOneMemberHolds(t *testing.T) {
 	// While the holder's summaries are lost, comparisons reach a quorum without it. They must not count as exhaustive.
 	for _, lossTimeoutCount := range []time.Duration{0, 6} {

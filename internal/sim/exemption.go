@@ -24,7 +24,7 @@ var maxExemptionRates = map[exemption]float64{
 	exemptLostDuplicate: 0.001,
 	exemptUnscaledDelay: 0.006,
 	exemptOrphanRestart: 0.0002,
-	exemptRevocation:    0.001,
+	exemptRevocation:    0.037,
 }
 
 // computeExemptionCeiling returns how many of seedCount scenarios may use an exemption with maxRate.

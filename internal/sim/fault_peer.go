@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -48,21 +49,26 @@ func (s *simulation) installDouble(m *member, forge forgery) {
 func findClaimedKeys(request, reply transport.Message) record.RangeSet {
 	switch method, status := wire.Method(request.Kind), wire.Status(reply.Kind); {
 	case method == wire.MethodWrite && status == wire.StatusOK:
-		return decodeKeys(request, func(header *wire.Write) record.Range { return record.Span(header.Key) })
+		return decodeKeys(request, func(header *wire.Write) []record.Range { return []record.Range{record.Span(header.Key)} })
 	case method == wire.MethodRead && status == wire.StatusAbsent:
-		return decodeKeys(request, func(header *wire.Read) record.Range { return record.Span(header.Key) })
+		return decodeKeys(request, func(header *wire.Read) []record.Range { return []record.Range{record.Span(header.Key)} })
 	case method == wire.MethodSummarize && status == wire.StatusOK:
-		return decodeKeys(request, func(header *wire.Summarize) record.Range { return header.Range })
+		return decodeKeys(request, func(header *wire.Summarize) (keys []record.Range) {
+			for _, query := range header.Queries {
+				keys = append(keys, query.Range)
+			}
+			return keys
+		})
 	case method == wire.MethodList && status == wire.StatusOK:
-		return decodeKeys(request, func(header *record.Range) record.Range { return *header })
+		return decodeKeys(request, func(header *record.RangeSet) []record.Range { return *header })
 	}
 	return nil
 }
 
 // decodeKeys returns the keys that getKeys finds in the header of request, or none if it is malformed.
-func decodeKeys[Header any](request transport.Message, getKeys func(*Header) record.Range) record.RangeSet {
-	if header, err := wire.Decode[Header](request); err == nil && getKeys(header).IsValid() {
-		return record.RangeSet{getKeys(header)}
+func decodeKeys[Header any](request transport.Message, getKeys func(*Header) []record.Range) record.RangeSet {
+	if header, err := wire.Decode[Header](request); err == nil {
+		return record.RangeSet{}.Add(slices.DeleteFunc(getKeys(header), func(keys record.Range) bool { return !keys.IsValid() })...)
 	}
 	return nil
 }
@@ -151,8 +157,13 @@ func (s *simulation) forgeBytes(_ *member, _ transport.Class, request transport.
 
 // denyRecords votes every key absent, and claims to be complete with an empty store.
 func (s *simulation) denyRecords(_ *member, _ transport.Class, request transport.Message, _ func() transport.Message) (transport.Message, bool) {
-	if wire.Method(request.Kind) == wire.MethodSummarize {
-		return wire.Encode(wire.StatusOK, &wire.SummarizeReply{Agrees: true, Complete: true, Established: true, Parts: make([]wire.Summary, 1)}), true
+	if summarize, err := wire.Decode[wire.Summarize](request); wire.Method(request.Kind) == wire.MethodSummarize && err == nil {
+		var reply wire.SummarizeReply
+		for _, query := range summarize.Queries {
+			report := voting.Report{Disk: voting.DiskComplete, Resolved: query.FormerHolders}
+			reply.Answers = append(reply.Answers, wire.SummaryAnswer{Agrees: true, Report: report, Parts: make([]wire.Summary, 1)})
+		}
+		return wire.Encode(wire.StatusOK, &reply), true
 	}
 	return wire.StatusAbsent.NewReply(), wire.Method(request.Kind) == wire.MethodRead
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -19,6 +21,12 @@ func TestCatchUpNeedsThreeCompleteSources(t *testing.T) {
 			voter := f.nearest[0]
 			f.limitResponders(wire.MethodSummarize, voter, f.nearest[1:][:sourceCount]...)
 			f.restartAndSettle(voter)
+			f.requireVote(voter, isExpected, allVotes...)
+		})
+		runGuardTest(t, fmt.Sprint(sourceCount, " sources after a lapse"), guardMemberCount, func(f *guardFixture) {
+			voter := f.nearest[0]
+			f.limitResponders(wire.MethodSummarize, voter, f.nearest[1:][:sourceCount]...)
+			f.expireLease(voter)()
 			f.requireVote(voter, isExpected, allVotes...)
 		})
 	}
@@ -39,17 +47,54 @@ func TestCatchUpAmongRestartedMembersNeedsFive(t *testing.T) {
 	}
 }
 
-// Three silent members of the group, a silent newcomer and a member that was revoked since could be a write quorum.
+// A whole group that has restarted may have forgotten that a silent newcomer has taken the cell over.
 func TestSilentNewcomerPreventsAbsentVote(t *testing.T) {
-	for silentCount, isExpected := range map[int]bool{3: true, 4: false} {
-		runGuardTest(t, fmt.Sprint(silentCount, " silent"), guardMemberCount, func(f *guardFixture) {
-			voter := f.nearest[0]
-			f.announceState(f.admitAtKey(), identity.StateJoining, f.nearest...)
-			f.limitResponders(wire.MethodSummarize, voter, f.nearest[silentCount:]...)
-			f.restartAndSettle(voter)
-			f.requireVote(voter, isExpected, absentVote)
-		})
-	}
+	runGuardTest(t, "restarted group", guardMemberCount, func(f *guardFixture) {
+		voter, newcomer := f.nearest[0], f.admitAtKey()
+		f.announceState(newcomer, identity.StateJoining, f.nearest...)
+		f.sleep(f.networkFile.LeaseDuration())
+		f.restartAndSettle(f.getGroup()...)
+		f.requireVote(voter, true, receiptVote)
+		f.requireVote(voter, false, absentVote)
+		f.sleep(3 * f.networkFile.DepartureTimeout())
+		f.require(f.getKnownState(voter, newcomer) == identity.StateDeparted, "%v has not been evicted", newcomer)
+		f.requireVote(voter, false, absentVote)
+		f.revokeMembers([]*member{newcomer})
+		f.sleep(settleDuration)
+		f.requireVote(voter, true, absentVote)
+	})
+}
+
+func TestDisplacedMemberIsReportedAcrossARestart(t *testing.T) {
+	runGuardTest(t, "join", guardMemberCount, func(f *guardFixture) {
+		source, displaced := f.nearest[0], f.nearest[groupSize-1]
+		f.limitResponders(wire.MethodSummarize, source)
+		f.joinAtKey()
+		f.sleep(settleDuration)
+		f.restartAndSettle(source)
+		named := f.requestSummary(source, f.saved.Key).Report.FormerHolders
+		f.require(len(named) == 1 && named[0].Position == displaced.certificate.Position, "the former holders are %v, expected %v", named, displaced)
+		f.removeFilters()
+		f.sleep(settleDuration)
+		named = f.requestSummary(source, f.saved.Key).Report.FormerHolders
+		f.require(len(named) == 0, "the former holders are %v after a comparison, expected none", named)
+	})
+}
+
+// The sources are complete although they lack a record, which only a member that does not answer voter lists.
+func TestSourcesWithAnUnfetchableKeyDoNotCompleteACell(t *testing.T) {
+	runGuardTest(t, "silent lister", guardMemberCount, func(f *guardFixture) {
+		voter, lister, listed := f.nearest[0], f.nearest[1], f.createRecordInGroup()
+		for _, m := range f.getGroup() {
+			f.replaceReplies(wire.MethodFetch, m, wire.StatusOK.NewReply())
+		}
+		f.callHandler(f.getFarthest(), lister, f.buildWrite(listed.Record))
+		f.sleep(3 * f.networkFile.DepartureTimeout())
+		f.limitResponders(wire.MethodSummarize, voter, f.nearest[2:]...)
+		f.restartAndSettle(voter)
+		f.requireVote(voter, true, receiptVote)
+		f.requireVoteInReply(f.callHandler(f.getFarthest(), voter, f.buildRead(listed.Key)), false, absentVote)
+	})
 }
 
 // A source in the old view could still give a receipt in the old group after its summary.
@@ -88,7 +133,8 @@ func TestMissedRecordIsNotVotedAbsent(t *testing.T) {
 			f.restartAndSettle(voter)
 			f.require(!voter.disk.keys[missed.Key], "%v has fetched the record", voter)
 			f.requireVoteInReply(f.callHandler(f.getFarthest(), voter, f.buildRead(missed.Key)), false, absentVote)
-			f.require(!f.requestSummary(voter, missed.Key).Complete, "%v lacks the record, but reports its range as complete", voter)
+			answer := f.requestSummary(voter, missed.Key)
+			f.require(answer.Report.Disk != voting.DiskComplete || slices.Contains(answer.Unfetchable, missed.Key), "%v lacks the record, but reports its range as complete", voter)
 			f.removeFilters()
 			voter.disk.fs.SetLimit(math.MaxInt64)
 			f.checkConvergence()
@@ -146,11 +192,11 @@ func TestInterruptedReconciliationIsDiscarded(t *testing.T) {
 }
 
 func (f *guardFixture) buildSummarize(key record.Key) transport.Message {
-	return wire.Encode(wire.MethodSummarize, &wire.Summarize{Range: record.Span(key), Group: f.computeGroupID(), PartCount: 1})
+	return wire.Encode(wire.MethodSummarize, &wire.Summarize{Queries: []wire.SummaryQuery{{Range: record.Span(key), Group: f.computeGroupID(), PartCount: 1}}})
 }
 
-func (f *guardFixture) requestSummary(source *member, key record.Key) *wire.SummarizeReply {
-	return decodeReply[wire.SummarizeReply](f, f.callHandler(f.getFarthest(), source, f.buildSummarize(key)))
+func (f *guardFixture) requestSummary(source *member, key record.Key) wire.SummaryAnswer {
+	return decodeReply[wire.SummarizeReply](f, f.callHandler(f.getFarthest(), source, f.buildSummarize(key))).Answers[0]
 }
 
 // The first request races with a write in the old group and with the change of view.
@@ -163,49 +209,56 @@ func TestSummaryInNewViewIncludesOldReceipts(t *testing.T) {
 		waitForReply := f.startRequest(f.getFarthest(), source, f.buildSummarize(written.Key))
 		f.requireVoteInReply(f.callHandler(f.getFarthest(), source, oldWrite), true, receiptVote)
 		f.announceState(departed, identity.StateDeparted, source)
-		racing, later := decodeReply[wire.SummarizeReply](f, waitForReply()), f.requestSummary(source, written.Key)
+		racing, later := decodeReply[wire.SummarizeReply](f, waitForReply()).Answers[0], f.requestSummary(source, written.Key)
 		f.require(!racing.Agrees || racing.Parts[0].Count == 1, "racing summary %+v is in the new view, but lacks the record", racing)
 		f.require(later.Agrees && later.Parts[0].Count == 1, "later summary is %+v, expected the new view and the record", later)
 	})
 }
 
 func TestSummaryReportsSourceState(t *testing.T) {
-	type claims struct{ agrees, isComplete, isEstablished bool }
+	type claims struct {
+		agrees bool
+		disk   voting.Disk
+	}
 	for _, testCase := range []struct {
 		name string
 		// prepare runs while source cannot reconcile.
 		prepare  func(f *guardFixture, source *member)
 		expected claims
 	}{
-		{"no change", func(*guardFixture, *member) {}, claims{true, true, true}},
-		{"restart", func(f *guardFixture, source *member) { f.restartAndSettle(source) }, claims{true, false, true}},
-		{"expired lease", func(f *guardFixture, source *member) { f.expireLease(source) }, claims{true, false, false}},
+		{"no change", func(*guardFixture, *member) {}, claims{true, voting.DiskComplete}},
+		{"restart", func(f *guardFixture, source *member) { f.restartAndSettle(source) }, claims{true, voting.DiskSuspect}},
+		{"expired lease", func(f *guardFixture, source *member) { f.expireLease(source) }, claims{true, voting.DiskSuspect}},
+		{"renewed lease", func(f *guardFixture, source *member) { f.expireLease(source)() }, claims{true, voting.DiskIntact}},
 		{"no first lease", func(f *guardFixture, source *member) {
 			f.limitResponders(wire.MethodHeartbeat, source)
 			f.restartAndSettle(source)
-		}, claims{}},
+		}, claims{false, voting.DiskSuspect}},
 		{"restored snapshot", func(f *guardFixture, source *member) {
 			snapshot := source.disk.fs.CloneDurable()
 			f.callThrough(source, f.writeRecord, f.createRecordInGroup())
 			f.sleep(2 * f.networkFile.LeaseDuration())
 			f.restoreSnapshot(source, snapshot)
 			f.restartAndSettle(source)
-		}, claims{true, false, false}},
+		}, claims{true, voting.DiskSuspect}},
 		// The eviction may have succeeded and been forgotten, in which case source has missed writes.
 		{"signed eviction", func(f *guardFixture, source *member) {
-			f.stopUntilEvictable(source)
+			f.dropAllRequests(wire.MethodEvict)
+			resume := f.pauseNode(source)
+			f.sleep(f.networkFile.DepartureTimeout() + settleDuration)
 			for _, signer := range f.nearest[1:] {
 				f.requireEvictionVote(signer, source, true)
 			}
-			f.restartAndSettle(source)
-		}, claims{true, false, false}},
+			resume()
+			f.sleep(settleDuration)
+		}, claims{true, voting.DiskSuspect}},
 	} {
 		runGuardTest(t, testCase.name, guardMemberCount, func(f *guardFixture) {
 			source := f.nearest[0]
 			f.limitResponders(wire.MethodSummarize, source)
 			testCase.prepare(f, source)
 			reply := f.requestSummary(source, f.saved.Key)
-			actual := claims{reply.Agrees, reply.Complete, reply.Established}
+			actual := claims{reply.Agrees, reply.Report.Disk}
 			f.require(actual == testCase.expected, "summary claims %+v, expected %+v", actual, testCase.expected)
 		})
 	}

@@ -44,7 +44,6 @@ var methodNames = map[wire.Method]string{
 	wire.MethodPing: "ping", wire.MethodHeartbeat: "heartbeat", wire.MethodGossip: "gossip", wire.MethodCompareMembers: "compare-members",
 	wire.MethodEvict: "evict", wire.MethodWrite: "write", wire.MethodRead: "read", wire.MethodSummarize: "summarize", wire.MethodList: "list",
 	wire.MethodFetch: "fetch", wire.MethodPush: "push", wire.MethodChallenge: "challenge", wire.MethodHintRepair: "hint-repair",
-	wire.MethodGetStoreVersion: "get-store-version",
 }
 
 func (s *simulation) logPacket(packet *simnet.Packet) {

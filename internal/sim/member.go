@@ -44,6 +44,11 @@ type member struct {
 	votes map[record.Key][]interval
 	// forgedKeys has the keys about which the member's test double has forged a claim of possession.
 	forgedKeys record.RangeSet
+	// converged describes the member at the last convergence.
+	converged struct {
+		run         *nodeRun
+		incarnation uint64
+	}
 	// lastProofReceiver is the pruner to which the member last sent a proof.
 	lastProofReceiver *member
 }
@@ -84,6 +89,15 @@ func (m *member) isVoting() bool { return m.isServing() && m.run.node.GetStatus(
 // knows reports whether the table of m, which is serving, has a record of other in any state.
 func (m *member) knows(other *member) bool {
 	return slices.ContainsFunc(m.run.node.ListMembers(), func(known api.Member) bool { return known.Position == other.certificate.Position })
+}
+
+// getIncarnation returns zero unless m is serving.
+func (m *member) getIncarnation() uint64 {
+	if !m.isServing() {
+		return 0
+	}
+	known := m.run.node.ListMembers()
+	return known[slices.IndexFunc(known, func(other api.Member) bool { return other.Position == m.certificate.Position })].Incarnation
 }
 
 // isStaying reports whether the member must be active once faults have stopped.

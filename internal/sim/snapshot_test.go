@@ -37,7 +37,7 @@ func (s *simulation) stopAndRestoreHolders(plan rollback) (tracked *trackedRecor
 	skipped, holders := group[:plan.skippedCount], group[plan.skippedCount:]
 	restored, stopped = holders[:plan.restoredCount], holders[plan.restoredCount:]
 	entry := s.members[min(2*groupSize, len(s.members)-1)]
-	s.callThrough(entry, s.writeRecord, s.createRecordNear(group)) // A node with an empty store never counts as established.
+	s.callThrough(entry, s.writeRecord, s.createRecordNear(group)) // The snapshots are not empty.
 	s.sleep(s.networkFile.LeaseDuration())
 	var snapshots []*memfs.FS
 	for _, m := range restored {
@@ -80,13 +80,17 @@ func TestRestoredSnapshotsDoNotHideStoppedHolders(t *testing.T) {
 	// The departure timeout is 10 s, so an outage of 6 s ends before the stopped holders are evicted, and one of 30 s long after it.
 	const short, long, uptime = 6 * time.Second, 30 * time.Second, 5 * time.Second
 	for name, plan := range map[string]rollback{
-		"five just after the write":          {restoredCount: 5, outage: short},
-		"three just after a minimal write":   {skippedCount: 2, restoredCount: 3, outage: short},
-		"five, holders evicted":              {restoredCount: 5, uptime: uptime, outage: long},
-		"three, holders evicted":             {skippedCount: 2, restoredCount: 3, uptime: uptime, outage: long},
-		"five after a whole-network restart": {restoredCount: 5, uptime: 3 * uptime, outage: long, shouldRestartAll: true},
-		"five after their own eviction":      {restoredCount: 5, uptime: uptime, downtime: 20 * time.Second, outage: long},
-		"five empty disks, holders evicted":  {restoredCount: 5, isWiped: true, uptime: uptime, outage: long},
+		"five just after the write":                        {restoredCount: 5, outage: short},
+		"three just after a minimal write":                 {skippedCount: 2, restoredCount: 3, outage: short},
+		"five just after the write, holders evicted":       {restoredCount: 5, outage: long},
+		"three just after the write, holders evicted":      {skippedCount: 2, restoredCount: 3, outage: long},
+		"six just after the write, holder evicted":         {restoredCount: 6, outage: 2 * long},
+		"four and a whole-network restart, holder evicted": {skippedCount: 2, restoredCount: 4, outage: 2 * long, shouldRestartAll: true},
+		"five, holders evicted":                            {restoredCount: 5, uptime: uptime, outage: long},
+		"three, holders evicted":                           {skippedCount: 2, restoredCount: 3, uptime: uptime, outage: long},
+		"five after a whole-network restart":               {restoredCount: 5, uptime: 3 * uptime, outage: long, shouldRestartAll: true},
+		"five after their own eviction":                    {restoredCount: 5, uptime: uptime, downtime: 20 * time.Second, outage: long},
+		"five empty disks, holders evicted":                {restoredCount: 5, isWiped: true, uptime: uptime, outage: long},
 	} {
 		runPlan(t, name, 1, (*simulation).restoreHolders, plan)
 	}
@@ -100,7 +104,7 @@ func TestSevenActiveMembersWaitForTheLastHolder(t *testing.T) {
 	}
 }
 
-// The later members answer summaries before their panels have told them of their losses.
+// The later members answer summaries before they have the member table.
 func TestMemberWithoutFirstLeaseDoesNotCountAsASource(t *testing.T) {
 	plan := rollback{memberCount: 8, skippedCount: 2, restoredCount: 4, earlyCount: 2, uptime: 15 * time.Second, outage: 20 * time.Second}
 	runPlan(t, "staggered", 5, (*simulation).restoreHolders, plan)
@@ -108,7 +112,7 @@ func TestMemberWithoutFirstLeaseDoesNotCountAsASource(t *testing.T) {
 
 // returnInRandomOrder exceeds the fault budget of the random scenarios: up to all but one holder of a record lose it.
 func (s *simulation) returnInRandomOrder() {
-	plan := rollback{memberCount: drawOne(s, 7, 8, 8, 9, 10, 12, 16), skippedCount: drawOne(s, 0, 1, 2, 2), isWiped: s.drawChance(0.5), uptime: 15 * time.Second}
+	plan := rollback{memberCount: drawOne(s, 7, 8, 8, 9, 10, 12, 16), skippedCount: drawOne(s, 0, 1, 2, 2), isWiped: s.drawChance(0.5), uptime: drawOne(s, 0, 15*time.Second)}
 	plan.restoredCount, plan.shouldRestartAll = groupSize-plan.skippedCount-drawOne(s, 1, 1, 2, 3), s.drawChance(0.3)
 	tracked, restored, stopped := s.stopAndRestoreHolders(plan)
 	if !plan.isWiped && s.drawChance(0.5) {

@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 // BucketCount is the number of digests that summarize a member table.
@@ -20,8 +21,6 @@ type Heartbeat struct {
 	_          struct{} `cbor:",toarray"`
 	Sender     identity.Member
 	DiskFailed bool
-	// ProgressMark, unless zero, is the sender's saved count of heartbeat intervals in which it stored records.
-	ProgressMark uint64
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -36,8 +35,6 @@ type HeartbeatReply struct {
 	// Newer has the replier's record of the sender, if that supersedes the one sent.
 	Newer       []identity.Member
 	TableDigest Version
-	// ProgressMark is from the latest earlier heartbeat of the sender that had one, or zero.
-	ProgressMark uint64
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.
@@ -136,14 +133,36 @@ type Read struct {
 	SizeLimit uint32
 }
 
-// Summarize asks for summaries of PartCount consecutive ranges that make up Range.
-// A PartCount of zero asks for one summary without a fingerprint.
+// Limits of the messages that compare cells.
+const (
+	// MaxQueryCount bounds the queries in a Summarize.
+	MaxQueryCount = 64
+	// MaxRangeCount bounds the ranges in a request for keys, and in a hint.
+	MaxRangeCount = 256
+	// MaxTenureCount bounds the former holders in a query or a report.
+	MaxTenureCount = 256
+)
+
+// Summarize asks for the answers to Queries.
 type Summarize struct {
-	_         struct{} `cbor:",toarray"`
-	Range     record.Range
+	_       struct{} `cbor:",toarray"`
+	Queries []SummaryQuery
+}
+
+// SummaryQuery asks for summaries of PartCount consecutive ranges that make up Range.
+// A PartCount of zero asks for one summary without a fingerprint.
+type SummaryQuery struct {
+	_     struct{} `cbor:",toarray"`
+	Range record.Range
+	// Group, unless zero, asks for a report as well.
 	Group     placement.GroupID
 	PartCount int
+	// FormerHolders has the members that the report may resolve.
+	FormerHolders []voting.Tenure
 }
+
+// IsReportRequested reports whether the answer has more than Parts.
+func (q *SummaryQuery) IsReportRequested() bool { return q.Group != placement.GroupID{} }
 
 // Fingerprint is the SHA-256 of ascending keys.
 type Fingerprint [32]byte
@@ -157,29 +176,26 @@ type Summary struct {
 	Fingerprint Fingerprint
 }
 
-// SummarizeReply has the summaries, and the replier's standing in the range just before it computed them.
+// SummarizeReply has one answer for each query.
 type SummarizeReply struct {
+	_       struct{} `cbor:",toarray"`
+	Answers []SummaryAnswer
+}
+
+// SummaryAnswer has the summaries, and the replier's state in the range just before it computed them.
+type SummaryAnswer struct {
 	_ struct{} `cbor:",toarray"`
 	// Agrees reports that the replier has the requested group for the whole range, and has had a lease since its start.
 	Agrees bool
-	// Complete reports that the replier may vote absent in the whole range.
-	Complete bool
-	// Established reports that it was complete at some time, and has kept its disk and the range since.
-	Established bool
-	CatchingUp  bool
-	// HasLostData reports that it started with an empty or restored disk, and has not been complete in the range since.
-	HasLostData bool
-	// EvictedCount is the number of evicted members near the range whose records may not have been copied.
-	EvictedCount int
-	Parts        []Summary
+	Report voting.Report
+	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.
+	Unfetchable KeyList
+	Parts       []Summary
 }
 
-// StoreVersion changes whenever a node may have stored a record.
-type StoreVersion struct {
-	_ struct{} `cbor:",toarray"`
-	// Epoch is drawn at each start of the node.
-	Epoch    uint64
-	PutCount uint64
+// HasValidReport reports whether Report is within the limits.
+func (a *SummaryAnswer) HasValidReport() bool {
+	return a.Report.Disk <= voting.DiskComplete && max(len(a.Report.FormerHolders), len(a.Report.Resolved)) <= MaxTenureCount
 }
 
 // Fetch asks for records with a total size of Bytes.

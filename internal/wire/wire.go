@@ -16,20 +16,19 @@ type Method uint8
 // The methods, with their request and reply headers. Those up to MethodCompareMembers are open to unknown peers,
 // because member records authenticate themselves.
 const (
-	MethodPing            Method = iota + 1 // none, none
-	MethodHeartbeat                         // Heartbeat, HeartbeatReply
-	MethodGossip                            // Gossip, Gossip
-	MethodCompareMembers                    // CompareMembers, CompareMembersReply
-	MethodEvict                             // Evict, EvictReply
-	MethodWrite                             // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
-	MethodRead                              // Read, a body
-	MethodSummarize                         // Summarize, SummarizeReply
-	MethodList                              // record.Range, EntryList
-	MethodFetch                             // Fetch, a record batch
-	MethodPush                              // a record batch, none
-	MethodChallenge                         // Challenge, ChallengeReply
-	MethodHintRepair                        // none, none
-	MethodGetStoreVersion                   // none, StoreVersion
+	MethodPing           Method = iota + 1 // none, none
+	MethodHeartbeat                        // Heartbeat, HeartbeatReply
+	MethodGossip                           // Gossip, Gossip
+	MethodCompareMembers                   // CompareMembers, CompareMembersReply
+	MethodEvict                            // Evict, EvictReply
+	MethodWrite                            // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
+	MethodRead                             // Read, a body
+	MethodSummarize                        // Summarize, SummarizeReply
+	MethodList                             // record.RangeSet, EntryList
+	MethodFetch                            // Fetch, a record batch
+	MethodPush                             // a record batch, none
+	MethodChallenge                        // Challenge, ChallengeReply
+	MethodHintRepair                       // record.RangeSet, none
 )
 
 // Status is the outcome of a request.

@@ -28,7 +28,7 @@ func FuzzDecode(f *testing.F) {
 	for _, message := range []transport.Message{
 		Encode(MethodHeartbeat, &Heartbeat{Sender: member}), Encode(MethodGossip, &Gossip{Members: []identity.Member{member}, Requested: []Version{1}}),
 		Encode(MethodChallenge, &Challenge{Keys: KeyList{{1}, {2}}}), Encode(StatusOK, &EntryList{{Key: record.Key{1}, Size: 3}}),
-		Encode(MethodWrite, &Write{}), Encode(StatusOK, &SummarizeReply{Parts: []Summary{{}}}), {Header: []byte{0, 0, 0, 1}},
+		Encode(MethodWrite, &Write{}), Encode(StatusOK, &SummarizeReply{Answers: []SummaryAnswer{{Parts: []Summary{{}}}}}), {Header: []byte{0, 0, 0, 1}},
 	} {
 		f.Add(message.Header, []byte("body"))
 	}

@@ -5,57 +5,66 @@ import "github.com/fenwick-commons/fenwick/internal/sim"
 func init() {
 	registerMutations("catchup", []mutation{
 		{"no catch-up", detectByCheck(sim.CheckCatchUp), []edit{
-			{"membership/standing.go", "= true, nil, nil", "= false, standing.Responsibility, standing.Responsibility"},
+			{"voting/state.go", "return StateCatchingUp", "return StateComplete"},
 		}},
-		{"2 complete sources", detectByTest("sim", "TestCatchUpNeedsThreeCompleteSources/2 sources"), []edit{
-			{"replication/reconcile.go", "return t.completeCount >= ", "return t.completeCount+1 >= "},
+		{"2 sources", detectByTest("sim", "TestCatchUpNeedsThreeCompleteSources/2 sources after a lapse"), []edit{
+			{"voting/verdict.go", "case t.peerCount <", "case t.peerCount+1 <"},
 		}},
-		{"4 restarted sources", detectByTest("sim", "TestCatchUpAmongRestartedMembersNeedsFive/4 members"), []edit{
-			{"replication/reconcile.go", "t.establishedCount >= ", "t.establishedCount+1 >= "},
+		{"receipts with 3 silent members", detectByTest("sim", "TestCatchUpAmongRestartedMembersNeedsFive/4 members"), []edit{
+			{"voting/verdict.go", "t.silentCount <= ", "t.silentCount-1 <= "},
 		}},
-		{"restarted sources complete a cell while a member is silent", detectByTest("sim", "TestCatchUpAmongRestartedMembersNeedsFive/5 members"), []edit{
-			{"replication/reconcile.go", "case sync.tally.isRollbackPossible():", "case false:"},
+		{"restart leaves the disk trusted", detectByTest("sim", "TestRestoredSnapshotsDoNotHideStoppedHolders/five just after the write, holders evicted"), []edit{
+			{"voting/saved.go", "l.DistrustDisk(record.RangeSet{record.FullRange})", ""},
 		}},
-		{"no check for a silent newcomer", detectByTest("sim", "TestSilentNewcomerPreventsAbsentVote/4 silent"), []edit{
-			{"replication/reconcile.go", "isSplitPossible := hasQuorum &&", "isSplitPossible := false &&"},
+		{"no check for a silent newcomer", detectByTest("sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
+			{"voting/verdict.go", " && t.isNearbyCovered", ""},
+		}},
+		{"evicted newcomer is no former holder", detectByTest("sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
+			{"membership/ledger.go", "s.addFormerHolder(ledger, getTenure(member), ring.FindResponsibility(member.Position()))", ""},
+		}},
+		{"displaced member is no former holder", detectByTest("sim", "TestDisplacedMemberIsReportedAcrossARestart"), []edit{
+			{"membership/ledger.go", "s.addFormerHolder(ledger, exit.Tenure, exit.Keys)", "_ = exit"},
+		}},
+		{"source with an unknown unfetchable key counts", detectByTest("sim", "TestSourcesWithAnUnfetchableKeyDoNotCompleteACell"), []edit{
+			{"replication/reconcile.go", "source.Report.Disk, source.Report.Resolved = voting.DiskSuspect, nil", ""},
 		}},
 		{"source in another view counts", detectByTest("sim", "TestSourcesCountOnlyInTheSameView"), []edit{
-			{"replication/reconcile.go", " && reply.Agrees {", " {"},
+			{"replication/reconcile.go", " && answer.Agrees {", " {"},
 		}},
 		{"source that lists less than its summary counts", detectByTest("sim", "TestMissedRecordIsNotVotedAbsent/list is shorter than the summary"), []edit{
-			{"replication/reconcile.go", "c.comparedCount < summary.Count", "false"},
+			{"replication/difference.go", "search.comparedCount < remote.Count", "false"},
 		}},
 		{"source counts after a failed fetch", detectByTest("sim", "TestMissedRecordIsNotVotedAbsent/fetch fails"), []edit{
-			{"replication/reconcile.go", "isListed && isFetched &&", "isListed && (isFetched || true) &&"},
+			{"replication/difference.go", "isListed && isFetched &&", "isListed && (isFetched || true) &&"},
 		}},
 		{"full disk completes a cell", detectByTest("sim", "TestMissedRecordIsNotVotedAbsent/disk is full"), []edit{
-			{"replication/reconcile.go", "return syncFull", "return syncComplete"},
+			{"replication/reconcile.go", "finished.Outcome, finished.Resolved = voting.OutcomeIncomplete, nil", ""},
 		}},
 		{"summary agrees with any view", detectByTest("sim", "TestSourcesCountOnlyInTheSameView"), []edit{
-			{"replication/summary.go", "reply.Agrees = isSameGroup", "reply.Agrees = (isSameGroup || true)"},
+			{"replication/summary.go", "answer.Agrees = isSameGroup", "answer.Agrees = (isSameGroup || true)"},
 		}},
 		{"summary agrees before the first lease", detectByTest("sim", "TestSummaryReportsSourceState/no first lease"), []edit{
 			{"replication/summary.go", "standing.LeasedAt != 0", "true"},
 		}},
 		// The simulator switches tasks only at blocking calls, so the wait stands for a preemption between the two reads.
 		{"summary reads the index before the view", detectByTest("sim", "TestSummaryInNewViewIncludesOldReceipts"), []edit{
-			{"replication/summary.go", "standing := s.Membership.GetStanding()", "parts := s.summarize(request.Range, request.PartCount)\ns.Runtime.NewSignal().Wait(1e9)\nstanding := s.Membership.GetStanding()"},
-			{"replication/summary.go", "reply.Parts = s.summarize(request.Range, request.PartCount)", "reply.Parts = parts"},
+			{"replication/summary.go", "answer.Parts = s.summarizeParts(query)", "answer.Parts = parts"},
+			{"replication/summary.go", "standing, report :=", "parts := s.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nstanding, report :="},
 		}},
 		{"regained range stays complete", detectByTest("sim", "TestRegainedRangeIsReconciledAgain"), []edit{
-			{"membership/standing.go", "&standing.Reconciled, &standing.Complete, ", "&standing.Reconciled, "},
+			{"voting/ledger.go", "l.applyEvent(previous.Subtract(responsibility), EventExit)", ""},
 		}},
-		{"reconciliation outlasts the loss of its range", detectByTest("sim", "TestInterruptedReconciliationIsDiscarded/range is lost"), []edit{
-			{"membership/standing.go", "reconciliation.valid = reconciliation.valid.Intersect(standing.Responsibility)", "_ = reconciliation"},
+		{"comparison outlasts the loss of its range", detectByTest("sim", "TestInterruptedReconciliationIsDiscarded/range is lost"), []edit{
+			{"voting/span.go", "event == EventEnter || ", ""},
 		}},
-		{"reconciliation outlasts a lapse of the lease", detectByTest("sim", "TestInterruptedReconciliationIsDiscarded/lease lapses"), []edit{
-			{"membership/standing.go", "reconciliation.valid = nil", "_ = reconciliation"},
+		{"comparison outlasts a lapse of the lease", detectByTest("sim", "TestInterruptedReconciliationIsDiscarded/lease lapses"), []edit{
+			{"voting/span.go", " || event == EventInterrupt", ""},
 		}},
-		{"restored disk counts as previously complete", detectByTest("sim", "TestSummaryReportsSourceState/restored snapshot"), []edit{
-			{"membership/progress.go", "rememberedMark <= s.progressMark", "true"},
+		{"source without a lease is trusted", detectByTest("sim", "TestSummaryReportsSourceState/expired lease"), []edit{
+			{"voting/ledger.go", "case !hasLease || ", "case "},
 		}},
-		{"member that outlives an eviction counts as previously complete", detectByTest("sim", "TestSummaryReportsSourceState/signed eviction"), []edit{
-			{"membership/lease.go", "standing.Established = standing.Complete", ""},
+		{"member that outlives an eviction is trusted", detectByTest("sim", "TestSummaryReportsSourceState/signed eviction"), []edit{
+			{"membership/ledger.go", "standing.Ledger.DistrustDisk(trusted.Complement())", "_ = trusted"},
 		}},
 	})
 }

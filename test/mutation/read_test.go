@@ -9,10 +9,10 @@ func init() {
 			{"replication/read.go", "case !isSameGroup ||", "case false && !isSameGroup ||"},
 		}},
 		{"absent vote without a lease", detectByTest("sim", "TestVotePreconditions/lease"), []edit{
-			{"membership/standing.go", "s.HasLease(now) && s.Complete.Covers(keys)", "s.Complete.Covers(keys)"},
+			{"membership/standing.go", "s.HasLease(now) && s.Ledger.GetState(keys) ==", "s.Ledger.GetState(keys) =="},
 		}},
 		{"absent vote for an unfetchable key", detectByTest("sim", "TestMissedRecordIsNotVotedAbsent/fetch returns nothing"), []edit{
-			{"replication/read.go", "s.isWanted(request.Key)", "false"},
+			{"replication/read.go", "s.isUnfetchable(request.Key)", "false"},
 		}},
 		{"absent quorum 4", detectByTest("sim", "TestNotFoundNeedsAbsentQuorum/4 votes"), []edit{
 			{"quorum/quorum.go", "Absent = 5", "Absent = 4"},

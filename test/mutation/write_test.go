@@ -20,7 +20,7 @@ func init() {
 			{"replication/write.go", "member.Certificate.PublicKey.Verify(message, candidates[index].Signature)", "message != nil"},
 		}},
 		{"vote without a lease", detectByTest("sim", "TestVotePreconditions/lease"), []edit{
-			{"membership/standing.go", "s.HasLease(now) && s.Responsibility.Covers(keys)", "s.Responsibility.Covers(keys)"},
+			{"membership/standing.go", "s.HasLease(now) && s.Ledger.GetState(keys).MayVote()", "s.Ledger.GetState(keys).MayVote()"},
 		}},
 	})
 }

@@ -1,0 +1,199 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/voting"
+)
+
+// This file reports the changes of the member table to the voting.Ledger of the standing.
+
+// outsideHolderTimeoutCount is how many departure timeouts a node remembers a former holder of keys that it does not retain.
+// That covers the evictions of a whole group, after which the node may be in that group.
+const outsideHolderTimeoutCount = 3
+
+func getTenure(member *identity.Member) voting.Tenure {
+	return voting.Tenure{Position: member.Position(), Incarnation: member.Incarnation}
+}
+
+func (s *Service) readClock() voting.Clock {
+	return voting.Clock{Now: s.runtime.Now(), WallTime: s.runtime.WallTime()}
+}
+
+func (s *Service) addFormerHolder(ledger *voting.Ledger, tenure voting.Tenure, keys record.RangeSet) {
+	ledger.AddFormerHolder(tenure, keys, s.runtime.Now().Add(outsideHolderTimeoutCount*s.network.DepartureTimeout()))
+}
+
+// restoreLedger returns the ledger at a start in view. hasRecord reports that the node is a founder or has a saved record.
+func (s *Service) restoreLedger(saved savedState, view *View, hasRecord bool) voting.Ledger {
+	if !hasRecord {
+		return voting.NewLedger()
+	}
+	// The remaining fields are those of format versions 1 and 2.
+	ledger := saved.Ledger
+	ledger.PreviouslyComplete = ledger.PreviouslyComplete.Add(saved.Established...)
+	addHolder := func(position placement.Position, keys record.RangeSet) {
+		if known := s.entries[position]; known != nil {
+			if keys == nil {
+				keys = view.withHolder(known.member).FindResponsibility(position)
+			}
+			ledger.FormerHolders = append(ledger.FormerHolders, voting.SavedHolder{Tenure: getTenure(known.member), Keys: keys})
+		}
+	}
+	for _, holder := range saved.AbsentHolders {
+		addHolder(holder.Position, holder.Keys)
+	}
+	for _, position := range saved.Unsettled {
+		addHolder(position, nil)
+	}
+	return voting.RestoreLedger(ledger, view.Responsibility, s.readClock(), s.network.Scale(voting.MaxRepairDelay))
+}
+
+// withHolder returns the ring in which member is active.
+func (v *View) withHolder(member *identity.Member) *placement.Ring {
+	return v.Ring.WithHolder(member.Position(), member.Certificate.RingPrefixes)
+}
+
+// noteDeparture makes the next view account for member, which has just been stored, if it is evicted or leaving. The caller holds mutex.
+func (s *Service) noteDeparture(member *identity.Member) {
+	if (len(member.Evictions) > 0 || member.State == identity.StateLeaving) && s.GetStanding() != nil && member.Position() != s.position {
+		s.departures = append(s.departures, member)
+	}
+}
+
+// applyViewToLedger updates the ledger of standing, whose view next is about to replace. The caller holds mutex.
+func (s *Service) applyViewToLedger(standing *Standing, next *View) {
+	ledger := &standing.Ledger
+	for _, exit := range listGroupExits(standing.View, next) {
+		s.addFormerHolder(ledger, exit.Tenure, exit.Keys)
+	}
+	// Gossip can skip records, so a departing member may have been in groups without this node's knowledge, and in its place.
+	for _, member := range s.departures {
+		if !slices.Contains(next.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), s.position) {
+			continue
+		}
+		ring := next.withHolder(member)
+		s.addFormerHolder(ledger, getTenure(member), ring.FindResponsibility(member.Position()))
+		if !member.IsPresent() {
+			ledger.NoteEviction()
+		} else if known := standing.GetMember(member.Position()); known == nil || known.State == identity.StateJoining {
+			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
+		}
+	}
+	s.departures = nil
+	ledger.SetResponsibility(next.Responsibility, nil, 0)
+}
+
+// listGroupExits returns the members that are in a group in previous but not in next, for the keys that the node retains in either.
+func listGroupExits(previous, next *View) (exits []voting.FormerHolder) {
+	for oldCell := range previous.Ring.SplitCells(previous.listTrackedKeys().Add(next.listTrackedKeys()...)) {
+		for newCell := range next.Ring.SplitCells(record.RangeSet{oldCell.Range}) {
+			for _, position := range oldCell.Group {
+				if newCell.Group.Contains(position) {
+					continue
+				}
+				index := slices.IndexFunc(exits, func(exit voting.FormerHolder) bool { return exit.Position == position })
+				if index < 0 {
+					index, exits = len(exits), append(exits, voting.FormerHolder{Tenure: getTenure(previous.GetMember(position))})
+				}
+				exits[index].Keys = exits[index].Keys.Add(newCell.Range)
+			}
+		}
+	}
+	return exits
+}
+
+// listTrackedKeys is Retained, except for a node that is not present, which retains every key only because it prunes nothing.
+func (v *View) listTrackedKeys() record.RangeSet {
+	if !v.Self.IsPresent() {
+		return nil
+	}
+	return v.Retained
+}
+
+// distrustAfterEviction is for a node that may have been evicted. It has missed no write in the keys that are complete under its present lease.
+func (s *Service) distrustAfterEviction(standing *Standing) {
+	var trusted record.RangeSet
+	if standing.HasLease(s.runtime.Now()) {
+		trusted = standing.Ledger.ListKeys(voting.StateComplete)
+	}
+	standing.Ledger.DistrustDisk(trusted.Complement())
+}
+
+// expireLedger forgets what no longer matters outside the node's range. Each heartbeat round of a lease compares the table,
+// so after a whole lease the view has the changes from before the node's start.
+func (s *Service) expireLedger() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if standing, now := *s.GetStanding(), s.runtime.Now(); standing.HasLease(now) && now.Sub(standing.LeasedAt) >= s.network.LeaseDuration() {
+		standing.Ledger.ExpireOutside(standing.Retained, now)
+		s.standing.Store(&standing)
+	}
+}
+
+// FindPresence returns what the table says about tenure.
+func (s *Service) FindPresence(tenure voting.Tenure) voting.Presence {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	switch known := s.entries[tenure.Position]; {
+	case known == nil:
+	case known.member.IsPresent():
+		return voting.PresenceMember
+	case known.member.State == identity.StateRevoked:
+		return voting.PresenceRevoked
+	case known.hasLeft && known.member.Incarnation >= tenure.Incarnation:
+		return voting.PresenceLeft
+	}
+	return voting.PresenceEvicted
+}
+
+// BuildReport returns the current standing, and its voting.Report on keys for an asker that names the former holders in named.
+func (s *Service) BuildReport(keys record.Range, named []voting.Tenure) (*Standing, voting.Report) {
+	s.mutex.RLock()
+	standing := s.GetStanding()
+	evicted := slices.DeleteFunc(slices.Clone(named), func(tenure voting.Tenure) bool {
+		known := s.entries[tenure.Position]
+		return known == nil || known.member.IsPresent() || known.member.Incarnation < tenure.Incarnation || standing.GetMember(tenure.Position) != nil
+	})
+	s.mutex.RUnlock()
+	return standing, standing.Ledger.BuildReport(keys, evicted, standing.HasLease(s.runtime.Now()))
+}
+
+// ApplyComparison records finished, and makes adopted former holders of its keys. It returns once those are durable:
+// the sources that named them may be gone after a restart.
+func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.Tenure) error {
+	s.mutex.Lock()
+	ledger := s.GetStanding().Ledger
+	isChanged, known := ledger.ApplyComparison(finished), ledger.ListFormerHolders(finished.Keys)
+	for _, tenure := range adopted {
+		if !tenure.IsAmong(known) {
+			s.addFormerHolder(&ledger, tenure, record.RangeSet{finished.Keys})
+			isChanged = true
+		}
+	}
+	if isChanged {
+		s.changeLedger(func(current *voting.Ledger) { *current = ledger })
+	}
+	if s.mutex.Unlock(); len(adopted) == 0 {
+		return nil
+	}
+	return s.saveChanges()
+}
+
+// ReportLostRecords stops the node's votes in keys until it has compared them again. It must precede any answer from an index
+// that lacks the records. The loss is durable after SaveTable.
+func (s *Service) ReportLostRecords(keys record.RangeSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.changeLedger(func(ledger *voting.Ledger) { ledger.LoseRecords(keys) })
+}
+
+// changeLedger publishes the result of change, and has it saved. The caller holds mutex.
+func (s *Service) changeLedger(change func(*voting.Ledger)) {
+	s.updateStanding(func(standing *Standing) { change(&standing.Ledger) })
+	s.changeCount++
+	s.requestSave()
+}

@@ -1,0 +1,83 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// summaryGatherDelay is how long a query waits for those of the other cells that start at the same time.
+const summaryGatherDelay = time.Millisecond
+
+// summaryResult is the outcome of one query.
+type summaryResult struct {
+	keys record.Range
+	// reply is that of the whole request.
+	reply rpc.Reply
+	// answer is nil after a failure. Otherwise it has at least one part, and no more than the query asked for.
+	answer *wire.SummaryAnswer
+}
+
+type pendingQuery struct {
+	query   wire.SummaryQuery
+	deliver func(summaryResult)
+}
+
+// summaryBatcher sends the concurrent queries for one member in one request.
+type summaryBatcher struct {
+	runtime sched.Runtime
+	call    func(*identity.Member, transport.Message) rpc.Reply
+	// syncTable starts a comparison of the member tables.
+	syncTable func(*identity.Member)
+
+	mutex   sync.Mutex // protects pending
+	pending map[*identity.Member][]pendingQuery
+}
+
+// request queues query, and calls deliver exactly once, in another task. Neither may block.
+func (b *summaryBatcher) request(member *identity.Member, query wire.SummaryQuery, deliver func(summaryResult)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pending[member] = append(b.pending[member], pendingQuery{query, deliver}); len(b.pending[member]) == 1 {
+		b.runtime.Go(func() { b.flushQueries(member) })
+	}
+}
+
+func (b *summaryBatcher) flushQueries(member *identity.Member) {
+	sched.Sleep(b.runtime, summaryGatherDelay)
+	b.mutex.Lock()
+	queries := b.pending[member]
+	delete(b.pending, member)
+	b.mutex.Unlock()
+	for batch := range slices.Chunk(queries, wire.MaxQueryCount) {
+		b.runtime.Go(func() { b.sendBatch(member, batch) })
+	}
+}
+
+func (b *summaryBatcher) sendBatch(member *identity.Member, batch []pendingQuery) {
+	var request wire.Summarize
+	for _, pending := range batch {
+		request.Queries = append(request.Queries, pending.query)
+	}
+	reply, hasDisagreed := b.call(member, wire.Encode(wire.MethodSummarize, &request)), false
+	decoded, _ := rpc.Decode[wire.SummarizeReply](reply)
+	for index, pending := range batch {
+		result := summaryResult{keys: pending.query.Range, reply: reply}
+		if decoded != nil && len(decoded.Answers) == len(batch) {
+			if answer := &decoded.Answers[index]; len(answer.Parts) > 0 && len(answer.Parts) <= max(pending.query.PartCount, 1) && answer.HasValidReport() {
+				result.answer, hasDisagreed = answer, hasDisagreed || pending.query.IsReportRequested() && !answer.Agrees
+			}
+		}
+		pending.deliver(result)
+	}
+	if hasDisagreed {
+		b.syncTable(member)
+	}
+}

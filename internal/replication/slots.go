@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/voting"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// Every cell that needs a comparison starts it at once, because identical cells cost one summary each. Only a cell that differs takes a slot,
+// which bounds the lists and batches in memory. The pools are separate, so that no copy of hours delays a catch-up or a record at risk.
+const (
+	// smallSlotCount is for cells that lack at most smallDifferenceBytes and listThreshold records. Their cost is two round trips.
+	smallSlotCount       = 32
+	smallDifferenceBytes = 1 << 20
+	// urgentSlotCount is for cells that the node cannot vote in or that have few copies, and bulkSlotCount for all others.
+	urgentSlotCount = 3
+	bulkSlotCount   = 3
+)
+
+// transferSlots has one pool for each kind of difference.
+type transferSlots struct{ small, urgent, bulk *slotPool }
+
+func newTransferSlots(runtime sched.Runtime) transferSlots {
+	newPool := func(count int) *slotPool { return &slotPool{runtime: runtime, freeCount: count} }
+	return transferSlots{small: newPool(smallSlotCount), urgent: newPool(urgentSlotCount), bulk: newPool(bulkSlotCount)}
+}
+
+// acquireSlot waits until the cell may transfer the difference between remote and local.
+func (c *cellSync) acquireSlot(remote, local wire.Summary) (release func()) {
+	slots := c.service.slots
+	if remote.Bytes-local.Bytes <= smallDifferenceBytes && remote.Count-local.Count <= listThreshold {
+		return slots.small.acquire(0)
+	}
+	holderCount := c.estimateHolderCount()
+	if !c.isCopy && (holderCount < quorum.Proof || c.standing.Ledger.GetState(c.cell.Range) == voting.StateCatchingUp) {
+		return slots.urgent.acquire(holderCount)
+	}
+	return slots.bulk.acquire(holderCount)
+}
+
+// estimateHolderCount returns the other responsive members of the group, less those that have replaced a departed member.
+func (c *cellSync) estimateHolderCount() int {
+	departedCount := 0
+	for _, tenure := range c.named {
+		if c.standing.GetMember(tenure.Position) == nil {
+			departedCount++
+		}
+	}
+	return c.service.countResponsive(c.fetcher.sources) - max(departedCount-1, 0)
+}
+
+// slotPool is a semaphore that serves the waiter with the lowest rank first, and equal ranks in order of arrival.
+type slotPool struct {
+	runtime sched.Runtime
+
+	mutex     sync.Mutex // protects the fields below
+	freeCount int
+	waiters   []slotWaiter // ascending by rank
+}
+
+type slotWaiter struct {
+	rank    int
+	granted sched.Signal
+}
+
+func (p *slotPool) acquire(rank int) (release func()) {
+	granted := p.runtime.NewSignal()
+	p.mutex.Lock()
+	if p.freeCount > 0 {
+		p.freeCount--
+		granted.Notify()
+	} else {
+		index, _ := slices.BinarySearchFunc(p.waiters, rank+1, func(waiter slotWaiter, rank int) int { return waiter.rank - rank })
+		p.waiters = slices.Insert(p.waiters, index, slotWaiter{rank, granted})
+	}
+	p.mutex.Unlock()
+	granted.Wait(sched.Forever)
+	return p.release
+}
+
+func (p *slotPool) release() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.waiters) == 0 {
+		p.freeCount++
+		return
+	}
+	p.waiters[0].granted.Notify()
+	p.waiters = slices.Delete(p.waiters, 0, 1)
+}

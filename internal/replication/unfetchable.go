@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// A key is unfetchable if a member lists it but no member can supply its record. It does not block a comparison, and is never voted absent.
+
+// maxReportedUnfetchableCount bounds the unfetchable keys in a summary. A list of that length may be truncated.
+const maxReportedUnfetchableCount = 32
+
+// updateUnfetchable adds unfetched to the unfetchable keys. If isExhaustive, no other key in keys is unfetchable any more.
+func (s *Service) updateUnfetchable(keys record.Range, unfetched []record.Key, isExhaustive bool) {
+	retained := s.Membership.GetStanding().Retained
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range unfetched {
+		s.unfetchableKeys[key] = struct{}{}
+	}
+	slices.SortFunc(unfetched, record.Key.Compare)
+	maps.DeleteFunc(s.unfetchableKeys, func(key record.Key, _ struct{}) bool {
+		_, isUnfetched := slices.BinarySearchFunc(unfetched, key, record.Key.Compare)
+		return isExhaustive && keys.Contains(key) && !isUnfetched || !retained.Contains(key) || s.Store.Has(key)
+	})
+}
+
+// isUnfetchable also reports a key that has been stored, because a key stops being unfetchable only after that.
+func (s *Service) isUnfetchable(key record.Key) bool {
+	s.mutex.Lock()
+	_, found := s.unfetchableKeys[key]
+	s.mutex.Unlock()
+	return found || s.Store.Has(key)
+}
+
+// listUnfetchable returns the lowest unfetchable keys in keys, at most maxReportedUnfetchableCount.
+func (s *Service) listUnfetchable(keys record.Range) (listed []record.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key := range s.unfetchableKeys {
+		if keys.Contains(key) {
+			listed = append(listed, key)
+		}
+	}
+	slices.SortFunc(listed, record.Key.Compare)
+	return listed[:min(len(listed), maxReportedUnfetchableCount)]
+}

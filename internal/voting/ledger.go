@@ -1,0 +1,181 @@
+package voting
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
+
+// Epoch orders the start of a comparison and the events that make its result obsolete.
+type Epoch uint64
+
+// Ledger is one node's voting state for every key. A copy is a snapshot: no method modifies memory that it shares.
+type Ledger struct {
+	spans spanList
+	epoch Epoch
+	// isCatchingUp is true from an interruption of the whole node until FinishCatchUp. Keys that it gains meanwhile are interrupted too.
+	isCatchingUp bool
+
+	formerHolders []FormerHolder
+	// previouslyComplete is the keys for which the disk has every record of the known evicted members that are not in formerHolders.
+	// A snapshot of the disk keeps that true.
+	previouslyComplete record.RangeSet
+
+	// unverified is the keys without a complete comparison since the disk may last have lost records, which was at distrustEpoch.
+	// suspect is the part of it for which the node may have voted before then.
+	unverified, suspect record.RangeSet
+	distrustEpoch       Epoch
+}
+
+// NewLedger returns the ledger of a node that has never voted, and is in no group.
+func NewLedger() Ledger { return Ledger{spans: newSpanList(), isCatchingUp: true} }
+
+// GetEpoch returns the Comparison.Epoch of a comparison that begins now.
+func (l *Ledger) GetEpoch() Epoch { return l.epoch }
+
+// GetState returns the lowest state of any of keys.
+func (l *Ledger) GetState(keys record.Range) State { return l.spans.findLowestState(keys) }
+
+// ListKeys returns the keys that are in one of states.
+func (l *Ledger) ListKeys(states ...State) record.RangeSet {
+	return l.spans.selectKeys(func(status keyStatus) bool { return slices.Contains(states, status.state) })
+}
+
+// IsComplete reports whether the node may vote absent in all of its groups.
+func (l *Ledger) IsComplete() bool {
+	return !slices.ContainsFunc(l.spans, func(current span) bool { return current.state != StateOutside && current.state != StateComplete })
+}
+
+// IsCatchingUp reports whether the node has yet to finish its catch-up after a start or a lapse of its lease.
+func (l *Ledger) IsCatchingUp() bool { return l.isCatchingUp }
+
+func (l *Ledger) applyEvent(keys record.RangeSet, event Event) {
+	if len(keys) > 0 {
+		l.epoch++
+		l.spans = l.spans.update(keys, func(status keyStatus) keyStatus { return status.apply(event, l.epoch) })
+	}
+}
+
+// SetResponsibility makes responsibility the keys whose groups contain the node. Those of deferrable that it gains are deferred until repairAt.
+func (l *Ledger) SetResponsibility(responsibility, deferrable record.RangeSet, repairAt sched.Instant) {
+	previous := l.ListKeys(StateOutside).Complement()
+	gained := responsibility.Subtract(previous)
+	l.applyEvent(previous.Subtract(responsibility), EventExit)
+	l.previouslyComplete = l.previouslyComplete.Intersect(responsibility)
+	l.applyEvent(gained, EventEnter)
+	l.deferKeys(gained.Intersect(deferrable), repairAt)
+	if l.isCatchingUp {
+		l.applyEvent(gained, EventInterrupt)
+	}
+}
+
+// RestartCatchUp is for a node whose lease has lapsed.
+func (l *Ledger) RestartCatchUp() {
+	l.isCatchingUp = true
+	l.applyEvent(record.RangeSet{record.FullRange}, EventInterrupt)
+}
+
+// FinishCatchUp ends the catch-up of a node with a lease, unless a key is in StateCatchingUp.
+func (l *Ledger) FinishCatchUp() {
+	l.isCatchingUp = l.isCatchingUp && slices.ContainsFunc(l.spans, func(current span) bool { return current.state == StateCatchingUp })
+}
+
+// DistrustDisk is for a node that cannot rule out that it lacks more records in keys than those whose writes it missed as a member of the group:
+// it has restarted, perhaps from a snapshot, or it may have been evicted.
+func (l *Ledger) DistrustDisk(keys record.RangeSet) {
+	l.applyEvent(keys, EventInterrupt)
+	l.unverified, l.suspect, l.distrustEpoch = l.unverified.Add(keys...), l.suspect.Add(keys...), l.epoch
+}
+
+// IsDistrustedSince reports whether DistrustDisk was called after GetEpoch returned epoch.
+func (l *Ledger) IsDistrustedSince(epoch Epoch) bool { return epoch < l.distrustEpoch }
+
+// HasSuspectKeys reports whether the node has yet to complete a key of its range that it may have voted in before DistrustDisk.
+func (l *Ledger) HasSuspectKeys() bool { return len(l.suspect.Subtract(l.ListKeys(StateOutside))) > 0 }
+
+// LoseRecords is DistrustDisk for a store that may lack records in keys which it had when the ledger was saved.
+func (l *Ledger) LoseRecords(keys record.RangeSet) {
+	l.DistrustDisk(keys)
+	l.previouslyComplete = l.previouslyComplete.Subtract(keys)
+}
+
+// NoteEviction must accompany every eviction that the node learns of. Where the node is not complete, it may not know that the member was a holder.
+func (l *Ledger) NoteEviction() {
+	l.previouslyComplete = l.previouslyComplete.Intersect(l.ListKeys(StateComplete))
+}
+
+// ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
+// so that retained includes every key that the node has not lost to another member since it last voted.
+func (l *Ledger) ExpireOutside(retained record.RangeSet, now sched.Instant) {
+	l.suspect = l.suspect.Intersect(retained)
+	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
+		if now < holder.expiresAt {
+			return holder.Keys
+		}
+		return holder.Keys.Intersect(retained)
+	})
+}
+
+// Comparison is a finished comparison of Keys, which have one group.
+type Comparison struct {
+	Keys record.Range
+	// Epoch is from before the first request.
+	Epoch   Epoch
+	Outcome Outcome
+	// Resolved is Verdict.Resolved, if the node has stored all that its sources have.
+	Resolved []Tenure
+}
+
+// ApplyComparison records finished, and reports whether that changed the ledger.
+func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
+	if finished.Outcome == OutcomeFailed {
+		return false
+	}
+	previous, keys, isComplete, event := *l, record.RangeSet{finished.Keys}, finished.Outcome == OutcomeComplete, EventCompareIncomplete
+	if isComplete {
+		event = EventCompareComplete
+	}
+	if l.GetState(finished.Keys) != StateComplete {
+		l.spans = l.spans.update(keys, func(status keyStatus) keyStatus {
+			if finished.Epoch < status.since {
+				return status
+			}
+			return status.apply(event, l.epoch)
+		})
+		l.previouslyComplete = l.previouslyComplete.Add(l.ListKeys(StateComplete)...)
+	}
+	if isComplete && !l.IsDistrustedSince(finished.Epoch) && l.unverified.Overlaps(finished.Keys) {
+		l.unverified, l.suspect, isChanged = l.unverified.Subtract(keys), l.suspect.Subtract(keys), true
+	}
+	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
+		if finished.Epoch < holder.since || !holder.Keys.Overlaps(finished.Keys) || !isComplete && !holder.IsAmong(finished.Resolved) {
+			return holder.Keys
+		}
+		isChanged = true
+		return holder.Keys.Subtract(keys)
+	})
+	return isChanged || !slices.Equal(l.spans, previous.spans)
+}
+
+// BuildReport returns the node's report on keys. evicted has the tenures that the asker named and whose eviction is in the node's table.
+// A node without a lease may have been evicted, so its disk is suspect.
+func (l *Ledger) BuildReport(keys record.Range, evicted []Tenure, hasLease bool) Report {
+	report := Report{FormerHolders: l.ListFormerHolders(keys)}
+	switch {
+	case !hasLease || l.suspect.Overlaps(keys):
+		report.Disk = DiskSuspect
+	case l.unverified.Overlaps(keys):
+		report.Disk = DiskUnverified
+	case l.GetState(keys) == StateComplete:
+		report.Disk = DiskComplete
+	default:
+		report.Disk = DiskIntact
+	}
+	for _, tenure := range evicted {
+		if l.previouslyComplete.Covers(keys) && findTenure(report.FormerHolders, tenure.Position) < 0 {
+			report.Resolved = append(report.Resolved, tenure)
+		}
+	}
+	return report
+}

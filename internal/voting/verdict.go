@@ -1,0 +1,162 @@
+package voting
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+)
+
+// Disk is what a source knows about its own copies of a cell.
+type Disk uint8
+
+// The claims about a disk, in ascending order of strength.
+const (
+	// DiskSuspect may lack records for which the source has voted.
+	DiskSuspect Disk = iota
+	// DiskUnverified is DiskSuspect if the source is a former holder. Otherwise the source has not voted in the cell before its restart.
+	DiskUnverified
+	// DiskIntact has every record for which the source has voted and that it has not pruned.
+	DiskIntact
+	// DiskComplete is DiskIntact in StateComplete.
+	DiskComplete
+)
+
+// Report is a source's state in a cell, from just before it listed its keys.
+type Report struct {
+	_             struct{} `cbor:",toarray"`
+	Disk          Disk
+	FormerHolders []Tenure
+	// Resolved has evicted members whose saved records in the cell are all on the source's disk.
+	Resolved []Tenure
+}
+
+// Source is a member with the asker's group for the cell, all of whose keys there the asker has stored or marked as unfetchable.
+type Source struct {
+	Position placement.Position
+	Report   Report
+}
+
+// Presence is the state of a former holder in the asker's table.
+type Presence uint8
+
+// The presences.
+const (
+	// PresenceEvicted is also that of a member that the table lacks.
+	PresenceEvicted Presence = iota
+	// PresenceMember can be asked.
+	PresenceMember
+	// PresenceRevoked never returns, and its copies count as destroyed.
+	PresenceRevoked
+	// PresenceLeft has pruned every record.
+	PresenceLeft
+)
+
+// Survey is what a comparison of one cell has learned so far.
+type Survey struct {
+	Group placement.Group
+	// Sources includes the asker itself.
+	Sources      []Source
+	FindPresence func(Tenure) Presence
+	// IsNearbyCovered reports that every present member near the cell is among Sources.
+	IsNearbyCovered bool
+}
+
+func (s *Survey) findSource(position placement.Position) *Source {
+	for index := range s.Sources {
+		if s.Sources[index].Position == position {
+			return &s.Sources[index]
+		}
+	}
+	return nil
+}
+
+// Outcome is what a comparison proves.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// OutcomeFailed means that too few members took part.
+	OutcomeFailed Outcome = iota
+	// OutcomeIncomplete means that a silent or evicted member could have the last copy of a saved record.
+	OutcomeIncomplete
+	// OutcomeComplete means that the sources include a holder of every saved record that still has one.
+	OutcomeComplete
+)
+
+// Verdict is the evaluation of a Survey. The possible holders of a cell are its group and the former holders that any source names.
+type Verdict struct {
+	Outcome Outcome
+	// FormerHolders has the unresolved former holders, and Resolved the evicted ones whose records a source has.
+	FormerHolders, Resolved []Tenure
+	// Silent has the possible holders that are present but not sources.
+	Silent []placement.Position
+	// Evicted has those of FormerHolders that cannot be asked until they return.
+	Evicted []Tenure
+}
+
+// Evaluate returns the verdict on the sources so far.
+func (s *Survey) Evaluate() (verdict Verdict) {
+	var named []Tenure
+	for _, source := range s.Sources {
+		named, verdict.Resolved = mergeTenures(named, source.Report.FormerHolders...), mergeTenures(verdict.Resolved, source.Report.Resolved...)
+	}
+	counts, present := tally{peerCount: len(s.Sources) - 1, isNearbyCovered: s.IsNearbyCovered}, slices.Clip(s.Group)
+	for _, tenure := range named {
+		switch presence := s.FindPresence(tenure); {
+		case s.Group.Contains(tenure.Position):
+		case presence == PresenceLeft || presence != PresenceMember && tenure.IsAmong(verdict.Resolved):
+			continue
+		case presence == PresenceMember:
+			present = append(present, tenure.Position)
+		case presence == PresenceRevoked:
+			counts.suspectCount++
+		default:
+			verdict.Evicted = append(verdict.Evicted, tenure)
+		}
+		verdict.FormerHolders = append(verdict.FormerHolders, tenure)
+	}
+	for _, position := range present {
+		switch source := s.findSource(position); {
+		case source == nil:
+			verdict.Silent = append(verdict.Silent, position)
+		case source.Report.Disk == DiskComplete && s.Group.Contains(position):
+			counts.completeCount++
+		case source.Report.Disk == DiskSuspect || source.Report.Disk == DiskUnverified && findTenure(named, position) >= 0:
+			counts.suspectCount++
+		}
+	}
+	counts.silentCount, counts.evictedCount = len(verdict.Silent), len(verdict.Evicted)
+	verdict.Outcome = counts.decide()
+	return verdict
+}
+
+// tally counts the possible holders of a cell.
+type tally struct {
+	// peerCount is the number of sources other than the asker.
+	peerCount int
+	// completeCount is of sources in the group with DiskComplete.
+	completeCount int
+	// suspectCount is of sources that may have lost a copy, and of revoked former holders.
+	suspectCount              int
+	silentCount, evictedCount int
+	isNearbyCovered           bool
+}
+
+// decide states the rules. A saved record has had quorum.Write holders, and is missing on at most quorum.MaxMissing complete members.
+func (t tally) decide() Outcome {
+	uncoveredCount := t.silentCount + t.evictedCount
+	switch {
+	case t.peerCount < quorum.Intersecting: // Fewer peers could all be dishonest.
+		return OutcomeFailed
+	case t.completeCount >= quorum.Intersecting: // One of them has the record.
+		return OutcomeComplete
+	case uncoveredCount+t.suspectCount < quorum.Write: // One of the record's holders is a source with an intact disk.
+		return OutcomeComplete
+	case uncoveredCount == 0 && t.isNearbyCovered: // No other disk can have the record.
+		return OutcomeComplete
+	case t.silentCount <= quorum.MaxMissing:
+		return OutcomeIncomplete
+	}
+	return OutcomeFailed
+}
