@@ -28,15 +28,15 @@ var diskFaults = []fault{
 	{"full quota", (*simulation).lowerQuotas},
 	{"hung disk", (*simulation).hangDisks},
 	{"I/O errors", (*simulation).failOperations},
+	{"disconnected devices", (*simulation).disconnectDevices},
+	{"destroyed devices", (*simulation).destroyDevices},
+	{"file lost while running", func(s *simulation) { s.loseFiles(true) }},
+	{"file lost while stopped", func(s *simulation) { s.loseFiles(false) }},
 }
 
 // undrawnFaults run only if Options.ForcedFaults names them, because the product does not tolerate them yet.
 var undrawnFaults = []fault{
-	{"disconnected devices", (*simulation).disconnectDevices},
-	{"destroyed devices", (*simulation).destroyDevices},
 	{"read errors", (*simulation).failReads},
-	{"file lost while running", func(s *simulation) { s.loseFiles(true) }},
-	{"file lost while stopped", func(s *simulation) { s.loseFiles(false) }},
 	{"segment lost on most holders", (*simulation).loseSegmentOfMostHolders},
 }
 
