@@ -50,7 +50,9 @@ func TestUnreadableSegmentIsALoss(t *testing.T) {
 		records := makeEqualRecords(1, 100, 1000)
 		f.putEach(records)
 		f.runWithReadErrors(func(name string) bool { return !isTombstoneLog(name) }, f.restart)
-		f.checkLoss("unreadable segment", true)
+		if f.checkLoss("unreadable segment", true); !f.HasUnreadableData() {
+			t.Error("HasUnreadableData = false, expected true")
+		}
 		f.AcknowledgeLosses()
 		f.sleep(settleTime)
 		f.checkContent(records)

@@ -63,3 +63,10 @@ func (s *Store) reloadGap(owner *segment, gap extent) {
 	s.addDeadExtents(owner, dead)
 	s.notifyTasks()
 }
+
+// HasUnreadableData reports whether the store may have records that are not in its index yet. It never blocks.
+func (s *Store) HasUnreadableData() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.ContainsFunc(s.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
+}
