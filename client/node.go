@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
 )
 
@@ -77,13 +78,17 @@ func (c *Client) ApplyRevocations(ctx context.Context, revocations []Revocation)
 
 // ListPruneLogFiles returns the files of the node's prune log. The node chooses the names: check them before using them as paths.
 func (c *Client) ListPruneLogFiles(ctx context.Context) ([]PruneLogFile, error) {
-	listing, err := sendForJSON[schema.PruneLogListing](ctx, c, http.MethodGet, "/v1/prune-log", nil)
+	listing, err := sendForJSON[api.PruneLogListing](ctx, c, http.MethodGet, "/v1/prune-log", nil)
 	return listing.Files, err
 }
 
 // DownloadPruneLogFile copies the prune log file with name to destination.
 func (c *Client) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) error {
-	return c.send(ctx, request{method: http.MethodGet, path: "/v1/prune-log/" + url.PathEscape(name), isStream: true, consume: func(response *http.Response) error {
+	return c.downloadFile(ctx, "/v1/prune-log/"+url.PathEscape(name), destination)
+}
+
+func (c *Client) downloadFile(ctx context.Context, path string, destination io.Writer) error {
+	return c.send(ctx, request{method: http.MethodGet, path: path, isStream: true, consume: func(response *http.Response) error {
 		_, err := io.Copy(destination, response.Body)
 		return err
 	}})

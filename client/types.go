@@ -2,7 +2,6 @@ package client
 
 import (
 	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
@@ -38,7 +37,15 @@ type (
 	// Status describes a node.
 	Status = api.Status
 	// PruneLogFile has the Name and the Size in bytes of one file of a prune log.
-	PruneLogFile = schema.PruneLogFile
+	PruneLogFile = api.PruneLogFile
+	// PruneLogListing has the Files of a prune log, and the logs of departed members that are Kept beside it.
+	PruneLogListing = api.PruneLogListing
+	// KeptLog identifies a member's copy of the log of a departed Pruner, which it received from Sender.
+	KeptLog = api.KeptLog
+	// PruneLogAddress selects the own log of a Member, or one that it has Kept.
+	PruneLogAddress = api.PruneLogAddress
+	// NetworkStatus describes the whole archive.
+	NetworkStatus = api.NetworkStatus
 )
 
 // The states of a member.

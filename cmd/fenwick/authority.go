@@ -80,8 +80,8 @@ func newNetworkCommand() *cobra.Command {
 		_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(flags.directory, datadir.NetworkFile))
 		return err
 	}
-	group := newGroupCommand("network", "Create a network")
-	group.AddCommand(command)
+	group := newGroupCommand("network", "Create a network, or show its health")
+	group.AddCommand(command, newNetworkStatusCommand())
 	return group
 }
 

@@ -195,6 +195,7 @@ func (f *devnetFlags) newRestartCommand() *cobra.Command {
 		return cluster.Restart(ctx, options, names...)
 	})
 	command.Flags().BoolVar(&options.Empty, "empty", false, "keep only the identity and the configuration")
+	command.Flags().BoolVar(&options.Rejoin, "rejoin", false, "let a node that has left join again")
 	command.Flags().BoolVar(&options.NewAddress, "new-address", false, "move to another peer port")
 	command.Flags().Var((*datadir.Size)(&options.CapacityBytes), "capacity", "new disk quota")
 	return command

@@ -20,15 +20,20 @@ var commandConstructors []func() *cobra.Command
 // version is set by scripts/release.
 var version string
 
+func getVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return cmp.Or(version, build.Main.Version)
+	}
+	return version
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "fenwick",
 		Short:         "A peer-to-peer archive that deletes a copy only after its peers prove that they hold it",
+		Version:       getVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
-	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		root.Version = cmp.Or(version, build.Main.Version)
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

@@ -14,10 +14,11 @@ func newNodeCommand() *cobra.Command {
 		Long: "Run one node in the foreground. A new node joins by itself.\n" +
 			"The exit code is 0 after SIGINT, SIGTERM or a finished leave, and 1 after any failure.",
 	}
-	var options daemon.Options
+	options := daemon.Options{Version: getVersion()}
 	path := addDataDirectoryFlag(command)
 	command.Flags().StringVar(&options.NetworkPath, "network", "", "network `file` to copy into the data directory; needed once")
 	command.Flags().StringVar(&options.CertificatePath, "certificate", "", "certificate `file` to copy into the data directory; needed once")
+	command.Flags().BoolVar(&options.Rejoin, "rejoin", false, "join again after a leave; otherwise a node that has left exits at once")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.DataDirectory, options.LogOutput = *path, command.ErrOrStderr()
 		return daemon.Run(command.Context(), options)

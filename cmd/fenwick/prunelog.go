@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -106,13 +107,14 @@ func newPruneLogVerifyCommand() *cobra.Command {
 
 func newPruneLogFetchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "fetch --gateway URL DIRECTORY",
-		Short: "Copy a node's log into a directory",
+		Use:   "fetch [--all] --gateway URL DIRECTORY",
+		Short: "Copy the log of one node, or of all, into a directory",
 		Long: "Copy a node's log into DIRECTORY, which may hold earlier copies and the logs of other nodes. A rerun downloads\n" +
 			"only the files whose size has changed, and fails if the node no longer has an entry that was fetched before.",
 		Args: cobra.ExactArgs(1),
 	}
 	gateway := addGatewayFlags(command)
+	fetchesAll := command.Flags().Bool("all", false, "copy the log of every member, and of those that have left, through this gateway")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gatewayClient, err := gateway.newClient()
 		if err != nil {
@@ -127,13 +129,32 @@ func newPruneLogFetchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := mirror.Fetch(command.Context(), status.Position, gatewayClient); err != nil {
-			return err
+		if *fetchesAll {
+			err = fetchAllLogs(command, mirror, gatewayClient)
+		} else {
+			err = mirror.Fetch(command.Context(), status.Position, gatewayClient)
 		}
 		result := mirror.GetResult()
-		_, err = fmt.Fprintf(command.OutOrStdout(), "files downloaded %d (%s), unchanged %d\n",
+		_, printErr := fmt.Fprintf(command.OutOrStdout(), "files downloaded %d (%s), unchanged %d\n",
 			result.DownloadedCount, humanize.IBytes(uint64(result.DownloadedBytes)), result.UnchangedCount)
-		return err
+		return errors.Join(err, printErr)
 	}
 	return command
+}
+
+func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *client.Client) error {
+	failureCount := 0
+	census, err := mirror.FetchAll(command.Context(), gateway, func(err error) {
+		command.PrintErrln(err)
+		failureCount++
+	})
+	if err != nil {
+		return err
+	}
+	command.PrintErrf("asked for the logs of %d members and %d leavers; %d departed members handed over none, because they were evicted or had deleted nothing\n",
+		census.MemberCount, census.LeaverCount, census.AbsentCount)
+	if failureCount > 0 {
+		return fmt.Errorf("the copy is incomplete: %d failures are listed above", failureCount)
+	}
+	return nil
 }

@@ -2,18 +2,30 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/operator"
 )
 
 func init() { commandConstructors = append(commandConstructors, newStatusCommand, newLeaveCommand) }
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show a node's state, disk use and surplus, and why anything is not pruned", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "status", Short: "Show a node's health, progress and disk use, and why anything is not pruned", Args: cobra.NoArgs}
+	return bindStatusCommand(command, (*client.Client).GetStatus, operator.WriteStatus)
+}
+
+// bindStatusCommand makes command print the result of fetch, with write or as JSON.
+func bindStatusCommand[Status client.Status | client.NetworkStatus](command *cobra.Command,
+	fetch func(*client.Client, context.Context) (Status, error), write func(io.Writer, Status) error,
+) *cobra.Command {
 	gateway := addNodeFlags(command).useLocalDefault(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -21,16 +33,23 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		status, err := connection.GetStatus(command.Context())
-		if err != nil {
+		status, err := fetch(connection, command.Context())
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return fmt.Errorf("no node is running at %s; start it, or select another with --gateway or --data-dir: %w", connection.URL(), syscall.ECONNREFUSED)
+		} else if err != nil {
 			return err
 		}
 		if *isJSON {
 			return printJSON(command, status)
 		}
-		return operator.WriteStatus(command.OutOrStdout(), status)
+		return write(command.OutOrStdout(), status)
 	}
 	return command
+}
+
+func newNetworkStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the health of the whole archive, through any one gateway", Args: cobra.NoArgs}
+	return bindStatusCommand(command, (*client.Client).GetNetworkStatus, operator.WriteNetworkStatus)
 }
 
 func newLeaveCommand() *cobra.Command {
@@ -53,7 +72,7 @@ func newLeaveCommand() *cobra.Command {
 		if err := operator.FollowLeave(command.Context(), connection, command.ErrOrStderr()); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), "The node has left the network. Keep its prune-log directory for auditors.")
+		_, err = fmt.Fprintln(command.OutOrStdout(), "The node has left the network. It stays out unless it is started with --rejoin.")
 		return err
 	}
 	return command

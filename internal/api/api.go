@@ -74,8 +74,10 @@ type Member struct {
 	Reach record.RangeSet `json:"reach,omitempty"`
 }
 
-// Status describes a node. Counters start at zero with the process, except PrunedCount.
+// Status describes a node. Counters start at zero with the process, except PrunedCount and FreedBytes.
 type Status struct {
+	Assessment
+
 	Position placement.Position `json:"position"`
 	State    identity.State     `json:"state"`
 	// Voting is true if the node is active, holds a lease, has caught up and has a working disk.

@@ -34,6 +34,9 @@ type Options struct {
 	// NetworkPath and CertificatePath, unless empty, name files to install in DataDirectory.
 	NetworkPath, CertificatePath string
 	LogOutput                    io.Writer
+	Version                      string
+	// Rejoin starts a node that has left the network.
+	Rejoin bool
 }
 
 // Run runs the node until ctx is done, a graceful leave has finished or the gateway fails. The node's tasks cannot be
@@ -44,6 +47,14 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer runtime.KeepAlive(directory) // The garbage collector would close the file that holds the lock.
+	if options.Rejoin {
+		if err := directory.ClearLeft(); err != nil {
+			return err
+		}
+	} else if directory.HasLeft() { // An error would make a supervisor start the node again and again.
+		_, err := fmt.Fprintln(options.LogOutput, datadir.LeftNotice)
+		return err
+	}
 	config, tuning, err := datadir.ReadConfig[node.Tuning](directory.GetPath(datadir.ConfigFile))
 	if err != nil {
 		return err
@@ -85,14 +96,16 @@ func Run(ctx context.Context, options Options) error {
 	running, err := node.Start(node.Config{
 		Network: credentials.Network, Key: credentials.Key, Certificate: credentials.Certificate,
 		Addresses: link.getAddresses(), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
+		Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
 	}, node.Environment{Runtime: sched.System{}, FS: filesystem, Transport: link.transport, CheckReachable: link.transport.CheckReachable})
 	if err != nil {
 		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)
 	}
 	link.attachNode(running)
+	running.StartMonitor()
 
 	server := gateway.New(gateway.Config{
-		Node: running, PruneLogDirectory: directory.GetPath(datadir.PruneLogDirectory),
+		Node: running, Network: running, PruneLogDirectory: directory.GetPath(datadir.PruneLogDirectory),
 		AdminToken: adminToken, DataDirectory: absolutePath,
 		Token: config.Gateway.Token, ListenAddress: listener.Addr().String(), Logger: logger,
 	})
@@ -103,9 +116,10 @@ func Run(ctx context.Context, options Options) error {
 	go func() { finished <- server.Serve(listener) }()
 	go func() {
 		running.WaitDeparted()
+		err := directory.MarkLeft()
 		logger.Info("node has left the network")
 		time.Sleep(departureLinger)
-		finished <- nil
+		finished <- err
 	}()
 	select {
 	case err = <-finished:

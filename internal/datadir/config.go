@@ -21,6 +21,8 @@ import (
 // MinCapacity is the smallest capacity that a configuration may set.
 const MinCapacity Size = 1 << 20
 
+const maxRetentionDays = 36_500
+
 // Config is the content of the configuration file, except the [tuning] table.
 type Config struct {
 	Capacity Size          `toml:"capacity"`
@@ -28,6 +30,8 @@ type Config struct {
 	Peers    PeersConfig   `toml:"peers"`
 	Gateway  GatewayConfig `toml:"gateway"`
 	Debug    DebugConfig   `toml:"debug"`
+	// PruneLogRetentionDays is zero for the default.
+	PruneLogRetentionDays int `toml:"prune_log_retention_days"`
 }
 
 // PeersConfig is the [peers] table. config.toml.tmpl describes the keys of every table.
@@ -72,6 +76,8 @@ func (c Config) Validate() error {
 	switch {
 	case c.Capacity < MinCapacity:
 		return fmt.Errorf("capacity is %v, expected at least %v", c.Capacity, MinCapacity)
+	case c.PruneLogRetentionDays < 0 || c.PruneLogRetentionDays > maxRetentionDays:
+		return fmt.Errorf("prune_log_retention_days is %d, expected 1 to %d, or 0 for the default", c.PruneLogRetentionDays, maxRetentionDays)
 	case len(c.Peers.Listen) == 0:
 		return errors.New("peers.listen is empty, expected at least one multiaddress")
 	case c.Peers.UploadLimit < 0 || c.Peers.MaxConnections < 0:

@@ -51,6 +51,8 @@ func (c *Cluster) signalNames(names []string, expected ProcessState, signal sysc
 type RestartOptions struct {
 	// Empty deletes everything in the data directory except the identity and the configuration.
 	Empty bool
+	// Rejoin lets a node that has left join again.
+	Rejoin bool
 	// NewAddress moves the node to another peer port. Its gateway keeps its URL.
 	NewAddress bool
 	// CapacityBytes, unless zero, is the node's new capacity.
@@ -93,6 +95,11 @@ func (c *Cluster) prepareRestart(state *manifest, node *entry, options RestartOp
 	node.IsSpare = false
 	if options.Empty {
 		if err := c.eraseData(node.Name); err != nil {
+			return err
+		}
+	}
+	if options.Rejoin {
+		if err := os.RemoveAll(c.getPath(node.Name, datadir.LeftFile)); err != nil {
 			return err
 		}
 	}

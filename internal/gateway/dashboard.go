@@ -11,14 +11,15 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 const (
 	// The surplus history covers one hour.
 	samplePeriod   = 5 * time.Second
 	maxSampleCount = 720
-	// neighborCount is the number of members shown on each side of the node. Six can share a close group with it.
-	neighborCount    = 8
+	// neighborCount is the number of members shown on each side of the node: those that share a close group with it, and that it probes.
+	neighborCount    = quorum.GroupSize - 1
 	recentBatchCount = 10
 
 	// dashboardPolicy may allow 'self', because stored content never has a script or stylesheet type and nosniff is set.

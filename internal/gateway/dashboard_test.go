@@ -34,7 +34,7 @@ func TestSelectNeighbors(t *testing.T) {
 	}{
 		{nil, nil},
 		{newMembers(5), []byte{0, 1, 2, 3, 4}},
-		{withDeparted, []byte{93, 94, 95, 96, 97, 98, 99, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10}},
+		{withDeparted, []byte{95, 96, 97, 98, 99, 0, 2, 3, 4, 5, 6, 7, 8}},
 	} {
 		var actual []byte
 		for _, member := range selectNeighbors(testCase.members, placement.Position{2}) {

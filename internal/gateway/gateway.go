@@ -33,11 +33,13 @@ const (
 	// minRequestBytes is the least that a request takes from a budget, which bounds concurrency at 4,096.
 	minRequestBytes     = 64 << 10
 	maxConcurrentChecks = 16
+	maxConcurrentRelays = 64
 )
 
 // Config configures a Gateway.
 type Config struct {
-	Node api.Node
+	Node    api.Node
+	Network api.Network
 	// PruneLogDirectory is the node's prune-log directory, which the gateway only reads.
 	PruneLogDirectory string
 	// Token, if set, is required for every write and check, on loopback too.
@@ -56,6 +58,9 @@ type Config struct {
 // Gateway is the HTTP interface of one node.
 type Gateway struct {
 	node              api.Node
+	network           api.Network
+	surveys           surveyCache
+	relayBudget       *semaphore.Weighted
 	dataDirectory     string
 	pruneLogDirectory string
 	logger            *slog.Logger
@@ -80,6 +85,8 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{
 		node:              config.Node,
+		network:           config.Network,
+		relayBudget:       semaphore.NewWeighted(maxConcurrentRelays),
 		dataDirectory:     config.DataDirectory,
 		pruneLogDirectory: config.PruneLogDirectory,
 		logger:            config.Logger,
@@ -129,6 +136,10 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /metrics":             g.metrics.serve,
 		"GET /healthz":             serveLiveness,
 		"GET /readyz":              g.serveReadiness,
+
+		"GET /v1/network":                             g.serveNetworkStatus,
+		"GET /v1/members/{position}/prune-log":        g.listMemberLog,
+		"GET /v1/members/{position}/prune-log/{name}": g.serveMemberLogFile,
 	}
 }
 

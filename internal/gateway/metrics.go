@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,12 +61,31 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	output <- prometheus.MustNewConstMetric(
 		prometheus.NewDesc("fenwick_node_info", "Position and membership state of the node.", []string{"position", "state"}, nil),
 		gauge, 1, status.Position.String(), string(status.State))
+	sendLabeled := func(name, help, label, labelValue string, value float64) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("fenwick_"+name, help, []string{label}, nil), gauge, value, labelValue)
+	}
+	for index, problem := range status.Problems {
+		if slices.IndexFunc(status.Problems, func(other api.Problem) bool { return other.Code == problem.Code }) == index {
+			sendLabeled("problem", "Severity of each present problem, as in fenwick_health.", "code", string(problem.Code), float64(problem.Health.GetSeverity()))
+		}
+	}
+	for count, share := range status.LiveCopyShares {
+		sendLabeled("live_copies_ratio", "Fraction of the node's keys by their number of live copies.", "copies", strconv.Itoa(count), share)
+	}
+	for _, progress := range status.Progress {
+		sendLabeled("progress_done_bytes", "Finished part of an activity in progress.", "activity", string(progress.Activity), float64(progress.DoneBytes))
+		sendLabeled("progress_remaining_bytes", "Remaining part of an activity in progress.", "activity", string(progress.Activity), float64(progress.TotalBytes-progress.DoneBytes))
+	}
 	for _, metric := range []struct {
 		name      string
 		valueType prometheus.ValueType
 		value     int64
 		help      string
 	}{
+		{"health", gauge, int64(status.Health.GetSeverity()), "0 for ok, 1 for warning, 2 for critical."},
+		{"unreachable_neighbors", gauge, int64(len(status.UnreachableNeighbors)), "Members that share keys with the node and do not answer."},
+		{"freed_bytes_total", counter, status.FreedBytes, "Record bytes deleted, across restarts."},
+		{"surplus_age_seconds", gauge, status.SurplusAgeSeconds, "Time for which the process has had its oldest surplus."},
 		{"voting", gauge, convertBool(status.Voting), "1 if the node can vote."},
 		{"synchronized", gauge, convertBool(status.Synchronized), "1 if the node has reconciled its whole range."},
 		{"active_members", gauge, int64(status.ActiveMemberCount), "Active members in the member table."},

@@ -19,6 +19,7 @@ const (
 func getStatus(node api.Node) api.Status {
 	status := node.GetStatus()
 	status.Responsibility, status.BlockedCells, status.Alarms = replaceNil(status.Responsibility), replaceNil(status.BlockedCells), replaceNil(status.Alarms)
+	status.Problems, status.Progress, status.UnreachableNeighbors = replaceNil(status.Problems), replaceNil(status.Progress), replaceNil(status.UnreachableNeighbors)
 	return status
 }
 

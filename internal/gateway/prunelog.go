@@ -9,16 +9,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
 )
 
 // listPruneLogFiles returns the regular files of the prune log in ascending order of name.
-func (g *Gateway) listPruneLogFiles() ([]schema.PruneLogFile, error) {
+func (g *Gateway) listPruneLogFiles() ([]api.PruneLogFile, error) {
 	entries, err := os.ReadDir(g.pruneLogDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("list prune log: %w", err)
 	}
-	files := []schema.PruneLogFile{}
+	files := []api.PruneLogFile{}
 	for _, entry := range entries {
 		info, err := entry.Info()
 		if errors.Is(err, fs.ErrNotExist) {
@@ -27,7 +28,7 @@ func (g *Gateway) listPruneLogFiles() ([]schema.PruneLogFile, error) {
 			return nil, fmt.Errorf("list prune log: %w", err)
 		}
 		if info.Mode().IsRegular() {
-			files = append(files, schema.PruneLogFile{Name: entry.Name(), Size: info.Size()})
+			files = append(files, api.PruneLogFile{Name: entry.Name(), Size: info.Size()})
 		}
 	}
 	return files, nil
@@ -38,7 +39,7 @@ func (g *Gateway) listPruneLog(w http.ResponseWriter, _ *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, schema.PruneLogListing{Files: files})
+	return writeJSON(w, http.StatusOK, api.PruneLogListing{Files: files})
 }
 
 func (g *Gateway) servePruneLogFile(w http.ResponseWriter, r *http.Request) error {
@@ -47,7 +48,7 @@ func (g *Gateway) servePruneLogFile(w http.ResponseWriter, r *http.Request) erro
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(files, func(file schema.PruneLogFile) bool { return file.Name == name }) {
+	if !slices.ContainsFunc(files, func(file api.PruneLogFile) bool { return file.Name == name }) {
 		return newError(schema.CodeNotFound, "prune log has no file %q", name)
 	}
 	file, err := os.OpenInRoot(g.pruneLogDirectory, name)

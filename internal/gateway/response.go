@@ -55,9 +55,9 @@ func classifyError(err error) schema.Code {
 		return classified.Code
 	}
 	switch {
-	case errors.Is(err, api.ErrUnavailable), errors.Is(err, context.Canceled):
+	case errors.Is(err, api.ErrUnavailable), errors.Is(err, api.ErrMemberUnavailable), errors.Is(err, context.Canceled):
 		return schema.CodeUnavailable
-	case errors.Is(err, api.ErrNotFound), errors.Is(err, tree.ErrNoEntry):
+	case errors.Is(err, api.ErrNotFound), errors.Is(err, api.ErrNoLogFile), errors.Is(err, tree.ErrNoEntry):
 		return schema.CodeNotFound
 	case errors.Is(err, tree.ErrInvalid):
 		return schema.CodeBadRequest

@@ -38,5 +38,5 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodHintRepair:
 		return wire.Handle(request, n.replication.HandleHintRepair)
 	}
-	return wire.StatusMalformed.NewReply()
+	return n.handleOperatorRequest(sender, request)
 }

@@ -41,7 +41,7 @@ func (n *Node) saveLeaveState() {
 
 // runLeave ends a leave once the ordinary pruning has emptied the store.
 func (n *Node) runLeave() {
-	changed := n.membership.Subscribe()
+	changed, handedOverCount := n.membership.Subscribe(), int64(-1)
 	for {
 		standing := n.membership.GetStanding()
 		switch {
@@ -52,6 +52,9 @@ func (n *Node) runLeave() {
 			n.membership.ChangeState(standing.Self, identity.StateJoining, nil)
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
+		case handedOverCount != n.log.GetDeletionCount():
+			handedOverCount = n.log.GetDeletionCount()
+			n.logKeeper.HandOverLogs()
 		case !n.replication.Store.CloseIf(func() bool {
 			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ChangeState(standing.Self, identity.StateDeparted, nil)
 		}):

@@ -3,13 +3,17 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/monitor"
 	"github.com/fenwick-commons/fenwick/internal/prune"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/qos"
@@ -35,6 +39,10 @@ type Config struct {
 	CapacityBytes int64
 	Logger        *slog.Logger
 	Tuning        Tuning
+	// Version names the build to operators.
+	Version string
+	// PruneLogRetention is prunelog.DefaultRetention if it is zero.
+	PruneLogRetention time.Duration
 }
 
 // Tuning holds experiment switches. The zero value is the default.
@@ -66,6 +74,8 @@ type Node struct {
 	membership  *membership.Service
 	replication *replication.Service
 	prune       *prune.Service
+	monitor     *monitor.Service
+	logKeeper   *logkeeper.Service
 	departed    sched.Signal
 }
 
@@ -120,7 +130,8 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
 		Store: n.store, Log: n.log, Governor: governor, Guard: guard, Options: config.Tuning.Prune,
 	})
-	n.client.Serve(n.handleRequest)
+	n.addOperatorServices(fs)
+	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
 	n.replication.Start()
 	n.prune.Start()
@@ -161,5 +172,7 @@ func (n *Node) ApplyRevocations(revocations []identity.Member) error {
 // SetAddresses publishes the node's addresses if they have changed.
 func (n *Node) SetAddresses(addresses []string) { n.membership.SetAddresses(addresses) }
 
-// SaveState writes the member table, which shortens the next start. Nothing depends on it for safety.
-func (n *Node) SaveState() error { return n.membership.SaveTable() }
+// SaveState writes the member table, which shortens the next start, and the count of freed bytes. Nothing depends on it for safety.
+func (n *Node) SaveState() error {
+	return errors.Join(n.membership.SaveTable(), n.monitor.SaveTotals())
+}

@@ -9,8 +9,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// GetStatus implements api.Node.
-func (n *Node) GetStatus() api.Status {
+// collectStatus returns the node's status without its assessment.
+func (n *Node) collectStatus() api.Status {
 	standing := n.membership.GetStanding()
 	status := api.Status{
 		Position: standing.Self.Position(), State: standing.Self.GetState(), NotVotingReason: n.findNotVotingReason(standing),

@@ -25,7 +25,6 @@ type statusSource interface {
 
 // FollowLeave writes the progress of a leave that has started, and returns nil only after the node has reported its departure.
 func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) error {
-	var initialCount int64
 	var lastReport string
 	var lastReportTime time.Time
 	for {
@@ -40,8 +39,12 @@ func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) e
 		case status.State != identity.StateLeaving:
 			return fmt.Errorf("the node is %s with %d records, expected it to be leaving", escapeText(string(status.State)), status.RecordCount)
 		}
-		initialCount = max(initialCount, status.RecordCount, 1)
-		lines := []string{fmt.Sprintf("Leaving: %d%% done, records left: %s", 100*(initialCount-status.RecordCount)/initialCount, formatRecords(status.RecordCount, status.RecordBytes))}
+		lines := []string{"Leaving: handing over the prune log"}
+		for _, current := range status.Progress {
+			if current.Activity == api.ActivityLeave {
+				lines[0] = "Leaving: " + formatProgress(current)
+			}
+		}
 		if report := strings.Join(append(lines, describeBlockedCells(status.BlockedCells)...), "\n  "); report != lastReport && time.Since(lastReportTime) >= reportInterval {
 			fmt.Fprintln(progress, report)
 			lastReport, lastReportTime = report, time.Now()

@@ -16,7 +16,11 @@ import (
 func TestWriteStatusExplainsSurplus(t *testing.T) {
 	var output strings.Builder
 	if err := WriteStatus(&output, api.Status{
-		State: identity.StateActive, NotVotingReason: "no lease", SurplusCount: 1200, SurplusBytes: 3 << 20, Alarms: []string{"fsync failed"},
+		State: identity.StateActive, NotVotingReason: "no lease", SurplusCount: 1200, SurplusBytes: 3 << 20,
+		Assessment: api.Assessment{
+			Health: api.HealthCritical, Problems: []api.Problem{{Summary: "fsync failed"}},
+			Progress: []api.Progress{{Activity: api.ActivityJoin, DoneBytes: 1 << 38, TotalBytes: 1 << 40, BytesPerSecond: 11 << 20, SecondsLeft: 71_500}},
+		},
 		BlockedCells: []api.BlockedCell{{
 			Range: record.FullRange, RecordCount: 1200, Reason: "5 of 6 proofs",
 			Members: []api.BlockingMember{{Position: placement.Position{0xab}, Reason: "\x1b[2J\nforged"}},
@@ -26,7 +30,7 @@ func TestWriteStatusExplainsSurplus(t *testing.T) {
 	}
 	for _, expected := range []string{
 		"active, not voting: no lease", "1,200 (3.0 MiB); not pruned because:", "1,200 records in 000000000000-ffffffffffff: 5 of 6 proofs",
-		`member ab0000000000: \x1b[2J\nforged`, "fsync failed",
+		`member ab0000000000: \x1b[2J\nforged`, "fsync failed", "CRITICAL", "256 GiB of 1.0 TiB (25%) at 11 MiB/s, 19 h 51 min left",
 	} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("status lacks %q:\n%s", expected, &output)

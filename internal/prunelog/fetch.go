@@ -118,8 +118,11 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 	return errors.Join(conflicts, checkContinuation(slices.Collect(maps.Keys(m.earlierPaths[position])), servedIDs))
 }
 
-// checkContinuation returns ErrDiscarded unless served has the newest file of each chain in earlier.
+// checkContinuation returns ErrDiscarded unless served is one chain, and has the newest file of each chain in earlier.
 func checkContinuation(earlier, served []fileID) (err error) {
+	if index := slices.IndexFunc(served, func(id fileID) bool { return id.chain != served[0].chain }); index >= 0 {
+		err = fmt.Errorf("%w: %s and %s are of different chains", ErrDiscarded, served[0].formatName(), served[index].formatName())
+	}
 	newestIndexes := map[chainID]uint32{}
 	for _, id := range earlier {
 		newestIndexes[id.chain] = max(newestIndexes[id.chain], id.index)

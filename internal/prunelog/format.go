@@ -72,6 +72,9 @@ func (id fileID) formatName() string {
 	return fmt.Sprintf("%010d-%016x.log", id.index, uint64(id.chain))
 }
 
+// IsFileName reports whether name is one that a node gives to a file of its log.
+func IsFileName(name string) bool { return fileNamePattern.MatchString(name) }
+
 func parseFileName(name string) (fileID, bool) {
 	match := fileNamePattern.FindStringSubmatch(name)
 	if match == nil {

@@ -30,6 +30,7 @@ type Log struct {
 	openInstant sched.Instant
 
 	deletionCount atomic.Int64
+	retention     atomic.Int64 // a time.Duration, or zero for DefaultRetention
 
 	// admissionLock is held to admit an intent to the current file, and throughout a rotation. It is taken before writeLock.
 	admissionLock sched.Mutex
@@ -111,7 +112,8 @@ func (l *Log) recordFailure(cause error) error {
 	return l.failure
 }
 
-func (l *Log) getUptime() time.Duration { return l.openUptime + l.runtime.Now().Sub(l.openInstant) }
+// GetUptime returns the node's total running time since the chain began. It never runs ahead of real time.
+func (l *Log) GetUptime() time.Duration { return l.openUptime + l.runtime.Now().Sub(l.openInstant) }
 
 // appendDurably returns once request is durable. The first caller to get writeLock commits every queued request.
 func (l *Log) appendDurably(request *appendRequest) error {
@@ -140,7 +142,7 @@ func (l *Log) commitRequests(requests []*appendRequest) error {
 		return err
 	}
 	var buffer []byte
-	item := entry{number: l.tail.nextNumber, wallTime: l.runtime.WallTime(), uptime: l.getUptime(), previousHash: l.tail.hash}
+	item := entry{number: l.tail.nextNumber, wallTime: l.runtime.WallTime(), uptime: l.GetUptime(), previousHash: l.tail.hash}
 	deletionCount := 0
 	for _, request := range requests {
 		item.kind, item.body, request.number = request.kind, request.body, item.number

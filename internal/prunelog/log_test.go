@@ -312,7 +312,7 @@ func TestDamageDoesNotStopTheLogAndStaysDetectable(t *testing.T) {
 				t.Errorf("ReadDeletionsFS() = %v with last deletion %+v, expected an error and the batch after the damage", err, last)
 			}
 
-			m.scheduler.RunFor(retentionPeriod + 3*day)
+			m.scheduler.RunFor(DefaultRetention + 3*day)
 			must(verifyFS(m.fs))
 		})
 	}
@@ -339,6 +339,18 @@ func TestANewIdentityStartsItsOwnChain(t *testing.T) {
 	}
 	if report := must(verifyFS(m.fs)); report.ChainCount != 2 || report.DeletionCount != 11 {
 		t.Errorf("report = %+v, expected 11 deletions in 2 chains", report)
+	}
+}
+
+func TestRetentionIsConfigurable(t *testing.T) {
+	m := newMachine(t, 1)
+	m.log.SetRetention(5 * day)
+	requireNoError(t, m.logBatch(5))
+	for _, expected := range []int64{5, 0} {
+		m.scheduler.RunFor(5 * day)
+		if actual := must(verifyFS(m.fs)).DeletionCount; actual != expected {
+			t.Errorf("the log has %d deletions after %v, expected %d", actual, m.scheduler.Now(), expected)
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
@@ -144,9 +144,9 @@ func serveDirectory(t *testing.T, directory string) *client.Client {
 	routes := http.NewServeMux()
 	routes.Handle("/v1/prune-log/", http.StripPrefix("/v1/prune-log/", http.FileServer(http.Dir(directory))))
 	routes.HandleFunc("/v1/prune-log", func(writer http.ResponseWriter, _ *http.Request) {
-		listing := schema.PruneLogListing{Files: []schema.PruneLogFile{{Name: "../" + fileID{}.formatName()}}}
+		listing := api.PruneLogListing{Files: []api.PruneLogFile{{Name: "../" + fileID{}.formatName()}}}
 		for _, path := range listFiles(directory) {
-			listing.Files = append(listing.Files, schema.PruneLogFile{Name: filepath.Base(path), Size: must(os.Stat(path)).Size()})
+			listing.Files = append(listing.Files, api.PruneLogFile{Name: filepath.Base(path), Size: must(os.Stat(path)).Size()})
 		}
 		must(writer.Write(must(json.Marshal(listing))))
 	})

@@ -1,16 +1,20 @@
 package prunelog
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
-// retentionPeriod is measured on the uptime clock, which never runs ahead of real time, and not on the wall clock.
-const retentionPeriod = 90 * 24 * time.Hour
+// DefaultRetention is for how long a sealed file is kept, unless SetRetention is called.
+const DefaultRetention = 90 * 24 * time.Hour
 
-// removeExpiredFiles removes, oldest first, each file of chain that precedes a header older than retentionPeriod.
+// SetRetention sets for how long a sealed file is kept. That is measured on the uptime clock, not on the wall clock.
+func (l *Log) SetRetention(retention time.Duration) { l.retention.Store(int64(retention)) }
+
+// removeExpiredFiles removes, oldest first, each file of chain that precedes a header older than the retention.
 func (l *Log) removeExpiredFiles(chain chainID) error {
 	ids, err := listFileIDs(l.fs)
 	if err != nil {
@@ -23,7 +27,7 @@ func (l *Log) removeExpiredFiles(chain chainID) error {
 		}
 		// A file with a damaged header says nothing about the age of its predecessors; a later header does.
 		if first, _, err := newFSSource(l.fs, id).readHeader(); err == nil {
-			if l.getUptime()-first.uptime < retentionPeriod {
+			if l.GetUptime()-first.uptime < cmp.Or(time.Duration(l.retention.Load()), DefaultRetention) {
 				return nil
 			}
 			for _, expired := range predecessors {

@@ -57,7 +57,7 @@ func (l *Log) runMaintenance() error {
 	current := l.tail
 	l.writeLock.Unlock()
 	var err error
-	if current.file != nil && l.getUptime()-current.createdUptime >= rotationAge {
+	if current.file != nil && l.GetUptime()-current.createdUptime >= rotationAge {
 		err = l.rotateFile()
 	}
 	l.admissionLock.Unlock()
@@ -102,7 +102,7 @@ func (l *Log) closeSealedFile() error {
 // createFile creates the file tail.id atomically, so that a header is never torn.
 func (l *Log) createFile() error {
 	body := header{network: l.network, pruner: l.certificate, id: l.tail.id, deletionCount: l.deletionCount.Load()}.encode()
-	first := entry{kind: kindHeader, wallTime: l.runtime.WallTime(), uptime: l.getUptime(), previousHash: l.tail.hash, body: body}
+	first := entry{kind: kindHeader, wallTime: l.runtime.WallTime(), uptime: l.GetUptime(), previousHash: l.tail.hash, body: body}
 	content, hash := appendEntry(encodePreamble(formatVersion), first, l.key)
 	content = append(content, commitMarker...)
 	name := l.tail.id.formatPath()

@@ -2,6 +2,7 @@
 
 const refreshPeriodMs = 2000;
 const requestTimeoutMs = 10000;
+const maxListedCellCount = 10;
 const ringSize = 1n << 256n;
 const ringRadius = 135;
 // minLabelSpacing is the least distance between two labels on the ring, as a fraction of a turn.
@@ -36,26 +37,52 @@ function formatBytes(byteCount) {
   return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
 }
 
+function formatSeconds(seconds) {
+  const minutes = Math.floor(seconds / 60);
+  return minutes < 2 ? `${seconds} s` : minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+function createSegment(className, fraction) {
+  const segment = createHtml("span", { class: className });
+  segment.style.width = `${100 * fraction}%`;
+  return segment;
+}
+
+const createLegend = (className, label) => [createHtml("span", { class: className }, "■ "), label];
 const createId = (hex, className = "") => createHtml("code", { title: hex, class: className }, hex.slice(0, 8));
 const createRange = (range) => [createId(range.first), "\u2060–\u2060", createId(range.last)];
 const parseHex = (hex) => BigInt(`0x${hex}`);
 const divide = (numerator, denominator) => Number(numerator) / Number(denominator);
 
-function renderHeader({ status, prune_log_error }) {
-  setContent("position", createId(status.position));
-  setContent("state", `${status.state}, ${status.voting ? "voting" : "not voting"}`);
-  document.getElementById("state").className = `badge ${status.voting ? "active" : "joining"}`;
-  renderAlerts([
-    ...status.alarms,
-    !status.voting && `Not voting: ${status.not_voting_reason}`,
-    status.damaged_count > 0 && `Damaged records awaiting a good copy: ${formatCount(status.damaged_count)}`,
-    status.wanted_count > 0 && `Records of this range not fetched yet: ${formatCount(status.wanted_count)}`,
-    prune_log_error,
-  ]);
+function renderHealth(health, label, problems) {
+  setContent("health", label);
+  document.getElementById("health").className = `badge ${health}`;
+  document.title = `${label} · Fenwick node`;
+  setContent("problems", problems.map((problem) =>
+    createHtml("li", { class: problem.health }, createHtml("strong", {}, problem.summary), createHtml("span", {}, problem.advice))));
 }
 
-function renderAlerts(messages) {
-  setContent("alerts", messages.filter(Boolean).map((message) => createHtml("li", {}, message)));
+function renderHeader({ status }) {
+  setContent("position", createId(status.position));
+  setContent("state", `${status.state}, ${status.voting ? "voting" : "not voting"}`);
+  renderHealth(status.health, { ok: "Healthy", warning: "Warning", critical: "Critical" }[status.health], status.problems);
+}
+
+function renderProgress({ status }) {
+  const labels = { join: "Joining", return: "Returning", repair: "Repairing", leave: "Leaving", reclaim: "Reclaiming space" };
+  setContent("progress", status.progress.flatMap(({ activity, done_bytes: done, total_bytes: total, bytes_per_second: rate, seconds_left }) => [
+    createHtml("h2", {}, labels[activity]),
+    createHtml("p", { class: "figure" }, `${formatBytes(done)} of ${formatBytes(total)}`),
+    createHtml("div", { class: "bar", "aria-hidden": true }, createSegment("kept", done / total)),
+    createHtml("p", {}, rate ? `${formatBytes(rate)}/s, ${formatSeconds(seconds_left)} left` : "Waiting"),
+  ]));
+}
+
+function renderCopies({ status }) {
+  const parts = status.live_copy_shares.map((share, count) => [count > 5 ? "ok" : count === 5 ? "warning" : "critical", count, share]).filter(([, , share]) => share > 0).reverse();
+  setContent("copy-bar", parts.map(([className, , share]) => createSegment(className, share)));
+  const rows = parts.map(([className, count, share]) => [createLegend(className, `${count} live ${count === 1 ? "copy" : "copies"}`), formatPercent(share)]);
+  setTable("copy-table", [], rows.length ? rows : [["This node is in no close group."]]);
 }
 
 function renderDisk({ status }) {
@@ -66,13 +93,9 @@ function renderDisk({ status }) {
     ["muted", "Index, logs and reserve", Math.max(0, status.used_bytes - status.record_bytes - status.unreclaimed_bytes), ""],
   ];
   setContent("disk-summary", `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)} (${formatPercent(status.used_bytes / status.capacity_bytes)})`);
-  setContent("disk-bar", parts.map(([className, , byteCount]) => {
-    const segment = createHtml("span", { class: className });
-    segment.style.width = `${(100 * byteCount) / status.capacity_bytes}%`;
-    return segment;
-  }));
+  setContent("disk-bar", parts.filter(([, , byteCount]) => byteCount > 0).map(([className, , byteCount]) => createSegment(className, byteCount / status.capacity_bytes)));
   setTable("disk-table", ["Use", "Size", "Records"], parts.map(([className, label, byteCount, count]) =>
-    [[createHtml("span", { class: className }, "■ "), label], formatBytes(byteCount), count]));
+    [createLegend(className, label), formatBytes(byteCount), count]));
 }
 
 function renderSurplus({ status, surplus_history: samples }) {
@@ -101,10 +124,11 @@ function renderPruning({ status }) {
   if (status.blocked_cells.length) summary = "Pruning is blocked for the keys below. They are kept until 6 of their 7 holders prove possession.";
   else if (status.surplus_count) summary = `${formatCount(status.surplus_count)} surplus records are queued for proofs. No attempt has failed.`;
   setContent("pruning-summary", summary);
-  setTable("blocked-table", ["Keys", "Records", "Reason", "Members without a complete proof"], status.blocked_cells.map((cell) => [
-    createRange(cell.range), formatCount(cell.record_count), cell.reason,
+  const omittedCount = status.blocked_cells.length - maxListedCellCount;
+  setContent("blocked-cells", status.blocked_cells.slice(0, maxListedCellCount).map((cell) => createHtml("li", {},
+    `${formatCount(cell.record_count)} records in `, createRange(cell.range), `: ${cell.reason}`,
     (cell.members ?? []).map((member) => createHtml("div", {}, createId(member.position, "blocking"), ` ${member.reason}`)),
-  ]));
+  )), omittedCount > 0 ? createHtml("li", {}, `and ${formatCount(omittedCount)} more ranges`) : []);
 }
 
 function renderRing({ status, neighbors }) {
@@ -122,7 +146,8 @@ function renderRing({ status, neighbors }) {
     return createSvg("polyline", { class: className, points: points.join(" ") });
   };
   const blockingPositions = new Set(status.blocked_cells.flatMap((cell) => cell.members ?? []).map((member) => member.position));
-  const selectClass = ({ position, state }) => (position === status.position ? "self" : blockingPositions.has(position) ? "blocking" : state);
+  const selectClass = ({ position, state }) =>
+    position === status.position ? "self" : status.unreachable_neighbors.includes(position) ? "unreachable" : blockingPositions.has(position) ? "blocking" : state;
 
   const labelTurns = [0];
   const markers = neighbors.map((member) => {
@@ -146,13 +171,15 @@ function renderRing({ status, neighbors }) {
     status.responsibility.flatMap((range, index) => [index ? ", " : "", ...createRange(range)]));
   setTable("neighbor-table", ["Position", "State", "Address"], neighbors.map((member) => [
     createId(member.position, selectClass(member)),
-    member.state + ({ self: ", this node", blocking: ", blocks pruning" }[selectClass(member)] ?? ""),
+    member.state + ({ self: ", this node", unreachable: ", unreachable", blocking: ", blocks pruning" }[selectClass(member)] ?? ""),
     createHtml("code", { class: "muted" }, member.addresses?.[0] ?? ""),
   ]));
 }
 
-function renderDeletions({ status, recent_batches: batches }) {
-  setContent("deletion-summary", `${formatCount(status.pruned_count)} records pruned in all; ${formatBytes(status.counters.pruned_bytes)} since the node started.`);
+function renderDeletions({ status, recent_batches: batches, prune_log_error }) {
+  setContent("freed-summary", formatBytes(status.freed_bytes));
+  setContent("deletion-summary", `${formatCount(status.pruned_count)} records pruned in all, each after 6 other nodes proved that they have it.`);
+  if (!batches.length) return setTable("deletion-table", [], [[prune_log_error ?? "None."]]);
   setTable("deletion-table", ["Time", "Records", "Keys", "Provers"], batches.map((batch) => [
     new Date(batch.decided_at).toLocaleString() + (batch.confirmed ? "" : " (unconfirmed)"), formatCount(batch.deletion_count),
     createRange(batch.range), batch.provers.flatMap((prover) => [createId(prover), " "]),
@@ -164,10 +191,12 @@ async function refresh() {
     const response = await fetch("v1/dashboard", { signal: AbortSignal.timeout(requestTimeoutMs) });
     if (!response.ok) throw new Error(`HTTP ${response.status}`);
     const data = await response.json();
-    for (const render of [renderHeader, renderDisk, renderSurplus, renderPruning, renderRing, renderDeletions]) render(data);
+    for (const render of [renderHeader, renderProgress, renderCopies, renderDisk, renderSurplus, renderPruning, renderRing, renderDeletions]) render(data);
     document.querySelector("main").className = "";
   } catch (error) {
-    renderAlerts([`Cannot read the node's status (${error.message}). The figures below are out of date.`]);
+    const summary = `Cannot read the node's status (${error.message}). The figures below are out of date.`;
+    renderHealth("critical", "Not responding", [{ health: "critical", summary, advice: "Check that the node is running." }]);
+    setContent("state");
     document.querySelector("main").className = "stale";
   }
   setTimeout(refresh, refreshPeriodMs);

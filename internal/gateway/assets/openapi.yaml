@@ -146,7 +146,7 @@ paths:
       responses:
         "200":
           description: The files in ascending order of name.
-          content:
+          content: &logListing
             application/json:
               schema:
                 type: object
@@ -155,6 +155,8 @@ paths:
                   files:
                     type: array
                     items: {type: object, required: [name, size], properties: {name: {type: string}, size: &count {type: integer, format: int64}}}
+                  kept: {type: array, description: The logs of departed members., items: {type: object, properties: {pruner: *hex, sender: *hex}}}
+                  missing_count: {type: integer, description: Deletions that the member has counted and its log lacks.}
         default: *error
   /v1/prune-log/{name}:
     get:
@@ -167,6 +169,64 @@ paths:
         "200": {description: The file., content: &binary {"*/*": {schema: {type: string, format: binary}}}}
         "206": {description: The requested range., content: *binary}
         default: *error
+  /v1/members/{position}/prune-log:
+    get:
+      operationId: listMemberPruneLog
+      summary: List any member's prune log or, with pruner and sender, a log that it keeps
+      parameters:
+        - &position {name: position, in: path, required: true, schema: *hex}
+        - &pruner {name: pruner, in: query, schema: *hex}
+        - &sender {name: sender, in: query, schema: *hex}
+      responses:
+        "200": {description: The files in ascending order of name., content: *logListing}
+        default: *error
+  /v1/members/{position}/prune-log/{name}:
+    get:
+      operationId: getMemberPruneLogFile
+      summary: Read one file of such a log
+      parameters: [*position, *pruner, *sender, {name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: The file., content: *binary}
+        default: *error
+  /v1/network:
+    get:
+      operationId: getNetworkStatus
+      summary: Survey every member
+      responses:
+        "200":
+          description: The health of the whole archive.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [health, summary, live_copy_shares, member_count, nodes]
+                properties:
+                  health: &health {type: string, enum: [ok, warning, critical]}
+                  summary: {type: string}
+                  live_copy_shares: &shares {type: array, description: The fractions of the keys with 0 to 7 live copies., items: {type: number}}
+                  member_count: *count
+                  unreachable_count: *count
+                  unsurveyed_count: *count
+                  version_counts: {type: object, additionalProperties: *count}
+                  used_bytes: *count
+                  capacity_bytes: *count
+                  surplus_count: *count
+                  surplus_bytes: *count
+                  surplus_age_seconds: *count
+                  blocked_cell_count: *count
+                  nodes:
+                    type: array
+                    description: The members that have a problem.
+                    items:
+                      type: object
+                      properties:
+                        position: *hex
+                        state: {$ref: "#/components/schemas/State"}
+                        version: {type: string}
+                        health: *health
+                        problems: {type: array, items: {type: string}}
+                        blocked_cell_count: *count
+                        blocked_by: {type: array, items: *hex}
   /v1/dashboard:
     get:
       operationId: getDashboardData
@@ -257,6 +317,26 @@ components:
         state: {$ref: "#/components/schemas/State"}
         voting: {type: boolean}
         not_voting_reason: {type: string}
+        health: *health
+        problems:
+          type: array
+          items: {type: object, properties: {code: {type: string}, health: *health, summary: {type: string}, advice: {type: string}}}
+        progress:
+          type: array
+          items:
+            type: object
+            properties:
+              activity: {type: string, enum: [join, return, repair, leave, reclaim]}
+              done_bytes: *count
+              total_bytes: *count
+              bytes_per_second: *count
+              seconds_left: *count
+        version: {type: string}
+        freed_bytes: *count
+        surplus_age_seconds: *count
+        live_copy_shares: *shares
+        neighbor_count: *count
+        unreachable_neighbors: {type: array, items: *hex}
         synchronized: {type: boolean}
         responsibility: *ranges
         active_member_count: *count

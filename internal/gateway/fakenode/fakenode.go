@@ -36,7 +36,7 @@ type storedRecord struct {
 
 // New returns an empty, active and voting node.
 func New() *Node {
-	return &Node{Status: api.Status{State: identity.StateActive, Voting: true}, records: map[record.Key]storedRecord{}}
+	return &Node{Status: api.Status{State: identity.StateActive, Voting: true, Assessment: api.Assessment{Health: api.HealthOK}}, records: map[record.Key]storedRecord{}}
 }
 
 // Store makes data readable, with copyCount copies that can be proved.

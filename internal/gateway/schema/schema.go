@@ -46,17 +46,6 @@ type CheckResponse struct {
 	Results []api.CopyCheck `json:"results"`
 }
 
-// PruneLogListing is the response of GET /v1/prune-log.
-type PruneLogListing struct {
-	Files []PruneLogFile `json:"files"`
-}
-
-// PruneLogFile is one file of a node's prune log. Size is in bytes.
-type PruneLogFile struct {
-	Name string `json:"name"`
-	Size int64  `json:"size"`
-}
-
 // DataDirectory is the response of GET /v1/local/directory.
 type DataDirectory struct {
 	Path string `json:"path"`

@@ -1,0 +1,19 @@
+package api
+
+import "errors"
+
+// Errors of a Network.
+var (
+	// ErrMemberUnavailable reports a member that did not answer. The caller may retry.
+	ErrMemberUnavailable = errors.New("member unavailable")
+	ErrNoLogFile         = errors.New("prune log has no such file")
+)
+
+// Network is what a node can learn about the other members. Its methods are safe for concurrent use, and each returns within 30 seconds.
+type Network interface {
+	// SurveyNetwork costs one request to every member.
+	SurveyNetwork() NetworkStatus
+	ListPruneLog(address PruneLogAddress) (PruneLogListing, error)
+	// ReadPruneLog returns the next bytes from offset in the file name, and none at its end.
+	ReadPruneLog(address PruneLogAddress, name string, offset int64) ([]byte, error)
+}

@@ -1,0 +1,176 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// routineProbeCount is the number of neighbors that a round probes without a suspicion, and maxProbeCount the most that it probes with one.
+	routineProbeCount = 4
+	maxProbeCount     = 128
+	// downFailureCount is the number of consecutive unanswered probes from which a neighbor counts as down.
+	downFailureCount = 2
+	// suspectInterval is the number of rounds between two probes of a member of a degraded cell.
+	suspectInterval = 2
+)
+
+type neighbor struct {
+	position     placement.Position
+	probedRound  int
+	failureCount int
+	// hasReport is false until the neighbor has sent the fields below. It is assumed to hold its cells until then.
+	hasReport    bool
+	held         Spans
+	isDiskFailed bool
+	version      string
+}
+
+type trackedCell struct {
+	span         Span
+	others       []*neighbor
+	includesSelf bool
+}
+
+// Tracker chooses which of a node's neighbors to probe, and counts the live copies of its cells from the results.
+// Probing each of 450 neighbors twice a minute would cost 30 times the heartbeats, so it samples them, and follows up on every cell that looks degraded.
+// The zero value is ready.
+type Tracker struct {
+	round     int
+	cells     []trackedCell
+	neighbors map[placement.Position]*neighbor
+	// order has the neighbors, least recently probed first.
+	order []*neighbor
+}
+
+// SetCells replaces the cells of the node at self. drawInt returns a random integer below its argument.
+func (t *Tracker) SetCells(self placement.Position, cells []placement.Cell, drawInt func(int) int) {
+	known := t.neighbors
+	t.cells, t.neighbors = make([]trackedCell, len(cells)), map[placement.Position]*neighbor{}
+	for index, cell := range cells {
+		t.cells[index] = trackedCell{span: NewSpan(cell.Range), includesSelf: cell.Group.Contains(self)}
+		for _, position := range cell.Group {
+			if position == self {
+				continue
+			}
+			member := cmp.Or(t.neighbors[position], known[position])
+			if member == nil {
+				member = &neighbor{position: position}
+				t.order = slices.Insert(t.order, drawInt(len(t.order)+1), member)
+			}
+			t.neighbors[position], t.cells[index].others = member, append(t.cells[index].others, member)
+		}
+	}
+	t.order = slices.DeleteFunc(t.order, func(member *neighbor) bool { return t.neighbors[member.position] == nil })
+}
+
+// countMembers returns how many members of the cell work, and how many of those have its records. The node itself has held.
+func (c *trackedCell) countMembers(held Spans) (workingCount, copyCount int) {
+	if c.includesSelf {
+		if workingCount++; held.Covers(c.span) {
+			copyCount++
+		}
+	}
+	for _, member := range c.others {
+		if member.failureCount >= downFailureCount || member.isDiskFailed {
+			continue
+		}
+		if workingCount++; !member.hasReport || member.held.Covers(c.span) {
+			copyCount++
+		}
+	}
+	return workingCount, copyCount
+}
+
+// StartRound returns the neighbors to probe now. isStalled reports whether other requests to a member are going unanswered.
+func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool) (probed []placement.Position) {
+	t.round++
+	isSuspect := map[*neighbor]bool{}
+	for _, cell := range t.cells {
+		// One missing copy is normal, because its repair may be deferred.
+		_, copyCount := cell.countMembers(held)
+		if copyCount <= quorum.Write || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount > 0 || member.isDiskFailed }) {
+			for _, member := range cell.others {
+				isSuspect[member] = true
+			}
+		}
+	}
+	sampleCount := routineProbeCount // Each failure makes others likelier, so it enlarges the sample.
+	for _, member := range t.order {
+		if member.failureCount > 0 {
+			sampleCount = min(sampleCount+routineProbeCount, maxProbeCount/2)
+		}
+	}
+	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
+	for index, member := range t.order {
+		isUndecided := member.failureCount > 0 && member.failureCount < downFailureCount
+		isDue := isSuspect[member] && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position)
+		if index < sampleCount || isUndecided || isDue && len(probed) < maxProbeCount {
+			member.probedRound, probed = t.round, append(probed, member.position)
+		}
+	}
+	return probed
+}
+
+// RecordProbe stores the result of a probe. report is nil if the neighbor did not answer, or refused.
+func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, report *wire.Report) {
+	member := t.neighbors[position]
+	if member.failureCount++; hasAnswered {
+		member.failureCount = 0
+	}
+	if report != nil {
+		member.hasReport, member.held, member.version = true, UnpackSpans(report.Held), report.Version
+		member.isDiskFailed = slices.Contains(report.Problems, CodeDiskFailed)
+	}
+}
+
+// GetVersion returns the version that the neighbor at position last reported, if any.
+func (t *Tracker) GetVersion(position placement.Position) string {
+	if member := t.neighbors[position]; member != nil {
+		return member.version
+	}
+	return ""
+}
+
+// Coverage is what the probes so far show.
+type Coverage struct {
+	LiveCopyShares  api.CopyShares
+	UnwritableShare float64
+	NeighborCount   int
+	// Down is in ascending order.
+	Down []placement.Position
+	// IsIsolated reports that neighbors are down, and that none answered in the last round.
+	IsIsolated bool
+}
+
+// ComputeCoverage describes the cells of a node that has the records of held.
+func (t *Tracker) ComputeCoverage(held Spans) Coverage {
+	coverage, totalShare, hasAnswer := Coverage{NeighborCount: len(t.order)}, 0.0, false
+	for _, member := range t.order {
+		if member.failureCount >= downFailureCount {
+			coverage.Down = append(coverage.Down, member.position)
+		}
+		hasAnswer = hasAnswer || member.probedRound == t.round && member.failureCount == 0
+	}
+	slices.SortFunc(coverage.Down, placement.Position.Compare)
+	coverage.IsIsolated = len(coverage.Down) > 0 && !hasAnswer
+	for _, cell := range t.cells {
+		workingCount, copyCount := cell.countMembers(held)
+		totalShare += cell.span.GetShare()
+		if coverage.LiveCopyShares[copyCount] += cell.span.GetShare(); workingCount < quorum.Write {
+			coverage.UnwritableShare += cell.span.GetShare()
+		}
+	}
+	if totalShare > 0 {
+		coverage.UnwritableShare /= totalShare
+		for index := range coverage.LiveCopyShares {
+			coverage.LiveCopyShares[index] /= totalShare
+		}
+	}
+	return coverage
+}

@@ -1,0 +1,193 @@
+// Package logkeeper serves a node's prune log to other members, and keeps the logs of members that have left.
+//
+// A kept log is a directory "PRUNER-SENDER" under Directory. It is only appended to, and only by its sender, so no member can alter
+// what another has handed over. Nothing here verifies a log: its signatures show an auditor whether it is genuine.
+package logkeeper
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// Directory holds the kept logs, directly under a node's data directory.
+const Directory = "kept-logs"
+
+const (
+	chunkBytes     = 512 << 10
+	requestTimeout = 25 * time.Second
+)
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Runtime sched.Runtime
+	FS      vfs.FS
+	Account *quota.Account
+	Client  *rpc.Client
+	Logger  *slog.Logger
+	GetView func() *membership.View
+	// GetUptime is the clock of the node's prune log, on which a kept log expires after Retention.
+	GetUptime func() time.Duration
+	Retention time.Duration
+	// MissingCount is the number of deletions that the node's own log has lost.
+	MissingCount int64
+}
+
+// Service is one node's part in serving and keeping prune logs.
+type Service struct {
+	Config
+	writeLock sched.Mutex // protects the changes under Directory
+}
+
+// Start returns a service, and starts the task that removes expired logs.
+func Start(config Config) *Service {
+	s := &Service{Config: config, writeLock: sched.NewMutex(config.Runtime)}
+	config.Runtime.Go(func() {
+		for {
+			sched.Sleep(config.Runtime, time.Hour)
+			_ = s.removeExpiredLogs() // The next pass tries again.
+		}
+	})
+	return s
+}
+
+func getLogDirectory(log api.KeptLog) string {
+	if log == (api.KeptLog{}) {
+		return prunelog.Directory
+	}
+	return path.Join(Directory, log.Pruner.String()+"-"+log.Sender.String())
+}
+
+// listNames returns no names for a directory that does not exist.
+func (s *Service) listNames(directory string) ([]string, error) {
+	names, err := s.FS.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+func (s *Service) listKeptLogs() (logs []api.KeptLog, _ error) {
+	names, err := s.listNames(Directory)
+	for _, name := range names {
+		var log api.KeptLog
+		if pruner, sender, _ := strings.Cut(name, "-"); log.Pruner.UnmarshalText([]byte(pruner)) == nil && log.Sender.UnmarshalText([]byte(sender)) == nil {
+			logs = append(logs, log)
+		}
+	}
+	return logs, err
+}
+
+func (s *Service) listFiles(log api.KeptLog) ([]api.PruneLogFile, error) {
+	names, err := s.listNames(getLogDirectory(log))
+	files := []api.PruneLogFile{}
+	for _, name := range names {
+		if !prunelog.IsFileName(name) {
+			continue
+		}
+		if info, err := s.FS.Stat(path.Join(getLogDirectory(log), name)); err == nil {
+			files = append(files, api.PruneLogFile{Name: name, Size: info.Size})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return files, err
+}
+
+// readChunk returns up to chunkBytes, and nothing at the end of the file.
+func (s *Service) readChunk(chunk *wire.LogChunk) ([]byte, error) {
+	if !prunelog.IsFileName(chunk.Name) || chunk.Offset < 0 {
+		return nil, fs.ErrNotExist
+	}
+	file, err := s.FS.Open(path.Join(getLogDirectory(chunk.Log), chunk.Name))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.NewSectionReader(file, chunk.Offset, chunkBytes))
+	return data, errors.Join(err, file.Close())
+}
+
+func classifyError(err error) wire.Status {
+	switch {
+	case err == nil:
+		return wire.StatusOK
+	case errors.Is(err, fs.ErrNotExist):
+		return wire.StatusAbsent
+	case errors.Is(quota.WrapNoSpace(err), quota.ErrFull):
+		return wire.StatusFull
+	}
+	return wire.StatusDiskFailed
+}
+
+// HandleList answers wire.MethodListLog.
+func (s *Service) HandleList(log *api.KeptLog) transport.Message {
+	var listing api.PruneLogListing
+	var err error
+	if listing.Files, err = s.listFiles(*log); err == nil && *log == (api.KeptLog{}) {
+		listing.MissingCount = s.MissingCount
+		listing.Kept, err = s.listKeptLogs()
+	}
+	if err != nil {
+		return classifyError(err).NewReply()
+	}
+	return wire.Encode(wire.StatusOK, &listing)
+}
+
+// HandleRead answers wire.MethodReadLog.
+func (s *Service) HandleRead(chunk *wire.LogChunk) transport.Message {
+	data, err := s.readChunk(chunk)
+	reply := classifyError(err).NewReply()
+	if err == nil {
+		reply.Body = data
+	}
+	return reply
+}
+
+// ListPruneLog asks a member to list one of its logs.
+func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
+	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, &address.Kept))
+	if err != nil {
+		return api.PruneLogListing{}, err
+	}
+	listing, err := wire.Decode[api.PruneLogListing](reply)
+	if err != nil {
+		return api.PruneLogListing{}, fmt.Errorf("%w: member %s: %w", api.ErrMemberUnavailable, address.Member, err)
+	}
+	return *listing, nil
+}
+
+// ReadPruneLog asks a member for the next bytes from offset in the file name. It returns none at the end of the file.
+func (s *Service) ReadPruneLog(address api.PruneLogAddress, name string, offset int64) ([]byte, error) {
+	reply, err := s.callMember(address, wire.Encode(wire.MethodReadLog, &wire.LogChunk{Log: address.Kept, Name: name, Offset: offset}))
+	return reply.Body, err
+}
+
+func (s *Service) callMember(address api.PruneLogAddress, request transport.Message) (transport.Message, error) {
+	member := s.GetView().GetMember(address.Member)
+	if member == nil {
+		return transport.Message{}, fmt.Errorf("%w: %s is not a present member", api.ErrMemberUnavailable, address.Member)
+	}
+	switch reply := s.Client.Call(member, transport.ClassAudit, request, requestTimeout); reply.GetStatus() {
+	case wire.StatusOK:
+		return reply.Message, nil
+	case wire.StatusAbsent:
+		return transport.Message{}, fmt.Errorf("member %s: %w", address.Member, api.ErrNoLogFile)
+	default:
+		return transport.Message{}, fmt.Errorf("%w: %.12s: %s", api.ErrMemberUnavailable, address.Member, reply.GetStatus())
+	}
+}

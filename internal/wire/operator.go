@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+)
+
+// The methods that serve operators and auditors, with their request and reply headers. No vote depends on them.
+const (
+	MethodGetReport Method = iota + 64 // none, Report
+	MethodSurvey                       // Survey, SurveyReply
+	MethodListLog                      // api.KeptLog, api.PruneLogListing
+	MethodReadLog                      // LogChunk, a body
+	MethodKeepLog                      // KeepLog with a body, the new size of the file as an int64
+)
+
+// Report is a member's description of itself.
+type Report struct {
+	_        struct{} `cbor:",toarray"`
+	Position placement.Position
+	// Health is empty in the report that stands for a member that did not reply.
+	Health   api.Health
+	Problems []api.ProblemCode
+	Version  string
+	// Held is the packed health.Spans whose records the member has, and HeldBytes is their size.
+	Held                                []byte
+	HeldBytes, UsedBytes, CapacityBytes int64
+	SurplusCount, SurplusBytes          int64
+	SurplusAgeSeconds                   int64
+	BlockedCellCount                    int
+	BlockedBy                           []placement.Position
+}
+
+// Survey asks for the reports of the members with positions from First to Last, within Timeout.
+type Survey struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last placement.Position
+	Timeout     time.Duration
+}
+
+// SurveyReply has a report for each member that was asked.
+type SurveyReply struct {
+	_       struct{} `cbor:",toarray"`
+	Reports []Report
+}
+
+// LogChunk locates bytes in a file of a prune log.
+type LogChunk struct {
+	_      struct{} `cbor:",toarray"`
+	Log    api.KeptLog
+	Name   string
+	Offset int64
+}
+
+// KeepLog appends the body to the receiver's copy of a file of Pruner's log, if that copy has Offset bytes.
+type KeepLog struct {
+	_      struct{} `cbor:",toarray"`
+	Pruner placement.Position
+	Name   string
+	Offset int64
+	// Age is for how long the log has been kept since Pruner left.
+	Age time.Duration
+}

@@ -1,0 +1,71 @@
+package cluster_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/devnet"
+)
+
+func TestAuditorFetchesEveryLogThroughOneGateway(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 9, "1h")
+	records := generateRecords(3, 300)
+	writeRecords(t, cluster.listNodes()[0], records)
+	cluster.runDevnet("add")
+	members := cluster.listNodes()
+	waitForPlacement(t, listKeys(records), members)
+
+	// The first leaver's log outlives both members that it was handed to.
+	firstLeaver := members[0]
+	for leavers := []devnet.Node{firstLeaver}; len(leavers) > 0; leavers = leavers[1:] {
+		cluster.runDevnet("leave", leavers[0].Name)
+		members = excludeNodes(members, leavers[0])
+		for _, node := range members {
+			if _, err := os.Stat(filepath.Join(node.DataDirectory, "kept-logs")); err == nil && leavers[0].Name == firstLeaver.Name {
+				leavers = append(leavers, node)
+			}
+		}
+	}
+	waitForPlacement(t, listKeys(records), members)
+	verifyArguments := []string{"prune-log", "verify", "--network", cluster.GetNetworkPath()}
+	originals, _ := filepath.Glob(filepath.Join(cluster.directory, "*", "prune-log"))
+	copies, fetchArguments := t.TempDir(), []string{"prune-log", "fetch", "--all", "--gateway", members[0].Gateway}
+	runCommand(t, append(fetchArguments, copies)...)
+	if actual, expected := runCommand(t, append(verifyArguments, copies)...), runCommand(t, append(verifyArguments, originals...)...); actual != expected || len(members) != 7 {
+		t.Errorf("with %d members left, the copies give %q, expected 7 members and %q", len(members), actual, expected)
+	}
+
+	// A leaver stays out until it is told to rejoin, and then remembers what it has freed.
+	if _, stderr, err := executeCommand(t, "node", "--data-dir", firstLeaver.DataDirectory); err != nil || checkContains(stderr, "--rejoin") != nil {
+		t.Errorf("a node that has left exited with %v and printed %q, expected success and a mention of --rejoin", err, stderr)
+	}
+	cluster.runDevnet("restart", "--rejoin", firstLeaver.Name)
+	waitForPlacement(t, listKeys(records), append(members, firstLeaver))
+	status, err := firstLeaver.FetchStatus(t.Context())
+	requireNoError(t, err)
+	log, expectedBytes := runCommand(t, "prune-log", "show", filepath.Join(firstLeaver.DataDirectory, "prune-log")), 0
+	for _, item := range records {
+		expectedBytes += len(item.Data) * strings.Count(log, item.Key.String())
+	}
+	if status.FreedBytes != int64(expectedBytes) || expectedBytes == 0 {
+		t.Errorf("freed_bytes = %d after a restart, expected the %d of the log", status.FreedBytes, expectedBytes)
+	}
+	runCommand(t, append(fetchArguments, copies)...)
+
+	// A shortened log and a discarded one show with or without an earlier copy.
+	files, _ := filepath.Glob(filepath.Join(firstLeaver.DataDirectory, "prune-log", "*.log"))
+	for _, damage := range []func(string) error{func(path string) error { return os.Truncate(path, 1000) }, os.Remove} {
+		cluster.runDevnet("kill", firstLeaver.Name)
+		requireNoError(t, damage(slices.Max(files)))
+		cluster.runDevnet("restart", firstLeaver.Name)
+		waitForNetworkStatus(t, members[0], "prune log shortened (1)")
+		for _, directory := range []string{copies, t.TempDir()} {
+			requireFailure(t, fmt.Sprintf("node %s: the log was", firstLeaver.Position), append(fetchArguments, directory)...)
+		}
+	}
+}
