@@ -201,6 +201,7 @@ func listTamperingCases() []tamperingCase {
 		{"signed by another node", func(d *draft) { d.signer = testOutsider.key }, nil, 1, 3, "the pruner's signature does not match"},
 		{"self-admitted pruner", func(d *draft) { d.headers[0].pruner.Signature[0] ^= 1 }, nil, 0, 0, "not signed by this network's authority"},
 		{"another network", func(d *draft) { d.headers[1].network = foreignKey.Public() }, nil, 1, 0, "belongs to network"},
+		{"second chain", func(d *draft) { d.headers[2].id.chain++ }, nil, 2, 0, "has another chain"},
 		{"first file with earlier deletions", func(d *draft) { d.headers[0].deletionCount = 1 }, nil, 0, 0, "expected zero"},
 
 		{"batch removed", nil, func(log signedLog) { log[1] = slices.Delete(log[1], 1+3, 1+5) }, 1, 5, "expected entry 3 here"},

@@ -2,6 +2,10 @@ package cluster_test
 
 import (
 	"errors"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,4 +35,18 @@ func TestOnlyTheOwnerMakesANodeLeave(t *testing.T) {
 	}
 	requireFailure(t, "wrong administration token", "leave", "--gateway", node.Gateway, "--admin-token", oldToken)
 	runCommand(t, "leave", "--data-dir", node.DataDirectory)
+}
+
+func TestStatusFindsLocalGateway(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:7480")
+	if err != nil {
+		t.Skip("needs the default port of a gateway:", err)
+	}
+	defer listener.Close()
+	t.Setenv("FENWICK_GATEWAY", "")
+	node := startCluster(t, 7, "1h").listNodes()[0]
+	target, err := url.Parse(node.Gateway)
+	requireNoError(t, err)
+	go func() { _ = http.Serve(listener, httputil.NewSingleHostReverseProxy(target)) }()
+	requireNoError(t, checkContains(runCommand(t, "status"), node.Position.String()))
 }

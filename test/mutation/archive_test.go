@@ -5,5 +5,11 @@ func init() {
 		{"every prover counts towards saved", detectByTest("sim", "TestUnconfirmedProverDoesNotMakeRecordSaved"), []edit{
 			{"prune/round.go", "if reply.MayGiveReceipt {", "if true {"},
 		}},
+		{"a leave needs no administration token", detectByTest("gateway", "TestLeaveNeedsAdminToken"), []edit{
+			{"gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},
+		}},
+		{"a second chain is valid", detectByTest("prunelog", "TestFetchAndVerifyNameNodeThatDiscardsItsLog"), []edit{
+			{"prunelog/chain.go", "v.chainStarts[position] = file.name", ""},
+		}},
 	})
 }
