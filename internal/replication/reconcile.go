@@ -46,7 +46,7 @@ type cellSync struct {
 
 // newCellSync returns nil if cell no longer has its group, or the node has no lease.
 func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellSync {
-	standing, report := s.Membership.BuildReport(cell.Range, nil)
+	standing, report := s.buildReport(cell.Range, nil)
 	if _, isSameGroup := standing.MatchGroup(cell.Range, cell.Group.ComputeID()); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
@@ -171,7 +171,7 @@ func (c *cellSync) evaluate() voting.Verdict {
 	if verdict.Outcome == voting.OutcomeComplete || len(verdict.Evicted) == 0 {
 		return verdict
 	}
-	_, report := s.Membership.BuildReport(c.cell.Range, verdict.Evicted)
+	_, report := s.buildReport(c.cell.Range, verdict.Evicted)
 	survey.Sources[0].Report.Resolved = report.Resolved
 	return survey.Evaluate()
 }
@@ -197,10 +197,19 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 		s.Logger.Warn("cannot save the former holders of a cell", "first_key", keys.First, "error", err)
 		return voting.OutcomeFailed
 	}
+	c.updateAlarms(verdict, isUndecided)
+	return finished.Outcome
+}
+
+func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
+	s, keys := c.service, c.cell.Range
 	// Silent members answer or are evicted without an operator, and a source may resolve a former holder once a request names it.
 	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && slices.ContainsFunc(verdict.Evicted, func(tenure voting.Tenure) bool { return tenure.IsAmong(c.named) })
 	if isOperatorNeeded {
 		s.raiseCellAlarm(alarmPossibleLoss, keys, describePossibleLoss(keys, verdict.Evicted))
+	} else if isUndecided && len(verdict.Silent) == 0 && len(verdict.Unreadable) > 0 {
+		s.raiseCellAlarm(alarmPossibleLoss, keys, fmt.Sprintf("possible data loss: member %s cannot read a part of its disk, which may have the only copies of records with keys from %s to %s; "+
+			"a read that finds no copy there is unavailable until that disk is readable or replaced", verdict.Unreadable[0], keys.First, keys.Last))
 	} else if !isUndecided || len(verdict.Evicted) == 0 {
 		s.clearCellAlarm(alarmPossibleLoss, record.RangeSet{keys})
 	}
@@ -209,7 +218,6 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	} else {
 		s.clearCellAlarm(alarmFull, record.RangeSet{keys})
 	}
-	return finished.Outcome
 }
 
 // isCredible reports whether tenure is of a real member. A position that a dishonest source has made up could never be revoked.

@@ -9,10 +9,12 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -127,13 +129,22 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	if !query.IsReportRequested() {
 		return wire.SummaryAnswer{Parts: s.summarizeParts(query)}
 	}
-	standing, report := s.Membership.BuildReport(query.Range, query.FormerHolders)
+	standing, report := s.buildReport(query.Range, query.FormerHolders)
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)
 	// Before its first lease, the node's table may lack former holders.
 	answer.Agrees = isSameGroup && standing.LeasedAt != 0 && !s.Membership.GetStanding().Ledger.IsDistrustedSince(standing.Ledger.GetEpoch())
 	return answer
+}
+
+// buildReport must precede the reading of the index.
+func (s *Service) buildReport(keys record.Range, named []voting.Tenure) (*membership.Standing, voting.Report) {
+	standing, report := s.Membership.BuildReport(keys, named)
+	if report.HasUnreadableData = s.Store.HasUnreadableData(); report.HasUnreadableData {
+		report.Resolved = nil
+	}
+	return standing, report
 }
 
 func (s *Service) summarizeParts(query *wire.SummaryQuery) []wire.Summary {

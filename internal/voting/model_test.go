@@ -39,6 +39,8 @@ type modelMember struct {
 	records  recordSet
 	table    modelTable
 	snapshot modelDisk
+	// unreadable has records that are on the disk, but not in its index.
+	unreadable recordSet
 	// isReplaced is set once a comparison has completed after the member's eviction. The network has then had all of its records.
 	isReplaced bool
 }
@@ -173,7 +175,9 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 		if isStopped = source.records&^asker.records != 0 && survey.Evaluate().Outcome == OutcomeComplete; isStopped {
 			break
 		}
-		survey.Sources = append(survey.Sources, Source{source.tenure.Position, source.ledger.BuildReport(record.FullRange, source.table.evicted, true)})
+		report := source.ledger.BuildReport(record.FullRange, source.table.evicted, true)
+		report.HasUnreadableData = source.unreadable != 0
+		survey.Sources = append(survey.Sources, Source{source.tenure.Position, report})
 		asker.records |= source.records
 	}
 	survey.IsNearbyCovered = !isStopped && !slices.ContainsFunc(m.members, func(member *modelMember) bool { return member.presence == PresenceMember && member.isSilent })
@@ -193,7 +197,7 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 // checkComplete requires that asker has every record that is on a disk which can still return.
 func (m *model) checkComplete(asker *modelMember) {
 	for _, member := range m.members {
-		if member.records&^asker.records != 0 && member.presence != PresenceRevoked && !member.isReplaced && m.violation == "" {
+		if (member.records|member.unreadable)&^asker.records != 0 && member.presence != PresenceRevoked && !member.isReplaced && m.violation == "" {
 			m.violation = fmt.Sprintf("member %d is complete without a record of member %d", asker.tenure.Position[0], member.tenure.Position[0])
 		}
 		member.isReplaced = member.presence == PresenceEvicted
@@ -213,6 +217,7 @@ func (m *model) compareGroup() (incompleteCount int) {
 // heal brings back every member that is not revoked.
 func (m *model) heal() {
 	for _, member := range m.members {
+		member.records, member.unreadable = member.records|member.unreadable, 0
 		if member.isSilent = false; member.presence == PresenceEvicted {
 			member.returnAfterEviction()
 		}
@@ -251,6 +256,10 @@ var fates = []fate{
 	{"lapsed", false, false, func(_ *model, member *modelMember) { member.ledger.RestartCatchUp() }},
 	{"rolled back", true, false, rollBackMember},
 	{"partly lost", true, false, func(_ *model, member *modelMember) { member.loseRecords() }},
+	{"unreadable", true, false, func(_ *model, member *modelMember) {
+		member.restart(member.readDisk())
+		member.records, member.unreadable = 0, member.records
+	}},
 	{"silent", true, false, silenceMember},
 	{"evicted", true, false, evictMember},
 	{"revoked", true, false, func(m *model, member *modelMember) { m.evict(member, PresenceRevoked) }},

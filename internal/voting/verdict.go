@@ -29,6 +29,8 @@ type Report struct {
 	FormerHolders []Tenure
 	// Resolved has evicted members whose saved records in the cell are all on the source's disk.
 	Resolved []Tenure
+	// HasUnreadableData reports that the disk may have records that the source cannot list yet. Ledger.BuildReport leaves it to the caller.
+	HasUnreadableData bool
 }
 
 // Source is a member with the asker's group for the cell, all of whose keys there the asker has stored or marked as unfetchable.
@@ -91,6 +93,8 @@ type Verdict struct {
 	FormerHolders, Resolved []Tenure
 	// Silent has the possible holders that are present but not sources.
 	Silent []placement.Position
+	// Unreadable has the suspect sources with unreadable data.
+	Unreadable []placement.Position
 	// Evicted has those of FormerHolders that cannot be asked until they return.
 	Evicted []Tenure
 }
@@ -101,7 +105,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	for _, source := range s.Sources {
 		named, verdict.Resolved = mergeTenures(named, source.Report.FormerHolders...), mergeTenures(verdict.Resolved, source.Report.Resolved...)
 	}
-	counts, present := tally{peerCount: len(s.Sources) - 1, isNearbyCovered: s.IsNearbyCovered}, slices.Clip(s.Group)
+	counts, present := tally{peerCount: len(s.Sources) - 1}, slices.Clip(s.Group)
 	for _, tenure := range named {
 		switch presence := s.FindPresence(tenure); {
 		case s.Group.Contains(tenure.Position):
@@ -123,10 +127,13 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		case source.Report.Disk == DiskComplete && s.Group.Contains(position):
 			counts.completeCount++
 		case source.Report.Disk == DiskSuspect || source.Report.Disk == DiskUnverified && findTenure(named, position) >= 0:
-			counts.suspectCount++
+			if counts.suspectCount++; source.Report.HasUnreadableData {
+				verdict.Unreadable = append(verdict.Unreadable, position)
+			}
 		}
 	}
 	counts.silentCount, counts.evictedCount = len(verdict.Silent), len(verdict.Evicted)
+	counts.isEveryDiskListed = s.IsNearbyCovered && len(verdict.Unreadable) == 0
 	verdict.Outcome = counts.decide()
 	return verdict
 }
@@ -140,7 +147,7 @@ type tally struct {
 	// suspectCount is of sources that may have lost a copy, and of revoked former holders.
 	suspectCount              int
 	silentCount, evictedCount int
-	isNearbyCovered           bool
+	isEveryDiskListed         bool
 }
 
 // decide states the rules. A saved record has had quorum.Write holders, and is missing on at most quorum.MaxMissing complete members.
@@ -153,7 +160,7 @@ func (t tally) decide() Outcome {
 		return OutcomeComplete
 	case uncoveredCount+t.suspectCount < quorum.Write: // One of the record's holders is a source with an intact disk.
 		return OutcomeComplete
-	case uncoveredCount == 0 && t.isNearbyCovered: // No other disk can have the record.
+	case uncoveredCount == 0 && t.isEveryDiskListed: // No other disk can have the record.
 		return OutcomeComplete
 	case t.silentCount <= quorum.MaxMissing:
 		return OutcomeIncomplete

@@ -17,7 +17,7 @@ func init() {
 			{"voting/saved.go", "l.DistrustDisk(record.RangeSet{record.FullRange})", ""},
 		}},
 		{"no check for a silent newcomer", detectByTest("sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
-			{"voting/verdict.go", " && t.isNearbyCovered", ""},
+			{"voting/verdict.go", "s.IsNearbyCovered && ", ""},
 		}},
 		{"evicted newcomer is no former holder", detectByTest("sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
 			{"membership/ledger.go", "s.addFormerHolder(ledger, getTenure(member), ring.FindResponsibility(member.Position()))", ""},
@@ -49,7 +49,7 @@ func init() {
 		// The simulator switches tasks only at blocking calls, so the wait stands for a preemption between the two reads.
 		{"summary reads the index before the view", detectByTest("sim", "TestSummaryInNewViewIncludesOldReceipts"), []edit{
 			{"replication/summary.go", "answer.Parts = s.summarizeParts(query)", "answer.Parts = parts"},
-			{"replication/summary.go", "standing, report :=", "parts := s.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nstanding, report :="},
+			{"replication/summary.go", "standing, report := s.buildReport", "parts := s.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nstanding, report := s.buildReport"},
 		}},
 		{"regained range stays complete", detectByTest("sim", "TestRegainedRangeIsReconciledAgain"), []edit{
 			{"voting/ledger.go", "l.applyEvent(previous.Subtract(responsibility), EventExit)", ""},

@@ -7,6 +7,7 @@ func init() {
 		{"5 faulty holders", byEnumeration, []edit{{"voting/verdict.go", "t.suspectCount < quorum.Write", "t.suspectCount <= quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{{"voting/verdict.go", "t.suspectCount < quorum.Write", "t.suspectCount+1 < quorum.Write"}}},
 		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "uncoveredCount == 0", "uncoveredCount <= 1"}}},
+		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
 		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceLeft ||", "presence >= PresenceRevoked ||"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "present = append(present, tenure.Position)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "findTenure(named, position) >= 0", "false"}}},
