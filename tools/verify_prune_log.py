@@ -16,7 +16,7 @@ import sys
 import urllib.request
 import zlib
 
-PREAMBLE = b"fenwick-prunelog\0\0\0\1"
+MAGIC = b"fenwick-prunelog"
 MARKER = b"--fenwick-commit"
 MAX_FILE_BYTES = 64 << 20
 GROUP_SIZE, PROOF_QUORUM = 7, 6
@@ -114,10 +114,10 @@ def is_ascending(values):
     return all(a < b for a, b in zip(values, values[1:]))
 
 
-def split_entries(content):
+def split_entries(content, version):
     """Returns the entries of a file, and whether it has a torn tail."""
     require(len(content) <= MAX_FILE_BYTES, "the file is larger than 64 MiB")
-    require(content[:20] == PREAMBLE and has_valid_checksum(content[:24]), "no preamble of format version 1")
+    require(content[:20] == MAGIC + version.to_bytes(4, "big") and has_valid_checksum(content[:24]), f"no preamble of format version {version}")
     entries, offset = [], 24
     while True:
         while entries and content.startswith(MARKER, offset):
@@ -135,15 +135,16 @@ def split_entries(content):
 class LogFile:
     """One file that has passed the checks of a file, an intent and an outcome."""
 
-    def __init__(self, path, authority):
-        self.path, self.authority = path, authority
+    def __init__(self, path, authority, ring_count):
+        self.path, self.authority, self.ring_count = path, authority, ring_count
+        self.ring_prefixes = {}  # (public key, position): the prefixes of its latest ring assignment
         self.is_sealed, self.nonces = False, []
         self.open_intents = {}  # entry number: (nonce, key and digest pairs, indexes of the proved keys)
         self.deletions = []  # (nonce, key and digest) of the confirmed deletions
         location = str(path)
         try:
             with open(path, "rb") as file:
-                self.entries, self.has_torn_tail = split_entries(file.read(MAX_FILE_BYTES + 1))
+                self.entries, self.has_torn_tail = split_entries(file.read(MAX_FILE_BYTES + 1), 1 if ring_count == 1 else 2)
             for number, entry in enumerate(self.entries):
                 location = f"{path}: entry {number}"
                 self.verify_entry(number, entry)
@@ -189,8 +190,25 @@ class LogFile:
             require(verify_signature(public_keys[prover], message, signature), f"the proof of {positions[prover].hex()} is invalid")
             provers.add(prover)
             proof_counts.update(held)
+        if self.ring_count > 1:
+            self.verify_rings(fields, [*zip(public_keys, positions), self.pruner], pairs)
         self.nonces.append(nonce)
         return nonce, pairs, {index for index, count in proof_counts.items() if count >= PROOF_QUORUM}
+
+    def verify_rings(self, fields, parties, pairs):
+        previous_index = -1
+        while index := fields.read(1):
+            require(previous_index < index[0] < len(parties), f"party index {index[0]} is out of range or not ascending")
+            require(fields.read_integer(2) == 4 * self.ring_count, f"a ring assignment is not for {self.ring_count} rings")
+            previous_index, party, signature, prefixes = index[0], parties[index[0]], fields.read_bytes(64), fields.read_bytes(4 * self.ring_count)
+            message = b"".join([b"fenwick ring prefixes v1\0", self.authority, *party, prefixes])
+            require(verify_signature(self.authority, message, signature), f"the ring assignment of {party[1].hex()} is invalid")
+            self.ring_prefixes[party] = prefixes
+        require(all(party in self.ring_prefixes for party in parties), "a party has no ring assignment")
+        ring_index, *other_indexes = {pair[0] * self.ring_count // 256 for pair in pairs}
+        require(not other_indexes, "the keys are on several rings")
+        for member in parties[:GROUP_SIZE]:
+            require(any(self.ring_prefixes[member][4 * ring_index :][:4]), f"group member {member[1].hex()} is not on ring {ring_index}")
 
     def verify_outcome(self, fields):
         number, _ = fields.read_integer(4), fields.read_bytes(8)
@@ -253,10 +271,13 @@ def main():
     parser.add_argument("paths", nargs="+", type=pathlib.Path, metavar="PATH", help="a log file or a directory of them")
     arguments = parser.parse_args()
     try:
-        authority = bytes.fromhex(json.loads(arguments.network.read_bytes())["authority"])
+        network = json.loads(arguments.network.read_bytes())
+        authority, ring_count = bytes.fromhex(network["authority"]), network.get("ring_count") or 1
+        if ring_count not in (1, 2, 4, 8, 16, 32, 64):
+            raise ValueError(f"ring_count is {ring_count!r}, expected a power of two from 1 to 64")
         if len(authority) != 32:
             raise ValueError(f"authority has {len(authority)} bytes, expected 32")
-        files = verify_chains([LogFile(file, authority) for path in arguments.paths for file in list_files(path)])
+        files = verify_chains([LogFile(file, authority, ring_count) for path in arguments.paths for file in list_files(path)])
         confirmed = [deletion for file in files for deletion in file.deletions]
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]
         if arguments.gateway:

@@ -26,6 +26,8 @@ type header struct {
 	id      fileID
 	// deletionCount is the number of confirmed deletions in all earlier files of the chain.
 	deletionCount int64
+	// version is from the preamble.
+	version uint32
 }
 
 // Intent is the evidence for one batch, which is logged before any of its keys is deleted.
@@ -160,17 +162,18 @@ func (i *Intent) encode() []byte {
 	return body
 }
 
-func decodeIntent(body []byte, pruner identity.Certificate) (*Intent, error) {
+// decodeIntent returns the intent, whose certificates have no rings, and the parties whose ring assignments follow it.
+func decodeIntent(body []byte, pruner identity.Certificate) (*Intent, []identity.Certificate, error) {
 	if len(body) < intentPrefixSize {
-		return nil, fmt.Errorf("intent body has %d bytes, expected at least %d", len(body), intentPrefixSize)
+		return nil, nil, fmt.Errorf("intent body has %d bytes, expected at least %d", len(body), intentPrefixSize)
 	}
 	fields := decoder{body}
 	intent := &Intent{Group: make([]identity.Certificate, quorum.GroupSize)}
 	fields.readInto(intent.Nonce[:])
 	intent.ChallengedAt = fields.readTime()
 	keyCount, proofCount := fields.readUint32(), int(fields.readByte())
-	if keyCount > proof.MaxBatchCount || len(body) != computeIntentBodySize(int(keyCount), proofCount) {
-		return nil, fmt.Errorf("intent body of %d bytes does not match %d keys and %d proofs", len(body), keyCount, proofCount)
+	if keyCount > proof.MaxBatchCount || len(body) < computeIntentBodySize(int(keyCount), proofCount) {
+		return nil, nil, fmt.Errorf("intent body of %d bytes does not match %d keys and %d proofs", len(body), keyCount, proofCount)
 	}
 	for index := range intent.Group {
 		intent.Group[index] = fields.readCertificate()
@@ -184,14 +187,18 @@ func decodeIntent(body []byte, pruner identity.Certificate) (*Intent, error) {
 	for index := range intent.Proofs {
 		memberIndex := int(fields.readByte())
 		if memberIndex >= quorum.GroupSize {
-			return nil, fmt.Errorf("proof %d names group member %d, expected 0 to %d", index, memberIndex, quorum.GroupSize-1)
+			return nil, nil, fmt.Errorf("proof %d names group member %d, expected 0 to %d", index, memberIndex, quorum.GroupSize-1)
 		}
 		item := &intent.Proofs[index]
 		item.Prover = intent.Group[memberIndex].Position
 		fields.readInto(item.Signature[:])
 		item.Held = fields.readBytes(proof.ComputeBitmapSize(int(keyCount)))
 	}
-	return intent, intent.checkStructure(pruner)
+	assigned, err := decodeAssignments(fields.data, intent.listParties(pruner))
+	if err != nil {
+		return nil, nil, fmt.Errorf("intent body does not match %d keys and %d proofs: %w", keyCount, proofCount, err)
+	}
+	return intent, assigned, intent.checkStructure(pruner)
 }
 
 func (o outcome) encode() []byte {

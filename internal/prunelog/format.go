@@ -26,10 +26,13 @@ import (
 const Directory = "prune-log"
 
 const (
-	formatVersion = 1
-	fileMagic     = "fenwick-prunelog"
-	entryDomain   = "fenwick prune log entry v1\x00"
-	commitMarker  = "--fenwick-commit"
+	// formatVersion 2 adds ring assignments to intents. A network with one ring has none, and writes singleRingVersion.
+	formatVersion     = 2
+	singleRingVersion = 1
+
+	fileMagic    = "fenwick-prunelog"
+	entryDomain  = "fenwick prune log entry v1\x00"
+	commitMarker = "--fenwick-commit"
 
 	checksumSize    = 4
 	signatureSize   = len(identity.Signature{})
@@ -121,14 +124,22 @@ func encodePreamble(version uint32) []byte {
 	return appendChecksum(byteOrder.AppendUint32([]byte(fileMagic), version), 0)
 }
 
-func checkPreamble(content []byte) error {
+// selectVersion returns the format version of the logs of a network with ringCount rings.
+func selectVersion(ringCount int) uint32 {
+	if ringCount == 1 {
+		return singleRingVersion
+	}
+	return formatVersion
+}
+
+func decodePreamble(content []byte) (version uint32, err error) {
 	if len(content) < preambleSize || string(content[:len(fileMagic)]) != fileMagic || !hasValidChecksum(content[:preambleSize]) {
-		return errors.New("the file does not start with a valid prune log preamble")
+		return 0, errors.New("the file does not start with a valid prune log preamble")
 	}
-	if version := byteOrder.Uint32(content[len(fileMagic):]); version != formatVersion {
-		return fmt.Errorf("%w: the file has version %d, this build supports %d", ErrUnsupportedVersion, version, formatVersion)
+	if version = byteOrder.Uint32(content[len(fileMagic):]); version < singleRingVersion || version > formatVersion {
+		return 0, fmt.Errorf("%w: the file has version %d, this build supports up to %d", ErrUnsupportedVersion, version, formatVersion)
 	}
-	return nil
+	return version, nil
 }
 
 // appendEntry appends the signed encoding of item to buffer, and also returns its hash.

@@ -34,7 +34,7 @@ type Log struct {
 
 	// admissionLock is held to admit an intent to the current file, and throughout a rotation. It is taken before writeLock.
 	admissionLock sched.Mutex
-	admittedSize  int64 // the size of the current file with every admitted intent; protected by admissionLock
+	admittedSize  int64 // the size of the current file with every admitted intent, less ring assignments; protected by admissionLock
 	drained       sched.Signal
 
 	writeLock sched.Mutex // protects tail
@@ -57,6 +57,8 @@ type tail struct {
 	size          int64
 	nextNumber    uint32
 	hash          entryHash
+	// isStated has the signatures of the ring assignments that this process has written to file.
+	isStated map[identity.Signature]bool
 }
 
 // appendRequest is an entry that waits for a group commit. Its results are protected by writeLock.
@@ -64,6 +66,8 @@ type appendRequest struct {
 	kind          entryKind
 	body          []byte
 	deletionCount int
+	// parties are those of an intent.
+	parties []identity.Certificate
 
 	done   bool
 	number uint32
@@ -145,12 +149,13 @@ func (l *Log) commitRequests(requests []*appendRequest) error {
 	item := entry{number: l.tail.nextNumber, wallTime: l.runtime.WallTime(), uptime: l.GetUptime(), previousHash: l.tail.hash}
 	deletionCount := 0
 	for _, request := range requests {
-		item.kind, item.body, request.number = request.kind, request.body, item.number
+		item.kind, item.body, request.number = request.kind, appendAssignments(request.body, request.parties, l.tail.isStated), item.number
 		buffer, item.previousHash = appendEntry(buffer, item, l.key)
 		item.number++
 		deletionCount += request.deletionCount
 	}
 	if err := l.writeBytes(buffer); err != nil {
+		clear(l.tail.isStated) // It has the assignments of the failed write too.
 		return err
 	}
 	if err := l.syncAndMark(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 )
@@ -49,14 +50,16 @@ func (v *verification) addNotice(kind NoticeKind, file *parsedFile, number uint3
 	}
 }
 
-// noteIrregularities adds the notices for the keys of current that deleted selects.
-func (v *verification) noteIrregularities(current *batch, deleted proof.Bitmap) {
-	file, number, intent := current.file, current.entry.number, current.intent
-	group, nearerCount := intent.listPositions(), 0
+// noteIrregularities adds the notices for the deleted keys of current. parties are its group and its pruner, with their rings.
+func (v *verification) noteIrregularities(current *batch, parties []identity.Certificate) {
+	file, number, intent, deleted := current.file, current.entry.number, current.intent, current.findDeleted()
+	var group []placement.RingPositions
+	for _, member := range parties[:len(intent.Group)] {
+		group = append(group, member.GetRingPositions())
+	}
+	pruner, nearerCount := parties[len(intent.Group)].GetRingPositions(), 0
 	for index, key := range intent.Keys {
-		isBehindPruner := func(member placement.Position) bool {
-			return placement.IsNearer(key, file.header.pruner.Position, member)
-		}
+		isBehindPruner := func(member placement.RingPositions) bool { return pruner.IsNearer(key, member) }
 		if deleted.Get(index) && slices.ContainsFunc(group, isBehindPruner) {
 			nearerCount++
 		}

@@ -3,6 +3,8 @@ package prunelog
 import (
 	"bytes"
 	"fmt"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
 )
 
 // headerEnd is the size of a file's preamble and header entry.
@@ -43,7 +45,8 @@ func (f *parsedFile) countDeletions() int64 {
 
 // parseHeader parses the first headerEnd bytes of a file.
 func parseHeader(content []byte) (entry, header, error) {
-	if err := checkPreamble(content); err != nil {
+	version, err := decodePreamble(content)
+	if err != nil {
 		return entry{}, header{}, err
 	}
 	first, err := decodeEntry(content, preambleSize)
@@ -54,6 +57,7 @@ func parseHeader(content []byte) (entry, header, error) {
 		return entry{}, header{}, fmt.Errorf("first entry has type %q and number %d, expected a header with number 0", first.kind, first.number)
 	}
 	decoded, err := decodeHeader(first.body)
+	decoded.version = version
 	return first, decoded, err
 }
 
@@ -102,6 +106,8 @@ type batch struct {
 	entry   *entry
 	intent  *Intent
 	outcome *outcome
+	// assigned has the parties whose ring assignments the intent states.
+	assigned []identity.Certificate
 }
 
 // decodeBatches returns the well-formed intents of f in order, and the entries that break a structural rule.
@@ -113,11 +119,10 @@ func (f *parsedFile) decodeBatches() (batches []*batch, problems []Problem) {
 		var err error
 		switch item.kind {
 		case kindIntent:
-			var intent *Intent
+			decoded := &batch{file: f, entry: item}
 			unconfirmed[item.number] = nil
-			if intent, err = decodeIntent(item.body, f.header.pruner); err == nil {
-				batches = append(batches, &batch{file: f, entry: item, intent: intent})
-				unconfirmed[item.number] = batches[len(batches)-1]
+			if decoded.intent, decoded.assigned, err = decodeIntent(item.body, f.header.pruner); err == nil {
+				batches, unconfirmed[item.number] = append(batches, decoded), decoded
 			}
 		case kindOutcome:
 			err = attachOutcome(unconfirmed, item.body)

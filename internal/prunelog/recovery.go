@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
@@ -37,7 +38,7 @@ func (l *Log) recoverTail() error {
 			return fmt.Errorf("%s: %w", source.name, err)
 		case err != nil || file.header.id != id:
 			unreadableIDs = append(unreadableIDs, id)
-		case file.header.network != l.network || file.header.pruner != l.certificate:
+		case file.header.network != l.network || file.header.pruner != l.certificate.WithoutRings():
 			foreignChains = append(foreignChains, id.chain)
 		default:
 			l.openUptime = file.getLastEntry().uptime
@@ -75,7 +76,7 @@ func (l *Log) resumeFile(file *parsedFile, content []byte) error {
 	last := file.getLastEntry()
 	l.tail = tail{
 		file: handle, id: file.header.id, createdUptime: file.entries[0].uptime,
-		size: int64(file.size), nextNumber: last.number + 1, hash: last.computeHash(),
+		size: int64(file.size), nextNumber: last.number + 1, hash: last.computeHash(), isStated: map[identity.Signature]bool{},
 	}
 	l.admittedSize = int64(file.validSize)
 	// After a kill, the file's name may not be durable yet.

@@ -39,6 +39,9 @@ func (l *Log) Reserve(keyCount int) (*Reservation, error) {
 		return nil, err
 	}
 	intentSize := entryOverhead + computeIntentBodySize(keyCount, quorum.GroupSize) + len(commitMarker)
+	if prefixes := l.certificate.RingPrefixes; prefixes != "" {
+		intentSize += partyCount * (assignmentPrefixSize + len(prefixes))
+	}
 	bytes := vfs.RoundUp(int64(intentSize)) + computeOutcomeQuota(keyCount)
 	if err := l.account.Reserve(quota.PriorityReserve, bytes); err != nil {
 		return nil, fmt.Errorf("reserve prune log space for %d keys: %w", keyCount, err)
@@ -55,7 +58,7 @@ func (r *Reservation) AppendIntent(intent Intent) error {
 	if err := intent.checkStructure(r.log.certificate); err != nil {
 		return fmt.Errorf("log intent: %w", err)
 	}
-	request := &appendRequest{kind: kindIntent, body: intent.encode()}
+	request := &appendRequest{kind: kindIntent, body: intent.encode(), parties: intent.listParties(r.log.certificate)}
 	if err := r.log.admitIntent(entryOverhead + len(request.body)); err != nil {
 		return fmt.Errorf("log intent: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
@@ -103,7 +104,7 @@ func (l *Log) closeSealedFile() error {
 func (l *Log) createFile() error {
 	body := header{network: l.network, pruner: l.certificate, id: l.tail.id, deletionCount: l.deletionCount.Load()}.encode()
 	first := entry{kind: kindHeader, wallTime: l.runtime.WallTime(), uptime: l.GetUptime(), previousHash: l.tail.hash, body: body}
-	content, hash := appendEntry(encodePreamble(formatVersion), first, l.key)
+	content, hash := appendEntry(encodePreamble(selectVersion(l.certificate.RingPrefixes.GetRingCount())), first, l.key)
 	content = append(content, commitMarker...)
 	name := l.tail.id.formatPath()
 	err := l.account.RetryWithReserve(func() error {
@@ -119,7 +120,7 @@ func (l *Log) createFile() error {
 	if err != nil {
 		return err
 	}
-	l.tail = tail{file: file, id: l.tail.id, createdUptime: first.uptime, nextNumber: 1, hash: hash}
+	l.tail = tail{file: file, id: l.tail.id, createdUptime: first.uptime, nextNumber: 1, hash: hash, isStated: map[identity.Signature]bool{}}
 	l.setSize(int64(len(content)))
 	l.admittedSize = l.tail.size
 	return nil

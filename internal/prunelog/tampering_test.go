@@ -73,7 +73,7 @@ func (d *draft) sign() signedLog {
 	var log signedLog
 	var hash entryHash
 	for fileIndex, entries := range d.files {
-		parts := [][]byte{encodePreamble(formatVersion)}
+		parts := [][]byte{encodePreamble(singleRingVersion)}
 		for number := range len(entries) + 1 {
 			item := entry{kind: kindHeader, number: uint32(number), wallTime: testTime, previousHash: hash, body: d.headers[fileIndex].encode()}
 			if number > 0 {
@@ -215,7 +215,7 @@ func listTamperingCases() []tamperingCase {
 			other.getEntry(4).outcome.decidedAt = testTime.Add(time.Second)
 			log[1] = other.sign()[1]
 		}, 2, 0, "does not match the seal"},
-		{"newer format", nil, func(log signedLog) { log[2][0] = encodePreamble(formatVersion + 1) }, 2, 0, "has version 2"},
+		{"newer format", nil, func(log signedLog) { log[2][0] = encodePreamble(formatVersion + 1) }, 2, 0, "has version 3"},
 	}
 	firstProofOffset := intentPrefixSize + 64*draftKeyCount
 	for _, field := range []struct {

@@ -145,6 +145,10 @@ func (v *verification) checkFile(file *parsedFile) {
 		v.problems.add(file.newProblem(&file.entries[0], "the log belongs to network %s, expected %s", file.header.network, authority))
 		return
 	}
+	if ringCount := v.options.Network.GetRingCount(); file.header.version != selectVersion(ringCount) {
+		v.problems.add(file.newProblem(&file.entries[0], "the file has format version %d, expected %d with ring_count %d", file.header.version, selectVersion(ringCount), ringCount))
+		return
+	}
 	if err := v.checkCertificate(file.header.pruner); err != nil {
 		v.problems.add(file.newProblem(&file.entries[0], "pruner: %v", err))
 	}
@@ -153,8 +157,14 @@ func (v *verification) checkFile(file *parsedFile) {
 	for _, problem := range malformed {
 		v.problems.add(problem)
 	}
+	stated := map[identity.Certificate]identity.Certificate{}
 	for _, current := range batches {
 		v.checkBatch(current)
+		if parties, err := v.checkRings(current, stated); err != nil {
+			v.problems.add(file.newProblem(current.entry, "%v", err))
+		} else {
+			v.noteIrregularities(current, parties)
+		}
 	}
 }
 
@@ -179,7 +189,6 @@ func (v *verification) checkBatch(current *batch) {
 	} else {
 		v.report.UnconfirmedCount += int64(deleted.Count())
 	}
-	v.noteIrregularities(current, deleted)
 	for index := range intent.Keys {
 		if v.options.FetchRecord != nil && deleted.Get(index) {
 			v.startCheck(&v.fetchWorkers, file, item, func() error { return v.recomputeDigest(intent, index) })
