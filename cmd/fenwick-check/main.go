@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -78,10 +79,11 @@ func newRunCommand() *cobra.Command {
 						return fmt.Errorf("--%s cannot be combined with a scenario file; set it in %s", name, arguments[0])
 					}
 				}
-				seed := scenario.Seed
+				seed, ringCount := scenario.Seed, scenario.RingCount
 				if scenario, err = checker.ReadScenario(arguments[0]); err != nil {
 					return err
 				}
+				scenario.RingCount = cmp.Or(ringCount, scenario.RingCount)
 				if command.Flags().Changed("seed") {
 					scenario.Seed = seed
 				}
@@ -116,6 +118,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&directory, "dir", "", "directory for the cluster and the evidence (default: a temporary one, kept only after a failure)")
 	flags.Uint64Var(&scenario.Seed, "seed", scenario.Seed, "seed of the records, the requests and the faults")
 	flags.IntVar(&scenario.NodeCount, "nodes", 20, "number of founders")
+	flags.IntVar(&scenario.RingCount, "rings", 0, "number of rings (default: that of the scenario file, or else of fenwick)")
 	flags.DurationVar(&scenario.Hour.Duration, "hour", scenario.Hour.Duration, "the network's hour setting")
 	flags.DurationVar(&scenario.Random.Duration.Duration, "duration", time.Minute, "how long to draw faults")
 	flags.DurationVar(&scenario.Random.MeanGap.Duration, "mean-gap", scenario.Random.MeanGap.Duration, "mean time between two draws")

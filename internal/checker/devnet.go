@@ -40,6 +40,7 @@ type process struct {
 	Name          string
 	PID           int
 	Position      Hash
+	RingPositions []*Hash `json:"ring_positions"`
 	Gateway       string
 	DataDirectory string `json:"data_dir"`
 	State         string `json:"process"`
@@ -47,6 +48,27 @@ type process struct {
 
 func (p process) getGateway() gateway {
 	return gateway{position: p.Position, url: strings.TrimSuffix(p.Gateway, "/")}
+}
+
+// describeNode returns the history's entry for p. joinedAt is zero for a founder.
+func (p process) describeNode(joinedAt time.Time) *Node {
+	return &Node{Position: p.Position, RingPositions: p.RingPositions, Name: p.Name, JoinedAt: joinedAt}
+}
+
+// getFirstRingPosition returns the position on ring 0, or else the node's identity.
+func (p process) getFirstRingPosition() Hash {
+	if len(p.RingPositions) > 0 && p.RingPositions[0] != nil {
+		return *p.RingPositions[0]
+	}
+	return p.Position
+}
+
+func buildLayout(processes []process) layout {
+	nodes := make([]Node, len(processes))
+	for index, node := range processes {
+		nodes[index] = *node.describeNode(time.Time{})
+	}
+	return newLayout(nodes)
 }
 
 // devnet drives a local cluster through the fenwick command.

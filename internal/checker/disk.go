@@ -83,7 +83,7 @@ func locateRecords(dataDirectory string, records corpus) (copies []storedCopy, a
 }
 
 // scanDisk searches the store of node, whose surplus is every record with a close group among members that excludes it.
-func scanDisk(node process, members ring, records corpus) (*DiskScan, error) {
+func scanDisk(node process, members layout, records corpus) (*DiskScan, error) {
 	copies, allocatedBytes, err := locateRecords(node.DataDirectory, records)
 	scan, seen := &DiskScan{AllocatedBytes: allocatedBytes}, map[Hash]bool{}
 	var run storedCopy // consecutive surplus records

@@ -35,11 +35,11 @@ func TestScanCountsSurplusBlocks(t *testing.T) {
 		content = slices.Concat(content, make([]byte, 40), records.generateRecord(index))
 	}
 	writeTestFile(t, filepath.Join(node.DataDirectory, storeDirectoryName, "a"), content)
-	if scan, err := scanDisk(node, ring{node.Position}, records); err != nil || scan.HeldCount != 20 || scan.findUnreclaimed() != "" {
+	if scan, err := scanDisk(node, buildLayout([]process{node}), records); err != nil || scan.HeldCount != 20 || scan.findUnreclaimed() != "" {
 		t.Errorf("scan of a member = %+v, %v, expected 20 held records and nothing to reclaim", scan, err)
 	}
 	expected := len(content)/blockSize - 1
-	if scan, err := scanDisk(node, nil, records); err != nil || scan.HeldCount != 0 || scan.SurplusBlockCount != expected {
+	if scan, err := scanDisk(node, newLayout(nil), records); err != nil || scan.HeldCount != 0 || scan.SurplusBlockCount != expected {
 		t.Errorf("scan of a node that left = %+v, %v, expected %d surplus blocks", scan, err, expected)
 	}
 }

@@ -24,11 +24,11 @@ func (i *injection) injectOneWayCut(ctx context.Context) error {
 	return i.cutNetwork(ctx, EffectDegraded, "--one-way")
 }
 
-// injectPairwiseCut cuts the nodes from the nearest neighbours of the first. Only the selected nodes count as down.
+// injectPairwiseCut cuts the nodes from the nearest neighbours of the first, on ring 0. Only the selected nodes count as down.
 func (i *injection) injectPairwiseCut(ctx context.Context) error {
 	selected := listPositions(i.nodes)
 	var names []string
-	for _, position := range ring(listPositions(i.pool.listMembers())).findNearest(selected[0], pairwisePeerCount, func(node Hash) bool { return !slices.Contains(selected, node) }) {
+	for _, position := range buildLayout(i.pool.listMembers())[:1].findNearest(i.nodes[0].getFirstRingPosition(), pairwisePeerCount, func(node Hash) bool { return !slices.Contains(selected, node) }) {
 		peer, _ := i.pool.getProcess(position)
 		names = append(names, peer.Name)
 	}

@@ -51,7 +51,7 @@ func (i *injection) pauseNodes(ctx context.Context, hold func() error) error {
 		})
 }
 
-// injectJoin adds nodes. With "adjacent", their positions are consecutive, in the same gap of the ring.
+// injectJoin adds nodes. With "adjacent", their positions are consecutive, in the same gap of one ring.
 func (i *injection) injectJoin(ctx context.Context) error {
 	i.addMutex.Lock()
 	defer i.addMutex.Unlock()
@@ -72,7 +72,7 @@ func (i *injection) injectJoin(ctx context.Context) error {
 		if _, isKnown := i.pool.getProcess(node.Position); !isKnown {
 			i.nodes = append(i.nodes, node)
 			i.pool.updateProcess(node)
-			i.recorder.appendEvent(event{Node: &Node{Position: node.Position, Name: node.Name, JoinedAt: joinedAt}})
+			i.recorder.appendEvent(event{Node: node.describeNode(joinedAt)})
 			i.roster.addGateway(node.getGateway())
 		}
 	}

@@ -65,7 +65,7 @@ func Follow(ctx context.Context, timeline io.Reader, output io.Writer, seed uint
 		return err
 	}
 	for _, node := range first.Nodes {
-		h.recorder.appendEvent(event{Node: &Node{Position: node.Position, Name: node.Name}})
+		h.recorder.appendEvent(event{Node: node.describeNode(time.Time{})})
 		h.roster.addGateway(node.getGateway())
 	}
 	client := newGatewayClient("")
@@ -131,7 +131,7 @@ func (f *follower) applyAction(next action, node process) error {
 	switch {
 	case next.Kind == "join":
 		f.pool.updateProcess(node)
-		f.recorder.appendEvent(event{Node: &Node{Position: node.Position, Name: node.Name, JoinedAt: next.Start}})
+		f.recorder.appendEvent(event{Node: node.describeNode(next.Start)})
 		f.roster.addGateway(node.getGateway())
 	case next.Kind == "pause" && !isOpen:
 		f.openFaults[node.Position] = f.beginFault(next, node, EffectPaused)

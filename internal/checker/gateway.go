@@ -132,9 +132,10 @@ func (c gatewayClient) fetchDocument(ctx context.Context, url string) ([]byte, e
 
 // nodeStatus is the part of a node's status that the checker reads. It holds no counter.
 type nodeStatus struct {
-	Position Hash
-	Voting   bool
-	Reason   string `json:"not_voting_reason"`
+	Position      Hash
+	RingPositions []*Hash `json:"ring_positions"`
+	Voting        bool
+	Reason        string `json:"not_voting_reason"`
 	// A rewrite is running or due unless both are zero.
 	PendingRewriteBytes int64 `json:"pending_rewrite_bytes"`
 	UnreclaimedBytes    int64 `json:"unreclaimed_bytes"`
@@ -150,12 +151,12 @@ func (c gatewayClient) fetchStatus(ctx context.Context, url string) (status node
 	return status, err
 }
 
-// fetchMembers returns the positions of the members that have not departed.
-func (c gatewayClient) fetchMembers(ctx context.Context, url string) (positions []Hash, err error) {
+// fetchMembers returns the members that have not departed.
+func (c gatewayClient) fetchMembers(ctx context.Context, url string) (nodes []Node, err error) {
 	var table struct {
 		Members []struct {
-			Position Hash
-			State    string
+			Node
+			State string
 		}
 	}
 	reply, err := c.fetchDocument(ctx, url+"/v1/members")
@@ -164,10 +165,10 @@ func (c gatewayClient) fetchMembers(ctx context.Context, url string) (positions 
 	}
 	for _, member := range table.Members {
 		if member.State != "departed" && member.State != "revoked" {
-			positions = append(positions, member.Position)
+			nodes = append(nodes, member.Node)
 		}
 	}
-	return positions, err
+	return nodes, err
 }
 
 func (c gatewayClient) fetchInventory(ctx context.Context, target gateway, source Source) (Inventory, error) {

@@ -62,9 +62,11 @@ func (h Header) getProofLifetime() time.Duration    { return max(h.Hour/60, 2*ti
 
 // Node introduces a member. JoinedAt is zero for one that was a member when the history began.
 type Node struct {
-	Position Hash      `json:"position"`
-	Name     string    `json:"name"`
-	JoinedAt time.Time `json:"joined_at,omitzero"`
+	Position Hash `json:"position"`
+	// RingPositions has nil for each ring that the node is not on. If it is empty, there is one ring, and the node is at Position.
+	RingPositions []*Hash   `json:"ring_positions,omitempty"`
+	Name          string    `json:"name"`
+	JoinedAt      time.Time `json:"joined_at,omitzero"`
 }
 
 // Operation is one client request and its reply.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -93,7 +94,7 @@ func (j *judge) checkFinalDisks() {
 		return
 	}
 	copyCounts, uncollectedCount := map[Hash]int{}, 0
-	for _, node := range j.ring {
+	for _, node := range slices.SortedFunc(maps.Keys(j.nodes), compareHashes) {
 		disk, isCollected := disks[node]
 		if !isCollected {
 			j.report.addNote("there is no final inventory of %s", j.getName(node))
@@ -115,7 +116,7 @@ func (j *judge) checkFinalDisks() {
 // checkSettlement judges that surplus is gone and its blocks are freed (P6), and that every member votes and holds its
 // records (P7 for a node that had a fault, P2 for the others).
 func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory) {
-	members, stored := newRing(settlement.Members), map[replica]bool{}
+	members, stored := j.layout.selectNodes(func(node Hash) bool { return slices.Contains(settlement.Members, node) }), map[replica]bool{}
 	for node, disk := range disks {
 		for _, key := range disk.Keys {
 			stored[replica{node, key}] = true
@@ -129,7 +130,7 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 			}
 		}
 	}
-	for _, node := range members {
+	for _, node := range settlement.Members {
 		if j.report.countCheck(promiseCatchUp, slices.Contains(settlement.NotVoting, node)) {
 			j.report.addViolation(promiseCatchUp, "%s does not vote %v after the last fault", j.getName(node), settlement.End.Sub(settlement.Start))
 		}
@@ -154,6 +155,6 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 }
 
 // listSurplus returns those of keys whose close group among members does not include node.
-func listSurplus(members ring, node Hash, keys []Hash) []Hash {
+func listSurplus(members layout, node Hash, keys []Hash) []Hash {
 	return slices.DeleteFunc(slices.Clone(keys), func(key Hash) bool { return members.isInGroup(node, key) })
 }

@@ -31,7 +31,7 @@ func (j *judge) checkWrites() {
 		if savedAt, isSaved := j.savedAt[write.Key]; !isSaved || write.End.Before(savedAt) {
 			j.savedAt[write.Key] = write.End
 		}
-		replicas := newRing(write.Replicas)
+		replicas := sortDistinct(write.Replicas)
 		for _, node := range replicas {
 			j.holdings[node] = append(j.holdings[node], holding{write.Interval, write.Key, promiseDurableWrite})
 		}
@@ -96,7 +96,7 @@ func (j *judge) checkReads() {
 // mayAllHoldersBeDown reports whether a write quorum of the group that saved key was down during window, and no member of
 // its current group that was up is known to hold it. Every copy may then be on the former, whoever has replaced them.
 func (j *judge) mayAllHoldersBeDown(key, viewer Hash, window Interval) bool {
-	group := j.ring.findNearest(key, groupSize, func(node Hash) bool { return j.isCertainMember(node, window) })
+	group := j.layout.findNearest(key, groupSize, func(node Hash) bool { return j.isCertainMember(node, window) })
 	return j.countDownInGroup(key, viewer, Interval{j.savedAt[key], j.savedAt[key]}, window) >= writeQuorum &&
 		!slices.ContainsFunc(group, func(node Hash) bool { return !j.isDown(node, viewer, window) && j.isKnownHolder(node, key, window) })
 }
@@ -145,7 +145,7 @@ func (j *judge) checkReturns() {
 				absence.Start = fault.Start
 			}
 		}
-		members := slices.DeleteFunc(slices.Clone(j.ring), func(node Hash) bool { return !j.isPossibleMember(node, absence) })
+		members := j.layout.selectNodes(func(node Hash) bool { return j.isPossibleMember(node, absence) })
 		for key, savedAt := range j.savedAt {
 			if !savedAt.Before(inventory.ReturnedAt) || !members.isInGroup(inventory.Node, key) {
 				continue

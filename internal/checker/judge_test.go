@@ -52,7 +52,7 @@ func newTestRun() *testRun {
 	for index := range byte(10) {
 		r.nodes = append(r.nodes, Hash{25 * index})
 	}
-	r.nodes = ring(r.nodes).findNearest(r.key, 10, nil)
+	r.nodes = newSingleRing(r.nodes).findNearest(r.key, 10, nil)
 	audit := Audit{
 		Pruner: r.nodes[7], Group: slices.Clone(r.nodes[:7]), Keys: []Hash{r.key}, Digests: []Hash{computeDigest(Hash{}, data)},
 		Proofs: map[Hash]bitmap{}, ChallengedAt: getTestTime(40), Deleted: bitmap{1}, DecidedAt: getTestTime(41),

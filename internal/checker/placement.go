@@ -87,35 +87,80 @@ func isNearer(key, a, b Hash) bool {
 	return compareHashes(a, b) < 0
 }
 
-// ring is a set of positions in ascending order.
-type ring []Hash
-
-func newRing(positions []Hash) ring {
-	return slices.Compact(slices.SortedFunc(slices.Values(positions), compareHashes))
+// locateKey returns the ring of key among ringCount, and its point there: the quotient and the remainder of key × ringCount by 2^256.
+func locateKey(key Hash, ringCount int) (ringIndex int, point Hash) {
+	carry := 0
+	for index := len(key) - 1; index >= 0; index-- {
+		product := int(key[index])*ringCount + carry
+		point[index], carry = byte(product), product>>8
+	}
+	return carry, point
 }
 
-// findNearest returns the count positions nearest to key that accept returns true for, nearest first.
-// It calls accept in order of distance and no more often than needed. A nil accept takes every position.
-func (r ring) findNearest(key Hash, count int, accept func(Hash) bool) []Hash {
+// ringMember is a node and its position on one ring.
+type ringMember struct{ node, position Hash }
+
+// layout has the members of each ring, in ascending order of their positions there.
+type layout [][]ringMember
+
+func newLayout(nodes []Node) layout {
+	rings := layout{nil}
+	for _, node := range nodes {
+		positions := node.RingPositions
+		if len(positions) == 0 {
+			positions = []*Hash{&node.Position}
+		}
+		rings = append(rings, make(layout, max(len(positions)-len(rings), 0))...)
+		for ringIndex, position := range positions {
+			if position != nil {
+				rings[ringIndex] = append(rings[ringIndex], ringMember{node.Position, *position})
+			}
+		}
+	}
+	for _, ring := range rings {
+		slices.SortFunc(ring, func(a, b ringMember) int { return compareHashes(a.position, b.position) })
+	}
+	return rings
+}
+
+// selectNodes returns the layout of the nodes for which isSelected returns true.
+func (l layout) selectNodes(isSelected func(node Hash) bool) layout {
+	selected := make(layout, len(l))
+	for ringIndex, ring := range l {
+		selected[ringIndex] = slices.DeleteFunc(slices.Clone(ring), func(member ringMember) bool { return !isSelected(member.node) })
+	}
+	return selected
+}
+
+// findNearest returns the count nodes nearest to key on its ring that accept returns true for, nearest first.
+// It calls accept in order of distance and no more often than needed. A nil accept takes every node.
+func (l layout) findNearest(key Hash, count int, accept func(node Hash) bool) []Hash {
 	var nearest []Hash
-	above, _ := slices.BinarySearchFunc(r, key, compareHashes)
-	below := above - 1 + len(r)
-	for visited := 0; visited < len(r) && len(nearest) < count; visited++ {
-		position := r[above%len(r)]
-		if lower := r[below%len(r)]; isNearer(key, lower, position) {
-			position = lower
+	ringIndex, point := locateKey(key, len(l))
+	ring := l[ringIndex]
+	above, _ := slices.BinarySearchFunc(ring, point, func(member ringMember, point Hash) int { return compareHashes(member.position, point) })
+	below := above - 1 + len(ring)
+	for visited := 0; visited < len(ring) && len(nearest) < count; visited++ {
+		member := ring[above%len(ring)]
+		if lower := ring[below%len(ring)]; isNearer(point, lower.position, member.position) {
+			member = lower
 			below--
 		} else {
 			above++
 		}
-		if accept == nil || accept(position) {
-			nearest = append(nearest, position)
+		if accept == nil || accept(member.node) {
+			nearest = append(nearest, member.node)
 		}
 	}
 	return nearest
 }
 
-// isInGroup reports whether node is one of the 7 positions nearest to key.
-func (r ring) isInGroup(node, key Hash) bool {
-	return slices.Contains(r.findNearest(key, groupSize, nil), node)
+// isInGroup reports whether node is one of the 7 nodes nearest to key.
+func (l layout) isInGroup(node, key Hash) bool {
+	return slices.Contains(l.findNearest(key, groupSize, nil), node)
+}
+
+// sortDistinct returns the distinct values in ascending order.
+func sortDistinct(values []Hash) []Hash {
+	return slices.Compact(slices.SortedFunc(slices.Values(values), compareHashes))
 }

@@ -80,20 +80,22 @@ func (p *pool) reserveNode(position Hash, isSpread bool) (process, bool) {
 	return p.processes[position], true
 }
 
-// isCrowded reports whether some run of 8 adjacent nodes that includes position has 2 reserved nodes already.
+// isCrowded reports whether some run of 8 adjacent nodes on a ring that includes position has 2 reserved nodes already.
 // The eighth is the node that takes over when one of a group is evicted.
 func (p *pool) isCrowded(position Hash) bool {
-	positions := slices.DeleteFunc(slices.SortedFunc(maps.Keys(p.processes), compareHashes), func(node Hash) bool { return p.departed[node] && !p.reserved[node] })
-	index, length := slices.Index(positions, position), min(groupSize+1, len(positions))
-	for first := index - length + 1; first <= index; first++ {
-		reservedCount := 0
-		for offset := range length {
-			if p.reserved[positions[(first+offset+len(positions))%len(positions)]] {
-				reservedCount++
+	rings := buildLayout(slices.Collect(maps.Values(p.processes))).selectNodes(func(node Hash) bool { return !p.departed[node] || p.reserved[node] })
+	for _, ring := range rings {
+		index, length := slices.IndexFunc(ring, func(member ringMember) bool { return member.node == position }), min(groupSize+1, len(ring))
+		for first := index - length + 1; index >= 0 && first <= index; first++ {
+			reservedCount := 0
+			for offset := range length {
+				if p.reserved[ring[(first+offset+len(ring))%len(ring)].node] {
+					reservedCount++
+				}
 			}
-		}
-		if reservedCount >= maxDownCount {
-			return true
+			if reservedCount >= maxDownCount {
+				return true
+			}
 		}
 	}
 	return false
@@ -101,7 +103,8 @@ func (p *pool) isCrowded(position Hash) bool {
 
 // reserveNodes reserves the nodes that spec selects, or none if too few are free. "adjacent" takes the free nodes nearest to point.
 func (p *pool) reserveNodes(spec FaultSpec, point Hash, random *rand.Rand) (nodes []process) {
-	members := listPositions(p.listMembers())
+	processes := p.listMembers()
+	members := listPositions(processes)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	count := max(spec.Count, 1)
@@ -109,7 +112,7 @@ func (p *pool) reserveNodes(spec FaultSpec, point Hash, random *rand.Rand) (node
 	case selectAll:
 		count = len(members)
 	case selectAdjacent:
-		members = ring(members).findNearest(point, len(members), nil)
+		members = buildLayout(processes).findNearest(point, len(members), nil)
 	default:
 		random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	}
@@ -129,7 +132,7 @@ func (p *pool) reserveNodes(spec FaultSpec, point Hash, random *rand.Rand) (node
 	return nil
 }
 
-// choosePoint returns the ring point of spec.
+// choosePoint returns the key of spec.
 func choosePoint(spec FaultSpec, random *rand.Rand) (point Hash) {
 	fraction := random.Float64()
 	if spec.Near != nil {

@@ -18,15 +18,17 @@ import (
 
 // The format of docs/prune-log.md.
 const (
-	logPreamble       = "fenwick-prunelog\x00\x00\x00\x01"
-	commitMarker      = "--fenwick-commit"
-	certificateDomain = "fenwick certificate v1\x00"
-	entryDomain       = "fenwick prune log entry v1\x00"
-	proofDomain       = "fenwick proof v1\x00"
-	minEntrySize      = 125
-	maxEntrySize      = 1 << 20
-	maxBatchCount     = 8192
-	checksumSize      = 4
+	logPreamble        = "fenwick-prunelog\x00\x00\x00\x01"
+	multiRingPreamble  = "fenwick-prunelog\x00\x00\x00\x02"
+	ringPrefixesDomain = "fenwick ring prefixes v1\x00"
+	commitMarker       = "--fenwick-commit"
+	certificateDomain  = "fenwick certificate v1\x00"
+	entryDomain        = "fenwick prune log entry v1\x00"
+	proofDomain        = "fenwick proof v1\x00"
+	minEntrySize       = 125
+	maxEntrySize       = 1 << 20
+	maxBatchCount      = 8192
+	checksumSize       = 4
 )
 
 // readAuthority returns the authority's public key from a network file.
@@ -81,6 +83,9 @@ type logParser struct {
 	fileIndex    uint32
 	previousHash Hash
 	isSealed     bool
+	isMultiRing  bool
+	// ringPrefixes has the latest ring assignment of each party.
+	ringPrefixes map[certificate][]byte
 	// intents maps entry numbers to indexes into audits.
 	intents map[uint32]int
 }
@@ -120,8 +125,10 @@ func (p *logParser) parseFile(path string) error {
 		return err
 	}
 	preambleSize := len(logPreamble) + checksumSize
-	if len(content) < preambleSize || !bytes.HasPrefix(content, []byte(logPreamble)) || !hasValidChecksum(content[:preambleSize]) || cutEntry(content[preambleSize:]) == nil {
-		return fmt.Errorf("%s: no intact preamble and header of format version 1", path)
+	p.isMultiRing, p.ringPrefixes = bytes.HasPrefix(content, []byte(multiRingPreamble)), map[certificate][]byte{}
+	if len(content) < preambleSize || !p.isMultiRing && !bytes.HasPrefix(content, []byte(logPreamble)) ||
+		!hasValidChecksum(content[:preambleSize]) || cutEntry(content[preambleSize:]) == nil {
+		return fmt.Errorf("%s: no intact preamble and header of format version 1 or 2", path)
 	}
 	content = content[preambleSize:]
 	for number := uint32(0); ; number++ {
@@ -207,6 +214,7 @@ func (p *logParser) parseIntent(fields *fieldReader, audit Audit) error {
 		return fmt.Errorf("%d keys, expected 1 to %d", keyCount, maxBatchCount)
 	}
 	var publicKeys []Hash
+	var parties []certificate
 	var groupBytes []byte
 	for range groupSize {
 		member, err := p.parseCertificate(fields)
@@ -216,6 +224,7 @@ func (p *logParser) parseIntent(fields *fieldReader, audit Audit) error {
 		if slices.Contains(audit.Group, member.position) || slices.Contains(publicKeys, member.publicKey) || member.publicKey == p.pruner.publicKey {
 			return fmt.Errorf("group member %s is a duplicate or the pruner", member.position)
 		}
+		parties = append(parties, member)
 		audit.Group, publicKeys, groupBytes = append(audit.Group, member.position), append(publicKeys, member.publicKey), append(groupBytes, member.position[:]...)
 	}
 	for range keyCount {
@@ -239,6 +248,26 @@ func (p *logParser) parseIntent(fields *fieldReader, audit Audit) error {
 		audit.Proofs[prover] = held
 	}
 	p.audits = append(p.audits, audit)
+	if p.isMultiRing {
+		return p.parseRingAssignments(fields, append(parties, p.pruner))
+	}
+	return nil
+}
+
+// parseRingAssignments leaves it to Judge whether the group is on the ring of each key.
+func (p *logParser) parseRingAssignments(fields *fieldReader, parties []certificate) error {
+	for index, party := range parties {
+		if len(fields.rest) > 0 && int(fields.rest[0]) == index {
+			size, signature := int(binary.BigEndian.Uint16(fields.readBytes(3)[1:])), fields.readBytes(ed25519.SignatureSize)
+			p.ringPrefixes[party] = fields.readBytes(size)
+			if !verifySignature(p.authority, signature, []byte(ringPrefixesDomain), p.authority[:], party.publicKey[:], party.position[:], p.ringPrefixes[party]) {
+				return fmt.Errorf("the ring assignment of %s is invalid", party.position)
+			}
+		}
+		if p.ringPrefixes[party] == nil {
+			return fmt.Errorf("%s has no ring assignment", party.position)
+		}
+	}
 	return nil
 }
 

@@ -23,17 +23,17 @@ type Deployment struct {
 // With readBack, it then reads every saved record once.
 func Record(ctx context.Context, deployment Deployment, seed uint64, load Load, duration time.Duration, readBack bool, historyPath string, logger *log.Logger) (err error) {
 	client, gateways := newGatewayClient(deployment.Token), &roster{}
-	names := map[Hash]string{}
+	nodes := map[Hash]*Node{}
 	for _, url := range deployment.Gateways {
 		url = strings.TrimSuffix(strings.TrimSpace(url), "/")
 		status, err := client.fetchStatus(ctx, url)
 		if err != nil {
 			return fmt.Errorf("identify gateway %s: %w", url, err)
 		}
-		names[status.Position] = url
+		nodes[status.Position] = &Node{Position: status.Position, RingPositions: status.RingPositions, Name: url}
 		gateways.addGateway(gateway{status.Position, url})
 	}
-	if len(names) == 0 {
+	if len(nodes) == 0 {
 		return errors.New("the list of gateways is empty")
 	}
 	recorder, err := createRecorder(historyPath, Header{Seed: seed, Hour: deployment.Hour, External: true})
@@ -44,12 +44,12 @@ func Record(ctx context.Context, deployment Deployment, seed uint64, load Load, 
 
 	// Requests outlive ctx, so that an interrupted recording still has the reply to each.
 	requestContext := context.WithoutCancel(ctx)
-	for position, name := range names {
-		recorder.appendEvent(event{Node: &Node{Position: position, Name: name}})
+	for _, node := range nodes {
+		recorder.appendEvent(event{Node: node})
 	}
 	watcher := &observer{client: client, roster: gateways, recorder: recorder, detectReturns: true}
 	defer startTask(func(stop <-chan struct{}) { watcher.pollNodes(requestContext, stop) })()
-	defer startTask(func(stop <-chan struct{}) { watcher.pollMembers(requestContext, stop, names) })()
+	defer startTask(func(stop <-chan struct{}) { watcher.pollMembers(requestContext, stop, nodes) })()
 
 	clients := newWorkload(client, gateways, recorder, seed)
 	if err := clients.preloadRecords(requestContext, load.PreloadCount); err != nil {
@@ -69,14 +69,14 @@ func Record(ctx context.Context, deployment Deployment, seed uint64, load Load, 
 
 // pollMembers records each member that is not in known, asking the gateways in turn, until stop is closed.
 // Such a node has no samples, so it always counts as down.
-func (o *observer) pollMembers(ctx context.Context, stop <-chan struct{}, known map[Hash]string) {
+func (o *observer) pollMembers(ctx context.Context, stop <-chan struct{}, known map[Hash]*Node) {
 	gateways := o.roster.listGateways()
 	for round := 0; ; round++ {
-		positions, _ := o.client.fetchMembers(ctx, gateways[round%len(gateways)].url) // the next gateway is asked soon
-		for _, position := range positions {
-			if _, isKnown := known[position]; !isKnown {
-				known[position] = ""
-				o.recorder.appendEvent(event{Node: &Node{Position: position}})
+		members, _ := o.client.fetchMembers(ctx, gateways[round%len(gateways)].url) // the next gateway is asked soon
+		for _, member := range members {
+			if known[member.Position] == nil {
+				known[member.Position] = &member
+				o.recorder.appendEvent(event{Node: &member})
 			}
 		}
 		select {

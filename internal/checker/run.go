@@ -137,13 +137,16 @@ func (h *harness) startCluster(ctx context.Context) error {
 	if h.scenario.Capacity != "" {
 		arguments = append(arguments, "--capacity", h.scenario.Capacity)
 	}
+	if h.scenario.RingCount != 0 {
+		arguments = append(arguments, "--rings", strconv.Itoa(h.scenario.RingCount))
+	}
 	if _, err := h.devnet.runSubcommand(ctx, "up", arguments...); err != nil {
 		return err
 	}
 	founders, err := h.devnet.listProcesses(ctx)
 	h.pool = newPool(founders)
 	for _, node := range founders {
-		h.recorder.appendEvent(event{Node: &Node{Position: node.Position, Name: node.Name}})
+		h.recorder.appendEvent(event{Node: node.describeNode(time.Time{})})
 		h.roster.addGateway(node.getGateway())
 	}
 	if h.scenario.Capacity != "" {

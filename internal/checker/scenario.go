@@ -26,7 +26,7 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 const (
 	selectSpread   = "spread"   // random nodes, such that no close group has more than 2 nodes with a fault
 	selectRandom   = "random"   // random nodes
-	selectAdjacent = "adjacent" // the nodes nearest to a point on the ring
+	selectAdjacent = "adjacent" // the nodes nearest to a key
 	selectFounders = "founders" // random founders
 	selectAll      = "all"
 )
@@ -37,7 +37,7 @@ type FaultSpec struct {
 	At     Duration `toml:"at"`
 	Kind   string   `toml:"kind"`
 	Select string   `toml:"select"`
-	// Near is the point for "adjacent", as a fraction of the ring. It is random if nil.
+	// Near is the key for "adjacent", as a fraction of the key space. It is random if nil.
 	Near     *float64 `toml:"near"`
 	Count    int      `toml:"count"`
 	Duration Duration `toml:"duration"`
@@ -60,6 +60,8 @@ type Scenario struct {
 	Seed      uint64   `toml:"seed"`
 	NodeCount int      `toml:"node_count"`
 	Hour      Duration `toml:"hour"`
+	// RingCount zero selects the default of the product.
+	RingCount int `toml:"ring_count"`
 	// Capacity is a quota that the preload must exhaust on the founders. Nodes that join later have the default quota.
 	Capacity string       `toml:"capacity"`
 	Load     Load         `toml:"load"`

@@ -42,9 +42,15 @@ func TestDrawFaultsFollowsTheSeed(t *testing.T) {
 }
 
 func TestSpreadLeavesEveryGroupAQuorum(t *testing.T) {
+	checkSpread(t, 1, 1)
+	checkSpread(t, 2, 0)
+}
+
+func checkSpread(t *testing.T, ringCount, minReservedCount int) {
 	founders := make([]process, 40)
 	for index := range founders {
 		founders[index].Position = Hash{byte(6 * index)}
+		founders[index].RingPositions = []*Hash{{byte(6 * index)}, {byte(6 * (7 * index % 40))}}[:ringCount]
 	}
 	nodes, random := newPool(founders), rand.New(rand.NewPCG(1, 1))
 	for range founders {
@@ -52,13 +58,13 @@ func TestSpreadLeavesEveryGroupAQuorum(t *testing.T) {
 	}
 	for point := range 256 {
 		reserved := 0
-		for _, position := range ring(listPositions(founders)).findNearest(Hash{byte(point)}, groupSize, nil) {
+		for _, position := range buildLayout(founders).findNearest(Hash{byte(point)}, groupSize, nil) {
 			if nodes.reserved[position] {
 				reserved++
 			}
 		}
-		if reserved == 0 || reserved > maxDownCount {
-			t.Fatalf("the group of point %d has %d reserved nodes, expected 1 or 2", point, reserved)
+		if reserved < minReservedCount || reserved > maxDownCount {
+			t.Fatalf("the group of point %d has %d reserved nodes, expected %d to 2", point, reserved, minReservedCount)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (h *harness) listNotVoting(ctx context.Context, members []process) (positio
 
 // findPendingWork returns a reason why the cluster has not converged, or nil.
 func (h *harness) findPendingWork(ctx context.Context, members []process) error {
-	positions := ring(listPositions(members))
+	positions := buildLayout(members)
 	expected := map[Hash][]Hash{}
 	for _, saved := range h.workload.listSaved() {
 		for _, position := range positions.findNearest(saved.key, groupSize, nil) {
@@ -148,7 +148,7 @@ func (h *harness) recordDisks(ctx context.Context, nodes []process, isFinal bool
 		inventory := Inventory{Interval: Interval{Start: time.Now()}, Node: node.Position, Source: SourceDisk, Final: isFinal}
 		if inventory.Keys, err = h.devnet.listStoredKeys(ctx, node); err == nil && isFinal {
 			h.runProductVerifier(ctx, node)
-			inventory.Scan, err = scanDisk(node, listPositions(h.pool.listMembers()), h.workload.corpus)
+			inventory.Scan, err = scanDisk(node, buildLayout(h.pool.listMembers()), h.workload.corpus)
 		}
 		if inventory.End = time.Now(); err == nil {
 			h.recorder.appendEvent(event{Inventory: &inventory})

@@ -17,7 +17,7 @@ const (
 // its answers favour the product, so that a reported violation is a real one.
 type timeline struct {
 	header Header
-	ring   ring
+	layout layout
 	nodes  map[Hash]Node
 	faults map[Hash][]Fault
 	// voting holds the spans in which every sample of a node said that it votes.
@@ -29,7 +29,7 @@ func newTimeline(history *History) *timeline {
 	for _, node := range history.Nodes {
 		t.nodes[node.Position] = node
 	}
-	t.ring = newRing(slices.Collect(maps.Keys(t.nodes)))
+	t.layout = newLayout(slices.Collect(maps.Values(t.nodes)))
 	for _, fault := range history.Faults {
 		for _, position := range fault.Nodes {
 			t.faults[position] = append(t.faults[position], fault)
@@ -145,7 +145,7 @@ func (t *timeline) countDown(key, viewer Hash, window Interval) int {
 
 // countDownInGroup is countDown for the close group as it was during groupWindow.
 func (t *timeline) countDownInGroup(key, viewer Hash, groupWindow, window Interval) (downCount int) {
-	t.ring.findNearest(key, groupSize, func(node Hash) bool {
+	t.layout.findNearest(key, groupSize, func(node Hash) bool {
 		if node != viewer && t.isPossibleMember(node, window) && t.isDown(node, viewer, window) {
 			downCount++
 		}
@@ -164,11 +164,12 @@ func (t *timeline) mustBeAvailable(operation Operation) bool {
 // findOutsider returns a node of claimed that cannot have been in one close group of key with the others during window,
 // because at least 7 nodes that are certain members or in claimed are nearer.
 func (t *timeline) findOutsider(key Hash, claimed []Hash, window Interval) (Hash, bool) {
-	group := t.ring.findNearest(key, groupSize, func(node Hash) bool {
+	group := t.layout.findNearest(key, groupSize, func(node Hash) bool {
 		return slices.Contains(claimed, node) || t.isCertainMember(node, window)
 	})
 	for _, node := range claimed {
-		if len(group) == groupSize && isNearer(key, group[groupSize-1], node) {
+		// The history of an external deployment can lack a member that joined just before its end.
+		if _, isKnown := t.nodes[node]; (isKnown || !t.header.External) && len(group) == groupSize && !slices.Contains(group, node) {
 			return node, true
 		}
 	}

@@ -2,6 +2,7 @@
 package faults_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"log"
@@ -15,6 +16,7 @@ import (
 )
 
 var runAll = flag.Bool("all", false, "run every scenario, which takes about 25 minutes, and not only the short one")
+var ringCount = flag.Int("rings", 0, "ring count of every scenario; 0 selects that of its file, or else the default")
 
 func TestScenarios(t *testing.T) {
 	paths, err := filepath.Glob("scenarios/*.toml")
@@ -35,6 +37,7 @@ func TestScenarios(t *testing.T) {
 			if name != "short" && !*runAll {
 				t.Skip("needs -all")
 			}
+			scenario.RingCount = cmp.Or(*ringCount, scenario.RingCount)
 			report := runScenario(t, scenario, binary)
 			for _, verdict := range report.Verdicts {
 				if verdict.CheckCount == 0 && name == "short" {
