@@ -175,8 +175,8 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	return false, nil
 }
 
-// maxDocumentBytes bounds a JSON response. A table of 40,000 members takes about 12 MiB.
-const maxDocumentBytes = 256 << 20
+// maxDocumentBytes bounds a JSON response. A table of 40,000 members on 32 rings takes about 130 MiB.
+const maxDocumentBytes = 512 << 20
 
 // sendForJSON performs a request whose response is a Document.
 func sendForJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (document Document, err error) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/authority"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/textfile"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -48,6 +50,28 @@ func (f *authorityFlags) collectArguments(name string, arguments []string) ([]st
 	return arguments, nil
 }
 
+// addRingsFlag adds --rings to command.
+func addRingsFlag(command *cobra.Command, ringCount *int) {
+	command.Flags().IntVar(ringCount, "rings", placement.DefaultRingCount, fmt.Sprintf("`count` of rings, a power of two up to %d", placement.MaxRingCount))
+	command.PreRunE = func(*cobra.Command, []string) error { return placement.CheckRingCount(*ringCount) }
+}
+
+// addPlacementFlags adds --rings and --repair-delay-bytes to a command that creates a network.
+func addPlacementFlags(command *cobra.Command, ringCount *int, repairDelayBytes *int64) {
+	addRingsFlag(command, ringCount)
+	*repairDelayBytes = identity.DefaultRepairDelayBytes
+	command.Flags().Var((*datadir.Size)(repairDelayBytes), "repair-delay-bytes", "data of a standard node for which the repair of a seventh copy waits one hour")
+}
+
+// importMembers brings issuer up to date with members, and reports what its directory lacked.
+func importMembers(command *cobra.Command, issuer *authority.Authority, members []api.Member) error {
+	restoredCount, err := issuer.ImportMembers(members)
+	if err == nil && restoredCount > 0 {
+		command.PrintErrf("The authority directory was out of date. Certificates and revocations restored from the network: %d.\n", restoredCount)
+	}
+	return err
+}
+
 func newNetworkCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init PUBLIC_KEY@ADDRESS[,ADDRESS]...",
@@ -57,7 +81,10 @@ func newNetworkCommand() *cobra.Command {
 			"such as KEY@/dns4/node.example.org/tcp/7420. \"fenwick admit KEY\" then prints its certificate.",
 	}
 	flags := addAuthorityFlags(command)
-	hour := command.Flags().Duration("hour", time.Hour, "length of the network's hour, which scales its policy timers; shorten it only for tests")
+	var settings authority.Settings
+	addPlacementFlags(command, &settings.RingCount, &settings.RepairDelayBytes)
+	command.Flags().Var((*datadir.Size)(&settings.StandardCapacityBytes), "capacity", "standard capacity: that of the founders, and of any node that is on every ring (default: 2TB, and not enforced)")
+	command.Flags().DurationVar(&settings.Hour, "hour", time.Hour, "length of the network's hour, which scales its policy timers; shorten it only for tests")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("founder", arguments)
 		if err != nil {
@@ -74,7 +101,7 @@ func newNetworkCommand() *cobra.Command {
 			}
 			founders[index].Addresses = strings.Split(addresses, ",")
 		}
-		if _, err := authority.Create(flags.directory, *hour, founders); err != nil {
+		if _, err := authority.Create(flags.directory, settings, founders); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(flags.directory, datadir.NetworkFile))
@@ -90,9 +117,12 @@ func newAdmitCommand() *cobra.Command {
 		Use:   "admit PUBLIC_KEY...",
 		Short: "Sign certificates at balanced positions, and print one JSON line for each",
 		Long: "Sign certificates at balanced positions, and print one JSON line for each.\n" +
-			"A key that is already admitted gets its existing certificate. With a gateway, members that have left do not count for balance.",
+			"A key that is already admitted gets its existing certificate. With a gateway, the ledger is completed from the network,\n" +
+			"members that have left do not count for balance, and each certificate lists current members to contact.",
 	}
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
+	var capacity datadir.Size
+	command.Flags().Var(&capacity, "capacity", "capacity of the nodes; one below the network's standard capacity is put on fewer rings")
 	var position *placement.Position
 	command.Flags().Func("position", "position in `hex`, instead of a balanced one", func(text string) error {
 		position = &placement.Position{}
@@ -108,29 +138,32 @@ func newAdmitCommand() *cobra.Command {
 		}
 		applicants := make([]authority.Applicant, len(arguments))
 		for index, argument := range arguments {
-			applicants[index].Position = position
+			applicants[index] = authority.Applicant{Position: position, CapacityBytes: int64(capacity)}
 			if err := applicants[index].PublicKey.UnmarshalText([]byte(argument)); err != nil {
 				return err
 			}
 		}
-		var members []api.Member
-		if gateway.isSet() {
-			connection, err := gateway.newClient()
-			if err == nil {
-				members, err = connection.ListMembers(command.Context())
-			}
-			if err != nil {
-				return err
-			}
+		members, err := gateway.fetchMembers(command.Context())
+		if err != nil {
+			return err
 		}
 		issuer, err := authority.Open(flags.directory)
 		if err != nil {
 			return err
 		}
 		defer issuer.Close()
-		certificates, err := issuer.Admit(applicants, members)
-		for _, certificate := range certificates {
-			err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(certificate))
+		if err := importMembers(command, issuer, members); err != nil {
+			return err
+		}
+		admissions, err := issuer.Admit(applicants)
+		for _, admission := range admissions {
+			if capacityErr := issuer.GetNetwork().CheckCapacity(admission.Certificate, int64(capacity)); capacity > 0 && capacityErr != nil {
+				command.PrintErrf("The node with public key %s will enter no group: %v.\n", admission.PublicKey, capacityErr)
+			}
+			err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(admission))
+		}
+		if err == nil && members == nil {
+			command.PrintErrln("Without --gateway, the certificates list no current members. Pass it if the founders may have left.")
 		}
 		return err
 	}
@@ -155,9 +188,14 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		defer issuer.Close()
+		// A gateway that is down or wrong must not keep a revocation out of the network file.
+		members, importErr := gateway.fetchMembers(command.Context())
+		if importErr == nil {
+			importErr = importMembers(command, issuer, members)
+		}
 		revocations, err := issuer.Revoke(arguments)
 		if err != nil {
-			return err
+			return errors.Join(err, importErr)
 		}
 		for _, revocation := range revocations {
 			fmt.Fprintln(command.OutOrStdout(), revocation.Position())
@@ -180,3 +218,16 @@ func newRevokeCommand() *cobra.Command {
 
 // isSet reports whether the user named a gateway, for the commands that also work without one.
 func (f *gatewayFlags) isSet() bool { return f.url != "" || os.Getenv("FENWICK_GATEWAY") != "" }
+
+// fetchMembers returns the gateway's member table, or nil if the user named no gateway.
+func (f *gatewayFlags) fetchMembers(ctx context.Context) ([]api.Member, error) {
+	if !f.isSet() {
+		return nil, nil
+	}
+	connection, err := f.newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return connection.ListMembers(ctx)
+}

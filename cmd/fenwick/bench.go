@@ -64,6 +64,9 @@ func newBenchmarkCommand(name, summary string, addFlags func(flags *pflag.FlagSe
 	if flags.Lookup("gateway") == nil || flags.Lookup("nodes") != nil {
 		flags.StringVar(&options.Executable, "binary", "", "`path` of the fenwick executable that runs the nodes (default: this one)")
 		flags.StringVar(&options.Tuning, "tuning", "", "`TOML` for the nodes' [tuning] table, with dotted keys")
+		if flags.Lookup("rings") == nil {
+			addRingsFlag(command, &options.RingCount)
+		}
 		flags.Var(&options.ProbeBytes, "probe-size", "bytes written by each measurement of disk bandwidth")
 		flags.StringSliceVar(&options.ProfileNodes, "profile", nil, "`names` of nodes, such as node-3, whose CPU to profile during the measured phase")
 		flags.StringVar(&options.ProfileDirectory, "profile-dir", "profiles", "`directory` for the profiles")

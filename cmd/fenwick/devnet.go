@@ -82,6 +82,7 @@ func addClusterOptionFlags(command *cobra.Command, options *devnet.Options) {
 	options.CapacityBytes = devnet.DefaultCapacityBytes
 	command.Flags().IntVar(&options.NodeCount, "nodes", 12, "number of founders")
 	command.Flags().DurationVar(&options.Hour, "hour", devnet.DefaultHour, "length of the network's hour, which scales its policy timers")
+	addPlacementFlags(command, &options.RingCount, &options.RepairDelayBytes)
 	addNodeOptionFlags(command, &options.NodeOptions)
 }
 

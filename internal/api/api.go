@@ -65,21 +65,28 @@ type CopyCheck struct {
 
 // Member is one row of the member table.
 type Member struct {
-	Position    placement.Position `json:"position"`
-	State       identity.State     `json:"state"`
-	PublicKey   identity.PublicKey `json:"public_key"`
-	Addresses   []string           `json:"addresses"`
-	Incarnation uint64             `json:"incarnation"`
+	Position      placement.Position      `json:"position"`
+	RingPositions placement.RingPositions `json:"ring_positions"`
+	State         identity.State          `json:"state"`
+	PublicKey     identity.PublicKey      `json:"public_key"`
+	Addresses     []string                `json:"addresses"`
+	Incarnation   uint64                  `json:"incarnation"`
 	// Reach is the keys for which a joining member already counts in close groups.
 	Reach record.RangeSet `json:"reach,omitempty"`
+	// EvictedSecondsAgo, for an evicted member, is the time since the node learned of the eviction.
+	EvictedSecondsAgo *int64 `json:"evicted_seconds_ago,omitempty"`
+	// Certificate and, for a revoked member, RevocationSignature let the authority rebuild its ledger.
+	Certificate         identity.Certificate `json:"certificate"`
+	RevocationSignature identity.Signature   `json:"revocation_signature,omitzero"`
 }
 
 // Status describes a node. Counters start at zero with the process, except PrunedCount and FreedBytes.
 type Status struct {
 	Assessment
 
-	Position placement.Position `json:"position"`
-	State    identity.State     `json:"state"`
+	Position      placement.Position      `json:"position"`
+	RingPositions placement.RingPositions `json:"ring_positions"`
+	State         identity.State          `json:"state"`
 	// Voting is true if the node is active, holds a lease, has caught up and has a working disk.
 	Voting bool `json:"voting"`
 	// NotVotingReason is set whenever Voting is false.

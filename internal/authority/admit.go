@@ -1,55 +1,51 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
-	"path/filepath"
 	"slices"
+	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
-	"github.com/fenwick-commons/fenwick/internal/textfile"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 // Applicant is a key to admit.
 type Applicant struct {
 	PublicKey identity.PublicKey
-	// Position overrides the balanced choice unless it is nil.
+	// Position overrides the balanced choice unless it is nil. With several rings, the node is at that key on the key's ring.
 	Position *placement.Position
+	// Prefixes override the choice of rings unless they are empty.
+	Prefixes placement.RingPrefixes
+	// CapacityBytes is the node's capacity. Zero means the standard capacity.
+	CapacityBytes int64
 }
 
-// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
-const pendingCertificateCount = 1000
+const (
+	// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
+	pendingCertificateCount = 1000
+	// returnPeriod is how long after its eviction a member is expected to return with its disk.
+	returnPeriod = 24 * time.Hour
+	// balancedPrefixSize is the number of bytes of a position that balance decides. The rest are from the public key,
+	// so positions are distinct even if the ledger lacks some.
+	balancedPrefixSize = 8
+)
 
-// Admit returns one certificate per applicant, or an error and no new certificate. A key that is already admitted gets
-// its existing certificate. members, which may be nil, is a node's member table: members that it shows
-// as leaving or departed do not count for balance.
-func (a *Authority) Admit(applicants []Applicant, members []api.Member) ([]identity.Certificate, error) {
-	// countsForBalance has an entry for every position in use.
-	countsForBalance := map[placement.Position]bool{}
-	issued := map[identity.PublicKey]identity.Certificate{}
-	for index, certificate := range a.ledger.Certificates {
-		// A table lacks both the nodes that have not started yet and those that departed long ago.
-		isRecent := members == nil || index >= len(a.ledger.Certificates)-pendingCertificateCount
-		countsForBalance[certificate.Position], issued[certificate.PublicKey] = isRecent, certificate
+// Admit returns one admission per applicant, or an error and no new certificate. A key that is already admitted gets
+// its existing certificate. After ImportMembers, members that have left do not count for balance.
+func (a *Authority) Admit(applicants []Applicant) ([]identity.Admission, error) {
+	if err := a.requireLedger(); err != nil {
+		return nil, err
 	}
-	for _, member := range members {
-		if certificate, ok := issued[member.PublicKey]; !ok || certificate.Position != member.Position {
-			return nil, fmt.Errorf("member %s is not in %s: the member table is of another network, or the ledger is out of date", member.Position, ledgerFile)
-		}
-		countsForBalance[member.Position] = member.State == identity.StateActive || member.State == identity.StateJoining
+	issued, isUsed, isRevoked := map[identity.PublicKey]identity.Certificate{}, map[placement.Position]bool{}, a.findRevoked()
+	for _, certificate := range a.ledger.Certificates {
+		issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
 	}
-	isRevoked := a.findRevoked()
-	var positions []placement.Position
-	for position, counts := range countsForBalance {
-		if counts && !isRevoked[position] {
-			positions = append(positions, position)
-		}
-	}
-	isUsed := func(position placement.Position) bool { _, ok := countsForBalance[position]; return ok }
-
-	updated := ledger{Version: a.ledger.Version, Certificates: slices.Clone(a.ledger.Certificates)}
-	var certificates []identity.Certificate
+	positions, prefixes := a.listExpectedMembers()
+	planner, updated := placement.NewPlanner(a.network.GetRingCount(), prefixes), a.ledger
+	updated.Certificates = slices.Clone(updated.Certificates)
+	var admissions []identity.Admission
 	for _, applicant := range applicants {
 		certificate, isAdmitted := issued[applicant.PublicKey]
 		switch {
@@ -57,22 +53,51 @@ func (a *Authority) Admit(applicants []Applicant, members []api.Member) ([]ident
 			return nil, fmt.Errorf("public key %s is revoked; the node needs a new key", applicant.PublicKey)
 		case isAdmitted && applicant.Position != nil && *applicant.Position != certificate.Position:
 			return nil, fmt.Errorf("public key %s is already admitted at position %s", applicant.PublicKey, certificate.Position)
-		case !isAdmitted && applicant.Position != nil && isUsed(*applicant.Position):
-			return nil, fmt.Errorf("position %s is already assigned to another key", applicant.Position)
 		case !isAdmitted:
-			if applicant.Position == nil {
-				applicant.Position = new(placement.ChoosePosition(positions, isUsed))
+			if certificate = a.issueCertificate(applicant, positions, planner); isUsed[certificate.Position] {
+				return nil, fmt.Errorf("position %s is already assigned to another key", certificate.Position)
 			}
-			certificate = identity.IssueCertificate(a.key, applicant.PublicKey, *applicant.Position)
-			countsForBalance[certificate.Position], issued[certificate.PublicKey] = true, certificate
-			positions = append(positions, certificate.Position)
-			updated.Certificates = append(updated.Certificates, certificate)
+			issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
+			positions, updated.Certificates = append(positions, certificate.Position), append(updated.Certificates, certificate)
+			planner.AddMember(certificate.RingPrefixes)
 		}
-		certificates = append(certificates, certificate)
+		admissions = append(admissions, identity.Admission{Certificate: certificate, Contacts: a.ledger.Contacts})
 	}
-	if err := textfile.WriteJSON(filepath.Join(a.directory, ledgerFile), updated, 0o644); err != nil {
+	if err := a.saveLedger(updated); err != nil {
 		return nil, err
 	}
-	a.ledger = updated
-	return certificates, nil
+	return admissions, nil
+}
+
+// issueCertificate places applicant among the members with positions, which planner has too.
+func (a *Authority) issueCertificate(applicant Applicant, positions []placement.Position, planner *placement.Planner) identity.Certificate {
+	position := applicant.Position
+	if position == nil {
+		position = new(placement.ChoosePosition(positions))
+		copy(position[balancedPrefixSize:], applicant.PublicKey[:])
+	}
+	prefixes := planner.ChoosePrefixes(*position, a.network.CountAffordableRings(applicant.CapacityBytes))
+	if applicant.Position != nil {
+		prefixes = prefixes.WithKey(record.Key(*position))
+	}
+	return identity.IssueCertificate(a.key, applicant.PublicKey, *position).AssignRings(a.key, cmp.Or(applicant.Prefixes, prefixes))
+}
+
+// listExpectedMembers returns the members that count for balance: those that are present, are about to start or may soon return.
+func (a *Authority) listExpectedMembers() (positions []placement.Position, prefixes []placement.RingPrefixes) {
+	isExpected, isRevoked := make(map[placement.Position]bool, len(a.members)), a.findRevoked()
+	for _, member := range a.members {
+		mayReturn := member.EvictedSecondsAgo != nil && *member.EvictedSecondsAgo <= int64(a.network.Scale(returnPeriod).Seconds())
+		isExpected[member.Position] = member.State == identity.StateActive || member.State == identity.StateJoining || mayReturn
+	}
+	for index, certificate := range a.ledger.Certificates {
+		counts, isListed := isExpected[certificate.Position]
+		if !isListed { // A table lacks both the nodes that have not started yet and those that departed long ago.
+			counts = a.members == nil || index >= len(a.ledger.Certificates)-pendingCertificateCount
+		}
+		if counts && !isRevoked[certificate.Position] {
+			positions, prefixes = append(positions, certificate.Position), append(prefixes, certificate.RingPrefixes)
+		}
+	}
+	return positions, prefixes
 }

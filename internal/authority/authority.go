@@ -1,9 +1,12 @@
 // Package authority keeps a network's signing key, and issues and revokes certificates with it.
 //
-// Invariant: a certificate is in the durable ledger before it is returned, so no position or key is ever admitted twice.
+// Invariants:
+//   - A certificate is in the durable ledger before it is returned.
+//   - A chosen position contains its public key's first 24 bytes, so two keys get distinct positions whatever the ledger lacks.
 package authority
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -20,17 +24,16 @@ import (
 )
 
 const (
-	keyFile    = "authority.key"
-	ledgerFile = "ledger.json"
-	lockFile   = "authority.lock"
-
-	ledgerFormatVersion = 1
+	keyFile  = "authority.key"
+	lockFile = "authority.lock"
 )
 
-// ledger lists every certificate ever issued.
-type ledger struct {
-	Version      int                    `json:"version"`
-	Certificates []identity.Certificate `json:"certificates"`
+// Settings are the parameters of a new network. See identity.Network.
+type Settings struct {
+	Hour time.Duration
+	// RingCount zero selects placement.DefaultRingCount.
+	RingCount                               int
+	StandardCapacityBytes, RepairDelayBytes int64
 }
 
 // Authority is an authority directory that this process has locked. It is not safe for concurrent use.
@@ -40,18 +43,25 @@ type Authority struct {
 	key       identity.PrivateKey
 	network   *identity.Network
 	ledger    ledger
+	// members is the table from ImportMembers, or nil.
+	members []api.Member
 }
 
 // Create starts a new network in the empty directory, with founders at evenly spaced positions in the given order.
-func Create(directory string, hour time.Duration, founders []transport.Peer) (*identity.Network, error) {
+// Every founder is on every ring.
+func Create(directory string, settings Settings, founders []transport.Peer) (*identity.Network, error) {
 	if len(founders) < quorum.GroupSize {
 		return nil, fmt.Errorf("a network needs at least %d founders, got %d", quorum.GroupSize, len(founders))
 	}
-	if hour < time.Second {
-		return nil, fmt.Errorf("hour is %v, expected at least 1s", hour)
+	key, ringCount := identity.GenerateKey(), cmp.Or(settings.RingCount, placement.DefaultRingCount)
+	network := &identity.Network{
+		Version: identity.SelectNetworkVersion(ringCount), Authority: key.Public(), Hour: identity.Duration(settings.Hour), RingCount: ringCount,
+		StandardCapacityBytes: settings.StandardCapacityBytes, RepairDelayBytes: cmp.Or(settings.RepairDelayBytes, identity.DefaultRepairDelayBytes),
 	}
-	key := identity.GenerateKey()
-	network := &identity.Network{Version: identity.NetworkFormatVersion, Authority: key.Public(), Hour: identity.Duration(hour)}
+	if err := network.Validate(); err != nil {
+		return nil, err
+	}
+	prefixes := placement.SpreadPrefixes(len(founders), ringCount)
 	issued := ledger{Version: ledgerFormatVersion}
 	isListed := map[identity.PublicKey]bool{}
 	for index, position := range placement.SpreadPositions(len(founders)) {
@@ -63,7 +73,7 @@ func Create(directory string, hour time.Duration, founders []transport.Peer) (*i
 		if len(founder.Addresses) == 0 {
 			return nil, fmt.Errorf("founder %s has no address", founder.PublicKey)
 		}
-		member := identity.NewFounder(key, identity.IssueCertificate(key, founder.PublicKey, position), founder.Addresses)
+		member := identity.NewFounder(key, identity.IssueCertificate(key, founder.PublicKey, position).AssignRings(key, prefixes[index]), founder.Addresses)
 		if err := errors.Join(datadir.ValidateAddresses("founder "+founder.PublicKey.String(), founder.Addresses), member.Verify(network.Authority)); err != nil {
 			return nil, err
 		}
@@ -102,14 +112,11 @@ func (a *Authority) load() (err error) {
 	if a.network.Authority != a.key.Public() {
 		return fmt.Errorf("%s: %s is for network %s, but %s is the key of %s", a.directory, datadir.NetworkFile, a.network.Authority, keyFile, a.key.Public())
 	}
-	if err := textfile.ReadJSON(filepath.Join(a.directory, ledgerFile), &a.ledger); err != nil {
-		return err
-	}
-	if a.ledger.Version != ledgerFormatVersion {
-		return fmt.Errorf("%s: %s has format version %d, this build supports %d", a.directory, ledgerFile, a.ledger.Version, ledgerFormatVersion)
-	}
-	return nil
+	return a.loadLedger()
 }
+
+// GetNetwork returns the content of the network file, which the caller must not modify.
+func (a *Authority) GetNetwork() *identity.Network { return a.network }
 
 // Close releases the lock.
 func (a *Authority) Close() error { return a.lock.Unlock() }

@@ -16,34 +16,67 @@ import (
 // Revoke adds a revocation to the network file for each of targets, which are positions or public keys in hexadecimal,
 // and returns the revocations. Revoking a certificate again returns the same revocation. On error it revokes nothing.
 func (a *Authority) Revoke(targets []string) ([]identity.Member, error) {
-	issued := map[string]identity.Certificate{}
-	for _, certificate := range a.ledger.Certificates {
-		issued[certificate.Position.String()], issued[certificate.PublicKey.String()] = certificate, certificate
-	}
-	isRevoked := a.findRevoked()
-	updated := *a.network
-	updated.Revocations = slices.Clone(updated.Revocations)
-	var revocations []identity.Member
-	for _, target := range targets {
-		certificate, ok := issued[strings.ToLower(target)]
-		if !ok {
-			return nil, fmt.Errorf("no issued certificate has the position or public key %.80q", target)
-		}
-		revocation := identity.NewRevocation(a.key, certificate)
-		revocations = append(revocations, revocation)
-		if !isRevoked[certificate.Position] {
-			isRevoked[certificate.Position] = true
-			updated.Revocations = append(updated.Revocations, revocation)
-		}
-	}
-	if remainingCount := len(a.ledger.Certificates) - len(updated.Revocations); remainingCount < quorum.GroupSize {
-		return nil, fmt.Errorf("revocation would leave %d certificates, and a close group needs %d; admit replacements first", remainingCount, quorum.GroupSize)
-	}
-	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
+	if err := a.requireLedger(); err != nil {
 		return nil, err
 	}
-	a.network = &updated
+	// A key that was admitted again from an old ledger has several certificates.
+	issued := map[string][]identity.Certificate{}
+	for _, certificate := range a.ledger.Certificates {
+		for _, name := range []string{certificate.Position.String(), certificate.PublicKey.String()} {
+			issued[name] = append(issued[name], certificate)
+		}
+	}
+	isRevoked := a.findRevoked()
+	var revocations, added []identity.Member
+	for _, target := range targets {
+		certificates := issued[strings.ToLower(target)]
+		if len(certificates) == 0 {
+			return nil, fmt.Errorf("no issued certificate has the position or public key %.80q; if %s is out of date, pass --gateway", target, ledgerFile)
+		}
+		for _, certificate := range certificates {
+			revocation := identity.NewRevocation(a.key, certificate)
+			if revocations = append(revocations, revocation); !isRevoked[certificate.Position] {
+				isRevoked[certificate.Position], added = true, append(added, revocation)
+			}
+		}
+	}
+	if err := a.checkRemainingCertificates(isRevoked); err != nil {
+		return nil, err
+	}
+	if err := a.saveRevocations(added); err != nil {
+		return nil, err
+	}
 	return revocations, nil
+}
+
+// checkRemainingCertificates returns an error unless every ring has a close group's number of certificates that are not revoked.
+func (a *Authority) checkRemainingCertificates(isRevoked map[placement.Position]bool) error {
+	for ringIndex := range a.network.GetRingCount() {
+		count := 0
+		for _, certificate := range a.ledger.Certificates {
+			if count < quorum.GroupSize && !isRevoked[certificate.Position] && certificate.RingPrefixes.HasRing(ringIndex) {
+				count++
+			}
+		}
+		if count < quorum.GroupSize {
+			return fmt.Errorf("revocation would leave %d certificates on ring %d, and a close group needs %d; admit replacements first", count, ringIndex, quorum.GroupSize)
+		}
+	}
+	return nil
+}
+
+// saveRevocations adds revocations to the network file.
+func (a *Authority) saveRevocations(revocations []identity.Member) error {
+	if len(revocations) == 0 {
+		return nil
+	}
+	updated := *a.network
+	updated.Revocations = slices.Concat(updated.Revocations, revocations)
+	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
+		return err
+	}
+	a.network = &updated
+	return nil
 }
 
 func (a *Authority) findRevoked() map[placement.Position]bool {

@@ -27,8 +27,8 @@ type layout struct {
 	indexes map[placement.Position][]uint32 // into entries
 }
 
-func newLayout(positions []placement.Position, entries []record.Entry) *layout {
-	result := &layout{ring: placement.NewRingOf(positions), entries: entries, indexes: map[placement.Position][]uint32{}}
+func newLayout(ring *placement.Ring, entries []record.Entry) *layout {
+	result := &layout{ring: ring, entries: entries, indexes: map[placement.Position][]uint32{}}
 	for index, entry := range entries {
 		for _, holder := range result.ring.FindGroup(entry.Key) {
 			result.indexes[holder] = append(result.indexes[holder], uint32(index))

@@ -28,7 +28,7 @@ func TestCheckPlacement(t *testing.T) {
 	positions := placement.SpreadPositions(16)
 	// The node at positions[8], 0x88..., is responsible for the keys from 0x50... to 0xc0....
 	before, first, last, after := record.Key{0x4f}, record.Key{0x51}, record.Key{0xbf}, record.Key{0xc1}
-	expected := newLayout(positions, []record.Entry{{Key: after}, {Key: last}, {Key: first}, {Key: before}})
+	expected := newLayout(placement.NewRingOf(positions), []record.Entry{{Key: after}, {Key: last}, {Key: first}, {Key: before}})
 	for _, testCase := range []struct {
 		name     string
 		heldKeys []record.Key
@@ -103,10 +103,11 @@ valid false
 }
 
 func TestBlockedRangeHasFiveProversAndSurplus(t *testing.T) {
-	for _, sizes := range [][2]int{{32, 16}, {12, 6}, {8, 4}} {
+	for _, sizes := range [][3]int{{32, 16, 1}, {12, 6, 1}, {8, 4, 1}, {32, 16, 32}, {8, 4, 32}} {
 		var nodes []*node
-		for _, position := range placement.SpreadPositions(sizes[0]) {
-			nodes = append(nodes, &node{position: position})
+		prefixes := placement.SpreadPrefixes(sizes[0], sizes[2])
+		for index, position := range placement.SpreadPositions(sizes[0]) {
+			nodes = append(nodes, &node{position: position, prefixes: prefixes[index]})
 		}
 		blocked, err := planBlockedRange(nodes, sizes[1])
 		if err != nil {
@@ -115,7 +116,7 @@ func TestBlockedRangeHasFiveProversAndSurplus(t *testing.T) {
 		if blocked.firstRange.First != (record.Key{}) || !blocked.keys.Covers(blocked.firstRange) {
 			t.Errorf("%v: first range %v must start at key zero and lie within the blocked keys %v", sizes, blocked.firstRange, blocked.keys)
 		}
-		oldRing := placement.NewRingOf(listPositions(nodes))
+		oldRing := buildRing(listHolders(nodes))
 		for _, ring := range []*placement.Ring{oldRing, blocked.finalRing} {
 			for cell := range ring.SplitCells(blocked.keys) {
 				if !cell.Group.Contains(blocked.paused[0].position) || !cell.Group.Contains(blocked.paused[1].position) {

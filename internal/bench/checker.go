@@ -27,10 +27,11 @@ type timelineAction struct {
 }
 
 type timelineNode struct {
-	Name          string             `json:"name"`
-	Position      placement.Position `json:"position"`
-	Gateway       string             `json:"gateway"`
-	DataDirectory string             `json:"data_dir"`
+	Name          string                  `json:"name"`
+	Position      placement.Position      `json:"position"`
+	RingPositions placement.RingPositions `json:"ring_positions"`
+	Gateway       string                  `json:"gateway"`
+	DataDirectory string                  `json:"data_dir"`
 }
 
 // historyChecker is a checker process that follows a cluster's faults. A nil *historyChecker does nothing.
@@ -77,7 +78,7 @@ func (h *historyChecker) sendAction(action timelineAction, nodes []*node) error 
 	}
 	action.End = time.Now()
 	for _, current := range nodes {
-		action.Nodes = append(action.Nodes, timelineNode{current.name, current.position, current.gateway, current.dataDirectory})
+		action.Nodes = append(action.Nodes, timelineNode{current.name, current.position, placement.NewRingPositions(current.position, current.prefixes), current.gateway, current.dataDirectory})
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -101,7 +101,7 @@ func (b Churn) run(ctx context.Context, s *session) error {
 func (b Churn) uploadRecords(ctx context.Context, c *cluster) error {
 	s, nodes := c.session, c.listRunning()
 	overloadCount := min(b.RecordCount, overloadRecordsPerNode*len(nodes))
-	ring, gateways := placement.NewRingOf(listPositions(nodes)), map[placement.Position]string{}
+	ring, gateways := buildRing(listHolders(nodes)), map[placement.Position]string{}
 	for _, current := range nodes {
 		gateways[current.position] = current.gateway
 	}

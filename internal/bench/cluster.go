@@ -58,7 +58,7 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 	startContext, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
 	if c.devnet, err = devnet.Up(startContext, devnet.Options{
-		Directory: directory, NodeCount: options.nodeCount, Hour: options.hour,
+		Directory: directory, NodeCount: options.nodeCount, Hour: options.hour, RingCount: s.options.RingCount,
 		NodeOptions: devnet.NodeOptions{CapacityBytes: computeCapacityBytes(options.nodeCount), Binary: s.options.Executable, Tuning: tuning},
 	}); err != nil {
 		return err
@@ -113,7 +113,7 @@ func (c *cluster) registerNodes(descriptions []devnet.Node, err error) ([]*node,
 			return nil, err
 		}
 		added := &node{
-			name: description.Name, gateway: description.Gateway, client: gatewayClient, position: description.Position,
+			name: description.Name, gateway: description.Gateway, client: gatewayClient, position: description.Position, prefixes: description.RingPositions.GetPrefixes(),
 			dataDirectory: description.DataDirectory, profiler: description.Profiler, pid: description.PID,
 		}
 		c.nodes, c.states[added] = append(c.nodes, added), devnet.ProcessRunning
@@ -121,9 +121,13 @@ func (c *cluster) registerNodes(descriptions []devnet.Node, err error) ([]*node,
 	return slices.Clone(c.nodes[firstIndex:]), nil
 }
 
-// addNodes starts one node per position, or one node at a balanced position if there is none. They are not yet entry nodes.
-func (c *cluster) addNodes(ctx context.Context, positions []placement.Position) ([]*node, error) {
-	return c.registerNodes(c.devnet.Add(ctx, devnet.AddOptions{Positions: positions}))
+// addNodes starts one node per holder, or one node at a balanced position if there is none. They are not yet entry nodes.
+func (c *cluster) addNodes(ctx context.Context, holders []placement.Holder) ([]*node, error) {
+	var options devnet.AddOptions
+	for _, holder := range holders {
+		options.Positions, options.Prefixes = append(options.Positions, holder.Position), append(options.Prefixes, holder.Prefixes)
+	}
+	return c.registerNodes(c.devnet.Add(ctx, options))
 }
 
 func (c *cluster) listNodes(states ...devnet.ProcessState) []*node {
@@ -187,7 +191,7 @@ func (c *cluster) restartNodes(ctx context.Context, nodes ...*node) error {
 // waitUntilSteady waits until every acknowledged record is on exactly its group and the stores are idle, and notes the copies.
 func (c *cluster) waitUntilSteady(ctx context.Context) error {
 	nodes := c.listRunning()
-	expected, err := c.session.waitUntilPlaced(ctx, nodes, listPositions(nodes))
+	expected, err := c.session.waitUntilPlaced(ctx, nodes, listHolders(nodes))
 	if err == nil {
 		expected.noteCopies(&c.session.workload.Ledger)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
@@ -55,18 +54,17 @@ func (d Deep) run(ctx context.Context, s *session) error {
 func (d Deep) measureSize(ctx context.Context, s *session) error {
 	return s.runOnCluster(ctx, clusterOptions{nodeCount: quorum.GroupSize, hour: time.Hour}, func(c *cluster) error {
 		oldNodes := c.listRunning()
-		oldPositions := listPositions(oldNodes)
-		newPositions := chooseNewcomerPositions(oldPositions, 1)
-		ring := placement.NewRingOf(slices.Concat(oldPositions, newPositions))
+		newcomers := planNewcomers(listHolders(oldNodes), 1)
+		ring := buildRing(listHolders(oldNodes), newcomers)
 		// With 8 members each key excludes exactly one. The measured node is the one farthest from the newcomer.
-		farthest := slices.Collect(ring.WalkNearest(record.Key(newPositions[0])))[quorum.GroupSize]
-		measured := oldNodes[slices.Index(oldPositions, farthest)]
+		farthest := slices.Collect(ring.WalkNearestByIdentity(record.Key(newcomers[0].Position)))[quorum.GroupSize]
+		measured := oldNodes[slices.IndexFunc(oldNodes, func(old *node) bool { return old.position == farthest })]
 		if err := c.killNodes(oldNodes...); err != nil {
 			return err
 		}
 		if err := s.seedStores(ctx, measured, oldNodes, int(d.RecordSize), []seedGroup{
 			{ring.FindResponsibility(measured.position).Complement(), d.SurplusCount},
-			{ring.FindResponsibility(newPositions[0]).Complement(), d.RecordCount - d.SurplusCount},
+			{ring.FindResponsibility(newcomers[0].Position).Complement(), d.RecordCount - d.SurplusCount},
 		}); err != nil {
 			return fmt.Errorf("seed stores: %w", err)
 		}
@@ -80,7 +78,7 @@ func (d Deep) measureSize(ctx context.Context, s *session) error {
 		if err := measureRecovery(ctx, c, measured); err != nil {
 			return err
 		}
-		joins := &wave{oldNodes: oldNodes, memberCount: ring.Len(), isReclaimed: checkReclaimed, startNewcomers: c.newWaveStarter(ctx, newPositions)}
+		joins := &wave{oldNodes: oldNodes, memberCount: ring.Len(), isReclaimed: checkReclaimed, startNewcomers: c.newWaveStarter(ctx, newcomers)}
 		if _, err := c.measureUsage(ctx, "", func() error { return s.runWave(ctx, joins) }); err != nil {
 			return err
 		}

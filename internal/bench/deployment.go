@@ -112,13 +112,13 @@ func (s *session) waitUntilDeploymentPlaced(ctx context.Context, nodes []*node) 
 	if err != nil {
 		return nil, err
 	}
-	var positions []placement.Position
+	var holders []placement.Holder
 	for _, member := range members {
 		if member.State == identity.StateActive {
-			positions = append(positions, member.Position)
+			holders = append(holders, placement.Holder{Position: member.Position, Prefixes: member.RingPositions.GetPrefixes()})
 		}
 	}
-	return s.waitUntilPlaced(ctx, nodes, positions)
+	return s.waitUntilPlaced(ctx, nodes, holders)
 }
 
 func (s *session) checkRemoteLog(ctx context.Context, network *identity.Network, current *node) error {

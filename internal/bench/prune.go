@@ -53,7 +53,7 @@ func (p Prune) createSurplus(ctx context.Context, c *cluster) error {
 	if err := holdPruning(oldNodes); err != nil {
 		return err
 	}
-	if _, err := c.addNodes(ctx, chooseNewcomerPositions(listPositions(oldNodes), p.NewcomerCount)); err != nil {
+	if _, err := c.addNodes(ctx, planNewcomers(listHolders(oldNodes), p.NewcomerCount)); err != nil {
 		return err
 	}
 	nodes := c.listRunning()

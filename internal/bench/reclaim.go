@@ -63,13 +63,20 @@ func (r Reclaim) run(ctx context.Context, s *session) error {
 		if err := s.preloadMixed(ctx, r.RecordCount); err != nil {
 			return err
 		}
-		// Nodes that are at least GroupSize apart in ring order share no group, and joins only separate them further.
+		// With one ring, nodes that are at least GroupSize apart share no group, and joins only separate them further.
 		ordered := slices.SortedFunc(slices.Values(c.listRunning()), func(a, b *node) int { return a.position.Compare(b.position) })
 		var paused []*node
 		for index := range r.PausedCount {
 			paused = append(paused, ordered[index*r.NodeCount/r.PausedCount])
 		}
-		measured, err = c.measureWave(ctx, r.WaveSizes, paused, checkReclaimed)
+		blocked := newBlockedRange(buildRing(listHolders(c.listRunning()), planNewcomers(listHolders(c.listRunning()), r.NewcomerCount)), paused)
+		if measured, err = c.measureWave(ctx, r.WaveSizes, blocked); err != nil || len(blocked.keys) == 0 {
+			return err
+		}
+		elapsed, err := c.measureUnblocking(ctx, measured, blocked, r.Hour)
+		if limit := r.Hour / 60; elapsed > limit {
+			s.report.AddViolation(fmt.Errorf("the blocked surplus was reclaimed %v after its members resumed, expected at most %v", elapsed, limit))
+		}
 		return err
 	})
 	return errors.Join(err, s.reportRoofline(ctx, measured))
@@ -81,14 +88,15 @@ type localWave struct {
 	handoffBytes, surplusBytes float64
 }
 
-// measureWave pauses nodes, measures the load by itself, and then under the same load adds the newcomers.
-func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, paused []*node, isReclaimed condition) (*localWave, error) {
-	s := c.session
+// measureWave pauses the nodes of blocked, measures the load by itself, and then under the same load adds the newcomers.
+// The clock stops when all surplus outside blocked is reclaimed.
+func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, blocked *blockedRange) (*localWave, error) {
+	s, paused := c.session, blocked.paused
 	if err := c.waitUntilSteady(ctx); err != nil {
 		return nil, err
 	}
-	oldPositions := listPositions(c.listRunning())
-	newPositions := chooseNewcomerPositions(oldPositions, sizes.NewcomerCount)
+	oldHolders := listHolders(c.listRunning())
+	newcomers := planNewcomers(oldHolders, sizes.NewcomerCount)
 	if err := c.pauseNodes(paused...); err != nil {
 		return nil, err
 	}
@@ -98,10 +106,10 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, paused []*no
 		return nil, err
 	}
 	measured := &localWave{wave: wave{
-		oldNodes: c.listRunning(), memberCount: sizes.NodeCount + sizes.NewcomerCount, isReclaimed: isReclaimed,
-		startNewcomers: c.newWaveStarter(ctx, newPositions), isPruningHeld: sizes.IsPruningHeld,
+		oldNodes: c.listRunning(), memberCount: sizes.NodeCount + sizes.NewcomerCount, isReclaimed: blocked.requireProvableReclaimed(ctx),
+		startNewcomers: c.newWaveStarter(ctx, newcomers), isPruningHeld: sizes.IsPruningHeld,
 	}}
-	measured.computeLeastWork(oldPositions, newPositions, s.workload.Ledger.ListEntries())
+	measured.computeLeastWork(oldHolders, newcomers, blocked.keys, s.workload.Ledger.ListEntries())
 	_, _, err := s.runTraffic(ctx, "", foreground, func() error {
 		usage, err := c.measureUsage(ctx, "", func() error { return s.runWave(ctx, &measured.wave) })
 		if err == nil {
@@ -119,11 +127,13 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, paused []*no
 }
 
 // computeLeastWork derives the bytes to hand off and to free from the placement rule, not from the nodes' counters.
-func (w *localWave) computeLeastWork(oldPositions, newPositions []placement.Position, entries []record.Entry) {
-	before, after := newLayout(oldPositions, entries), newLayout(slices.Concat(oldPositions, newPositions), entries)
-	for _, position := range newPositions {
-		w.handoffBytes += float64(after.sumBytes(position))
+func (w *localWave) computeLeastWork(oldHolders, newcomers []placement.Holder, blockedKeys record.RangeSet, entries []record.Entry) {
+	final := newLayout(buildRing(oldHolders, newcomers), entries)
+	for _, newcomer := range newcomers {
+		w.handoffBytes += float64(final.sumBytes(newcomer.Position))
 	}
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry record.Entry) bool { return blockedKeys.Contains(entry.Key) })
+	before, after := newLayout(buildRing(oldHolders), entries), newLayout(final.ring, entries)
 	for _, old := range w.oldNodes {
 		w.surplusBytes += float64(before.sumBytes(old.position) - after.sumBytes(old.position))
 	}

@@ -33,6 +33,8 @@ type Options struct {
 	KeepDirectory bool
 	// Tuning is TOML text for the nodes' [tuning] table.
 	Tuning string
+	// RingCount is the number of rings of a local cluster. Zero selects the default.
+	RingCount int
 	// Seed determines the records and the faults. Zero draws a fresh one.
 	Seed uint64
 	// Timeout bounds each wait for the nodes to reach a state.

@@ -40,39 +40,56 @@ func (b Starvation) run(ctx context.Context, s *session) error {
 		if err := s.preloadMixed(ctx, b.RecordCount); err != nil {
 			return err
 		}
-		if measured, err = c.measureWave(ctx, b.WaveSizes, blocked.paused, blocked.requireProvableReclaimed(ctx)); err != nil {
+		if measured, err = c.measureWave(ctx, b.WaveSizes, blocked); err != nil {
 			return err
 		}
-		s.report.Add("unprovable_copy_count", sumActivity(nil, measured.finalStatuses).surplusCount)
 		s.report.AddViolation(blocked.checkRetained(ctx, measured.oldNodes, &s.workload.Ledger))
-		resumedAt := time.Now()
-		if err := c.resumeNodes(blocked.paused...); err != nil {
-			return err
-		}
-		if _, err := s.waitUntil(ctx, "the unprovable surplus is reclaimed", measured.nodes, checkReclaimed); err != nil {
-			return err
-		}
-		s.report.AddHeadline("unblocked_reclaim_seconds", time.Since(resumedAt).Seconds())
-		s.report.Add("scaled_minute_seconds", b.Hour.Seconds()/60)
-		return nil
+		_, err = c.measureUnblocking(ctx, measured, blocked, b.Hour)
+		return err
 	})
 	return errors.Join(err, s.reportRoofline(ctx, measured))
 }
 
-// blockedRange is the keys whose group contains both paused nodes before, during and after the wave.
+// measureUnblocking resumes the paused nodes of blocked, and returns the time until the other nodes have reclaimed its surplus.
+func (c *cluster) measureUnblocking(ctx context.Context, measured *localWave, blocked *blockedRange, hour time.Duration) (time.Duration, error) {
+	s, resumedAt := c.session, time.Now()
+	s.report.Add("unprovable_copy_count", sumActivity(nil, measured.finalStatuses).surplusCount)
+	if err := c.resumeNodes(blocked.paused...); err != nil {
+		return 0, err
+	}
+	if _, err := s.waitUntil(ctx, "the unprovable surplus is reclaimed", measured.nodes, checkReclaimed); err != nil {
+		return 0, err
+	}
+	elapsed := time.Since(resumedAt)
+	s.report.AddHeadline("unblocked_reclaim_seconds", elapsed.Seconds())
+	s.report.Add("scaled_minute_seconds", hour.Seconds()/60)
+	return elapsed, nil
+}
+
+// blockedRange is the keys whose group contains two paused nodes before, during and after the wave.
 // Only 5 members can give a proof for them.
 type blockedRange struct {
 	paused []*node
 	keys   record.RangeSet
-	// firstRange is the cell that starts at key zero. The wave displaces at least one of its holders.
+	// firstRange, for Starvation, is the cell that starts at key zero. The wave displaces at least one of its holders.
 	firstRange record.Range
 	finalRing  *placement.Ring
 }
 
+// newBlockedRange returns the keys that paused block, if finalRing is the placement after the wave.
+func newBlockedRange(finalRing *placement.Ring, paused []*node) *blockedRange {
+	blocked := &blockedRange{paused: paused, finalRing: finalRing}
+	for index, first := range paused {
+		for _, second := range paused[:index] {
+			blocked.keys = blocked.keys.Add(finalRing.FindResponsibility(first.position).Intersect(finalRing.FindResponsibility(second.position))...)
+		}
+	}
+	return blocked
+}
+
 // planBlockedRange chooses the two old members of key zero's final group that share the fewest cells.
 func planBlockedRange(oldNodes []*node, newcomerCount int) (*blockedRange, error) {
-	oldPositions := listPositions(oldNodes)
-	ring := placement.NewRingOf(slices.Concat(oldPositions, chooseNewcomerPositions(oldPositions, newcomerCount)))
+	ring := buildRing(listHolders(oldNodes), planNewcomers(listHolders(oldNodes), newcomerCount))
 	cell := ring.FindCell(record.FullRange)
 	members := slices.DeleteFunc(slices.Clone(oldNodes), func(old *node) bool { return !cell.Group.Contains(old.position) })
 	if len(members) < 2 || len(members) == quorum.GroupSize {
@@ -81,13 +98,14 @@ func planBlockedRange(oldNodes []*node, newcomerCount int) (*blockedRange, error
 	}
 	// The group is an arc around zero, so the signed value of the first byte onwards orders it from one end to the other.
 	slices.SortFunc(members, func(a, b *node) int {
-		first, second := a.position, b.position
+		first, _ := placement.NewRingPositions(a.position, a.prefixes).GetPosition(0)
+		second, _ := placement.NewRingPositions(b.position, b.prefixes).GetPosition(0)
 		first[0], second[0] = first[0]^0x80, second[0]^0x80
 		return first.Compare(second)
 	})
-	first, last := members[0], members[len(members)-1]
-	keys := ring.FindResponsibility(first.position).Intersect(ring.FindResponsibility(last.position))
-	return &blockedRange{paused: []*node{first, last}, keys: keys, firstRange: cell.Range, finalRing: ring}, nil
+	blocked := newBlockedRange(ring, []*node{members[0], members[len(members)-1]})
+	blocked.firstRange = cell.Range
+	return blocked, nil
 }
 
 // findBlockedSurplus returns the blocked keys that are outside the final responsibility of current.
@@ -103,7 +121,7 @@ func (b *blockedRange) requireProvableReclaimed(ctx context.Context) condition {
 	}
 	var listings sync.Map // by *node. Listing keys is expensive, and the count changes only by a write that was in flight.
 	return func(current *node, status api.Status) error {
-		if status.SurplusCount == 0 {
+		if status.SurplusCount == 0 || len(b.keys) == 0 {
 			return checkSurplus(status, 0)
 		}
 		cached, _ := listings.LoadOrStore(current, &listing{})

@@ -27,6 +27,7 @@ type node struct {
 	gateway       string
 	client        *client.Client
 	position      placement.Position
+	prefixes      placement.RingPrefixes
 	dataDirectory string
 	profiler      string
 	pid           int

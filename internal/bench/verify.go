@@ -26,12 +26,12 @@ import (
 const storeDirectory = "store"
 
 // waitUntilPlaced waits until each of nodes is idle and lists the acknowledged records that belong on it, and no surplus,
-// in the network whose active members are at positions. No upload may be in flight.
-func (s *session) waitUntilPlaced(ctx context.Context, nodes []*node, positions []placement.Position) (*layout, error) {
-	expected := newLayout(positions, s.workload.Ledger.ListEntries())
+// in the network whose active members are holders. No upload may be in flight.
+func (s *session) waitUntilPlaced(ctx context.Context, nodes []*node, holders []placement.Holder) (*layout, error) {
+	expected := newLayout(buildRing(holders), s.workload.Ledger.ListEntries())
 	var verifiedCounts sync.Map // by *node: the record count at which its keys were last found to be right
 	_, err := s.waitUntil(ctx, "each record is on exactly its group", nodes, requireAll(
-		checkSynchronized, checkVoting, requireMemberCount(len(positions)), checkReclaimed, checkRewritten,
+		checkSynchronized, checkVoting, requireMemberCount(len(holders)), checkReclaimed, checkRewritten,
 		func(current *node, status api.Status) error {
 			if expectedCount := len(expected.indexes[current.position]); status.RecordCount < int64(expectedCount) {
 				return fmt.Errorf("missing replicas: %d records, expected %d", status.RecordCount, expectedCount)
@@ -105,7 +105,7 @@ func (c *cluster) verifyFinalState(ctx context.Context) error {
 		return err
 	}
 	members, departed := c.listRunning(), c.listNodes(devnet.ProcessStopped)
-	expected, err := s.waitUntilPlaced(ctx, members, listPositions(members))
+	expected, err := s.waitUntilPlaced(ctx, members, listHolders(members))
 	if err != nil {
 		return err
 	}

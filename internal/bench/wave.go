@@ -30,10 +30,10 @@ type wave struct {
 }
 
 // newWaveStarter returns a wave.startNewcomers whose clock includes the admission and the start of the processes.
-func (c *cluster) newWaveStarter(ctx context.Context, positions []placement.Position) func() ([]*node, time.Time, error) {
+func (c *cluster) newWaveStarter(ctx context.Context, holders []placement.Holder) func() ([]*node, time.Time, error) {
 	return func() ([]*node, time.Time, error) {
 		startedAt := time.Now()
-		newcomers, err := c.addNodes(ctx, positions)
+		newcomers, err := c.addNodes(ctx, holders)
 		return newcomers, startedAt, err
 	}
 }
@@ -92,21 +92,4 @@ func (s *session) reportDeletions(total activity, seconds float64) {
 	s.report.Add("audit_count", total.auditCount)
 	s.report.Add("failed_audit_count", total.failedAuditCount)
 	s.report.AddHeadline("deletions_per_second", total.prunedCount/seconds)
-}
-
-// chooseNewcomerPositions returns the positions that admission would give to newcomerCount joins, in order.
-func chooseNewcomerPositions(positions []placement.Position, newcomerCount int) []placement.Position {
-	all := slices.Clone(positions)
-	for range newcomerCount {
-		all = append(all, placement.ChoosePosition(all, nil))
-	}
-	return all[len(positions):]
-}
-
-func listPositions(nodes []*node) []placement.Position {
-	positions := make([]placement.Position, len(nodes))
-	for index, current := range nodes {
-		positions[index] = current.position
-	}
-	return positions
 }

@@ -63,7 +63,7 @@ func requireProductionPlacement(t *testing.T, m *model) {
 			t.Fatalf("at %.0f s range %d has group %v, expected %v", m.now, index, group, expected)
 		}
 	}
-	expected := toPoint(placement.ChoosePosition(positions, nil))
+	expected := toPoint(placement.ChoosePosition(positions))
 	for m.ring.isAssigned[expected] {
 		expected++
 	}
@@ -212,7 +212,7 @@ func BenchmarkPlacement(b *testing.B) {
 	positions := placement.SpreadPositions(40_000)
 	for name, run := range map[string]func(){
 		"NewRingOf":      func() { placement.NewRingOf(positions) },
-		"ChoosePosition": func() { placement.ChoosePosition(positions, nil) },
+		"ChoosePosition": func() { placement.ChoosePosition(positions) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -67,6 +67,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	for _, contact := range credentials.Contacts {
+		bootstrap = append(bootstrap, transport.Peer{PublicKey: contact.PublicKey, Addresses: contact.Addresses})
+	}
 	logger := slog.New(slog.NewTextHandler(options.LogOutput, &slog.HandlerOptions{Level: config.LogLevel}))
 	startCollectorTuning()
 	// Background jobs must leave the Go scheduler processors for reads, or those wait up to 10 ms for a preemption.

@@ -31,7 +31,7 @@ func startLink(directory *datadir.Directory, config datadir.Config, credentials 
 		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen,
 		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
 		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, OnAddressesChanged: func([]string) { l.publishAddresses() },
-		Logger: logger,
+		ListNeighbors: l.listNeighbors, Logger: logger,
 	}); err != nil {
 		return nil, fmt.Errorf("peers.listen: %w", err)
 	}
@@ -63,6 +63,13 @@ func (l *link) publishAddresses() {
 	if running := l.node.Load(); running != nil && len(l.advertised) == 0 {
 		running.SetAddresses(l.getAddresses())
 	}
+}
+
+func (l *link) listNeighbors() []identity.PublicKey {
+	if running := l.node.Load(); running != nil {
+		return running.ListNeighbors()
+	}
+	return nil
 }
 
 func (l *link) listPeers() (peers []transport.Peer) {

@@ -15,7 +15,9 @@ import (
 type Credentials struct {
 	Key         identity.PrivateKey
 	Certificate identity.Certificate
-	Network     *identity.Network
+	// Contacts are those of the certificate file.
+	Contacts []identity.Contact
+	Network  *identity.Network
 }
 
 // ReadNetwork reads and validates the network file at path.
@@ -47,12 +49,12 @@ func (d *Directory) LoadCredentials(networkPath, certificatePath string) (Creden
 		return Credentials{}, fmt.Errorf("%s belongs to position %s of network %s, but the given certificate is for position %s of network %s",
 			d.path, installed.Certificate.Position, installed.Network.Authority, offered.Certificate.Position, offered.Network.Authority)
 	}
-	if installedError == nil && reflect.DeepEqual(installed.Network, offered.Network) {
+	if installedError == nil && reflect.DeepEqual(installed, offered) {
 		return installed, nil // No write, so that a node with a full disk starts.
 	}
 	return offered, errors.Join(
 		textfile.WriteJSON(d.GetPath(NetworkFile), offered.Network, 0o644),
-		textfile.WriteJSON(d.GetPath(CertificateFile), offered.Certificate, 0o644))
+		textfile.WriteJSON(d.GetPath(CertificateFile), identity.Admission{Certificate: offered.Certificate, Contacts: offered.Contacts}, 0o644))
 }
 
 func (d *Directory) readCredentials(networkPath, certificatePath string) (credentials Credentials, err error) {
@@ -62,7 +64,9 @@ func (d *Directory) readCredentials(networkPath, certificatePath string) (creden
 	publicKey, certificate := credentials.Key.Public(), &credentials.Certificate
 	networkPath, certificatePath = cmp.Or(networkPath, d.GetPath(NetworkFile)), cmp.Or(certificatePath, d.GetPath(CertificateFile))
 	if credentials.Network, err = ReadNetwork(networkPath); err == nil {
-		err = textfile.ReadJSON(certificatePath, certificate)
+		var admission identity.Admission
+		err = textfile.ReadJSON(certificatePath, &admission)
+		credentials.Certificate, credentials.Contacts = admission.Certificate, admission.Contacts
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -70,7 +74,7 @@ func (d *Directory) readCredentials(networkPath, certificatePath string) (creden
 	case err != nil:
 		return credentials, err
 	}
-	if err := certificate.Verify(credentials.Network.Authority); err != nil {
+	if err := cmp.Or(certificate.Verify(credentials.Network.Authority), credentials.Network.CheckRingCount(*certificate)); err != nil {
 		return credentials, fmt.Errorf("%s: %w", certificatePath, err)
 	}
 	if certificate.PublicKey != publicKey {

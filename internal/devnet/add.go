@@ -26,6 +26,8 @@ type AddOptions struct {
 	Count int
 	// Positions, unless empty, has one position per node, and overrides the balanced choice.
 	Positions []placement.Position
+	// Prefixes, unless empty, has the rings of each node, and overrides the balanced choice.
+	Prefixes []placement.RingPrefixes
 	NodeOptions
 }
 
@@ -90,6 +92,9 @@ func (c *Cluster) createNodes(ctx context.Context, state *manifest, count int, o
 		}
 		if len(options.Positions) > 0 {
 			drafts[index].requestedPosition = &options.Positions[index]
+		}
+		if index < len(options.Prefixes) {
+			drafts[index].requestedPrefixes = options.Prefixes[index]
 		}
 		for _, contact := range contacts {
 			drafts[index].Bootstrap = append(drafts[index].Bootstrap, p2p.FormatPeer(transport.Peer{PublicKey: contact.PublicKey, Addresses: []string{contact.PeerAddress}})...)

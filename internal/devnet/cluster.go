@@ -56,9 +56,10 @@ const (
 type Node struct {
 	Name string `json:"name"`
 	// PID is zero unless the process is running or paused.
-	PID       int                `json:"pid"`
-	Position  placement.Position `json:"position"`
-	PublicKey identity.PublicKey `json:"public_key"`
+	PID           int                     `json:"pid"`
+	Position      placement.Position      `json:"position"`
+	RingPositions placement.RingPositions `json:"ring_positions"`
+	PublicKey     identity.PublicKey      `json:"public_key"`
 	// Gateway and Profiler are base URLs. Profiler serves /debug/pprof/ on loopback.
 	Gateway  string `json:"gateway"`
 	Profiler string `json:"profiler"`
@@ -97,14 +98,15 @@ type manifest struct {
 // entry is a node in the manifest.
 type entry struct {
 	NodeOptions
-	Name         string             `json:"name"`
-	Host         string             `json:"host"`
-	PublicKey    identity.PublicKey `json:"public_key"`
-	Position     placement.Position `json:"position"`
-	PeerPort     int                `json:"peer_port"`
-	GatewayPort  int                `json:"gateway_port"`
-	ProfilerPort int                `json:"profiler_port"`
-	Bootstrap    []string           `json:"bootstrap,omitempty"`
+	Name         string                 `json:"name"`
+	Host         string                 `json:"host"`
+	PublicKey    identity.PublicKey     `json:"public_key"`
+	Position     placement.Position     `json:"position"`
+	RingPrefixes placement.RingPrefixes `json:"ring_prefixes,omitzero"`
+	PeerPort     int                    `json:"peer_port"`
+	GatewayPort  int                    `json:"gateway_port"`
+	ProfilerPort int                    `json:"profiler_port"`
+	Bootstrap    []string               `json:"bootstrap,omitempty"`
 	// IsSpare is true for an admitted node that Add has yet to start.
 	IsSpare bool `json:"is_spare,omitempty"`
 }
@@ -228,6 +230,7 @@ func (c *Cluster) describeNodes(state *manifest, entries []*entry) []Node {
 	for index, source := range entries {
 		node := Node{
 			Name: source.Name, Position: source.Position, PublicKey: source.PublicKey, Token: state.Token,
+			RingPositions: placement.NewRingPositions(source.Position, source.RingPrefixes),
 			Gateway:       "http://" + joinHostPort(source.Host, source.GatewayPort),
 			Profiler:      "http://" + state.formatProfilerAddress(source),
 			PeerAddress:   formatMultiaddress(source.Host, source.PeerPort),

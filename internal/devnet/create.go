@@ -36,6 +36,9 @@ type Options struct {
 	NodeCount int
 	// Hour scales the network's policy timers.
 	Hour time.Duration
+	// RingCount and RepairDelayBytes are those of the network file. Its standard capacity is that of the founders.
+	RingCount        int
+	RepairDelayBytes int64
 	// NodeOptions apply to the founders, and are the defaults of nodes added later.
 	NodeOptions
 }
@@ -109,7 +112,9 @@ func createCluster(state *manifest, options Options, distribution Distribution) 
 		}
 		drafts = append(drafts, node)
 	}
-	network, err := authority.Create(cluster.GetAuthorityDirectory(), cmp.Or(options.Hour, DefaultHour), founders)
+	network, err := authority.Create(cluster.GetAuthorityDirectory(), authority.Settings{
+		Hour: cmp.Or(options.Hour, DefaultHour), RingCount: options.RingCount, StandardCapacityBytes: state.Defaults.CapacityBytes, RepairDelayBytes: options.RepairDelayBytes,
+	}, founders)
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,9 @@ const maxCopiedNetworkSize = 64 << 10
 type draft struct {
 	*entry
 	key identity.PrivateKey
-	// requestedPosition is nil for a balanced position.
+	// requestedPosition and requestedPrefixes are zero for a balanced choice.
 	requestedPosition *placement.Position
+	requestedPrefixes placement.RingPrefixes
 }
 
 // appendEntry adds a node with a new name, key and ports to m.
@@ -38,24 +39,27 @@ func (m *manifest) appendEntry(host string, options NodeOptions) (node draft, er
 	return node, nil
 }
 
-// admitNodes obtains the certificates of drafts and writes their data directories. members is as for authority.Admit.
+// admitNodes obtains the certificates of drafts and writes their data directories. members is a node's table, or nil.
 func (c *Cluster) admitNodes(state *manifest, drafts []draft, members []api.Member) error {
 	issuer, err := authority.Open(c.GetAuthorityDirectory())
 	if err != nil {
 		return err
 	}
 	defer issuer.Close()
+	if _, err := issuer.ImportMembers(members); err != nil {
+		return err
+	}
 	applicants := make([]authority.Applicant, len(drafts))
 	for index, node := range drafts {
-		applicants[index] = authority.Applicant{PublicKey: node.PublicKey, Position: node.requestedPosition}
+		applicants[index] = authority.Applicant{PublicKey: node.PublicKey, Position: node.requestedPosition, Prefixes: node.requestedPrefixes, CapacityBytes: node.CapacityBytes}
 	}
-	issued, err := issuer.Admit(applicants, members)
+	issued, err := issuer.Admit(applicants)
 	if err != nil {
 		return err
 	}
 	certificates := map[identity.PublicKey]identity.Certificate{}
-	for index, certificate := range issued {
-		drafts[index].Position, certificates[certificate.PublicKey] = certificate.Position, certificate
+	for index, admission := range issued {
+		drafts[index].Position, drafts[index].RingPrefixes, certificates[admission.PublicKey] = admission.Position, admission.RingPrefixes, admission.Certificate
 	}
 	return runParallel(drafts, func(node draft) error {
 		if err := datadir.Create(c.getPath(node.Name), node.key, state.buildConfig(node.entry), node.Tuning); err != nil {

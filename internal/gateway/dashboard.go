@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"embed"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -55,7 +57,8 @@ func newSurplusSample(now time.Time, status api.Status) surplusSample {
 // dashboardDocument is the response of GET /v1/dashboard. Its size does not depend on the size of the network.
 type dashboardDocument struct {
 	Status api.Status `json:"status"`
-	// Neighbors are in ring order, and include the node itself.
+	// Neighbors are in their order on the ring RingIndex, and include the node itself.
+	RingIndex      int                     `json:"ring_index"`
 	Neighbors      []api.Member            `json:"neighbors"`
 	SurplusHistory []surplusSample         `json:"surplus_history"`
 	RecentBatches  []prunelog.BatchSummary `json:"recent_batches"`
@@ -109,9 +112,16 @@ func (d *dashboard) listRecentBatches(prunedCount int64) (_ []prunelog.BatchSumm
 	return replaceNil(d.recentBatches), err
 }
 
-func (d *dashboard) serve(w http.ResponseWriter, _ *http.Request) (err error) {
+// serve shows the ring that the query parameter "ring" names, or else the first ring that the node is on.
+func (d *dashboard) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	status := getStatus(d.node)
-	document := dashboardDocument{Status: status, Neighbors: selectNeighbors(d.node.ListMembers(), status.Position)}
+	ringIndex, prefixes := -1, status.RingPositions.GetPrefixes()
+	for index := range prefixes.GetRingCount() {
+		if prefixes.HasRing(index) && (ringIndex < 0 || strconv.Itoa(index) == r.URL.Query().Get("ring")) {
+			ringIndex = index
+		}
+	}
+	document := dashboardDocument{Status: status, RingIndex: ringIndex, Neighbors: selectNeighbors(d.node.ListMembers(), status.Position, ringIndex)}
 	if document.RecentBatches, err = d.listRecentBatches(status.PrunedCount); err != nil {
 		document.PruneLogError = err.Error()
 	}
@@ -121,12 +131,18 @@ func (d *dashboard) serve(w http.ResponseWriter, _ *http.Request) (err error) {
 	return writeJSON(w, http.StatusOK, document)
 }
 
-// selectNeighbors returns up to neighborCount present members on each side of position, from members in ascending order.
-func selectNeighbors(members []api.Member, position placement.Position) []api.Member {
+// selectNeighbors returns up to neighborCount present members on each side of the member at position, on the ring ringIndex.
+func selectNeighbors(members []api.Member, position placement.Position, ringIndex int) []api.Member {
 	members = slices.DeleteFunc(slices.Clone(members), func(member api.Member) bool {
-		return member.Position != position && (member.State == identity.StateDeparted || member.State == identity.StateRevoked)
+		return !member.RingPositions.GetPrefixes().HasRing(ringIndex) ||
+			member.Position != position && (member.State == identity.StateDeparted || member.State == identity.StateRevoked)
 	})
-	center, _ := slices.BinarySearchFunc(members, position, func(member api.Member, target placement.Position) int { return member.Position.Compare(target) })
+	slices.SortFunc(members, func(a, b api.Member) int {
+		first, _ := a.RingPositions.GetPosition(ringIndex)
+		second, _ := b.RingPositions.GetPosition(ringIndex)
+		return cmp.Or(first.Compare(second), a.Position.Compare(b.Position))
+	})
+	center := slices.IndexFunc(members, func(member api.Member) bool { return member.Position == position })
 	neighbors := make([]api.Member, min(len(members), 2*neighborCount+1))
 	for index := range neighbors {
 		neighbors[index] = members[(center+len(members)-len(neighbors)/2+index)%len(members)]

@@ -21,6 +21,7 @@ func newMembers(count int) []api.Member {
 	members := make([]api.Member, count)
 	for index := range members {
 		members[index] = api.Member{Position: placement.Position{byte(index)}, State: identity.StateActive}
+		members[index].RingPositions = placement.NewRingPositions(members[index].Position, "")
 	}
 	return members
 }
@@ -28,16 +29,21 @@ func newMembers(count int) []api.Member {
 func TestSelectNeighbors(t *testing.T) {
 	withDeparted := newMembers(100)
 	withDeparted[1].State = identity.StateDeparted
+	onTwoRings := newMembers(4)
+	for index, prefix := range []uint32{30, 0, 20, 10} {
+		onTwoRings[index].RingPositions = placement.NewRingPositions(onTwoRings[index].Position, placement.NewRingPrefixes([]uint32{prefix, 1}))
+	}
 	for _, testCase := range []struct {
 		members  []api.Member
 		expected []byte
 	}{
 		{nil, nil},
+		{onTwoRings, []byte{3, 2, 0}},
 		{newMembers(5), []byte{0, 1, 2, 3, 4}},
 		{withDeparted, []byte{95, 96, 97, 98, 99, 0, 2, 3, 4, 5, 6, 7, 8}},
 	} {
 		var actual []byte
-		for _, member := range selectNeighbors(testCase.members, placement.Position{2}) {
+		for _, member := range selectNeighbors(testCase.members, placement.Position{2}, 0) {
 			actual = append(actual, member.Position[0])
 		}
 		if !slices.Equal(actual, testCase.expected) {
@@ -76,7 +82,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	node := fakenode.New()
 	node.Members = newMembers(256)
 	node.Status = api.Status{
-		Position: placement.Position{2}, State: identity.StateActive, Voting: true, ActiveMemberCount: 256,
+		Position: placement.Position{2}, RingPositions: node.Members[2].RingPositions, State: identity.StateActive, Voting: true, ActiveMemberCount: 256,
 		Responsibility: record.RangeSet{{Last: record.Key{0x40}}}, UsedBytes: 1 << 30, CapacityBytes: 4 << 30, RecordCount: 2000, SurplusCount: 1234,
 		BlockedCells: []api.BlockedCell{{RecordCount: 1234, Reason: "5 of 7 proofs", Members: []api.BlockingMember{{Position: placement.Position{3}, Reason: "<b>timeout</b>"}}}},
 	}

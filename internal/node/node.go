@@ -125,6 +125,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.replication = replication.New(replication.Config{
 		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
 		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
+		IsTooSmall: n.checkCapacity() != nil,
 	})
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
@@ -142,6 +143,10 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 func (n *Node) isStoreEmpty() bool { return n.store.GetStats().RecordCount == 0 }
 
 func (n *Node) getDiskFailure() error { return cmp.Or(n.store.GetFailure(), n.log.GetFailure()) }
+
+func (n *Node) checkCapacity() error {
+	return n.config.Network.CheckCapacity(n.config.Certificate, n.config.CapacityBytes)
+}
 
 // WriteRecord implements api.Node.
 func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {

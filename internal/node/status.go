@@ -13,7 +13,8 @@ import (
 func (n *Node) collectStatus() api.Status {
 	standing := n.membership.GetStanding()
 	status := api.Status{
-		Position: standing.Self.Position(), State: standing.Self.GetState(), NotVotingReason: n.findNotVotingReason(standing),
+		Position: standing.Self.Position(), RingPositions: n.config.Certificate.GetRingPositions(),
+		State: standing.Self.GetState(), NotVotingReason: n.findNotVotingReason(standing),
 		Responsibility: append(record.RangeSet{}, standing.Responsibility...), ActiveMemberCount: standing.ActiveCount,
 		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
 	}
@@ -32,6 +33,9 @@ func (n *Node) collectStatus() api.Status {
 	n.prune.AddStatus(&status)
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
 	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
+	if err := n.checkCapacity(); err != nil {
+		status.Alarms = append(status.Alarms, err.Error())
+	}
 	return status
 }
 
@@ -43,26 +47,12 @@ func (n *Node) findNotVotingReason(standing *membership.Standing) string {
 		return fmt.Sprintf("the node's state is %s", state)
 	case !standing.HasLease(n.runtime.Now()):
 		return "the node has no lease: too few members of its panel respond"
+	case state == identity.StateJoining && n.checkCapacity() != nil:
+		return "the node enters no group: its capacity is too small for its certificate"
 	case state == identity.StateJoining:
 		return "the node is joining: it is copying its range"
 	case standing.Ledger.IsCatchingUp():
 		return "the node is catching up with its close groups"
 	}
 	return ""
-}
-
-// ListMembers implements api.Node.
-func (n *Node) ListMembers() []api.Member {
-	known := n.membership.ListMembers()
-	members := make([]api.Member, len(known))
-	for index, member := range known {
-		members[index] = api.Member{
-			Position: member.Position(), State: member.GetState(), PublicKey: member.Certificate.PublicKey,
-			Addresses: append([]string{}, member.Addresses...), Incarnation: member.Incarnation,
-		}
-		if member.IsPresent() {
-			members[index].Reach = member.Reach
-		}
-	}
-	return members
 }

@@ -4,12 +4,10 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/quorum"
-	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// ChoosePosition returns an unused position that splits a gap in the widest neighborhood of positions.
-// isReserved, which may be nil, excludes further positions, such as those of departed members.
-func ChoosePosition(positions []Position, isReserved func(Position) bool) Position {
+// ChoosePosition returns the midpoint of a gap in the widest neighborhood of positions.
+func ChoosePosition(positions []Position) Position {
 	var chosen Position
 	switch len(positions) {
 	case 0:
@@ -25,10 +23,6 @@ func ChoosePosition(positions []Position, isReserved func(Position) bool) Positi
 		scores := scoreGaps(widths)
 		best := slices.Index(scores, slices.Max(scores))
 		chosen = computeMidpoint(order.getPoint(best), order.getPoint(best+1)).toBytes()
-	}
-	for isReserved != nil && isReserved(chosen) {
-		next, _ := record.Key(chosen).Next()
-		chosen = Position(next)
 	}
 	return chosen
 }

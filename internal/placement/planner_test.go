@@ -22,7 +22,7 @@ func admitMembers(random *rand.Rand, holders []Holder, count, assignedCount int)
 	}
 	planner := NewPlanner(members[0].GetRingCount(), members)
 	for range count {
-		position := ChoosePosition(positions, nil)
+		position := ChoosePosition(positions)
 		suffix := drawKey(random, 0)
 		copy(position[8:], suffix[:])
 		holder := Holder{Position: position, Prefixes: planner.ChoosePrefixes(position, assignedCount)}

@@ -249,7 +249,7 @@ func TestChoosePositionBalancesChurn(t *testing.T) {
 		// A fifth of the members leave before any is replaced, so that newcomers cannot simply refill each gap.
 		random.Shuffle(memberCount, func(a, b int) { positions[a], positions[b] = positions[b], positions[a] })
 		for positions = positions[:memberCount*4/5]; len(positions) < memberCount; {
-			positions = append(positions, ChoosePosition(positions, nil))
+			positions = append(positions, ChoosePosition(positions))
 		}
 	}
 	ring, fullest := NewRingOf(positions), 0.0
@@ -262,13 +262,5 @@ func TestChoosePositionBalancesChurn(t *testing.T) {
 	}
 	if t.Logf("fullest member / mean = %.3f", fullest); fullest > 1.3 {
 		t.Errorf("the fullest member holds %.2f times the mean, expected at most 1.3", fullest)
-	}
-}
-
-func TestChoosePositionSkipsReserved(t *testing.T) {
-	positions := SpreadPositions(8)
-	reserved := ChoosePosition(positions, nil)
-	if chosen := ChoosePosition(positions, func(position Position) bool { return position == reserved }); chosen == reserved {
-		t.Errorf("ChoosePosition returned the reserved position %s", reserved)
 	}
 }

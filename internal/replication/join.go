@@ -73,7 +73,7 @@ func (s *Service) runJoin() {
 		}
 		timeout := sched.Forever
 		if current != nil && standing.HasLease(now) {
-			if timeout = s.getMaxRetryDelay() / 4; s.isReachable(now.Sub(current.startedAt)) {
+			if timeout = s.getMaxRetryDelay() / 4; !s.IsTooSmall && s.isReachable(now.Sub(current.startedAt)) {
 				current.advance(standing, now)
 			}
 			if len(current.failed) > 0 {

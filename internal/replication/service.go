@@ -47,6 +47,8 @@ type Config struct {
 	CancelAudits func(keys ...record.Key)
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node.
 	CheckReachable func() error
+	// IsTooSmall reports that the capacity cannot hold the share of the certificate. A joining node then takes over nothing.
+	IsTooSmall bool
 }
 
 // Service is one node's part in replication.

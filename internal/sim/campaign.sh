@@ -3,8 +3,8 @@
 # The test binary is built with SHA-512(public key, message) in place of Ed25519, which saves a quarter of the time.
 # Signatures affect the order of gossip, so replay a failure with that binary, which stays in OUTPUT_DIRECTORY.
 set -euo pipefail
-if [ $# -ne 4 ]; then
-  echo "usage: $0 OUTPUT_DIRECTORY FIRST COUNT WORKERS" >&2
+if [ $# -lt 4 ]; then
+  echo "usage: $0 OUTPUT_DIRECTORY FIRST COUNT WORKERS [TEST_FLAG...]" >&2
   exit 2
 fi
 mkdir "$1"
@@ -21,7 +21,7 @@ go test -c -overlay "$output_directory/overlay.json" -o "$output_directory/sim.t
 exit_code=0
 for ((offset = 0; offset < count; offset += chunk_size)); do
   echo "-sim.first $((first + offset)) -sim.count $((count - offset < chunk_size ? count - offset : chunk_size))"
-done | GOMAXPROCS=1 xargs -L 1 -P "$worker_count" nice -n 19 "$output_directory/sim.test" -test.run TestSeeds -test.v -sim.failures "$chunk_size" 2>&1 |
+done | GOMAXPROCS=1 xargs -L 1 -P "$worker_count" nice -n 19 "$output_directory/sim.test" -test.run TestSeeds -test.v -sim.failures "$chunk_size" "${@:5}" 2>&1 |
   tee "$output_directory/log" | { grep --line-buffered -E 'check .* failed|^(panic|fatal)' || true; } || exit_code=1
 awk '$1 ~ /^sim_test.go/ && $2 ~ /^[0-9]+$/ { value = $2; $1 = $2 = ""; totals[$0] += value }
   END { for (name in totals) printf "%12.0f%s\n", totals[name], name }' "$output_directory/log" | sort -k 2

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
-	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
@@ -118,16 +116,6 @@ func (s *simulation) describeDivergence() string {
 		}
 	}
 	return ""
-}
-
-// listNearest returns members in ascending order of their distance from key.
-func (s *simulation) listNearest(key record.Key, members []*member) []*member {
-	return slices.SortedFunc(slices.Values(members), func(a, b *member) int {
-		if placement.IsNearer(key, a.certificate.Position, b.certificate.Position) {
-			return -1
-		}
-		return 1
-	})
 }
 
 // findUnreclaimed returns a record that m has deleted but whose bytes still occupy whole blocks, or nil.

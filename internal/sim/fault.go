@@ -19,10 +19,14 @@ func (s *simulation) drawOutage() time.Duration {
 	return drawOne(s, s.drawDuration(200*time.Millisecond), s.drawDuration(timeout/4), s.drawDuration(timeout), timeout+s.drawDuration(timeout))
 }
 
-// drawAdjacent returns up to count consecutive elements of ring, wrapping around.
+// drawAdjacent returns up to count consecutive elements of ring, wrapping around. With several rings, it usually returns
+// the members nearest to a random key instead, because members with adjacent identities share panels but no groups.
 func (s *simulation) drawAdjacent(ring []*member, count int) []*member {
 	if len(ring) == 0 {
 		return nil
+	}
+	if s.options.RingCount > 1 && s.drawChance(0.75) {
+		return s.listNearest(s.drawBytes(), ring)[:min(count, len(ring))]
 	}
 	start := s.random.IntN(len(ring))
 	return slices.Concat(ring[start:], ring[:start])[:min(count, len(ring))]

@@ -22,7 +22,7 @@ var heavyChurnFaults = []fault{
 	{"replacement of every member", func(s *simulation) {
 		replaced := s.selectMembers((*member).isStaying)
 		s.addMembers(maxMemberCount)
-		s.askToLeave(replaced[:min(len(replaced), len(s.selectMembers((*member).isStaying))-groupSize)])
+		s.askToLeave(s.selectRemovable(replaced))
 	}},
 }
 
@@ -38,7 +38,7 @@ func (s *simulation) addMembers(count int) {
 		if len(positions) >= maxMemberCount {
 			return
 		}
-		position := placement.ChoosePosition(positions, nil)
+		position := placement.ChoosePosition(positions)
 		if isAdjacent {
 			position = s.drawPositionNear(center)
 		}
@@ -50,7 +50,7 @@ func (s *simulation) addMembers(count int) {
 // drawRemovable returns up to count staying members, such that a full group stays.
 func (s *simulation) drawRemovable(count int) []*member {
 	staying := s.selectMembers((*member).isStaying)
-	return s.drawAdjacent(staying, min(count, len(staying)-groupSize))
+	return s.selectRemovable(s.drawAdjacent(staying, count))
 }
 
 // removeMembers asks up to count adjacent members to leave.

@@ -67,12 +67,7 @@ func (s *simulation) cutAtTakeOver() {
 		return
 	}
 	newcomer, timeout := s.admitMember(placement.Position(s.drawBytes())), s.networkFile.DepartureTimeout()
-	slices.SortFunc(others, func(a, b *member) int {
-		if placement.IsNearer(record.Key(newcomer.certificate.Position), a.certificate.Position, b.certificate.Position) {
-			return -1
-		}
-		return 1
-	})
+	others = s.listNearest(record.Key(newcomer.certificate.Position), others)
 	side, isCut := s.impair(append(others[:quorum.Write-1], newcomer)...), false
 	s.startNode(newcomer)
 	s.operator.Go(func() {

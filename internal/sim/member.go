@@ -22,6 +22,7 @@ type member struct {
 	index         int
 	key           identity.PrivateKey
 	certificate   identity.Certificate
+	ringPositions placement.RingPositions
 	address       string
 	capacityBytes int64
 	disk          *disk
@@ -113,6 +114,8 @@ func (s *simulation) admitMember(position placement.Position) *member {
 		missingSince: map[record.Key]time.Duration{}, destroyedAt: map[record.Key]time.Duration{}, votes: map[record.Key][]interval{},
 	}
 	m.certificate, m.address, m.disk = identity.IssueCertificate(s.authority, m.key.Public(), position), s.drawAddress(), s.newDisk()
+	m.certificate = m.certificate.AssignRings(s.authority, s.drawPrefixes(position))
+	m.ringPositions = m.certificate.GetRingPositions()
 	s.members = append(s.members, m)
 	s.membersByKey[m.key.Public()], s.membersByPosition[position] = m, m
 	return m

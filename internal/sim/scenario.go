@@ -75,7 +75,9 @@ func (s *simulation) drawSettings() {
 	if s.drawChance(0.01) {
 		hour = time.Hour
 	}
-	s.networkFile = &identity.Network{Version: identity.NetworkFormatVersion, Authority: s.authority.Public(), Hour: identity.Duration(hour)}
+	ringCount := max(s.options.RingCount, 1)
+	s.counts[fmt.Sprintf("ring count: %d", ringCount)]++
+	s.networkFile = &identity.Network{Version: identity.SelectNetworkVersion(ringCount), Authority: s.authority.Public(), Hour: identity.Duration(hour), RingCount: ringCount}
 	delay := drawOne(s, 100*time.Microsecond, time.Millisecond, 20*time.Millisecond)
 	s.network.Conditions = simnet.Conditions{Delay: delay, Jitter: delay * drawOne[time.Duration](s, 1, 3)}
 	s.drawTuning()
@@ -83,7 +85,7 @@ func (s *simulation) drawSettings() {
 
 func (s *simulation) createNetwork() {
 	s.drawSettings()
-	s.isClustered = s.drawChance(0.3)
+	s.isClustered, s.hasAlignedRings = s.drawChance(0.3), s.options.RingCount > 1 && s.drawChance(0.15)
 	// The cost of a run grows with the square of the member count, so small networks are more frequent.
 	founderCount := minFounderCount + s.random.IntN(1+s.random.IntN(maxFounderCount-minFounderCount+1))
 	if s.drawChance(0.01) {
@@ -103,7 +105,7 @@ func (s *simulation) startFounders() {
 	for _, founder := range s.members {
 		s.networkFile.Founders = append(s.networkFile.Founders, identity.NewFounder(s.authority, founder.certificate, []string{founder.address}))
 	}
-	s.logEvent("hour %v, network %+v, tuning %+v, founders %v", time.Duration(s.networkFile.Hour), s.network.Conditions, s.tuning, s.members)
+	s.logEvent("%d rings, hour %v, network %+v, tuning %+v, founders %v", s.networkFile.RingCount, time.Duration(s.networkFile.Hour), s.network.Conditions, s.tuning, s.members)
 	for _, founder := range s.members {
 		s.startNode(founder)
 	}

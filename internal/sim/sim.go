@@ -5,6 +5,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -59,6 +60,8 @@ func (v *Violation) Error() string {
 type Options struct {
 	// ForcedFaults has the names of faults that are added to every round, which then draws fewer at random.
 	ForcedFaults []string
+	// RingCount fixes the number of rings. With zero, it depends on the seed in Run, and is 1 in a script.
+	RingCount int
 	// Log, if set, receives the faults, the deletions and the nodes' logs.
 	Log io.Writer
 	// LogMessages adds every message, disk operation and client call to Log.
@@ -86,7 +89,8 @@ type simulation struct {
 	authority   identity.PrivateKey
 	networkFile *identity.Network
 	tuning      node.Tuning
-	isClustered bool
+	// isClustered puts all positions near each other, and hasAlignedRings gives all rings the same order.
+	isClustered, hasAlignedRings bool
 
 	members           []*member
 	membersByKey      map[identity.PublicKey]*member
@@ -109,6 +113,7 @@ type simulation struct {
 
 // Run runs the scenario of seed until it ends or a check fails.
 func Run(seed uint64, options Options) Result {
+	options.RingCount = cmp.Or(options.RingCount, seedRingCounts[seed%uint64(len(seedRingCounts))])
 	return runScript(seed, options, (*simulation).runScenario)
 }
 

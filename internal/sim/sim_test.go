@@ -18,6 +18,7 @@ var (
 	seedCount       = flag.Uint64("sim.count", 0, "number of seeds; the default is 300, or 8 with -short")
 	maxFailureCount = flag.Int("sim.failures", 10, "number of failed seeds after which to stop")
 	selectedCheck   = flag.String("sim.check", "", "name of the only check whose failures count towards -sim.failures")
+	ringCount       = flag.Int("sim.rings", 0, "ring count of every seed; by default it depends on the seed")
 	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
 	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
 )
@@ -50,7 +51,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < getSeedCount(); index = nextIndex.Add(1) - 1 {
-				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults})
+				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults, RingCount: *ringCount})
 				mutex.Lock()
 				for name, count := range result.Counts {
 					totals[name] += count
@@ -94,7 +95,7 @@ func TestReplay(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("-sim.seed is not set")
 	}
-	if result := Run(*replaySeed, Options{ForcedFaults: forcedFaults, Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
+	if result := Run(*replaySeed, Options{ForcedFaults: forcedFaults, RingCount: *ringCount, Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
 		t.Error(result.Violation)
 	}
 }

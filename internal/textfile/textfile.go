@@ -19,15 +19,17 @@ import (
 const MaxSize = 64 << 20
 
 // Read returns the file at path as UTF-8. A byte order mark selects the encoding and is removed.
-func Read(path string) ([]byte, error) {
+func Read(path string) ([]byte, error) { return readLimited(path, MaxSize) }
+
+func readLimited(path string, maxSize int64) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxSize+1))
-	if err == nil && len(content) > MaxSize {
-		return nil, fmt.Errorf("read %s: size exceeds the limit of %d bytes", path, MaxSize)
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxSize+1))
+	if err == nil && int64(len(content)) > maxSize {
+		return nil, fmt.Errorf("read %s: size exceeds the limit of %d bytes", path, maxSize)
 	}
 	return content, err
 }
@@ -46,7 +48,12 @@ func ReadLines(path string) ([]string, error) {
 
 // ReadJSON decodes the file at path into destination.
 func ReadJSON[T any](path string, destination *T) error {
-	content, err := Read(path)
+	return ReadLargeJSON(path, MaxSize, destination)
+}
+
+// ReadLargeJSON is ReadJSON for a file of up to maxSize bytes.
+func ReadLargeJSON[T any](path string, maxSize int64, destination *T) error {
+	content, err := readLimited(path, maxSize)
 	if err != nil {
 		return err
 	}

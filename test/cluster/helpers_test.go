@@ -167,10 +167,14 @@ func connectClient(t *testing.T, node devnet.Node, options ...client.Option) *cl
 // findCloseGroup returns the groupSize nodes nearest to key. It does not use package placement, which it checks.
 func findCloseGroup(key record.Key, nodes []devnet.Node) []devnet.Node {
 	ringSize := new(big.Int).Lsh(big.NewInt(1), 256)
+	point := new(big.Int).SetBytes(key[:])
+	ringIndex, _ := new(big.Int).DivMod(new(big.Int).Mul(point, big.NewInt(int64(nodes[0].RingPositions.GetPrefixes().GetRingCount()))), ringSize, point)
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node devnet.Node) bool { return !node.RingPositions.GetPrefixes().HasRing(int(ringIndex.Int64())) })
 	distances := map[string]*big.Int{}
 	for _, node := range nodes {
-		distance := new(big.Int).SetBytes(key[:])
-		distance.Abs(distance.Sub(distance, new(big.Int).SetBytes(node.Position[:])))
+		position, _ := node.RingPositions.GetPosition(int(ringIndex.Int64()))
+		distance := new(big.Int).SetBytes(position[:])
+		distance.Abs(distance.Sub(distance, point))
 		distances[node.Name] = slices.MinFunc([]*big.Int{distance, new(big.Int).Sub(ringSize, distance)}, (*big.Int).Cmp)
 	}
 	return slices.SortedFunc(slices.Values(nodes), func(a, b devnet.Node) int { return distances[a.Name].Cmp(distances[b.Name]) })[:groupSize]

@@ -34,7 +34,7 @@ func TestVolunteerJoinsAndIsRevoked(t *testing.T) {
 	requireNoError(t, os.WriteFile(certificatePath, []byte(admitted), 0o644))
 	var certificate identity.Certificate
 	requireNoError(t, textfile.ReadJSON(certificatePath, &certificate))
-	volunteer.Position = certificate.Position
+	volunteer.Position, volunteer.RingPositions = certificate.Position, certificate.GetRingPositions()
 
 	var output bytes.Buffer
 	process := exec.CommandContext(t.Context(), binaryPath, "node", "--data-dir", volunteer.DataDirectory, "--network", cluster.GetNetworkPath(), "--certificate", certificatePath)

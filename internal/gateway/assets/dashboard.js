@@ -131,13 +131,23 @@ function renderPruning({ status }) {
   )), omittedCount > 0 ? createHtml("li", {}, `and ${formatCount(omittedCount)} more ranges`) : []);
 }
 
-function renderRing({ status, neighbors }) {
-  const origin = parseHex(status.position);
-  const computeOffset = (hex) => ((parseHex(hex) - origin + ringSize + ringSize / 2n) % ringSize) - ringSize / 2n;
+function renderRing({ status, ring_index: ringIndex, neighbors }) {
+  const ringCount = BigInt(status.ring_positions.length);
+  const ownRings = status.ring_positions.flatMap((position, index) => (position ? [index] : []));
+  const selector = document.getElementById("ring-index");
+  if (!selector.length) selector.append(...ownRings.map((index) => createHtml("option", {}, index)));
+  const ringStart = (BigInt(ringIndex) * ringSize) / ringCount;
+  const clampPoint = (point) => (point < 0n ? 0n : point > ringSize ? ringSize : point);
+  const ownArcs = status.responsibility
+    .map((range) => [parseHex(range.first), parseHex(range.last) + 1n].map((key) => clampPoint((key - ringStart) * ringCount)))
+    .filter(([start, end]) => start < end);
+  const getPoint = (member) => parseHex(member.ring_positions[ringIndex]);
+  const origin = getPoint(status);
+  const computeOffset = (point) => ((point - origin + ringSize + ringSize / 2n) % ringSize) - ringSize / 2n;
   // The node is at the top. In a large network the neighbours span a small arc, which is magnified to the whole circle.
-  const maxTurn = Math.max(...neighbors.map((member) => Math.abs(divide(computeOffset(member.position), ringSize))));
+  const maxTurn = Math.max(...neighbors.map((member) => Math.abs(divide(computeOffset(getPoint(member)), ringSize))));
   const zoom = maxTurn > 0 && maxTurn < 0.35 && status.active_member_count >= neighbors.length ? 0.44 / maxTurn : 1;
-  const computeTurn = (hex) => zoom * divide(computeOffset(hex), ringSize);
+  const computeTurn = (point) => zoom * divide(computeOffset(point), ringSize);
   const computePoint = (turn, radius) => [radius * Math.sin(2 * Math.PI * turn), -radius * Math.cos(2 * Math.PI * turn)];
   const computeShare = (range) => divide(parseHex(range.last) - parseHex(range.first) + 1n, ringSize);
   const createArc = (className, startTurn, endTurn) => {
@@ -151,7 +161,7 @@ function renderRing({ status, neighbors }) {
 
   const labelTurns = [0];
   const markers = neighbors.map((member) => {
-    const [turn, isSelf] = [computeTurn(member.position), member.position === status.position];
+    const [turn, isSelf] = [computeTurn(getPoint(member)), member.position === status.position];
     const [cx, cy] = computePoint(turn, ringRadius);
     const marker = createSvg("g", { class: selectClass(member) }, createSvg("circle", { class: "member", cx, cy, r: isSelf ? 8 : 5 }, createSvg("title", {}, member.position)));
     if (isSelf || labelTurns.every((other) => Math.abs(other - turn) > minLabelSpacing)) {
@@ -163,12 +173,14 @@ function renderRing({ status, neighbors }) {
   });
   const share = status.responsibility.reduce((sum, range) => sum + computeShare(range), 0);
   setContent("ring", createArc("axis", -0.5, 0.5),
-    status.responsibility.map((range) => createArc("arc", computeTurn(range.first), computeTurn(range.first) + zoom * computeShare(range))), markers,
+    ownArcs.map(([start, end]) => createArc("arc", computeTurn(start), computeTurn(start) + zoom * divide(end - start, ringSize))), markers,
     createSvg("text", { y: -18 }, `${formatPercent(share)} of all keys`),
     createSvg("text", { class: "muted" }, `${formatCount(status.active_member_count)} active members`),
     zoom > 1 ? createSvg("text", { class: "muted", y: 18 }, `magnified ${zoom.toLocaleString("en", { maximumSignificantDigits: 2 })}×`) : []);
-  setContent("range-summary", status.responsibility.length ? "Range (shaded): " : "This node is in no close group.",
-    status.responsibility.flatMap((range, index) => [index ? ", " : "", ...createRange(range)]));
+  const formatKey = (point) => (ringStart + point / ringCount).toString(16).padStart(64, "0");
+  setContent("range-summary", ringCount > 1n ? `This node is on ${ownRings.length} of ${ringCount} rings. ` : "",
+    ownArcs.length ? "Range (shaded): " : "This node is in no close group on this ring.",
+    ownArcs.flatMap(([start, end], index) => [index ? ", " : "", ...createRange({ first: formatKey(start), last: formatKey(end - 1n) })]));
   setTable("neighbor-table", ["Position", "State", "Address"], neighbors.map((member) => [
     createId(member.position, selectClass(member)),
     member.state + ({ self: ", this node", unreachable: ", unreachable", blocking: ", blocks pruning" }[selectClass(member)] ?? ""),
@@ -188,7 +200,7 @@ function renderDeletions({ status, recent_batches: batches, prune_log_error }) {
 
 async function refresh() {
   try {
-    const response = await fetch("v1/dashboard", { signal: AbortSignal.timeout(requestTimeoutMs) });
+    const response = await fetch(`v1/dashboard?ring=${document.getElementById("ring-index").value}`, { signal: AbortSignal.timeout(requestTimeoutMs) });
     if (!response.ok) throw new Error(`HTTP ${response.status}`);
     const data = await response.json();
     for (const render of [renderHeader, renderProgress, renderCopies, renderDisk, renderSurplus, renderPruning, renderRing, renderDeletions]) render(data);

@@ -305,6 +305,13 @@ components:
       properties:
         position: *hex
         state: {$ref: "#/components/schemas/State"}
+        ring_positions: &ringPositions
+          type: array
+          description: The position on each ring, or null for a ring that the node is not on.
+          items: {type: string, nullable: true, pattern: "^[0-9a-f]{64}$"}
+        certificate: {type: object, description: "The member's certificate, from which the authority can rebuild its ledger."}
+        revocation_signature: {type: string, description: "The authority's signature of the revocation, if the member is revoked."}
+        evicted_seconds_ago: *count
         public_key: *hex
         addresses: {type: array, nullable: true, items: {type: string}}
         incarnation: *count
@@ -315,6 +322,7 @@ components:
       properties:
         position: *hex
         state: {$ref: "#/components/schemas/State"}
+        ring_positions: *ringPositions
         voting: {type: boolean}
         not_voting_reason: {type: string}
         health: *health

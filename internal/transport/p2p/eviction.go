@@ -6,16 +6,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
 const (
 	sweepInterval = 5 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// After maxIdleSweepCount sweeps without a read or a write, a node keeps only maxIdleConnections, which covers its panel
-	// and its neighbors. A connection holds about 45 KB. Counting sweeps keeps a pause of the process from looking idle.
+	// After maxIdleSweepCount sweeps without a read or a write, a node keeps only its neighbors and maxIdleConnections others,
+	// which covers its panel. A connection holds about 45 KB. Counting sweeps keeps a pause of the process from looking idle.
 	maxIdleSweepCount  = 3
 	maxIdleConnections = 48
+	// maxNeighborCount is the number of members with which a node can share a close group.
+	maxNeighborCount = 2 * (quorum.GroupSize - 1) * placement.MaxRingCount
 	// firstUseTimeout is how long a new connection is spared from eviction while its first request is on the way.
 	firstUseTimeout = 2 * time.Second
 	// drainTimeout closes a retired connection whose peer sends no frameGoAway.
@@ -72,8 +77,18 @@ func (t *Transport) getConnectionLimit() int {
 	return t.config.MaxConnections
 }
 
+func (t *Transport) updateNeighbors() {
+	neighbors := map[identity.PublicKey]bool{}
+	if t.config.ListNeighbors != nil {
+		for _, key := range t.config.ListNeighbors() {
+			neighbors[key] = true
+		}
+	}
+	t.neighbors.Store(&neighbors)
+}
+
 // evictConnections retires the idle connections that have been unused for idleTimeout,
-// and then the least recently used idle ones above limit.
+// and then the least recently used idle ones above limit. It neither counts nor retires the current connection to a neighbor.
 func (t *Transport) evictConnections(now instant, limit int) {
 	t.evictionMutex.Lock()
 	defer t.evictionMutex.Unlock()
@@ -82,8 +97,9 @@ func (t *Transport) evictConnections(now instant, limit int) {
 		lastUsedAt instant
 	}
 	var candidates []candidate
+	neighbors := *t.neighbors.Load()
 	open := t.listConnections(func(c *connection) bool {
-		if c.isRetired.Load() {
+		if c.isRetired.Load() || neighbors[c.remote.key] && c == c.remote.current {
 			return false
 		}
 		isNew := !c.isAdopted || c.lastUsedAt == c.createdAt && now-c.createdAt < firstUseTimeout
@@ -112,6 +128,7 @@ func (t *Transport) sweep(now instant) {
 		go c.closeWithCause(errRetired) // Closing a relayed connection can wait for the relay.
 	}
 	t.idleSweepCount.Add(1)
+	t.updateNeighbors()
 	t.evictConnections(now, t.getConnectionLimit())
 	for _, r := range t.listRemotes() {
 		t.removeIfUnused(r)

@@ -85,7 +85,7 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 		c.remote.adoptLocked(c, isRelayAddress(conn.RemoteMultiaddr()), bytes.Compare(t.publicKey[:], c.remote.key[:]) < 0)
 	}
 	c.remote.mutex.Unlock()
-	if isNew && t.countRemotes() > t.config.MaxConnections {
+	if isNew && t.countRemotes() > t.config.MaxConnections+len(*t.neighbors.Load()) {
 		t.evictConnections(readClock(), t.config.MaxConnections)
 	}
 }

@@ -43,8 +43,10 @@ type Config struct {
 	Network identity.PublicKey
 	// ListenAddresses are TCP multiaddresses. With none, the transport only dials.
 	ListenAddresses []string
-	// MaxConnections is the number of connections above which idle ones are closed. 0 selects 256.
+	// MaxConnections is the number of connections, besides those to neighbors, above which idle ones are closed. 0 selects 256.
 	MaxConnections int
+	// ListNeighbors, unless nil, returns the peers whose connections stay open while idle, at most maxNeighborCount.
+	ListNeighbors func() []identity.PublicKey
 	// UploadBytesPerSecond limits the frames sent to all peers. 0 is unlimited.
 	UploadBytesPerSecond int64
 	// NATTraversal enables port mapping, reachability detection, relaying and hole punching, which make a node behind a home
@@ -83,6 +85,8 @@ type Transport struct {
 	lastReclaimAt atomic.Int64
 	// idleSweepCount counts the sweeps since the last message of a read or a write.
 	idleSweepCount atomic.Int32
+	// neighbors has the result of Config.ListNeighbors at the last sweep.
+	neighbors atomic.Pointer[map[identity.PublicKey]bool]
 	// evictionMutex keeps concurrent evictions from retiring more connections than necessary.
 	evictionMutex sync.Mutex
 
@@ -104,12 +108,13 @@ func New(config Config) (*Transport, error) {
 		publicKey: config.Key.Public(),
 		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		resources: resourceManager{
-			sockets:     counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxExtraSocketCount)},
+			sockets:     counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxNeighborCount + maxExtraSocketCount)},
 			tunnelBytes: counter{unit: "bytes of stream windows", limit: maxTunnelBytes},
 		},
 		closed:  make(chan struct{}),
 		remotes: map[identity.PublicKey]*remote{},
 	}
+	t.updateNeighbors()
 	if config.UploadBytesPerSecond > 0 {
 		t.limiter = newUploadLimiter(config.UploadBytesPerSecond)
 	}

@@ -1,0 +1,44 @@
+package cluster_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/devnet"
+)
+
+func TestRestoredAuthorityAdmitsAfterTheFoundersLeft(t *testing.T) {
+	t.Parallel()
+	cluster, backup := startCluster(t, groupSize, "1m"), t.TempDir()
+	founders := cluster.listNodes()
+	requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetAuthorityDirectory())))
+	successors, err := cluster.Add(createContext(t), devnet.AddOptions{Count: groupSize})
+	requireNoError(t, err)
+	requireNoError(t, cluster.WaitUntilVoting(createContext(t), successors))
+	for _, founder := range founders {
+		waitUntil(t, func() error {
+			_, _, err := executeCommand(t, "leave", "--no-wait", "--data-dir", founder.DataDirectory)
+			return err
+		})
+	}
+	requireNoError(t, cluster.WaitUntilStopped(createContext(t), listNames(founders)...))
+
+	// The cluster's loopback address with a port that the cluster does not assign.
+	host, _, _ := strings.Cut(strings.TrimPrefix(successors[0].Gateway, "http://"), ":")
+	newcomer := devnet.Node{Gateway: "http://" + host + ":16383", DataDirectory: t.TempDir()}
+	publicKey := runCommand(t, "init", "--data-dir", newcomer.DataDirectory, "--capacity", "1 GiB",
+		"--listen", "/ip4/"+host+"/tcp/0", "--gateway-listen", host+":16383", "--nat-traversal=false")
+	certificatePath := filepath.Join(t.TempDir(), "certificate.json")
+	admission := runCommand(t, "admit", "--authority-dir", backup, "--gateway", successors[0].Gateway, publicKey)
+	requireNoError(t, os.WriteFile(certificatePath, []byte(admission), 0o644))
+	process := exec.CommandContext(t.Context(), binaryPath, "node", "--data-dir", newcomer.DataDirectory, "--network", cluster.GetNetworkPath(), "--certificate", certificatePath)
+	requireNoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() }) // The end of the context kills it.
+	connection := connectClient(t, newcomer)
+	waitUntil(t, func() error { return connection.CheckReady(t.Context()) })
+
+	runCommand(t, "revoke", "--authority-dir", backup, "--gateway", successors[0].Gateway, successors[1].Position.String())
+}
