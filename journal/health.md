@@ -15,7 +15,7 @@ and the member table (10 minutes, or never once too many are lost). Both are slo
 
 The rounds are from 21 trials of `TestTrackerFindsFailuresAmongHundredsOfNeighbors`, without the trigger. The weak case is exactly 3 members of one group: the first survivor needs 3 to 16 rounds, median 7.
 
-On real processes with production timers, the loss of 9 of 20 showed after 6 to 14 s, a cut-off node after 8 to 11 s, and recovery after 2 to 5 s.
+On real processes with production timers, the loss of 9 of 20 showed after 6 to 14 s, a cut-off node after 8 to 16 s, and recovery after 2 to 5 s.
 An idle node of 20 uses 1.0 ms of CPU a second with the probes and 0.56 ms without (one run of 40 s, side by side on a loaded machine).
 
 Wrong guess: every node warned of few copies in the first 2 s of a network, because its first probes met members that had not compared their ranges yet.

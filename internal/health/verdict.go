@@ -26,6 +26,7 @@ const (
 	CodeNeighborsDown     api.ProblemCode = "neighbors_down"
 	CodeFull              api.ProblemCode = "full"
 	CodeDamagedRecords    api.ProblemCode = "damaged_records"
+	CodeSmallCapacity     api.ProblemCode = "small_capacity"
 	CodePruningBlocked    api.ProblemCode = "pruning_blocked"
 	CodePruneLogShortened api.ProblemCode = "prune_log_shortened"
 	CodeJoining           api.ProblemCode = "joining"
@@ -79,6 +80,7 @@ var alarmKinds = []struct {
 		Advice: "Check the disk, its cable and its mount, then restart the node. Other nodes have copies of its records."}},
 	{"possible data loss", api.Problem{Code: CodePossibleLoss, Health: api.HealthCritical,
 		Advice: "Keep this node running, and tell the network's authority, who can ask the absent members to return with their disks."}},
+	{"too small for the node's certificate", api.Problem{Code: CodeSmallCapacity, Health: api.HealthWarning, Advice: "Otherwise the node will be full long before the others."}},
 	{"has lost records", api.Problem{Code: CodeDamagedRecords, Health: api.HealthCritical,
 		Advice: "Keep the node running. Check the disk, and whether another program removes files from the data directory."}},
 	{"too full", api.Problem{Code: CodeFull, Health: api.HealthWarning, Advice: fullAdvice}},

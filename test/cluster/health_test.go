@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,7 +155,10 @@ func TestHealthOfFullNode(t *testing.T) {
 	nodes := cluster.listNodes()
 	setConfigValue(t, nodes[0], "capacity", "4 MiB")
 	cluster.runDevnet("restart", nodes[0].Name)
-	waitForStatus(t, nodes[0], " ok\n", "active, voting")
+	waitForStatus(t, nodes[0], "active, voting")
+	if output := runCommand(t, "status", "--gateway", nodes[0].Gateway); strings.Contains(output, "refuses new records") {
+		t.Fatalf("an empty node is reported as full:\n%s", output)
+	}
 	writeRecords(t, nodes[1], generateLargeRecords(80))
 	waitForStatus(t, nodes[0], "WARNING", "refuses new records", "raise capacity")
 	waitForNetworkStatus(t, nodes[1], "WARNING", "full (1)", fmt.Sprintf("%.12s  active", nodes[0].Position))
