@@ -15,8 +15,8 @@ func TestRestoredAuthorityAdmitsAfterTheFoundersLeft(t *testing.T) {
 	cluster, backup := startCluster(t, groupSize, "1m"), t.TempDir()
 	founders := cluster.listNodes()
 	requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetAuthorityDirectory())))
-	successors, err := cluster.Add(createContext(t), devnet.AddOptions{Count: groupSize})
-	requireNoError(t, err)
+	cluster.runDevnet("add", "--count", "7")
+	successors := excludeNodes(cluster.listNodes(), founders...)
 	requireNoError(t, cluster.WaitUntilVoting(createContext(t), successors))
 	for _, founder := range founders {
 		waitUntil(t, func() error {
