@@ -83,6 +83,7 @@ var alarmKinds = []struct {
 	{"too small for the node's certificate", api.Problem{Code: CodeSmallCapacity, Health: api.HealthWarning, Advice: "Otherwise the node will be full long before the others."}},
 	{"has lost records", api.Problem{Code: CodeDamagedRecords, Health: api.HealthCritical,
 		Advice: "Keep the node running. Check the disk, and whether another program removes files from the data directory."}},
+	{"another process", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "Look for a running copy of this data directory. The alarm clears once that has stopped."}},
 	{"too full", api.Problem{Code: CodeFull, Health: api.HealthWarning, Advice: fullAdvice}},
 	{"", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "This does not clear by itself: remove the cause, or ask the network's authority."}},
 }

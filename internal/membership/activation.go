@@ -39,7 +39,7 @@ func (s *Service) MayActivate() bool {
 	}
 	surveyed := round.view.listSurveyed()
 	// Listing the affected members takes 160 ms at 40,000 members, so a retry begins with those that were silent.
-	if surveyed == nil && !round.reachAll(round.view.GetMembers(s.silentAffected)) {
+	if surveyed == nil && !round.reachAll(round.view.GetMembers(s.confirmation.silentAffected)) {
 		return false
 	}
 	affected := round.view.listAffected(nil)
@@ -50,9 +50,9 @@ func (s *Service) MayActivate() bool {
 		return round.reachEither(affected, surveyed)
 	}
 	isReached := round.reachAll(affected)
-	s.silentAffected = nil
+	s.confirmation.silentAffected = nil
 	for _, member := range round.listSilent(affected) {
-		s.silentAffected = append(s.silentAffected, member.Position())
+		s.confirmation.silentAffected = append(s.confirmation.silentAffected, member.Position())
 	}
 	return isReached
 }

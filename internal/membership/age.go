@@ -10,7 +10,7 @@ import (
 func (s *Service) GetRecordAge(position placement.Position) time.Duration {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if known := s.entries[position]; known != nil {
+	if known := s.table.entries[position]; known != nil {
 		return max(s.runtime.WallTime().Sub(known.storedAt), 0)
 	}
 	return 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -117,12 +118,12 @@ func BenchmarkWideTable(b *testing.B) {
 	tombstoneMiB, sequence := measureHeapMiB()-liveMiB, uint64(1)
 
 	heartbeat := &wire.Heartbeat{Sender: *newUnsignedMember(1, 1)}
-	service.grantees = []grantee{{Position: heartbeat.Sender.Position()}}
+	service.leases.grantor.Grantees = []lease.Grantee{{Position: heartbeat.Sender.Position()}}
 	comparison := &wire.CompareMembers{Digests: service.getDigests()}
 	for bucket := range 5 { // Half a second of records is in flight.
 		comparison.Digests[bucket]++
 	}
-	requested := []wire.Version{service.entries[heartbeat.Sender.Position()].version}
+	requested := []wire.Version{service.table.entries[heartbeat.Sender.Position()].version}
 	for _, operation := range []struct {
 		name string
 		run  func() error
@@ -148,7 +149,7 @@ func BenchmarkWideTable(b *testing.B) {
 		{"append", func() error {
 			sequence++
 			service.storeMember(newUnsignedMember(2, sequence))
-			return service.saveChanges()
+			return service.state.saveChanges()
 		}},
 		{"affected", func() error { service.GetStanding().listAffected(nil); return nil }},
 		{"start", func() error { _, err := New(config); return err }},
@@ -161,7 +162,7 @@ func BenchmarkWideTable(b *testing.B) {
 				}
 			}
 			if operation.name == "save" {
-				b.ReportMetric(float64(service.tableFile.size)/1e6, "table-MB")
+				b.ReportMetric(float64(service.state.tableFile.size)/1e6, "table-MB")
 				b.ReportMetric(float64(config.Account.GetUsedBytes())/1e6, "disk-MB")
 				b.ReportMetric(liveMiB, "live-MiB")
 				b.ReportMetric(tombstoneMiB, "tombstone-MiB")

@@ -23,25 +23,36 @@ import (
 //   - It signs no eviction and grants no lease until the members that activation.go defines are aware.
 const maxUnawareCount = quorum.MaxMissing
 
+// confirmationState is what the node keeps between rounds of confirmation.
+type confirmationState struct {
+	// confirming is the unconfirmed keys that the node has not gained anew since the current round began.
+	confirming record.RangeSet
+	// laterActivations has the members that became active in the table while this node's own activation was unconfirmed.
+	laterActivations []placement.Position
+	// abstainingUntil is when the last leases end that rest on members which this node's activation displaced from panels.
+	abstainingUntil sched.Instant
+	// silentAffected belongs to the task that calls MayActivate, which takes no lock for it.
+	silentAffected []placement.Position
+}
+
 // markUnconfirmed records what the node gains when next replaces the view of standing. The caller holds mutex.
 func (s *Service) markUnconfirmed(standing *Standing, next *View) {
 	if previous := standing.Self; previous.GetState() != next.Self.GetState() || !slices.Equal(previous.Reach, next.Self.Reach) {
 		gained := next.Responsibility.Subtract(standing.Responsibility)
-		standing.Unconfirmed, s.confirming = standing.Unconfirmed.Add(gained...), s.confirming.Subtract(gained)
-		standing.IsActivationUnconfirmed, s.laterActivations = next.Self.GetState() == identity.StateActive, nil
+		standing.Unconfirmed, s.confirmation.confirming = standing.Unconfirmed.Add(gained...), s.confirmation.confirming.Subtract(gained)
+		standing.IsActivationUnconfirmed, s.confirmation.laterActivations = next.Self.GetState() == identity.StateActive, nil
 	}
 }
 
 func (s *Service) runConfirmations() {
 	changed := s.Subscribe()
-	for delay := firstRetryInterval; ; {
+	for backoff := newRetryBackoff(s.network); ; {
 		if standing := s.GetStanding(); standing.IsConfirmed() {
 			changed.Wait(sched.Forever)
 		} else if s.runConfirmationRound() {
-			delay = firstRetryInterval
+			backoff.Reset()
 		} else {
-			sched.Sleep(s.runtime, delay)
-			delay = min(2*delay, s.getHeartbeatInterval(), maxRetryInterval)
+			sched.Sleep(s.runtime, backoff.NextDelay())
 		}
 	}
 }
@@ -61,7 +72,7 @@ type confirmationRound struct {
 func (s *Service) runConfirmationRound() bool {
 	s.mutex.Lock()
 	standing := s.GetStanding()
-	s.confirming = standing.Unconfirmed
+	s.confirmation.confirming = standing.Unconfirmed
 	s.mutex.Unlock()
 	round := confirmationRound{standing: standing, replies: map[placement.Position]*wire.Gossip{}}
 	if standing.IsActivationUnconfirmed && standing.ActiveCount > quorum.PanelSize+1 {
@@ -94,7 +105,7 @@ func (s *Service) runConfirmationRound() bool {
 func (s *Service) listAffected() []*identity.Member {
 	s.mutex.Lock()
 	s.flushView()
-	view, laterActivations := s.GetStanding().View, slices.Clone(s.laterActivations)
+	view, laterActivations := s.GetStanding().View, slices.Clone(s.confirmation.laterActivations)
 	s.mutex.Unlock()
 	return append([]*identity.Member{}, view.listAffected(laterActivations)...)
 }
@@ -189,19 +200,19 @@ func (s *Service) applyConfirmations(round *confirmationRound) bool {
 	unaware, isActivationKnown := round.listUnawareKeys(), round.isActivationKnown()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	confirmed := s.confirming.Subtract(unaware)
-	s.confirming = s.confirming.Subtract(confirmed)
+	confirmed := s.confirmation.confirming.Subtract(unaware)
+	s.confirmation.confirming = s.confirmation.confirming.Subtract(confirmed)
 	current := s.GetStanding()
 	isActivationConfirmed := isActivationKnown && current.IsActivationUnconfirmed && current.Self == round.standing.Self
 	if isActivationConfirmed {
-		s.abstainingUntil, s.laterActivations = s.runtime.Now().Add(s.network.LeaseDuration()), nil
+		s.confirmation.abstainingUntil, s.confirmation.laterActivations = s.runtime.Now().Add(s.network.LeaseDuration()), nil
 	}
 	if len(confirmed) > 0 || isActivationConfirmed {
 		s.updateStanding(func(standing *Standing) {
 			standing.Unconfirmed = standing.Unconfirmed.Subtract(confirmed)
 			standing.IsActivationUnconfirmed = standing.IsActivationUnconfirmed && !isActivationConfirmed
 		})
-		s.requestSave()
+		s.state.requestSave()
 	}
 	return len(unaware) == 0 && isActivationKnown
 }

@@ -18,8 +18,12 @@ func (n *testNetwork) addNewcomer(neighborIndex int) int {
 	return index
 }
 
+// changeState publishes state, without the states that lead to it.
 func (n *testNetwork) changeState(index int, state identity.State) {
-	n.services[index].ChangeState(n.services[index].GetStanding().Self, state, nil)
+	next := *n.services[index].getSelf()
+	next.State = state
+	n.services[index].signSelf(next)
+	n.services[index].publishView()
 }
 
 // isolate cuts the members at indexes off from all others.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -36,8 +37,8 @@ func (m *evictionMonitor) update(silent []*identity.Member) {
 	s := m.service
 	now, timeout := s.runtime.Now(), s.network.DepartureTimeout()
 	s.mutex.Lock()
-	due, isReaching := s.disputed, now < s.reachingUntil
-	s.disputed = nil
+	due, isReaching := s.leases.disputed, s.leases.holder.IsReachingPanel(now)
+	s.leases.disputed = nil
 	s.mutex.Unlock()
 	dueAt := map[placement.Position]sched.Instant{}
 	for _, member := range silent {
@@ -62,99 +63,105 @@ func (m *evictionMonitor) update(silent []*identity.Member) {
 }
 
 // collectEviction asks the panel of the member at position for votes, and publishes the eviction if it gets enough.
+// It polls first, because each vote for an eviction that fails denies the member a grant until it raises its incarnation.
 func (s *Service) collectEviction(position placement.Position) {
 	view := s.GetStanding().View
 	subject := view.GetMember(position)
-	if subject == nil {
+	if subject == nil || s.requestVotes(view, subject, true) == nil {
 		return
 	}
-	panel, evicted := view.findPanel(position, 1), *subject
-	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
-	for _, member := range panel {
-		fanout.Send(member, wire.Encode(wire.MethodEvict, &wire.Evict{Position: position, Incarnation: subject.Incarnation}))
-	}
-	message, witnessCount := subject.BuildEvictionMessage(s.network.Authority), 0
-	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
-		if vote, _ := rpc.Decode[wire.EvictReply](reply); vote != nil && reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature) {
-			evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
-			if vote.IsWitness {
-				witnessCount++
-			}
-		}
-	}
-	switch {
-	case !view.isPanelQuorum(len(evicted.Evictions), len(panel)):
-	case witnessCount < quorum.OverOneThird(len(panel)): // The members that the signers have replaced could still give two thirds of the grants.
-		s.logger.Warn("cannot evict a member, because most of its panel was evicted since its last heartbeat; revoke it if it is lost", "position", position, "witness_count", witnessCount)
-	default:
+	evicted := *subject
+	if evicted.Evictions = s.requestVotes(view, subject, false); evicted.Evictions != nil {
 		s.logger.Info("evicted a member", "position", position, "vote_count", len(evicted.Evictions))
 		s.storeMembers([]*identity.Member{&evicted}, originLocal)
 	}
 }
 
+// requestVotes returns the votes of the panel of subject, or nil unless they are a quorum. Those of a poll have no signatures.
+func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool) (votes []identity.EvictionVote) {
+	panel, fanout := view.findPanel(subject.Position(), 1), s.client.NewFanout(transport.ClassControl, controlTimeout)
+	request := wire.Encode(wire.MethodEvict, &wire.Evict{Position: subject.Position(), Incarnation: subject.Incarnation, IsPoll: isPoll})
+	for _, member := range panel {
+		fanout.Send(member, request)
+	}
+	message, tally := subject.BuildEvictionMessage(s.network.Authority), lease.EvictionTally{PanelSize: len(panel)}
+	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
+		if vote, _ := rpc.Decode[wire.EvictReply](reply); vote != nil && (isPoll || reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature)) {
+			votes = append(votes, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
+			tally.AddVote(vote.IsWitness, int(vote.KnownPanelSize))
+		}
+	}
+	if !view.isPanelQuorum(len(votes), len(panel)) {
+		return nil
+	}
+	if !tally.IsQuorum() {
+		s.logger.Warn("cannot evict a member, because much of its panel was evicted since its last heartbeat; revoke it if it is lost",
+			"position", subject.Position(), "vote_count", tally.VoteCount, "witness_count", tally.WitnessCount)
+		return nil
+	}
+	return votes
+}
+
 // handleEvict answers wire.MethodEvict.
 func (s *Service) handleEvict(request *wire.Evict) transport.Message {
-	subject, isWitness := s.decideEviction(request)
+	subject, reply := s.decideEviction(request)
 	if subject == nil {
 		return wire.StatusRefused.NewReply()
 	}
+	if request.IsPoll {
+		return wire.Encode(wire.StatusOK, &reply)
+	}
 	if subject.IsPresent() {
-		if err := s.saveVotes(); err != nil {
+		if err := s.state.saveVotes(); err != nil {
 			s.logger.Warn("cannot save an eviction vote", "error", err)
 			return wire.StatusDiskFailed.NewReply()
 		}
 	}
-	return wire.Encode(wire.StatusOK, &wire.EvictReply{Signature: s.key.Sign(subject.BuildEvictionMessage(s.network.Authority)), IsWitness: isWitness})
+	reply.Signature = s.key.Sign(subject.BuildEvictionMessage(s.network.Authority))
+	return wire.Encode(wire.StatusOK, &reply)
 }
 
-// decideEviction returns the member to sign for, or nil. From then on that incarnation gets no lease from this node.
-func (s *Service) decideEviction(request *wire.Evict) (subject *identity.Member, isWitness bool) {
+// decideEviction returns the member to vote against, or nil, and the unsigned vote. Unless request is a poll,
+// that incarnation gets no lease from this node from then on.
+func (s *Service) decideEviction(request *wire.Evict) (subject *identity.Member, vote wire.EvictReply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	known, now := s.entries[request.Position], s.runtime.Now()
+	known := s.table.entries[request.Position]
 	switch {
 	case known == nil || known.member.Incarnation != request.Incarnation || request.Position == s.position:
-		return nil, false
+		return nil, vote
 	case !known.member.IsPresent():
-		return known.member, true
-	case s.GetStanding().IsActivationUnconfirmed || now < s.abstainingUntil:
-		return nil, false
-	case !s.GetStanding().HasLease(now): // This node may have been evicted, and replaced on the panel by a member that grants leases.
-		return nil, false
-	case now >= s.reachingUntil || now.Sub(max(known.lastHeardAt, s.reachingSince)) < s.network.DepartureTimeout():
-		return nil, false
+		return known.member, wire.EvictReply{IsWitness: true}
 	}
 	s.flushView() // A vote must not be forgotten because the view lacks its subject.
-	// The collector may not know of a newcomer that has displaced this node from the panel.
-	if !s.GetStanding().isOnPanel(request.Position) || !s.hasSignedEviction(known.member) && !s.addEvictionVote(known.member) {
-		return nil, false
+	standing, now, grantor := s.GetStanding(), s.runtime.Now(), &s.leases.grantor
+	signer := lease.Signer{
+		HasLease: standing.HasLease(now), IsOnPanel: standing.isOnPanel(request.Position), Silence: s.leases.holder.MeasureSilence(known.lastHeardAt, now),
+		IsAbstaining: standing.IsActivationUnconfirmed || now < s.confirmation.abstainingUntil,
 	}
-	return known.member, s.isWitness(known.member)
+	hasVoted := grantor.HasVoted(getMemberID(known.member))
+	if !signer.MaySign(s.network.DepartureTimeout()) || !hasVoted && !s.keepsGroupsFull(known.member) {
+		return nil, vote
+	}
+	if !hasVoted && !request.IsPoll {
+		grantor.Votes = append(grantor.Votes, getMemberID(known.member))
+	}
+	return known.member, s.buildVote(known.member)
 }
 
-// addEvictionVote returns false if this node's votes could then leave fewer than 7 active members. The caller holds mutex.
-func (s *Service) addEvictionVote(subject *identity.Member) bool {
-	view := s.GetStanding().View
-	s.signedEvictions = slices.DeleteFunc(s.signedEvictions, func(signed wire.Evict) bool {
-		member := view.GetMember(signed.Position)
-		return member == nil || member.Incarnation > signed.Incarnation
+// keepsGroupsFull drops the votes that have been decided, and reports whether every ring keeps a group of active members
+// if the others succeed together with one against subject. The caller holds mutex.
+func (s *Service) keepsGroupsFull(subject *identity.Member) bool {
+	view, grantor := s.GetStanding().View, &s.leases.grantor
+	grantor.Votes = slices.DeleteFunc(grantor.Votes, func(vote lease.MemberID) bool {
+		member := view.GetMember(vote.Position)
+		return member == nil || member.Incarnation > vote.Incarnation
 	})
 	excluded := []placement.Position{subject.Position()}
-	for _, signed := range s.signedEvictions {
-		excluded = append(excluded, signed.Position)
+	for _, vote := range grantor.Votes {
+		excluded = append(excluded, vote.Position)
 	}
-	if subject.State == identity.StateActive && !view.Ring.HasFullGroups(excluded...) {
-		return false
-	}
-	s.signedEvictions = append(s.signedEvictions, wire.Evict{Position: subject.Position(), Incarnation: subject.Incarnation})
-	return true
-}
-
-// hasSignedEviction requires mutex.
-func (s *Service) hasSignedEviction(member *identity.Member) bool {
-	return slices.ContainsFunc(s.signedEvictions, func(signed wire.Evict) bool {
-		return signed.Position == member.Position() && signed.Incarnation >= member.Incarnation
-	})
+	return subject.State != identity.StateActive || view.Ring.HasFullGroups(excluded...)
 }
 
 // corroborateEviction records that reporter has an eviction of position that does not verify in this view, and reports whether
@@ -162,7 +169,7 @@ func (s *Service) hasSignedEviction(member *identity.Member) bool {
 func (s *Service) corroborateEviction(position placement.Position, reporter *identity.Member) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	known := s.entries[position]
+	known := s.table.entries[position]
 	if known == nil {
 		return false
 	}
@@ -193,36 +200,8 @@ func (s *Service) checkEviction(evicted, known *identity.Member) error {
 	// The panel may have changed since the votes. Members that accepted the eviction vote again when this node asks them.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if known != nil && evicted.Position() != s.position && len(s.disputed) < maxDisputedCount && !slices.Contains(s.disputed, evicted.Position()) {
-		s.disputed = append(s.disputed, evicted.Position())
+	if known != nil && evicted.Position() != s.position && len(s.leases.disputed) < maxDisputedCount && !slices.Contains(s.leases.disputed, evicted.Position()) {
+		s.leases.disputed = append(s.leases.disputed, evicted.Position())
 	}
 	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)
-}
-
-// runEvictedProbes offers the table to the evicted members between this node and the next present one, so that each has one such node.
-// Every member that they know may have left while they were cut off, and they could then never find the network again.
-func (s *Service) runEvictedProbes() {
-	for {
-		sched.Sleep(s.runtime, sched.AddJitter(s.runtime, s.network.LeaseDuration()))
-		for evicted, count := s.listEvictedSuccessors(), 0; len(evicted) > 0 && count < gossipFanout; count++ {
-			index := sched.DrawInt(s.runtime, len(evicted))
-			s.SyncTable(evicted[index])
-			evicted = slices.Delete(evicted, index, index+1)
-		}
-	}
-}
-
-func (s *Service) listEvictedSuccessors() (evicted []*identity.Member) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	ownIndex, _ := searchMembers(s.members, s.position)
-	for offset := 1; offset < len(s.members); offset++ {
-		member := s.members[(ownIndex+offset)%len(s.members)]
-		if member.IsPresent() {
-			break
-		} else if len(member.Evictions) > 0 {
-			evicted = append(evicted, member)
-		}
-	}
-	return evicted
 }

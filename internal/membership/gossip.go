@@ -1,8 +1,8 @@
 package membership
 
 import (
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -31,30 +31,75 @@ const (
 	controlTimeout = 5 * time.Second
 )
 
-func (s *Service) runGossip() {
+// gossiper spreads new member records.
+type gossiper struct {
+	service *Service
+	// signal wakes run, and delayedSignal does so after the delay of a distant record.
+	signal, delayedSignal sched.Signal
+
+	mutex sync.Mutex // protects the fields below; it may be taken under Service.mutex
+	// outbox has the records to relay to a few members, and announcements those to push to every member that they concern.
+	outbox, announcements []*identity.Member
+	// exchanges has, for each exchange of tables in progress, the tasks that wait for it.
+	exchanges map[identity.PublicKey][]sched.Signal
+}
+
+func newGossiper(s *Service) *gossiper {
+	return &gossiper{service: s, signal: s.runtime.NewSignal(), delayedSignal: s.runtime.NewSignal(), exchanges: map[identity.PublicKey][]sched.Signal{}}
+}
+
+// announce queues a record that this node has made, in place of any earlier one of that member.
+func (g *gossiper) announce(member *identity.Member) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.announcements = append(slices.DeleteFunc(g.announcements, func(queued *identity.Member) bool { return queued.Position() == member.Position() }), member)
+	g.signal.Notify()
+}
+
+// relay queues records that this node has received.
+func (g *gossiper) relay(members []*identity.Member, isUrgent bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.outbox = append(g.outbox, members...); isUrgent {
+		g.signal.Notify()
+	} else {
+		g.delayedSignal.Notify()
+	}
+}
+
+func (g *gossiper) run() {
 	var nextRelayAt sched.Instant
-	for timeout := sched.Forever; ; {
-		s.gossipSignal.Wait(timeout)
-		s.pushAnnouncements()
-		if timeout = nextRelayAt.Sub(s.runtime.Now()); timeout <= 0 {
-			if timeout = sched.Forever; s.relayOutbox() {
-				nextRelayAt = s.runtime.Now().Add(relayInterval)
+	for runtime, timeout := g.service.runtime, sched.Forever; ; {
+		g.signal.Wait(timeout)
+		g.pushAnnouncements()
+		if timeout = nextRelayAt.Sub(runtime.Now()); timeout <= 0 {
+			if timeout = sched.Forever; g.relayOutbox() {
+				nextRelayAt = runtime.Now().Add(relayInterval)
 			}
 		}
-		sched.Sleep(s.runtime, gossipInterval)
+		sched.Sleep(runtime, gossipInterval)
+	}
+}
+
+func (g *gossiper) runDelayedRelays() {
+	for s := g.service; ; {
+		g.delayedSignal.Wait(sched.Forever)
+		maxDelay := min(time.Duration(len(s.GetStanding().members)+1)*relayDelayPerMember, maxRelayDelay)
+		sched.Sleep(s.runtime, time.Duration(sched.DrawInt(s.runtime, int(maxDelay))))
+		g.signal.Notify()
 	}
 }
 
 // takeQueued empties queue, which mutex protects, and returns its records.
-func (s *Service) takeQueued(queue *[]*identity.Member) (members []*identity.Member) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (g *gossiper) takeQueued(queue *[]*identity.Member) (members []*identity.Member) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	members, *queue = *queue, nil
 	return members
 }
 
-func (s *Service) pushAnnouncements() {
-	announcements := s.takeQueued(&s.announcements)
+func (g *gossiper) pushAnnouncements() {
+	s, announcements := g.service, g.takeQueued(&g.announcements)
 	if len(announcements) == 0 {
 		return
 	}
@@ -63,27 +108,18 @@ func (s *Service) pushAnnouncements() {
 	for _, member := range announcements[:min(len(announcements), gossipFanout)] {
 		targets = appendDistinct(targets, view.GetMembers(view.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), quorum.GroupSize+1))...)
 	}
-	s.push(targets, announcements)
+	s.pushMembers(targets, announcements)
 }
 
 // relayOutbox reports whether there was any record to relay.
-func (s *Service) relayOutbox() bool {
-	outbox := s.takeQueued(&s.outbox)
+func (g *gossiper) relayOutbox() bool {
+	s, outbox := g.service, g.takeQueued(&g.outbox)
 	if len(outbox) == 0 {
 		return false
 	}
 	view := s.GetStanding().View
-	s.push(appendDistinct(s.drawResponsive(view.findPanel(s.position, 1), gossipFanout), view.listNeighbors(s.position, 1)...), outbox)
+	s.pushMembers(appendDistinct(s.drawResponsive(view.findPanel(s.position, 1), gossipFanout), view.listNeighbors(s.position, 1)...), outbox)
 	return true
-}
-
-func (s *Service) runRelays() {
-	for {
-		s.relaySignal.Wait(sched.Forever)
-		maxDelay := min(time.Duration(len(s.GetStanding().members)+1)*relayDelayPerMember, maxRelayDelay)
-		sched.Sleep(s.runtime, time.Duration(sched.DrawInt(s.runtime, int(maxDelay))))
-		s.gossipSignal.Notify()
-	}
 }
 
 // drawResponsive returns up to count random members of candidates that have not stalled.
@@ -98,23 +134,25 @@ func (s *Service) drawResponsive(candidates []*identity.Member, count int) (draw
 	return drawn
 }
 
-func (s *Service) push(targets, members []*identity.Member) {
+func (s *Service) pushMembers(targets, members []*identity.Member) {
 	for page := range slices.Chunk(members, gossipPageSize) {
-		request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: copyMembers(page)})
-		for _, target := range targets {
-			if target.Position() != s.position {
-				s.spaceDials(target)
-				s.client.Send(target, transport.ClassControl, request, controlTimeout, func(rpc.Reply) {})
-			}
-		}
+		s.sendToAll(s.client.NewFanout(transport.ClassControl, controlTimeout), targets, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: copyMembers(page)}))
 	}
 }
 
-// spaceDials waits briefly if a request to peer needs a handshake. A starting node dials about 35 members,
-// and doing so at once takes every core for long enough to delay reads.
-func (s *Service) spaceDials(peer *identity.Member) {
-	if !s.client.IsConnected(peer) {
-		sched.Sleep(s.runtime, dialInterval)
+// sendToAll sends request to the other members among targets, and never blocks. It spaces the handshakes, which at once
+// would take every core for long enough to delay reads.
+func (s *Service) sendToAll(fanout *rpc.Fanout, targets []*identity.Member, request transport.Message) {
+	var dialDelay time.Duration
+	for _, member := range targets {
+		switch {
+		case member.Position() == s.position:
+		case s.client.IsConnected(member):
+			fanout.Send(member, request)
+		default:
+			fanout.SendAfter(dialDelay, member, request)
+			dialDelay += dialInterval
+		}
 	}
 }
 
@@ -150,19 +188,19 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 		if err != nil || s.FindSender(senderKey) == nil {
 			return wire.StatusRefused.NewReply()
 		}
-		if err := s.saveChanges(); err != nil {
+		if err := s.state.saveChanges(); err != nil {
 			s.logger.Warn("cannot save the member table", "error", err)
 			return wire.StatusDiskFailed.NewReply()
 		}
 		standing := s.GetStanding()
 		reply.Unconfirmed, reply.IsActivationUnconfirmed = standing.Unconfirmed, standing.IsActivationUnconfirmed
 		if len(request.Members) > 0 && request.Members[0].State == identity.StateActive {
-			members = append(members, s.listOwnPanel()...)
+			members = append(members, copyMembers(s.refreshView().findPanel(s.position, 1))...) // The newcomer learns of others that have entered it.
 		}
 	}
 	s.mutex.RLock()
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
-		bucket := s.buckets[version%wire.BucketCount]
+		bucket := s.table.buckets[version%wire.BucketCount]
 		if index, found := searchVersion(bucket, version); found {
 			members = append(members, *bucket[index].member)
 		}
@@ -170,115 +208,4 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 	s.mutex.RUnlock()
 	reply.Members = members
 	return wire.Encode(wire.StatusOK, &reply)
-}
-
-// listOwnPanel returns the panel with every change of the table. It tells a newcomer of the others that have entered it.
-func (s *Service) listOwnPanel() []identity.Member {
-	s.mutex.Lock()
-	s.flushView()
-	s.mutex.Unlock()
-	return copyMembers(s.GetStanding().findPanel(s.position, 1))
-}
-
-// listEntries returns the entries of buckets, which have no tombstones.
-func (s *Service) listEntries(buckets []uint8) (entries []*entry) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for bucket := range uint8(wire.BucketCount) {
-		if slices.Contains(buckets, bucket) {
-			entries = append(entries, s.buckets[bucket]...)
-		}
-	}
-	return entries
-}
-
-func (s *Service) getDigests() [wire.BucketCount]wire.Version {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.digests
-}
-
-func (s *Service) computeTableDigest() (digest wire.Version) {
-	for _, bucketDigest := range s.getDigests() {
-		digest ^= bucketDigest
-	}
-	return digest
-}
-
-// handleCompareMembers answers wire.MethodCompareMembers.
-func (s *Service) handleCompareMembers(request *wire.CompareMembers) transport.Message {
-	var reply wire.CompareMembersReply
-	for bucket, digest := range s.getDigests() {
-		if digest != request.Digests[bucket] {
-			reply.Buckets = append(reply.Buckets, uint8(bucket))
-		}
-	}
-	for _, known := range s.listEntries(reply.Buckets) {
-		reply.Versions = append(reply.Versions, known.version)
-	}
-	return wire.Encode(wire.StatusOK, &reply)
-}
-
-// SyncTable exchanges member records with peer in both directions, or joins an exchange that is in progress.
-// The returned signal is notified when the exchange has ended. SyncTable never blocks.
-func (s *Service) SyncTable(peer *identity.Member) sched.Signal {
-	done, publicKey := s.runtime.NewSignal(), peer.Certificate.PublicKey
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.syncs[publicKey] = append(s.syncs[publicKey], done); len(s.syncs[publicKey]) == 1 {
-		s.runtime.Go(func() {
-			s.exchangeTables(peer)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.flushView()
-			for _, waiter := range s.syncs[publicKey] {
-				waiter.Notify()
-			}
-			delete(s.syncs, publicKey)
-		})
-	}
-	return done
-}
-
-// SyncTableOnMismatch calls SyncTable if reply shows that the peer's table differs, and returns nil otherwise.
-func (s *Service) SyncTableOnMismatch(reply rpc.Reply) sched.Signal {
-	if status := reply.GetStatus(); status != wire.StatusViewMismatch && status != wire.StatusUnknownPeer {
-		return nil
-	}
-	return s.SyncTable(reply.Peer)
-}
-
-func (s *Service) exchangeTables(peer *identity.Member) {
-	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: s.getDigests()})
-	difference, _ := rpc.Decode[wire.CompareMembersReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
-	if difference == nil || len(difference.Buckets) > wire.BucketCount {
-		return
-	}
-	unmatched := make(map[wire.Version]bool, len(difference.Versions))
-	for _, version := range difference.Versions {
-		unmatched[version] = true
-	}
-	var offered []identity.Member
-	for _, known := range s.listEntries(difference.Buckets) {
-		if !unmatched[known.version] {
-			offered = append(offered, *known.member)
-		}
-		delete(unmatched, known.version)
-	}
-	requested := slices.Sorted(maps.Keys(unmatched))
-	// The second pass sends the tombstones that supersede records received in the first.
-	for range 2 {
-		var corrections []identity.Member
-		for len(offered)+len(requested) > 0 {
-			page := wire.Gossip{Members: offered[:min(len(offered), gossipPageSize)], Requested: requested[:min(len(requested), gossipPageSize)]}
-			offered, requested = offered[len(page.Members):], requested[len(page.Requested):]
-			reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &page), controlTimeout))
-			if reply == nil {
-				return
-			}
-			newer, _ := s.merge(reply.Members, originPulled, peer)
-			corrections = append(corrections, newer...)
-		}
-		offered = corrections
-	}
 }

@@ -1,215 +1,160 @@
 package membership
 
 import (
-	"slices"
-	"time"
-
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/quorum"
-	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/lease"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-const (
-	// maxHeartbeatInterval bounds how long a missed gossip message stays unrepaired.
-	maxHeartbeatInterval = 10 * time.Second
-	// firstRetryInterval doubles with each round that ends without a lease.
-	firstRetryInterval = 100 * time.Millisecond
-	// maxRetryInterval is how long a node that was cut off may take to notice that it is connected again.
-	maxRetryInterval = 3 * time.Second
-	// partialTimeoutDivisor bounds the part of a heartbeat interval by which a failed partial round delays the full one.
-	partialTimeoutDivisor = 4
-	// quietJitterDivisor narrows the jitter after a partial round in which every member replied.
-	quietJitterDivisor = 8
-)
+// This file applies the rules of package lease to the table and the standing.
 
-func (s *Service) getHeartbeatInterval() time.Duration {
-	return min(s.network.LeaseDuration()/4, maxHeartbeatInterval)
+// leaseState is the node's part in its own lease and in those of others.
+type leaseState struct {
+	holder     lease.Holder
+	grantor    lease.Grantor
+	duplicates lease.DuplicateDetector
+	// isDuplicated is the verdict of duplicates at the last round. The node takes no lease while it is set.
+	isDuplicated bool
+	// evictedSinceLapse has the evictions that the node has learned of since it last held a lease. It survives restarts.
+	evictedSinceLapse []lease.MemberID
+	// disputed has the members with an eviction that did not verify in this view.
+	disputed []placement.Position
 }
 
-func (s *Service) runHeartbeats() {
-	monitor, previous := evictionMonitor{service: s}, partialRound{}
-	for retryInterval, roundIndex := firstRetryInterval, 0; ; roundIndex++ {
-		if !s.GetStanding().HasLease(s.runtime.Now()) {
-			s.syncWithAnyMember()
-		}
-		startedAt, interval := s.runtime.Now(), s.getHeartbeatInterval()
-		var silent []*identity.Member
-		isQuiet := len(monitor.dueAt) == 0 && s.runPartialRound(roundIndex, &previous)
-		if !isQuiet {
-			silent, previous = s.runFullRound(), partialRound{}
-		}
-		monitor.update(silent)
-		s.expireLedger()
-		if s.GetStanding().HasLease(s.runtime.Now()) {
-			retryInterval = firstRetryInterval
-		} else {
-			interval, retryInterval = min(interval, retryInterval), min(2*retryInterval, maxRetryInterval)
-		}
-		delay := sched.AddJitter(s.runtime, interval)
-		if isQuiet {
-			// The longest delay bounds the pause that a lease survives. Staying close to it saves 18% of the heartbeats.
-			longestDelay := interval * 5 / 4
-			delay = longestDelay - (longestDelay-delay)/quietJitterDivisor
-		}
-		s.heartbeatSignal.Wait(delay - s.runtime.Now().Sub(startedAt))
+func newLeaseState(network *identity.Network) leaseState {
+	interval := getHeartbeatInterval(network)
+	return leaseState{
+		holder:     lease.Holder{LeaseDuration: network.LeaseDuration(), ProofTimeout: interval},
+		duplicates: lease.DuplicateDetector{Retention: 3 * interval},
 	}
 }
 
-// syncWithAnyMember updates a table that may be too old to name a live panel. It returns after the first exchange.
-func (s *Service) syncWithAnyMember() {
-	view := s.GetStanding().View
-	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
-	for _, candidates := range [][]*identity.Member{s.bootstrap, view.members} {
-		for range min(len(candidates), gossipFanout) {
-			if peer := candidates[sched.DrawInt(s.runtime, len(candidates))]; peer.Certificate.PublicKey != s.key.Public() {
-				fanout.Send(peer, wire.MethodPing.NewRequest())
-			}
-		}
-	}
-	for reply, ok := fanout.ReceiveUnlessStalled(time.Second); ok; reply, ok = fanout.ReceiveUnlessStalled(time.Second) {
-		if reply.GetStatus() == wire.StatusOK {
-			s.SyncTable(reply.Peer).Wait(s.getHeartbeatInterval())
-			return
-		}
-	}
+func getMemberID(member *identity.Member) lease.MemberID {
+	return lease.MemberID{Position: member.Position(), Incarnation: member.Incarnation}
 }
 
-// heartbeatTally counts the panel's replies to one round of heartbeats.
-type heartbeatTally struct {
-	panelSize, replyCount, grantCount, leasedGrantCount int
-}
+func (s *Service) hasLease() bool { return s.GetStanding().HasLease(s.runtime.Now()) }
 
-// isLeaseGranted holds for more than a third of the panel with leases of their own, or two thirds in any state.
-// Either set intersects the two thirds that an eviction needs.
-func (t heartbeatTally) isLeaseGranted() bool {
-	return t.leasedGrantCount >= quorum.OverOneThird(t.panelSize) || t.grantCount >= quorum.TwoThirds(t.panelSize)
-}
-
-// runFullRound sends a heartbeat to the panel and to both ring neighbors. It returns the members that gave no healthy reply.
-func (s *Service) runFullRound() (silent []*identity.Member) {
-	standing := s.GetStanding()
-	panel := standing.findPanel(s.position, 1)
-	return s.runHeartbeatRound(standing, panel, appendDistinct(slices.Clone(panel), standing.listNeighbors(s.position, 1)...), false)
-}
-
-// partialRound is a round of heartbeats to members of the panel that all replied.
-type partialRound struct {
-	members []*identity.Member
-	sentAt  sched.Instant
-}
-
-// runPartialRound sends a heartbeat to the next lease quorum of the panel and to one ring neighbor, and reports whether they all replied
-// and renewed the lease. Together with the members of previous, which it replaces, they are more than half of the panel.
-func (s *Service) runPartialRound(roundIndex int, previous *partialRound) bool {
-	standing, current := s.GetStanding(), partialRound{sentAt: s.runtime.Now()}
-	panel, neighbors := standing.findPanel(s.position, 1), standing.listNeighbors(s.position, 1)
-	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(current.sentAt) {
-		return false
+// beginLeaseRound must precede the heartbeats that carry self to panel.
+func (s *Service) beginLeaseRound(self *identity.Member, panel []*identity.Member) *lease.Round {
+	current := lease.Basis{Incarnation: self.Incarnation, Panel: make([]lease.MemberID, len(panel))}
+	for index, member := range panel {
+		current.Panel[index] = getMemberID(member)
 	}
-	targetCount := quorum.OverOneThird(len(panel))
-	for offset := range targetCount {
-		current.members = append(current.members, panel[(roundIndex*targetCount+offset)%len(panel)])
-	}
-	targets := appendDistinct(slices.Clone(current.members), neighbors[roundIndex%len(neighbors)])
-	if len(s.runHeartbeatRound(standing, panel, targets, true)) > 0 || s.GetStanding().LeaseExpiry <= standing.LeaseExpiry {
-		return false
-	}
-	reached := slices.DeleteFunc(slices.Clone(panel), func(member *identity.Member) bool {
-		return !slices.Contains(previous.members, member) && !slices.Contains(current.members, member)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.leases.holder.BeginRound(s.runtime.Now(), current, func(id lease.MemberID) bool {
+		known := s.table.findMember(id.Position)
+		return known != nil && known.Incarnation == id.Incarnation && len(known.Evictions) == 0
 	})
-	s.finishHeartbeatRound(standing.Self, previous.sentAt, len(reached) >= quorum.Majority(len(panel)), false)
-	*previous = current
-	return true
 }
 
-// runHeartbeatRound takes ownership of targets, and returns those that gave no healthy reply.
-func (s *Service) runHeartbeatRound(standing *Standing, panel, targets []*identity.Member, isPartial bool) (silent []*identity.Member) {
-	silent, sentAt := targets, s.runtime.Now()
-	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
-	if isPartial {
-		fanout.Quorum = len(targets) // One wake-up for all replies.
-	}
-	request := wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{Sender: *standing.Self, DiskFailed: s.isDiskFailed()})
-	// The dials are spaced in the background, so that the first replies can grant the lease before the last dial.
-	var dialDelay time.Duration
-	for _, member := range silent {
-		if s.client.IsConnected(member) {
-			fanout.Send(member, request)
-		} else {
-			fanout.SendAfter(dialDelay, member, request)
-			dialDelay += dialInterval
-		}
-	}
-	tally, deadline := heartbeatTally{panelSize: len(panel)}, sentAt.Add(s.getHeartbeatInterval())
-	if isPartial {
-		deadline = sentAt.Add(s.getHeartbeatInterval() / partialTimeoutDivisor)
-	}
-	isEvictionSigned, isTableCompared := false, false
-	for {
-		receive := fanout.Receive
-		if !s.GetStanding().HasLease(s.runtime.Now()) {
-			receive = fanout.ReceiveUnlessStalled // The next round may find members that have a lease by now.
-		}
-		message, ok := receive(deadline.Sub(s.runtime.Now()))
-		if !ok {
-			break
-		}
-		reply, _ := rpc.Decode[wire.HeartbeatReply](message)
-		if reply == nil {
-			continue
-		}
-		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled, message.Peer) // An invalid record is ignored.
-		if !reply.DiskFailed {
-			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
-		}
-		if !isTableCompared && reply.TableDigest != s.computeTableDigest() {
-			isTableCompared = true
-			s.SyncTable(message.Peer)
-		}
-		if !slices.Contains(panel, message.Peer) {
-			continue
-		}
-		isEvictionSigned = isEvictionSigned || reply.EvictionSigned
-		if tally.replyCount++; reply.Granted {
-			tally.grantCount++
-			if reply.Leased {
-				tally.leasedGrantCount++
-			}
-		}
-		if tally.isLeaseGranted() && s.GetStanding().Self.Incarnation == standing.Self.Incarnation {
-			s.extendLease(sentAt)
-		}
-	}
-	// A new incarnation restarts a join, so a joining node that still gets its lease ignores the claim, which may be false.
-	isEvictionSigned = isEvictionSigned && (standing.Self.State != identity.StateJoining || !tally.isLeaseGranted())
-	s.finishHeartbeatRound(standing.Self, sentAt, tally.replyCount >= quorum.Majority(len(panel)), isEvictionSigned)
-	return silent
-}
-
-func (s *Service) finishHeartbeatRound(self *identity.Member, sentAt sched.Instant, isPanelReached, isEvictionSigned bool) {
+// addPanelReply counts the reply of the member at position, and starts or extends the lease if round allows that.
+func (s *Service) addPanelReply(round *lease.Round, position placement.Position, reply *wire.HeartbeatReply) {
+	round.AddReply(lease.Reply{
+		From: lease.MemberID{Position: position, Incarnation: reply.Incarnation}, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned,
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isPanelReached {
+	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
+	if reply.IsInterleaved {
+		s.leases.duplicates.AddInterleaving(position, now)
+	}
+	if expiry <= max(now, standing.LeaseExpiry) || !s.isRoundCurrent(round) || s.leases.isDuplicated || !round.IsGranted(standing.HasLease(now)) {
 		return
 	}
-	if now := s.runtime.Now(); now >= s.reachingUntil {
-		s.reachingSince = now
+	if s.leases.evictedSinceLapse = nil; s.leases.holder.AcceptGrants(round) {
+		s.state.noteChange()
 	}
-	s.reachingUntil = max(s.reachingUntil, sentAt.Add(s.network.LeaseDuration()))
-	// No reply carried a departure, so the eviction failed. Its signers grant leases only to a later incarnation.
-	if isEvictionSigned && self.IsPresent() && s.entries[s.position].member == self && !s.isDiskFailed() && sentAt >= s.nextRaiseAt {
-		s.nextRaiseAt = sentAt.Add(s.network.LeaseDuration())
-		next := *self
-		next.Incarnation++
-		s.signSelf(next)
-		// The eviction may have succeeded, and a restart of the whole network forgotten it. The node has then missed writes.
-		s.updateStanding(s.distrustAfterEviction)
+	if standing.HasLease(now) {
+		standing.LeaseExpiry = expiry
+		s.standing.Store(&standing)
+		return
+	}
+	s.logger.Info("acquired a lease")
+	s.updateStanding(func(standing *Standing) {
+		standing.Ledger.RestartCatchUp()
+		standing.hasLapsed, standing.LeasedAt, standing.LeaseExpiry = standing.LeasedAt != 0, now, expiry
+	})
+}
+
+// isRoundCurrent reports whether the incarnation that sent round is still present. The caller holds mutex.
+func (s *Service) isRoundCurrent(round *lease.Round) bool {
+	return s.getSelf().IsPresent() && s.getSelf().Incarnation == round.GetIncarnation()
+}
+
+func (s *Service) finishLeaseRound(round *lease.Round) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.checkForDuplicate(); !s.isRoundCurrent(round) || s.leases.isDuplicated {
+		return
+	}
+	switch s.leases.holder.FinishRound(round, s.runtime.Now(), s.hasLease()) {
+	case lease.ActionRaiseIncarnation:
+		if s.getSelf().State != identity.StateJoining { // That would restart the join, for a claim that may be false.
+			s.raiseIncarnation()
+		}
+	case lease.ActionAssumeEviction:
+		s.logger.Warn("the node may have been evicted while it had no lease", "incarnation", round.GetIncarnation())
+		s.changeLedger(s.addUnknownSuccessors)
+		s.raiseIncarnation()
+	}
+}
+
+// addUnknownSuccessors is for a node that may have been evicted by members that have been evicted since. Any of those may have
+// succeeded it. They are named with their next incarnation, because a source that knows only of their eviction cannot vouch for their records.
+func (s *Service) addUnknownSuccessors(ledger *voting.Ledger) {
+	ledger.LoseRecords(record.RangeSet{record.FullRange})
+	for _, evicted := range s.leases.evictedSinceLapse {
+		s.addFormerHolder(ledger, voting.Tenure{Position: evicted.Position, Incarnation: evicted.Incarnation + 1}, s.GetStanding().Retained)
+	}
+	s.leases.evictedSinceLapse = nil
+}
+
+// raiseIncarnation requires mutex.
+func (s *Service) raiseIncarnation() {
+	next := *s.getSelf()
+	next.Incarnation++
+	s.signSelf(next)
+	s.publishView()
+	s.heartbeats.signal.Notify()
+}
+
+// dropLease is for a node under whose identity records may have been acknowledged that its disk lacks. The caller holds mutex.
+func (s *Service) dropLease() {
+	s.updateStanding(func(standing *Standing) {
+		standing.LeaseExpiry = 0
+		standing.Ledger.RestartCatchUp()
+		standing.Ledger.DistrustDisk(record.RangeSet{record.FullRange})
+	})
+	s.heartbeats.signal.Notify()
+}
+
+// checkForDuplicate requires mutex.
+func (s *Service) checkForDuplicate() {
+	if s.leases.duplicates.IsDuplicated(s.runtime.Now()) == s.leases.isDuplicated {
+		return
+	}
+	if s.leases.isDuplicated = !s.leases.isDuplicated; s.leases.isDuplicated {
+		s.logger.Error(duplicateProcessText)
+		s.dropLease()
+		return
+	}
+	s.logger.Info("an alarm has cleared", "alarm", duplicateProcessText)
+	if s.repairSelf() {
 		s.publishView()
-		s.heartbeatSignal.Notify()
 	}
+}
+
+func (s *Service) notePanelReached(sentAt sched.Instant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leases.holder.NotePanelReached(sentAt, s.runtime.Now())
 }
 
 // handleHeartbeat answers wire.MethodHeartbeat from the peer with senderKey.
@@ -223,14 +168,14 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	}
 	reply := wire.HeartbeatReply{Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
 	s.mutex.Lock()
-	now := s.runtime.Now()
-	standing := s.GetStanding()
-	reply.Leased = standing.HasLease(now)
-	if known := s.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
-		s.recordHeartbeat(known.member.Position())
+	standing, now := s.GetStanding(), s.runtime.Now()
+	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
+	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
+		s.recordGrantee(lease.Grantee{Position: known.member.Position(), PanelSize: request.PanelSize})
+		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
 		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
 			known.lastHeardAt = now
-			reply.EvictionSigned = s.hasSignedEviction(known.member)
+			reply.EvictionSigned = s.leases.grantor.HasVoted(getMemberID(known.member))
 			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed
 		}
 	}

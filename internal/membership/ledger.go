@@ -36,7 +36,7 @@ func (s *Service) restoreLedger(saved savedState, view *View, hasRecord bool) vo
 	ledger := saved.Ledger
 	ledger.PreviouslyComplete = ledger.PreviouslyComplete.Add(saved.Established...)
 	addHolder := func(position placement.Position, keys record.RangeSet) {
-		if known := s.entries[position]; known != nil {
+		if known := s.table.entries[position]; known != nil {
 			if keys == nil {
 				keys = view.withHolder(known.member).FindResponsibility(position)
 			}
@@ -59,7 +59,7 @@ func (v *View) withHolder(member *identity.Member) *placement.Ring {
 
 // noteDeparture makes the next view account for member, which has just been stored, if it is evicted or leaving. The caller holds mutex.
 func (s *Service) noteDeparture(member *identity.Member) {
-	if (len(member.Evictions) > 0 || member.State == identity.StateLeaving) && s.GetStanding() != nil && member.Position() != s.position {
+	if (len(member.Evictions) > 0 || member.State == identity.StateLeaving) && member.Position() != s.position {
 		s.departures = append(s.departures, member)
 	}
 }
@@ -114,15 +114,6 @@ func (v *View) listTrackedKeys() record.RangeSet {
 	return v.Retained
 }
 
-// distrustAfterEviction is for a node that may have been evicted. It has missed no write in the keys that are complete under its present lease.
-func (s *Service) distrustAfterEviction(standing *Standing) {
-	var trusted record.RangeSet
-	if standing.HasLease(s.runtime.Now()) {
-		trusted = standing.Ledger.ListKeys(voting.StateComplete)
-	}
-	standing.Ledger.DistrustDisk(trusted.Complement())
-}
-
 // expireLedger forgets what no longer matters outside the node's range. Each heartbeat round of a lease compares the table,
 // so after a whole lease the view has the changes from before the node's start.
 func (s *Service) expireLedger() {
@@ -138,7 +129,7 @@ func (s *Service) expireLedger() {
 func (s *Service) FindPresence(tenure voting.Tenure) voting.Presence {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	switch known := s.entries[tenure.Position]; {
+	switch known := s.table.entries[tenure.Position]; {
 	case known == nil:
 	case known.member.IsPresent():
 		return voting.PresenceMember
@@ -155,7 +146,7 @@ func (s *Service) BuildReport(keys record.Range, named []voting.Tenure) (*Standi
 	s.mutex.RLock()
 	standing := s.GetStanding()
 	evicted := slices.DeleteFunc(slices.Clone(named), func(tenure voting.Tenure) bool {
-		known := s.entries[tenure.Position]
+		known := s.table.entries[tenure.Position]
 		return known == nil || known.member.IsPresent() || known.member.Incarnation < tenure.Incarnation || standing.GetMember(tenure.Position) != nil
 	})
 	s.mutex.RUnlock()
@@ -180,7 +171,7 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.T
 	if s.mutex.Unlock(); len(adopted) == 0 {
 		return nil
 	}
-	return s.saveChanges()
+	return s.state.saveChanges()
 }
 
 // ReportLostRecords stops the node's votes in keys until it has compared them again. It must precede any answer from an index
@@ -194,6 +185,6 @@ func (s *Service) ReportLostRecords(keys record.RangeSet) {
 // changeLedger publishes the result of change, and has it saved. The caller holds mutex.
 func (s *Service) changeLedger(change func(*voting.Ledger)) {
 	s.updateStanding(func(standing *Standing) { change(&standing.Ledger) })
-	s.changeCount++
-	s.requestSave()
+	s.state.noteChange()
+	s.state.requestSave()
 }

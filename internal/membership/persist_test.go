@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
@@ -22,7 +23,7 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 	for index := range 1000 {
 		service.storeMember(newUnsignedMember(index, 1))
 	}
-	if err := service.saveChanges(); err != nil {
+	if err := service.state.saveChanges(); err != nil {
 		t.Fatal(err)
 	}
 	var operations []string
@@ -31,15 +32,15 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 		return nil
 	})
 	service.storeMember(newUnsignedMember(7, 2))
-	if err := service.saveChanges(); err != nil {
+	if err := service.state.saveChanges(); err != nil {
 		t.Fatal(err)
 	}
 	var expected []string
 	for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationWrite, memfs.OperationSync} {
 		expected = append(expected, fmt.Sprint(operation, " membership/log"))
 	}
-	if !slices.Equal(operations, expected) || service.logFile.size > 512 {
-		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.logFile.size, expected)
+	if !slices.Equal(operations, expected) || service.state.logFile.size > 512 {
+		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.state.logFile.size, expected)
 	}
 }
 
@@ -53,7 +54,7 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 			crashed := disk.Clone()
 			crashed.Crash()
 			recovered := newIdleService(t, newIdleConfigOn(t, crashed))
-			step := len(recovered.laterActivations)
+			step := len(recovered.confirmation.laterActivations)
 			if step < savedStep {
 				t.Fatalf("failed operation %d: recovered step %d, but step %d was saved", failedIndex, step, savedStep)
 			}
@@ -74,8 +75,8 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 		})
 		for step := 1; step <= stepCount; step++ {
 			service.storeMember(newUnsignedMember(step%memberCount, uint64(step)))
-			service.laterActivations = make([]placement.Position, step)
-			save := service.saveChanges
+			service.confirmation.laterActivations = make([]placement.Position, step)
+			save := service.state.saveChanges
 			if step%5 == 0 {
 				save = service.SaveTable
 			}
@@ -97,10 +98,10 @@ func TestLogIsMergedIntoTheTable(t *testing.T) {
 		expected = newUnsignedMember(0, sequence+1)
 		expected.State = identity.StateDeparted
 		service.storeMember(expected)
-		service.requestSave()
+		service.state.requestSave()
 		n.scheduler.RunFor(2 * time.Second)
-		if service.logFile.size > minLogLimitBytes+4096 {
-			t.Fatalf("the log has %d bytes, expected about %d at most", service.logFile.size, minLogLimitBytes)
+		if service.state.logFile.size > minLogLimitBytes+4096 {
+			t.Fatalf("the log has %d bytes, expected about %d at most", service.state.logFile.size, minLogLimitBytes)
 		}
 	}
 	if n.restartAfterPowerLoss(0); !reflect.DeepEqual(n.services[0].FindMember(expected.Position()), expected) {
@@ -128,20 +129,20 @@ func TestFormatVersion1Loads(t *testing.T) {
 	n.startMember(0)
 	standing := n.services[0].GetStanding()
 	complete := standing.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete
-	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(complete, standing.Responsibility) || len(n.services[0].signedEvictions) != 1 {
-		t.Errorf("loaded state %s, previously complete keys %v and votes %v; expected departed, the whole range and one vote", state, complete, n.services[0].signedEvictions)
+	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(complete, standing.Responsibility) || len(n.services[0].leases.grantor.Votes) != 1 {
+		t.Errorf("loaded state %s, previously complete keys %v and votes %v; expected departed, the whole range and one vote", state, complete, n.services[0].leases.grantor.Votes)
 	}
 }
 
 func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 	const entryCount = 3
 	config := newIdleConfigOn(t, memfs.New(1))
-	file := newIdleService(t, config).logFile
+	file := newIdleService(t, config).state.logFile
 	if err := file.resetLog(); err != nil {
 		t.Fatal(err)
 	}
-	for index := range uint64(entryCount) {
-		if err := file.appendEntry(savedState{Generation: 1, Grantees: []grantee{{Unused: index + 1}}}); err != nil {
+	for index := range uint8(entryCount) {
+		if err := file.appendEntry(savedState{Generation: 1, Grantees: []lease.Grantee{{PanelSize: index + 1}}}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -155,7 +156,7 @@ func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 		if err := vfs.ReplaceFile(config.FS, file.name, damaged); err != nil {
 			t.Fatal(err)
 		}
-		expected := []savedState{{Generation: 1, Grantees: []grantee{{Unused: 1}}}, {Generation: 1, Grantees: []grantee{{Unused: 2}}}, {Generation: 1, Grantees: []grantee{{Unused: 3}}}}
+		expected := []savedState{{Generation: 1, Grantees: []lease.Grantee{{PanelSize: 1}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 2}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 3}}}}
 		expected = slices.Delete(expected, damagedIndex, damagedIndex+1)
 		isTail := damagedIndex == entryCount-1
 		if entries, err := file.loadLog(1); !reflect.DeepEqual(entries, expected) || (err == nil) != isTail {

@@ -21,12 +21,12 @@ const (
 
 // buildView requires mutex.
 func (s *Service) buildView() *View {
-	present := slices.DeleteFunc(slices.Clone(s.members), func(member *identity.Member) bool { return !member.IsPresent() })
+	present := slices.DeleteFunc(slices.Clone(s.table.members), func(member *identity.Member) bool { return !member.IsPresent() })
 	base := placement.NewRings(s.network.GetRingCount(), nil)
 	if standing := s.GetStanding(); standing != nil {
 		base = standing.presentRing
 	}
-	return newView(s.entries[s.position].member, present, base)
+	return newView(s.table.entries[s.position].member, present, base)
 }
 
 // publishView publishes the table. The caller holds mutex.
@@ -50,6 +50,14 @@ func (s *Service) flushView() {
 	}
 }
 
+// refreshView publishes and returns the view with every change of the table.
+func (s *Service) refreshView() *View {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.flushView()
+	return s.GetStanding().View
+}
+
 // deferView has the table published within the view delay. The caller holds mutex.
 func (s *Service) deferView() {
 	s.isViewStale = true
@@ -64,9 +72,7 @@ func (s *Service) runViewUpdates() {
 	for {
 		s.viewSignal.Wait(sched.Forever)
 		sched.Sleep(s.runtime, s.getViewDelay())
-		s.mutex.Lock()
-		s.flushView()
-		s.mutex.Unlock()
+		s.refreshView()
 	}
 }
 

@@ -2,12 +2,11 @@
 //
 // Invariants:
 //   - Merging member records is commutative, so every order of gossip gives the same table.
-//   - A signer of an eviction has granted that incarnation no lease for a departure timeout, and never grants it one again.
-//   - A signer of an eviction holds a lease, and more than a third of the subject's panel are witnesses among the signers.
 //   - A node counts towards no write, lease or eviction quorum until the members that it joins have saved its record.
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quota"
-	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -41,7 +39,7 @@ type Config struct {
 	IsDiskFailed func() bool
 }
 
-// Service is one node's membership state.
+// Service is one node's membership. It publishes the table, the lease and the confirmations together, as one Standing.
 type Service struct {
 	runtime      sched.Runtime
 	client       *rpc.Client
@@ -52,60 +50,26 @@ type Service struct {
 	bootstrap    []*identity.Member
 	isDiskFailed func() bool
 
-	saveMutex          sched.Mutex // protects the four fields below
-	tableFile, logFile *stateFile
-	archive            *archive
-	// generation is that of the table file, or zero while the log may not be appended to.
-	generation uint64
-
-	votesMutex sched.Mutex // protects votesFile
-	votesFile  *stateFile
-
-	saveSignal, gossipSignal    sched.Signal
-	heartbeatSignal, viewSignal sched.Signal
-	relaySignal                 sched.Signal
+	heartbeats *heartbeater
+	gossip     *gossiper
+	state      *stateStore
+	archive    *archive
+	viewSignal sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
-	// silentAffected belongs to the task that calls MayActivate.
-	silentAffected []placement.Position
+	// conflictingKey, if not nil, is another member with this node's position.
+	conflictingKey atomic.Pointer[identity.PublicKey]
 
-	mutex     sync.RWMutex // protects the fields below, and the entries
-	addresses []string
-	entries   map[placement.Position]*entry
-	positions map[identity.PublicKey]placement.Position
-	// members has the record of each entry, ascending by position.
-	members []*identity.Member
-	// buckets has the entries other than tombstones, ascending by version.
-	buckets [wire.BucketCount][]*entry
-	digests [wire.BucketCount]wire.Version
+	mutex        sync.RWMutex // protects the fields below
+	table        table
+	leases       leaseState
+	confirmation confirmationState
+	addresses    []string
+	subscribers  []sched.Signal
 	// isViewStale is set while the view lacks changes of distant members.
 	isViewStale bool
-	subscribers []sched.Signal
-	// outbox has the records to gossip to a few members, and announcements those to push to every member that they concern.
-	outbox, announcements []*identity.Member
-	// syncs has, for each table comparison in progress, the tasks that wait for it.
-	syncs map[identity.PublicKey][]sched.Signal
-	// disputed has the members with an eviction that did not verify in this view.
-	disputed []placement.Position
 	// departures has the members that were evicted or began to leave since the last view.
 	departures []*identity.Member
-	// signedEvictions has the latest incarnation of each member that this node voted to evict.
-	signedEvictions []wire.Evict
-	// The node has reached more than half of its panel from reachingSince, and counts as doing so until reachingUntil.
-	reachingSince, reachingUntil sched.Instant
-	// abstainingUntil is when the last leases end that rest on members which this node's activation displaced from panels.
-	abstainingUntil sched.Instant
-	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
-	nextRaiseAt sched.Instant
-	// confirming is the unconfirmed keys that the node has not gained anew since the current confirmation round began.
-	confirming record.RangeSet
-	// changeCount counts the changes of the table, of which the first savedChangeCount are durable.
-	changeCount, savedChangeCount int
-	// unsaved has the records that were stored since the last save began.
-	unsaved []*identity.Member
-	// laterActivations has the members that became active in the table while this node's own activation was unconfirmed.
-	laterActivations []placement.Position
-	grantees         []grantee
 }
 
 // New loads the saved table. The service sends nothing until Start.
@@ -120,11 +84,10 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
-		tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"), votesFile: newStateFile(config, "votes"),
-		archive: &archive{fs: config.FS, account: config.Account}, votesMutex: sched.NewMutex(runtime),
-		saveMutex: sched.NewMutex(runtime), saveSignal: runtime.NewSignal(), gossipSignal: runtime.NewSignal(), heartbeatSignal: runtime.NewSignal(), viewSignal: runtime.NewSignal(),
-		relaySignal: runtime.NewSignal(), entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, syncs: map[identity.PublicKey][]sched.Signal{},
+		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(), leases: newLeaseState(config.Network),
 	}
+	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
+	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
 	for _, peer := range config.Bootstrap {
 		s.bootstrap = append(s.bootstrap, &identity.Member{Certificate: identity.Certificate{PublicKey: peer.PublicKey}, Addresses: peer.Addresses})
 	}
@@ -132,28 +95,31 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := s.entries[s.position]
+	own := s.table.entries[s.position]
 	if own == nil {
 		s.signSelf(identity.Member{Certificate: config.Certificate, Incarnation: 1, State: identity.StateJoining})
 	} else if own.member.Certificate != config.Certificate {
-		return nil, fmt.Errorf("position %s belongs to public key %s, not to this node", s.position, own.member.Certificate.PublicKey)
+		return nil, errors.New(describePositionConflict(s.position, own.member.Certificate.PublicKey))
 	}
 	s.repairSelf()
 	view := s.buildView()
 	s.standing.Store(&Standing{
 		View: view, Ledger: s.restoreLedger(saved, view, own != nil), Unconfirmed: saved.Unconfirmed,
-		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.entries[s.position].member.GetState() == identity.StateActive,
+		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.table.entries[s.position].member.GetState() == identity.StateActive,
 	})
 	s.publishView()
+	if saved.Authority == nil {
+		s.state.requestSave() // The saved table is what ties the directory to this network.
+	}
 	return s, nil
 }
 
 // Start starts the background tasks.
 func (s *Service) Start() {
-	s.runtime.Go(s.runHeartbeats)
-	s.runtime.Go(s.runGossip)
-	s.runtime.Go(s.runRelays)
-	s.runtime.Go(s.runSaves)
+	s.runtime.Go(s.heartbeats.run)
+	s.runtime.Go(s.gossip.run)
+	s.runtime.Go(s.gossip.runDelayedRelays)
+	s.runtime.Go(func() { s.state.run(s.network.LeaseDuration()) })
 	s.runtime.Go(s.runViewUpdates)
 	s.runtime.Go(s.runConfirmations)
 	s.runtime.Go(s.runEvictedProbes)
@@ -180,8 +146,8 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 func (s *Service) FindSender(publicKey identity.PublicKey) *identity.Member {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if position, found := s.positions[publicKey]; found && s.entries[position].member.State != identity.StateRevoked {
-		return s.entries[position].member
+	if position, found := s.table.positions[publicKey]; found && s.table.entries[position].member.State != identity.StateRevoked {
+		return s.table.entries[position].member
 	}
 	return nil
 }
@@ -190,72 +156,12 @@ func (s *Service) FindSender(publicKey identity.PublicKey) *identity.Member {
 func (s *Service) FindMember(position placement.Position) *identity.Member {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if known := s.entries[position]; known != nil {
-		return known.member
-	}
-	return nil
+	return s.table.findMember(position)
 }
 
 // ListMembers returns every record but the archived tombstones, in ascending order of position.
 func (s *Service) ListMembers() []*identity.Member {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.Clone(s.members)
-}
-
-// SetAddresses publishes the node's addresses if they have changed.
-func (s *Service) SetAddresses(addresses []string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.addresses = addresses
-	if s.entries[s.position].member.IsPresent() && s.repairSelf() {
-		s.publishView()
-	}
-}
-
-// ChangeState publishes state and reach, and returns true, if the node's record is still expected.
-func (s *Service) ChangeState(expected *identity.Member, state identity.State, reach record.RangeSet) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.entries[s.position].member != expected || !expected.IsPresent() {
-		return false
-	}
-	if state != expected.State {
-		s.logger.Info("changed state", "from", expected.State, "to", state)
-	}
-	next := *expected
-	next.State, next.Reach = state, reach
-	s.signSelf(next)
-	s.publishView()
-	return true
-}
-
-// signSelf stores and announces next as the node's record. The caller holds mutex and then calls publishView.
-func (s *Service) signSelf(next identity.Member) {
-	next.Incarnation, next.Sequence, next.Addresses = max(next.Incarnation, 1), next.Sequence+1, s.addresses
-	signed := next.Sign(s.network.Authority, s.key)
-	s.storeMember(&signed)
-	s.announcements = append(slices.DeleteFunc(s.announcements, func(member *identity.Member) bool { return member.Position() == s.position }), &signed)
-	s.gossipSignal.Notify()
-	s.requestSave()
-}
-
-// repairSelf supersedes a record of the running node that says it has departed, or that has other addresses.
-// The caller holds mutex, and calls publishView if the result is true.
-func (s *Service) repairSelf() bool {
-	next := *s.entries[s.position].member
-	switch {
-	case next.State == identity.StateRevoked:
-		return false
-	case !next.IsPresent():
-		s.logger.Info("returning after a departure", "incarnation", next.Incarnation)
-		next.Incarnation, next.Reach = next.Incarnation+1, nil
-		if next.State != identity.StateLeaving {
-			next.State = identity.StateJoining
-		}
-	case slices.Equal(next.Addresses, s.addresses):
-		return false
-	}
-	s.signSelf(next)
-	return true
+	return slices.Clone(s.table.members)
 }

@@ -264,7 +264,7 @@ func TestPartialRoundsKeepThePanelReached(t *testing.T) {
 	n := startTestNetwork(t, 40)
 	n.scheduler.RunFor(time.Minute)
 	service, counts := n.services[0], map[identity.PublicKey]int{}
-	reachingSince, totalCount := service.reachingSince, 0
+	startedAt, totalCount := n.processes[0].Now(), 0
 	n.links.Intercept = func(packet *simnet.Packet) {
 		if packet.From == n.keys[0] && packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodHeartbeat {
 			counts[packet.To]++
@@ -272,9 +272,9 @@ func TestPartialRoundsKeepThePanelReached(t *testing.T) {
 		}
 	}
 	const roundCount = 40
-	n.scheduler.RunFor(roundCount * service.getHeartbeatInterval() * 5 / 4)
-	if service.reachingSince != reachingSince || n.processes[0].Now() >= service.reachingUntil {
-		t.Errorf("the panel is reached from %d until %d, expected without a gap since %d", service.reachingSince, service.reachingUntil, reachingSince)
+	n.scheduler.RunFor(roundCount * getHeartbeatInterval(n.file) * 5 / 4)
+	if now := n.processes[0].Now(); service.leases.holder.MeasureSilence(startedAt, now) != now.Sub(startedAt) {
+		t.Errorf("the panel has been reached for %v, expected %v", service.leases.holder.MeasureSilence(startedAt, now), now.Sub(startedAt))
 	}
 	for _, member := range service.GetStanding().findPanel(service.position, 1) {
 		if count := counts[member.Certificate.PublicKey]; count < roundCount/3 {

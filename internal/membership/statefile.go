@@ -10,39 +10,52 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/voting"
-	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
 	stateDirectory = "membership"
 	// stateFormatVersion 2 adds the log and the fields from Generation on. Version 1 loads with those at zero.
-	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 11 to 13.
+	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 10 to 13, and adds the later fields.
 	stateFormatVersion = 3
 	logLengthSize      = 4
 )
 
-var errNewerFormat = errors.New("newer format")
+var (
+	errNewerFormat = errors.New("newer format")
+	errUnreadable  = errors.New("cannot read a membership file")
+)
 
 // savedState is the content of both state files and of each log entry. Only the votes file has SignedEvictions, and it has nothing else.
 // A log entry has the Members that changed since the previous entry, and the other fields in full.
 type savedState struct {
 	Members                 []savedMember        `cbor:"1,keyasint,omitempty"`
 	Established             record.RangeSet      `cbor:"2,keyasint,omitempty"`
-	SignedEvictions         []wire.Evict         `cbor:"3,keyasint,omitempty"`
+	SignedEvictions         []lease.MemberID     `cbor:"3,keyasint,omitempty"`
 	Unsettled               []placement.Position `cbor:"4,keyasint,omitempty"`
 	Unconfirmed             record.RangeSet      `cbor:"5,keyasint,omitempty"`
 	IsActivationUnconfirmed bool                 `cbor:"6,keyasint,omitempty"`
 	AbsentHolders           []absentHolder       `cbor:"7,keyasint,omitempty"`
 	// Generation is a random number that ties log entries to one version of the table file.
-	Generation       uint64               `cbor:"8,keyasint,omitempty"`
-	LaterActivations []placement.Position `cbor:"9,keyasint,omitempty"`
-	Grantees         []grantee            `cbor:"10,keyasint,omitempty"`
-	Ledger           voting.Saved         `cbor:"14,keyasint,omitempty"`
+	Generation        uint64               `cbor:"8,keyasint,omitempty"`
+	LaterActivations  []placement.Position `cbor:"9,keyasint,omitempty"`
+	Version2Grantees  []version2Grantee    `cbor:"10,keyasint,omitempty"`
+	Ledger            voting.Saved         `cbor:"14,keyasint,omitempty"`
+	Authority         *identity.PublicKey  `cbor:"16,keyasint,omitempty"`
+	Grantees          []lease.Grantee      `cbor:"17,keyasint,omitempty"`
+	LeaseBasis        lease.Basis          `cbor:"18,keyasint,omitzero"`
+	EvictedSinceLapse []lease.MemberID     `cbor:"19,keyasint,omitempty"`
+}
+
+type version2Grantee struct {
+	_            struct{} `cbor:",toarray"`
+	Position     placement.Position
+	ProgressMark uint64
 }
 
 // absentHolder is a former holder in format version 2.
@@ -98,9 +111,11 @@ func (f *stateFile) read() ([]byte, error) {
 	content, err := vfs.ReadFile(f.fs, f.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", errUnreadable, f.name, err)
 	}
 	f.size = int64(len(content))
-	return content, err
+	return content, nil
 }
 
 // loadState returns an empty state for a missing file.

@@ -50,8 +50,8 @@ func TestArchivedTombstoneSupersedesAnOldRecord(t *testing.T) {
 	if err := service.archive.expireFiles(time.Now().Add(tombstoneRetention + time.Hour)); err != nil {
 		t.Fatal(err)
 	}
-	if count, usedBytes := countCorrections(), config.Account.GetUsedBytes()-emptyBytes; count != archiveFileCapacity || usedBytes != service.tableFile.size {
-		t.Errorf("after expiry, %d old records are corrected and %d bytes used, expected %d and %d", count, usedBytes, archiveFileCapacity, service.tableFile.size)
+	if count, usedBytes := countCorrections(), config.Account.GetUsedBytes()-emptyBytes; count != archiveFileCapacity || usedBytes != service.state.tableFile.size {
+		t.Errorf("after expiry, %d old records are corrected and %d bytes used, expected %d and %d", count, usedBytes, archiveFileCapacity, service.state.tableFile.size)
 	}
 }
 

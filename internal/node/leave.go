@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -25,7 +26,7 @@ func (n *Node) StartLeave() error {
 		if !standing.Ring.HasFullGroups(standing.Self.Position()) {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
 		}
-		if n.membership.ChangeState(standing.Self, identity.StateLeaving, nil) {
+		if n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave, nil) {
 			n.saveLeaveState()
 			return nil
 		}
@@ -49,14 +50,14 @@ func (n *Node) runLeave() {
 			changed.Wait(sched.Forever)
 		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
-			n.membership.ChangeState(standing.Self, identity.StateJoining, nil)
+			n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave, nil)
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
 		case handedOverCount != n.log.GetDeletionCount():
 			handedOverCount = n.log.GetDeletionCount()
 			n.logKeeper.HandOverLogs()
 		case !n.replication.Store.CloseIf(func() bool {
-			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ChangeState(standing.Self, identity.StateDeparted, nil)
+			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(standing.Self, lifecycle.EventDepart, nil)
 		}):
 			changed.Wait(leavePollInterval)
 		default:
@@ -70,7 +71,8 @@ func (n *Node) runLeave() {
 
 // isEmpty reports whether every record has been pruned, logged and reclaimed. A failed store may have records that are not in its index.
 func (n *Node) isEmpty() bool {
-	return n.getDiskFailure() == nil && n.store.GetStats().RecordCount == 0 && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
+	return n.getDiskFailure() == nil && !n.store.HasUnreadableData() &&
+		n.store.GetStats().RecordCount == 0 && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
 }
 
 // WaitDeparted returns once a graceful leave has finished. At most one task calls it.

@@ -32,6 +32,7 @@ func (n *Node) collectStatus() api.Status {
 	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
 	n.prune.AddStatus(&status)
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
+	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)
 	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
 	if err := n.checkCapacity(); err != nil {
 		status.Alarms = append(status.Alarms, err.Error())
@@ -46,7 +47,7 @@ func (n *Node) findNotVotingReason(standing *membership.Standing) string {
 	case state != identity.StateActive && state != identity.StateJoining:
 		return fmt.Sprintf("the node's state is %s", state)
 	case !standing.HasLease(n.runtime.Now()):
-		return "the node has no lease: too few members of its panel respond"
+		return "the node has no lease: " + n.membership.ExplainMissingLease()
 	case state == identity.StateJoining && n.checkCapacity() != nil:
 		return "the node enters no group: its capacity is too small for its certificate"
 	case state == identity.StateJoining:

@@ -21,6 +21,10 @@ const (
 // PanelSize is the number of members that grant a member's lease and decide on its eviction. A small network has smaller panels.
 const PanelSize = 16
 
+// LeasedGrants is the number of a lease's OverOneThird grants that must come from members that hold leases themselves.
+// With more, each lapsed lease takes others with it while half of a network is unreachable. See journal/lease-quorum.md.
+const LeasedGrants = 4
+
 // OverOneThird returns the fewest members that are more than 1/3 of panelSize. They intersect every set of TwoThirds members.
 func OverOneThird(panelSize int) int { return panelSize/3 + 1 }
 

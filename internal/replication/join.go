@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
@@ -104,7 +105,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	s, self := j.service, standing.Self
 	j.collectResults(now)
 	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
-		s.Membership.ChangeState(self, identity.StateActive, nil)
+		s.Membership.ApplyEvent(self, lifecycle.EventActivate, nil)
 		return
 	}
 	// Keys that other joining members will take are not copied, unless those members take much longer than this node.
@@ -129,7 +130,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	isStepDue := len(j.running) == 0 || j.unprunedCount.Load() > 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
 	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount && s.Membership.IsPanelReachable() {
 		j.publishedAtBytes = s.fetchedBytes.Load()
-		s.Membership.ChangeState(self, identity.StateJoining, j.copied)
+		s.Membership.ApplyEvent(self, lifecycle.EventTakeOver, j.copied)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -90,7 +91,7 @@ func (s *Service) checkCatchUp(progress *catchUpProgress) {
 	}
 	progress.fetchedBytes = fetchedBytes
 	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.ActiveCount > quorum.GroupSize {
-		s.Membership.ChangeState(standing.Self, identity.StateJoining, nil)
+		s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack, nil)
 	}
 }
 

@@ -33,6 +33,8 @@ type Reply struct {
 	transport.Message
 	// Elapsed is the time from the request to the reply.
 	Elapsed time.Duration
+	// Err is the transport's error if the peer gave no reply.
+	Err error
 }
 
 // GetStatus returns the peer's status, or wire.StatusNoReply.
@@ -161,7 +163,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 			}
 		}
 		c.mutex.Unlock()
-		done(Reply{Peer: peer, Message: message, Elapsed: now.Sub(sentAt)})
+		done(Reply{Peer: peer, Message: message, Elapsed: now.Sub(sentAt), Err: err})
 	})
 }
 

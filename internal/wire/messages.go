@@ -21,20 +21,27 @@ type Heartbeat struct {
 	_          struct{} `cbor:",toarray"`
 	Sender     identity.Member
 	DiskFailed bool
+	// PanelSize is that of the sender's panel in its own view.
+	PanelSize uint8
+	// ProcessID is drawn at each start of the node.
+	ProcessID uint64
 }
 
 // HeartbeatReply answers a Heartbeat.
 type HeartbeatReply struct {
 	_       struct{} `cbor:",toarray"`
 	Granted bool
-	// Leased and DiskFailed describe the replier.
-	Leased     bool
-	DiskFailed bool
+	// Incarnation, Leased and DiskFailed describe the replier.
+	Incarnation uint64
+	Leased      bool
+	DiskFailed  bool
 	// EvictionSigned reports that the replier has voted to evict the sender's incarnation.
 	EvictionSigned bool
 	// Newer has the replier's record of the sender, if that supersedes the one sent.
 	Newer       []identity.Member
 	TableDigest Version
+	// IsInterleaved reports that the previous heartbeat with the sender's key had another ProcessID.
+	IsInterleaved bool
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.
@@ -68,6 +75,8 @@ type Evict struct {
 	_           struct{} `cbor:",toarray"`
 	Position    placement.Position
 	Incarnation uint64
+	// IsPoll asks only whether the receiver would vote. The reply has no signature.
+	IsPoll bool
 }
 
 // EvictReply is an eviction vote.
@@ -76,6 +85,8 @@ type EvictReply struct {
 	Signature identity.Signature
 	// IsWitness is false if the signer has replaced an evicted member on the subject's panel, and has had no heartbeat from the subject.
 	IsWitness bool
+	// KnownPanelSize is the PanelSize of the subject's last heartbeat, or zero.
+	KnownPanelSize uint8
 }
 
 // SignatureReply is a signed receipt.

@@ -64,7 +64,7 @@ func init() {
 			{"voting/ledger.go", "case !hasLease || ", "case "},
 		}},
 		{"member that outlives an eviction is trusted", detectByTest("sim", "TestSummaryReportsSourceState/signed eviction"), []edit{
-			{"membership/ledger.go", "standing.Ledger.DistrustDisk(trusted.Complement())", "_ = trusted"},
+			{"membership/lease.go", "s.changeLedger(s.addUnknownSuccessors)", ""},
 		}},
 	})
 }

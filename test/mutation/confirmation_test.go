@@ -9,16 +9,16 @@ func init() {
 			{"membership/service.go", " Unconfirmed: saved.Unconfirmed,", ""},
 		}},
 		{"confirmation is not saved", detectByTest("sim", "TestConfirmationIsDurable"), []edit{
-			{"membership/gossip.go", "s.saveChanges()", "error(nil)"},
+			{"membership/gossip.go", "s.state.saveChanges()", "error(nil)"},
 		}},
 		{"grant before the confirmation", detectByTest("sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
 			{"membership/lease.go", " && !standing.IsActivationUnconfirmed", ""},
 		}},
 		{"eviction vote before the confirmation", detectByTest("sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"membership/eviction.go", "s.GetStanding().IsActivationUnconfirmed || ", ""},
+			{"membership/eviction.go", "standing.IsActivationUnconfirmed || ", ""},
 		}},
 		{"eviction vote just after the confirmation", detectByTest("sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"membership/eviction.go", " || now < s.abstainingUntil", ""},
+			{"membership/eviction.go", " || now < s.confirmation.abstainingUntil", ""},
 		}},
 	})
 }

@@ -1,0 +1,64 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+const (
+	// contactRetention covers a round of heartbeats without a lease, and the delay before the next.
+	contactRetention = 2 * maxRetryInterval
+
+	duplicateProcessText = "another process runs with this node's key, so neither votes; stop one of them, and give a new node its own key with \"fenwick init\""
+)
+
+// contactHistory has the sched.Instant of the latest heartbeat or ping with each outcome, or zero.
+type contactHistory struct{ repliedAt, incompatibleAt atomic.Int64 }
+
+func (c *contactHistory) addReply(reply rpc.Reply, now sched.Instant) {
+	if reply.Err == nil {
+		c.repliedAt.Store(int64(now))
+	} else if errors.Is(reply.Err, transport.ErrIncompatiblePeer) {
+		c.incompatibleAt.Store(int64(now))
+	}
+}
+
+// ListAlarms returns the conflicts over the node's identity.
+func (s *Service) ListAlarms() (alarms []string) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.leases.isDuplicated {
+		alarms = append(alarms, duplicateProcessText)
+	}
+	if key := s.conflictingKey.Load(); key != nil && !s.hasLease() {
+		alarms = append(alarms, describePositionConflict(s.position, *key))
+	}
+	return alarms
+}
+
+func describePositionConflict(position placement.Position, key identity.PublicKey) string {
+	return fmt.Sprintf("duplicate position: %s was also issued to public key %s; have the authority admit this node at another position", position, key)
+}
+
+// ExplainMissingLease returns the cause for a node that has no lease.
+func (s *Service) ExplainMissingLease() string {
+	isRecent := func(at *atomic.Int64) bool {
+		return at.Load() != 0 && s.runtime.Now().Sub(sched.Instant(at.Load())) < contactRetention
+	}
+	switch alarms, contacts := s.ListAlarms(), &s.heartbeats.contacts; {
+	case len(alarms) > 0:
+		return alarms[0]
+	case isRecent(&contacts.incompatibleAt):
+		return "members use another protocol version or belong to another network; run the same release with the same network file on every node"
+	case !isRecent(&contacts.repliedAt):
+		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
+	}
+	return "too few members of its panel respond"
+}

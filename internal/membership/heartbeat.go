@@ -1,0 +1,179 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// maxHeartbeatInterval bounds how long a missed gossip message stays unrepaired.
+	maxHeartbeatInterval = 10 * time.Second
+	firstRetryInterval   = 100 * time.Millisecond
+	// maxRetryInterval is how long a node that was cut off may take to notice that it is connected again.
+	maxRetryInterval = 3 * time.Second
+	// partialTimeoutDivisor bounds the part of a heartbeat interval by which a failed partial round delays the full one.
+	partialTimeoutDivisor = 4
+	// quietJitterDivisor narrows the jitter after a partial round in which every member replied.
+	quietJitterDivisor = 8
+)
+
+func getHeartbeatInterval(network *identity.Network) time.Duration {
+	return min(network.LeaseDuration()/4, maxHeartbeatInterval)
+}
+
+func newRetryBackoff(network *identity.Network) sched.Backoff {
+	return sched.Backoff{First: firstRetryInterval, Max: min(getHeartbeatInterval(network), maxRetryInterval)}
+}
+
+// heartbeater is the task that sends the node's heartbeats.
+type heartbeater struct {
+	service *Service
+	// processID tells this process from another with the same key.
+	processID uint64
+	// signal starts the next round at once.
+	signal   sched.Signal
+	contacts contactHistory
+
+	// partialIndex counts the partial rounds. If the previous round was one, it went to partialMembers at partialSentAt.
+	partialIndex   int
+	partialMembers []*identity.Member
+	partialSentAt  sched.Instant
+}
+
+func (h *heartbeater) run() {
+	s := h.service
+	monitor, backoff := evictionMonitor{service: s}, newRetryBackoff(s.network)
+	for {
+		if !s.hasLease() {
+			h.syncWithAnyMember()
+		}
+		startedAt, interval := s.runtime.Now(), getHeartbeatInterval(s.network)
+		var silent []*identity.Member
+		isQuiet := len(monitor.dueAt) == 0 && h.runPartialRound()
+		if !isQuiet {
+			silent = h.runFullRound()
+		}
+		monitor.update(silent)
+		s.expireLedger()
+		if s.hasLease() {
+			backoff.Reset()
+		} else {
+			interval = backoff.NextDelay()
+		}
+		delay := sched.AddJitter(s.runtime, interval)
+		if isQuiet {
+			// The longest delay bounds the pause that a lease survives. Staying close to it saves 18% of the heartbeats.
+			longestDelay := interval * 5 / 4
+			delay = longestDelay - (longestDelay-delay)/quietJitterDivisor
+		}
+		h.signal.Wait(delay - s.runtime.Now().Sub(startedAt))
+	}
+}
+
+// syncWithAnyMember updates a table that may be too old to name a live panel. It returns after the first exchange.
+func (h *heartbeater) syncWithAnyMember() {
+	s := h.service
+	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+	fanout.Observe = h.observeReply
+	for _, candidates := range [][]*identity.Member{s.bootstrap, s.GetStanding().members} {
+		for range min(len(candidates), gossipFanout) {
+			if peer := candidates[sched.DrawInt(s.runtime, len(candidates))]; peer.Certificate.PublicKey != s.key.Public() {
+				fanout.Send(peer, wire.MethodPing.NewRequest())
+			}
+		}
+	}
+	for reply, ok := fanout.ReceiveUnlessStalled(time.Second); ok; reply, ok = fanout.ReceiveUnlessStalled(time.Second) {
+		if reply.GetStatus() == wire.StatusOK {
+			s.SyncTable(reply.Peer).Wait(getHeartbeatInterval(s.network))
+			return
+		}
+	}
+}
+
+func (h *heartbeater) observeReply(reply rpc.Reply) {
+	h.contacts.addReply(reply, h.service.runtime.Now())
+}
+
+// runFullRound sends a heartbeat to the panel and to both neighbors. It returns the members that gave no healthy reply.
+func (h *heartbeater) runFullRound() (silent []*identity.Member) {
+	standing, position := h.service.GetStanding(), h.service.position
+	panel := standing.findPanel(position, 1)
+	h.partialMembers = nil
+	return h.runRound(standing.Self, panel, appendDistinct(slices.Clone(panel), standing.listNeighbors(position, 1)...), false)
+}
+
+// runPartialRound sends a heartbeat to the next lease quorum of the panel and to one neighbor, and reports whether they all replied
+// and renewed the lease. Two such rounds in a row reach a majority of the panel.
+func (h *heartbeater) runPartialRound() bool {
+	s := h.service
+	standing, sentAt := s.GetStanding(), s.runtime.Now()
+	panel, neighbors := standing.findPanel(s.position, 1), standing.listNeighbors(s.position, 1)
+	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(sentAt) {
+		return false
+	}
+	h.partialIndex++
+	members := make([]*identity.Member, quorum.OverOneThird(len(panel)))
+	for offset := range members {
+		members[offset] = panel[(h.partialIndex*len(members)+offset)%len(panel)]
+	}
+	targets := appendDistinct(slices.Clone(members), neighbors[h.partialIndex%len(neighbors)])
+	if len(h.runRound(standing.Self, panel, targets, true)) > 0 || s.GetStanding().LeaseExpiry <= standing.LeaseExpiry {
+		return false
+	}
+	reached := slices.DeleteFunc(panel, func(member *identity.Member) bool {
+		return !slices.Contains(h.partialMembers, member) && !slices.Contains(members, member)
+	})
+	if len(reached) >= quorum.Majority(len(panel)) {
+		s.notePanelReached(h.partialSentAt)
+	}
+	h.partialMembers, h.partialSentAt = members, sentAt
+	return true
+}
+
+// runRound takes ownership of targets, and returns those that gave no healthy reply.
+func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity.Member, isPartial bool) (silent []*identity.Member) {
+	s := h.service
+	round, timeout := s.beginLeaseRound(self, panel), getHeartbeatInterval(s.network)
+	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
+	if fanout.Observe = h.observeReply; isPartial {
+		fanout.Quorum, timeout = len(targets), timeout/partialTimeoutDivisor // One wake-up for all replies.
+	}
+	s.sendToAll(fanout, targets, wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
+		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
+	}))
+	silent = targets
+	for isTableCompared := false; ; {
+		receive := fanout.Receive
+		if !s.hasLease() {
+			receive = fanout.ReceiveUnlessStalled // The next round may find members that have a lease by now.
+		}
+		message, ok := receive(timeout - s.runtime.Now().Sub(round.SentAt))
+		if !ok {
+			s.finishLeaseRound(round)
+			return silent
+		}
+		reply, _ := rpc.Decode[wire.HeartbeatReply](message)
+		if reply == nil {
+			continue
+		}
+		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled, message.Peer) // An invalid record is ignored.
+		// Only full rounds collect enough reports of a duplicate process.
+		if !reply.DiskFailed && (!isPartial || !reply.IsInterleaved) {
+			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
+		}
+		if !isTableCompared && reply.TableDigest != s.computeTableDigest() {
+			isTableCompared = true
+			s.SyncTable(message.Peer)
+		}
+		if slices.Contains(panel, message.Peer) {
+			s.addPanelReply(round, message.Peer.Position(), reply)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+)
+
+// origin tells merge how far to trust records and whether to spread them.
+type origin int
+
+const (
+	originPushed origin = iota // gossip from a peer
+	originPulled               // the reply to a request of this node
+	originLocal                // an eviction that this node collected, or an operator's revocation
+)
+
+// storeMember is table.storeMember, and also notes what the change means for this node. The caller holds mutex.
+func (s *Service) storeMember(member *identity.Member) bool {
+	previous := s.table.findMember(member.Position())
+	if !s.table.storeMember(member, s.runtime.Now(), s.runtime.WallTime()) {
+		return false
+	}
+	s.state.noteChange()
+	standing := s.GetStanding()
+	if standing == nil { // The table is being loaded.
+		return true
+	}
+	if !s.table.entries[member.Position()].hasLeft {
+		s.noteDeparture(member)
+	}
+	if len(member.Evictions) > 0 && !s.hasLease() {
+		s.leases.evictedSinceLapse = append(s.leases.evictedSinceLapse, getMemberID(member))
+	}
+	if standing.IsActivationUnconfirmed && member.GetState() == identity.StateActive && (previous == nil || previous.GetState() != identity.StateActive) &&
+		!slices.Contains(s.confirmation.laterActivations, member.Position()) {
+		s.confirmation.laterActivations = append(s.confirmation.laterActivations, member.Position())
+	}
+	return true
+}
+
+// merge stores the valid records that supersede known ones. It returns the known records that supersede any of members,
+// and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
+func (s *Service) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
+	var accepted []*identity.Member
+	for _, member := range members {
+		known, order := s.FindMember(member.Position()), 1
+		if known == nil {
+			known = s.archive.findTombstone(member.Position())
+		}
+		if known != nil {
+			order = compareMembers(&member, known)
+		}
+		if order < 0 {
+			newer = append(newer, *known)
+		}
+		if order <= 0 {
+			continue
+		}
+		err := member.VerifyUpdate(s.network.Authority, known)
+		if err == nil && member.Position() == s.position && member.Certificate.PublicKey != s.key.Public() {
+			s.conflictingKey.Store(&member.Certificate.PublicKey)
+			err = errors.New(describePositionConflict(s.position, member.Certificate.PublicKey))
+		}
+		if err == nil && len(member.Evictions) > 0 {
+			if err = s.checkEviction(&member, known); err != nil && replier != nil && s.corroborateEviction(member.Position(), replier) {
+				err = nil
+			}
+		}
+		if err == nil {
+			accepted = append(accepted, &member)
+		} else if firstErr == nil {
+			firstErr = err
+			s.logger.Debug("rejected a member record", "error", err)
+		}
+	}
+	if len(accepted) > 0 {
+		s.storeMembers(accepted, from)
+	}
+	return newer, firstErr
+}
+
+func (s *Service) storeMembers(members []*identity.Member, from origin) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var relayed []*identity.Member
+	isChanged, isUrgent := false, from == originLocal
+	for _, member := range members {
+		if !s.storeMember(member) {
+			continue
+		}
+		isChanged, isUrgent = true, isUrgent || s.GetStanding().isInNeighborhood(member)
+		switch {
+		case member.Position() == s.position:
+			// The node was evicted or has an old disk. Neither its lease nor its comparisons apply to the adopted record.
+			s.repairSelf()
+			s.dropLease()
+		case from == originLocal:
+			s.gossip.announce(member)
+		case from == originPushed || len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.
+			relayed = append(relayed, member)
+		}
+	}
+	if !isChanged {
+		return
+	}
+	if s.gossip.relay(relayed, isUrgent); isUrgent {
+		s.publishView()
+	} else {
+		s.deferView()
+	}
+}
+
+// ApplyRevocations verifies, stores and spreads revocations.
+func (s *Service) ApplyRevocations(revocations []identity.Member) error {
+	for index := range revocations {
+		if state := revocations[index].State; state != identity.StateRevoked {
+			return fmt.Errorf("record at index %d has state %.32q, expected %q", index, state, identity.StateRevoked)
+		}
+	}
+	_, err := s.merge(revocations, originLocal, nil)
+	s.state.requestSave()
+	return err
+}

@@ -1,0 +1,143 @@
+package membership
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/lease"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
+
+const (
+	// minSaveInterval spaces the requested saves.
+	minSaveInterval = time.Second
+	// The table file is rewritten once the log exceeds both minLogLimitBytes and half of its size.
+	minLogLimitBytes = 32 << 10
+)
+
+// stateSource supplies what a stateStore saves.
+type stateSource interface {
+	// takeChanges returns the state with every member, or with those that changed since the previous call.
+	takeChanges(hasEveryMember bool) savedState
+	// retireTombstones precedes each rewrite of the table file.
+	retireTombstones() error
+	listVotes() []lease.MemberID
+}
+
+// stateStore keeps the state of a stateSource in a table file, a log of later changes, and a file of eviction votes.
+type stateStore struct {
+	runtime sched.Runtime
+	logger  *slog.Logger
+	source  stateSource
+	signal  sched.Signal
+	// changeCount counts the changes of the source, of which the first savedChangeCount are durable.
+	changeCount, savedChangeCount atomic.Int64
+
+	mutex              sched.Mutex // protects the three fields below
+	tableFile, logFile *stateFile
+	// generation is that of the table file, or zero while the log may not be appended to.
+	generation uint64
+
+	votesMutex sched.Mutex // protects votesFile
+	votesFile  *stateFile
+}
+
+func newStateStore(config Config, source stateSource) *stateStore {
+	return &stateStore{
+		runtime: config.Runtime, logger: config.Logger, source: source, signal: config.Runtime.NewSignal(),
+		mutex: sched.NewMutex(config.Runtime), tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"),
+		votesMutex: sched.NewMutex(config.Runtime), votesFile: newStateFile(config, "votes"),
+	}
+}
+
+// load returns the state of the table file followed by those of its log, and the votes. Peers can supply the table again,
+// so a damaged file is skipped. A file that cannot be read may be intact, and is an error.
+func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
+	table, tableErr := s.tableFile.loadState()
+	entries, logErr := s.logFile.loadLog(table.Generation)
+	votes, votesErr := s.votesFile.loadState()
+	for _, err := range []error{tableErr, logErr, votesErr} {
+		if errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadable) {
+			return nil, nil, err
+		} else if err != nil {
+			s.logger.Warn("skipped a damaged membership file", "error", err)
+		}
+	}
+	return append([]savedState{table}, entries...), votes.SignedEvictions, nil
+}
+
+// noteChange makes the next periodic save or saveChanges write. The caller holds the lock under which takeChanges reads the change.
+func (s *stateStore) noteChange() { s.changeCount.Add(1) }
+
+// requestSave starts a save within minSaveInterval.
+func (s *stateStore) requestSave() { s.signal.Notify() }
+
+// run saves on request, and the changes of each period.
+func (s *stateStore) run(period time.Duration) {
+	for {
+		if s.signal.Wait(sched.AddJitter(s.runtime, period)) || s.changeCount.Load() > s.savedChangeCount.Load() {
+			s.mutex.Lock()
+			err := s.saveState(s.logFile.size > max(minLogLimitBytes, s.tableFile.size/2))
+			if s.mutex.Unlock(); err != nil {
+				s.logger.Warn("cannot save the member table", "error", err)
+			}
+			sched.Sleep(s.runtime, minSaveInterval)
+		}
+	}
+}
+
+// saveChanges returns once every earlier change is durable. Concurrent calls share a save.
+func (s *stateStore) saveChanges() error {
+	requiredCount := s.changeCount.Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.savedChangeCount.Load() >= requiredCount {
+		return nil
+	}
+	return s.saveState(false)
+}
+
+func (s *stateStore) rewriteTable() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.saveState(true)
+}
+
+// saveState appends the changes to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
+// a failure, so that no entry ever follows a torn one. The caller holds mutex.
+func (s *stateStore) saveState(shouldRewrite bool) error {
+	changeCount := s.changeCount.Load()
+	if !shouldRewrite && s.generation != 0 {
+		state := s.source.takeChanges(false)
+		if state.Generation = s.generation; s.logFile.appendEntry(state) == nil {
+			s.savedChangeCount.Store(changeCount)
+			return nil
+		}
+	}
+	s.generation = 0
+	archiveErr := s.source.retireTombstones()
+	state := s.source.takeChanges(true)
+	state.Generation = drawID(s.runtime)
+	if err := s.tableFile.replaceState(state); err != nil {
+		return errors.Join(err, archiveErr)
+	}
+	s.savedChangeCount.Store(changeCount)
+	if err := s.logFile.resetLog(); err != nil {
+		return errors.Join(err, archiveErr)
+	}
+	s.generation = state.Generation
+	return archiveErr
+}
+
+// drawID returns a random number other than zero.
+func drawID(runtime sched.Runtime) uint64 { return uint64(sched.DrawInt(runtime, math.MaxInt)) + 1 }
+
+// saveVotes reads the votes under votesMutex, so that an older list never overwrites a newer one.
+func (s *stateStore) saveVotes() error {
+	s.votesMutex.Lock()
+	defer s.votesMutex.Unlock()
+	return s.votesFile.replaceState(savedState{SignedEvictions: s.source.listVotes()})
+}
