@@ -4,6 +4,7 @@ package cluster_test
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"log"
 	"math/big"
@@ -36,6 +37,10 @@ var binaryPath string
 var crashPattern = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE)`)
 
 func TestMain(m *testing.M) {
+	// Package devnet starts its own executable by default. Each such process would run the tests and start more.
+	if flag.Parse(); flag.NArg() > 0 {
+		log.Fatalf("the test binary was started with the arguments %q; start nodes with runDevnet", flag.Args())
+	}
 	directory, err := os.MkdirTemp("", "fenwick-test-")
 	if err != nil {
 		log.Fatal(err)
