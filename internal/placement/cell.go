@@ -96,6 +96,15 @@ func (r *Ring) FindPhase(key record.Key) int {
 	return rank % quorum.GroupSize
 }
 
+// findBoundary returns the last point on the ascending arc from low to high for which low ranks before high.
+func findBoundary(low, high uint256) uint256 {
+	midpoint := computeMidpoint(low, high)
+	if isNearer(midpoint, high, low) {
+		return midpoint.subtract(uint256{w0: 1})
+	}
+	return midpoint
+}
+
 // findRun returns the window of key, in which last is a key up to which the group stays the same unless the ring ends.
 func (r *Ring) findRun(key record.Key) window {
 	w := r.findWindow(key)
@@ -105,12 +114,7 @@ func (r *Ring) findRun(key record.Key) window {
 			continue
 		}
 		// The holder at next replaces the holder at lowRank when the key passes their midpoint.
-		outgoing, incoming := order.getPoint(w.lowRank), order.getPoint(next)
-		midpoint := computeMidpoint(outgoing, incoming)
-		if isNearer(midpoint, incoming, outgoing) {
-			midpoint = midpoint.subtract(uint256{w0: 1})
-		}
-		w.limitTo(toKey(midpoint, FindRingIndex(key, r.GetRingCount()), r.GetRingCount()))
+		w.limitTo(toKey(findBoundary(order.getPoint(w.lowRank), order.getPoint(next)), FindRingIndex(key, r.GetRingCount()), r.GetRingCount()))
 		break
 	}
 	return w
@@ -156,11 +160,15 @@ func (r *Ring) FindResponsibility(position Position) record.RangeSet {
 	}
 	var keys record.RangeSet
 	for ringIndex := range r.index.rings {
-		for _, remainder := range r.findNeighborhood(slot, ringIndex) {
-			for ok := true; ok; {
+		neighborhood, isExact := r.findNeighborhood(slot, ringIndex)
+		for _, remainder := range neighborhood {
+			if isExact {
+				keys = record.AppendRange(keys, remainder)
+			}
+			for ok := !isExact; ok; {
 				run := r.findRun(remainder.First)
 				if run.limitTo(remainder.Last); slices.Contains(run.slots[:run.size], slot) {
-					keys = appendRange(keys, record.Range{First: run.key, Last: run.last})
+					keys = record.AppendRange(keys, record.Range{First: run.key, Last: run.last})
 				}
 				remainder, ok = remainder.After(run.last)
 			}
@@ -169,43 +177,44 @@ func (r *Ring) FindResponsibility(position Position) record.RangeSet {
 	return slices.Clip(keys)
 }
 
-// appendRange adds next, which is above every key of keys, in place.
-func appendRange(keys record.RangeSet, next record.Range) record.RangeSet {
-	if previous, _ := next.First.Previous(); len(keys) > 0 && keys[len(keys)-1].Last == previous {
-		keys[len(keys)-1].Last = next.Last
-		return keys
-	}
-	return append(keys, next)
-}
-
 // findNeighborhood returns, as ascending ranges, a superset of the responsibility of the holder at slot on ring ringIndex:
-// the arc between the GroupSize-th holders with an unlimited reach on either side.
-func (r *Ring) findNeighborhood(slot uint32, ringIndex int) []record.Range {
+// the arc between the GroupSize-th holders with an unlimited reach on either side. If no holder on that arc has a limited reach,
+// it returns the exact responsibility, which ends halfway to those two.
+func (r *Ring) findNeighborhood(slot uint32, ringIndex int) (_ []record.Range, isExact bool) {
 	order, ringCount := &r.index.rings[ringIndex], r.GetRingCount()
 	point := order.suffixes[slot]
 	if prefixes := r.index.prefixes[slot]; ringCount > 1 {
 		if prefixes.GetRingCount() != ringCount || !prefixes.HasRing(ringIndex) {
-			return nil
+			return nil, true
 		}
 		point = point.withPrefix(prefixes.getPrefix(ringIndex))
 	}
-	rank := order.findSuccessor(point)
+	rank, isExact := order.findSuccessor(point), r.getReach(slot) == nil
 	findEnd := func(step int) int {
 		end := rank
 		for count := 0; count < quorum.GroupSize && (end-rank)*step < len(order.entries); {
 			if end += step; r.reachIndexes[order.getSlot(end)] == unlimitedReach {
 				count++
 			}
+			isExact = isExact && r.getReach(order.getSlot(end)) == nil && order.getSlot(end) != slot
 		}
 		return end
 	}
 	lowRank, highRank, ringRange := findEnd(-1), findEnd(1), GetRingRange(ringIndex, ringCount)
-	first, last := toKey(order.getPoint(lowRank), ringIndex, ringCount), toKey(order.getPoint(highRank), ringIndex, ringCount)
-	switch {
-	case lowRank >= 0 && highRank < len(order.entries):
-		return []record.Range{{First: first, Last: last}}
-	case highRank-lowRank >= len(order.entries) || first == last:
-		return []record.Range{ringRange}
+	// The arc has the points after low, up to high.
+	low, high := order.getPoint(lowRank), order.getPoint(highRank)
+	if isExact {
+		low, high = findBoundary(low, point), findBoundary(point, high)
+	} else if highRank-lowRank >= len(order.entries) {
+		return []record.Range{ringRange}, false
 	}
-	return []record.Range{{First: ringRange.First, Last: last}, {First: first, Last: ringRange.Last}}
+	upToHigh := record.Range{First: ringRange.First, Last: toKey(high, ringIndex, ringCount)}
+	var arc []record.Range
+	if high.isLess(low) {
+		arc, upToHigh = append(arc, upToHigh), ringRange
+	}
+	if afterLow, ok := upToHigh.After(toKey(low, ringIndex, ringCount)); ok {
+		arc = append(arc, afterLow)
+	}
+	return arc, isExact
 }

@@ -84,40 +84,71 @@ func (s RangeSet) Search(key Key) int {
 
 // Add returns the union of s and ranges.
 func (s RangeSet) Add(ranges ...Range) RangeSet {
-	sorted := slices.Concat(s, RangeSet(ranges))
-	slices.SortFunc(sorted, func(a, b Range) int { return a.First.Compare(b.First) })
-	union := sorted[:0]
-	for _, current := range sorted {
-		if len(union) == 0 || isSeparated(union[len(union)-1], current) {
-			union = append(union, current)
-		} else if last := &union[len(union)-1]; current.Last.Compare(last.Last) > 0 {
-			last.Last = current.Last
+	compareFirst := func(a, b Range) int { return a.First.Compare(b.First) }
+	if !slices.IsSortedFunc(ranges, compareFirst) {
+		ranges = slices.SortedFunc(slices.Values(ranges), compareFirst)
+	}
+	union := slices.Grow(RangeSet(nil), len(s)+len(ranges))
+	for len(s)+len(ranges) > 0 {
+		if len(ranges) == 0 || len(s) > 0 && compareFirst(s[0], ranges[0]) < 0 {
+			union, s = AppendRange(union, s[0]), s[1:]
+		} else {
+			union, ranges = AppendRange(union, ranges[0]), ranges[1:]
 		}
 	}
 	return union
 }
 
-// Complement returns the keys that are not in s.
-func (s RangeSet) Complement() RangeSet {
-	var complement RangeSet
-	remainder, ok := FullRange, true
-	for _, current := range s {
-		if previous, exists := current.First.Previous(); exists {
-			complement = append(complement, Range{First: remainder.First, Last: previous})
-		}
-		remainder, ok = FullRange.After(current.Last)
+// AppendRange adds next, which starts at or after every range of set, and modifies set as append does.
+func AppendRange(set RangeSet, next Range) RangeSet {
+	if len(set) == 0 || isSeparated(set[len(set)-1], next) {
+		return append(set, next)
 	}
-	if ok {
-		complement = append(complement, remainder)
+	if last := &set[len(set)-1]; next.Last.Compare(last.Last) > 0 {
+		last.Last = next.Last
 	}
-	return complement
+	return set
 }
 
+// Complement returns the keys that are not in s.
+func (s RangeSet) Complement() RangeSet { return RangeSet{FullRange}.Subtract(s) }
+
 // Subtract returns the keys of s that are not in other.
-func (s RangeSet) Subtract(other RangeSet) RangeSet { return s.Complement().Add(other...).Complement() }
+func (s RangeSet) Subtract(other RangeSet) (difference RangeSet) {
+	for index, remainder := range s {
+		hasRemainder := true
+		for other = other[other.Search(remainder.First):]; len(other) > 0 && other[0].First.Compare(remainder.Last) <= 0; other = other[1:] {
+			if other[0].First.Compare(remainder.First) > 0 {
+				previous, _ := other[0].First.Previous()
+				difference = append(slices.Grow(difference, len(s)-index), Range{First: remainder.First, Last: previous})
+			}
+			if remainder, hasRemainder = remainder.After(other[0].Last); !hasRemainder {
+				break
+			}
+		}
+		if hasRemainder {
+			difference = append(slices.Grow(difference, len(s)-index), remainder)
+		}
+	}
+	return difference
+}
 
 // Intersect returns the keys in both s and other.
-func (s RangeSet) Intersect(other RangeSet) RangeSet { return s.Subtract(other.Complement()) }
+func (s RangeSet) Intersect(other RangeSet) (intersection RangeSet) {
+	if len(s) > len(other) {
+		s, other = other, s
+	}
+	for _, current := range s {
+		for _, candidate := range other[other.Search(current.First):] {
+			shared, isShared := current.Intersect(candidate)
+			if !isShared {
+				break
+			}
+			intersection = append(intersection, shared)
+		}
+	}
+	return intersection
+}
 
 // Interpolate returns the key that lies numerator/denominator of the way from First to Last, rounded down.
 func (r Range) Interpolate(numerator, denominator int) (key Key) {
