@@ -10,6 +10,7 @@ import functools
 import hashlib
 import hmac
 import io
+import itertools
 import json
 import pathlib
 import sys
@@ -44,15 +45,6 @@ def add_points(p, q):
     return e * f % PRIME, g * h % PRIME, f * g % PRIME, e * h % PRIME
 
 
-def multiply_point(scalar, point):
-    product = (0, 1, 1, 0)
-    for bit in bin(scalar)[2:]:
-        product = add_points(product, product)
-        if bit == "1":
-            product = add_points(product, point)
-    return product
-
-
 def decode_point(encoded):
     """Returns None if the 32 bytes are not the canonical encoding of a point."""
     sign, y = divmod(int.from_bytes(encoded, "little"), 2**255)
@@ -67,17 +59,36 @@ def decode_point(encoded):
     return x, y, 1, x * y % PRIME
 
 
-BASE_POINT = decode_point((4 * pow(5, -1, PRIME) % PRIME).to_bytes(32, "little"))
+BASE_POINT = (4 * pow(5, -1, PRIME) % PRIME).to_bytes(32, "little")
+NEUTRAL_POINT = (0, 1, 1, 0)
+
+
+@functools.lru_cache(maxsize=1024)  # A log has the signatures of a node's neighbours, many times each.
+def compute_multiples(encoded):
+    """Returns digit * 16**index * point at [index][digit], or None if encoded is not a point."""
+    point, table = decode_point(encoded), []
+    if point is None:
+        return None
+    for _ in range(64):
+        *row, point = itertools.accumulate([point] * 16, add_points, initial=NEUTRAL_POINT)
+        table.append(row)
+    return table
+
+
+def multiply_point(scalar, multiples):
+    return functools.reduce(add_points, (row[scalar >> 4 * index & 15] for index, row in enumerate(multiples)))
 
 
 @functools.lru_cache(maxsize=65536)  # Certificates repeat in every intent.
 def verify_signature(public_key, message, signature):
-    a, r, s = decode_point(public_key), decode_point(signature[:32]), int.from_bytes(signature[32:], "little")
-    if a is None or r is None or s >= ORDER:
+    multiples, s = compute_multiples(public_key), int.from_bytes(signature[32:], "little")
+    if multiples is None or s >= ORDER:
         return False
     k = int.from_bytes(hashlib.sha512(signature[:32] + public_key + message).digest(), "little") % ORDER
-    left, right = multiply_point(s, BASE_POINT), add_points(r, multiply_point(k, a))
-    return all((left[axis] * right[2] - right[axis] * left[2]) % PRIME == 0 for axis in (0, 1))
+    x, y, z, t = multiply_point(k, multiples)
+    x, y, z, _ = add_points(multiply_point(s, compute_multiples(BASE_POINT)), (-x, y, z, -t))
+    inverse = pow(z, -1, PRIME)
+    return signature[:32] == (y * inverse % PRIME | (x * inverse % PRIME & 1) << 255).to_bytes(32, "little")
 
 
 class Fields(io.BytesIO):
