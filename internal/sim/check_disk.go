@@ -124,22 +124,12 @@ func (d *disk) findIntent(key record.Key) (found *loggedIntent) {
 	return found
 }
 
-// isDuplicateLost reports whether a fault has taken one of two copies of key from the latest process of m. A rewrite
-// that has verified its output cannot notice such a loss before it removes its input.
-func (m *member) isDuplicateLost(key record.Key) bool {
-	return m.disk.fileLostAt[key] > max(m.startedAt, m.destroyedAt[key])
-}
-
 // checkDeletion checks P4 and P5 for a key that has just disappeared from pruner's disk.
 func (s *simulation) checkDeletion(pruner *member, key record.Key) {
 	s.counts["deletions"]++
 	s.logEvent("%v deleted %.8s, holders %v", pruner, key, s.listHolders(key))
 	intent := pruner.disk.findIntent(key)
-	if intent == nil && pruner.isDuplicateLost(key) {
-		s.useExemption(exemptLostDuplicate)
-		pruner.destroyedAt[key] = s.scheduler.Now()
-		return
-	} else if intent == nil {
+	if intent == nil {
 		s.fail(CheckLoggedFirst, "%v deleted %.8s without a synced log entry", pruner, key)
 		return
 	}

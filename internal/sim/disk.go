@@ -34,8 +34,6 @@ type disk struct {
 	// keys has the records that a restart would find intact, and intents the latest synced log entries that allow a deletion of each key.
 	keys    map[record.Key]bool
 	intents map[record.Key][]*loggedIntent
-	// fileLostAt has the last time at which a fault took a store file with a copy of each key.
-	fileLostAt map[record.Key]time.Duration
 	// hasDamagedLog is set once a fault has changed the prune log.
 	hasDamagedLog              bool
 	isStoreSynced, isLogSynced bool
@@ -44,7 +42,7 @@ type disk struct {
 func (s *simulation) newDisk() *disk {
 	return &disk{
 		fs: memfs.New(s.random.Uint64()), syncLatency: drawOne[time.Duration](s, 1, 5, 5, 30) * time.Millisecond,
-		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{}, fileLostAt: map[record.Key]time.Duration{},
+		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{},
 	}
 }
 

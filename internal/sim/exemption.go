@@ -9,7 +9,6 @@ const (
 	exemptForgedReceipt exemption = "exemption: write quorum with a forged receipt"
 	exemptAbsentVote    exemption = "exemption: absent vote after a forged claim"
 	exemptNotFound      exemption = "exemption: not found after a forged claim"
-	exemptLostDuplicate exemption = "exemption: removal of a copy whose duplicate was lost"
 	exemptUnscaledDelay exemption = "exemption: convergence after 30 scaled minutes"
 	exemptOrphanRestart exemption = "exemption: new bootstrap peer for an orphan"
 	exemptRevocation    exemption = "exemption: revocation after an alarm"
@@ -21,7 +20,6 @@ var maxExemptionRates = map[exemption]float64{
 	exemptForgedReceipt: 0.02,
 	exemptAbsentVote:    0.001,
 	exemptNotFound:      0.0002,
-	exemptLostDuplicate: 0.001,
 	exemptUnscaledDelay: 0.006,
 	exemptOrphanRestart: 0.0002,
 	exemptRevocation:    0.037,

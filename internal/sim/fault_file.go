@@ -22,11 +22,6 @@ func (s *simulation) drawFile(m *member) (string, bool) {
 func (s *simulation) loseFile(m *member, name string) {
 	s.destroyData(m, func() {
 		content, _ := vfs.ReadFile(m.disk.fs.CloneDurable(), name) // A missing file has no content to lose.
-		for _, tracked := range s.records {
-			if bytes.Contains(content, tracked.Key[:]) && strings.HasPrefix(name, storeDirectory) {
-				m.disk.fileLostAt[tracked.Key] = s.scheduler.Now()
-			}
-		}
 		m.disk.hasDamagedLog = m.disk.hasDamagedLog || strings.HasPrefix(name, prunelog.Directory)
 		switch s.random.IntN(4) {
 		case 0:

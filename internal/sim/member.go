@@ -30,8 +30,6 @@ type member struct {
 	extraBootstrap []transport.Peer
 	// run is nil while the node is stopped.
 	run *nodeRun
-	// startedAt is when the latest process started.
-	startedAt time.Duration
 	// double, if set, answers requests in place of the node, whose handler it may call.
 	double func(honest transport.Handler, sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message
 
@@ -141,7 +139,7 @@ func (s *simulation) startNode(m *member) {
 	s.logEvent("start %v", m)
 	run := &nodeRun{process: s.scheduler.NewProcess(m.String()), catchUpStart: s.scheduler.Now(), summarySources: map[*member]bool{}}
 	run.transport = replaceableTransport{s.network.Attach(run.process, m.certificate.PublicKey, m.address), m}
-	m.run, m.startedAt = run, s.scheduler.Now()
+	m.run = run
 	s.attachDisk(m)
 	config := node.Config{
 		Network: s.networkFile, Key: m.key, Certificate: m.certificate, Addresses: []string{m.address},
