@@ -30,5 +30,18 @@ beside 10,631 checks of P2, and `short` 6 beside 7,446 of P7.
 
 ## Ceilings
 
-An exact count for the 300 default seeds would fail at every commit, because any change of the code changes what each seed does. So each exemption has a rate, about twice the measured one,
-and the ceiling adds 4 standard deviations for the number of seeds. On 300 seeds that detects only a several-fold rise; a campaign detects less.
+An exact count for the 300 default seeds would fail at every commit, because any change of the code changes what each seed does. So each exemption has a rate somewhat above the measured one,
+and the ceiling adds 4 standard deviations for the number of seeds. On 300 seeds that detects only a several-fold rise; a campaign's totals show a smaller one.
+
+| Exemption | Seeds, of 6,400 at f47ad83 | Ceiling |
+| --- | --- | --- |
+| Revocation after an alarm | 156 (2.4%) | 3.7% |
+| Forged receipt in a write quorum | 68 (1.1%) | 2% |
+| Convergence after 30 scaled minutes | 12 (0.19%) | 0.4% |
+| Absent vote after a forged claim | 1 | 0.1% |
+| "Not found" after a forged claim; orphan | 0 | 0.02% each |
+
+Revocations were 9 in 20,000 seeds at 0735c22. The rise is the price of never voting absent where a destroyed member and restarted ones could be a write quorum.
+
+The ceiling on late convergence failed in that campaign, with 132 seeds. The count was wrong: 120 of them had waited for the scenario's own revocation, which comes after 80 s.
+The time now runs from that revocation, and the ceiling went down from 0.6%. The other 12 took 30.3 to 37.8 s of 30, and 10 of them had damaged records.

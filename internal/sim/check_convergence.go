@@ -26,7 +26,7 @@ func (s *simulation) checkConvergence() {
 			m.converged.run, m.converged.incarnation = m.run, m.getIncarnation()
 		}
 		s.logEvent("converged after %v", s.scheduler.Now()-startedAt)
-		if s.scheduler.Now()-startedAt > s.networkFile.Scale(30*time.Minute) {
+		if s.scheduler.Now()-max(startedAt, s.alarmRevokedAt) > s.networkFile.Scale(30*time.Minute) {
 			s.useExemption(exemptUnscaledDelay)
 		}
 		return
@@ -65,6 +65,7 @@ func (s *simulation) revokeOnAlarm() {
 	})
 	if (len(retired) > maxLossCount || len(retired) > 0 && len(suspects) >= writeQuorum) && s.hasLossAlarm() {
 		s.useExemption(exemptRevocation)
+		s.alarmRevokedAt = s.scheduler.Now()
 		s.revokeMembers(retired)
 	}
 }

@@ -103,6 +103,8 @@ type simulation struct {
 	challenges   map[proof.Nonce]*observedChallenge
 	// deliveryTimes has the time at which each unanswered request for a vote reached its handler.
 	deliveryTimes map[*simnet.Packet]time.Duration
+	// alarmRevokedAt is the time of the last revocation after an alarm. The scenario, not the network, decides how late that is.
+	alarmRevokedAt time.Duration
 	// forgingMember is the member whose test double has just forged the reply that is about to be sent.
 	forgingMember *member
 
