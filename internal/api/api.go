@@ -15,6 +15,8 @@ var (
 	ErrNotFound = errors.New("record not found")
 	// ErrUnavailable reports that too few members answered to decide. The caller may retry.
 	ErrUnavailable = errors.New("close group unavailable")
+	// ErrBusy reports that the node's link cannot carry the record in time. The caller may retry.
+	ErrBusy = errors.New("the node's link is busy")
 	// ErrGroupFull reports that too many members of the close group have no space.
 	ErrGroupFull = errors.New("close group is full")
 	// ErrRefused reports an administrative request that the node's state or the request's content rules out.
@@ -24,13 +26,20 @@ var (
 // MaxCheckCount is the most keys that one call of Node.CheckCopies accepts.
 const MaxCheckCount = 1024
 
+// AdmitFunc is called with a record's size before a read allocates it, possibly more than once. Its error ends the read.
+// A record of up to 64 KiB may be read without a call.
+type AdmitFunc func(size int) error
+
+// AdmitAll is the AdmitFunc of a caller that bounds its concurrent reads.
+func AdmitAll(int) error { return nil }
+
 // Node is a running node. Its methods are safe for concurrent use, and each returns within 30 seconds.
 type Node interface {
 	// WriteRecord returns once WriteQuorum members have durably stored item, whose key the caller has verified.
 	// The caller never modifies item.Data afterwards.
 	WriteRecord(item record.Record) (WriteResult, error)
 	// ReadRecord returns hash-verified bytes, which the caller must not modify.
-	ReadRecord(key record.Key) ([]byte, error)
+	ReadRecord(key record.Key, admit AdmitFunc) ([]byte, error)
 	// CheckCopies challenges the close group of each key and returns one result per key, in order.
 	CheckCopies(keys []record.Key) []CopyCheck
 	GetStatus() Status

@@ -66,7 +66,7 @@ type Gateway struct {
 	logger            *slog.Logger
 	access            accessPolicy
 	uploadBudget      *semaphore.Weighted
-	readBudget        *semaphore.Weighted
+	readBudget        *readBudget
 	checkBudget       *semaphore.Weighted
 	stallTimeout      time.Duration
 	metrics           *metrics
@@ -92,7 +92,7 @@ func New(config Config) *Gateway {
 		logger:            config.Logger,
 		access:            newAccessPolicy(config.ListenAddress, config.Token, config.AdminToken),
 		uploadBudget:      semaphore.NewWeighted(budgetBytes),
-		readBudget:        semaphore.NewWeighted(budgetBytes),
+		readBudget:        newReadBudget(),
 		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
 		stallTimeout:      defaultStallTimeout,
 		metrics:           newMetrics(config.Node),

@@ -248,7 +248,7 @@ func TestBudgetsRefuseExcessRequests(t *testing.T) {
 	smallKey, largeKey := node.Store(nil, 7), node.Store(generateBytes(minRequestBytes+1), 7)
 	g := New(Config{Node: node})
 	g.uploadBudget.TryAcquire(budgetBytes - minRequestBytes)
-	g.readBudget.TryAcquire(budgetBytes - minRequestBytes)
+	g.readBudget.usedBytes = budgetBytes - minRequestBytes
 
 	firstStatus := make(chan int)
 	go func() {

@@ -58,26 +58,30 @@ func writePage[Page listingPage | errorPage](w http.ResponseWriter, status int, 
 		return err
 	}
 	w.Header().Set("Content-Security-Policy", pagePolicy)
-	writeBody(streamWriter{w}, status, htmlType, body.Bytes())
+	writeBody(w, status, htmlType, body.Bytes())
 	return nil
 }
 
 // serveDirectory writes an index page in which a subdirectory's link ends with "/", as rclone and wget expect.
-func (g *Gateway) serveDirectory(w http.ResponseWriter, r *http.Request, directory tree.Entry, hasParent bool) error {
+func (g *Gateway) serveDirectory(w *download, r *http.Request, directory tree.Entry, hasParent bool) error {
 	if !strings.HasSuffix(r.URL.Path, "/") {
 		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusMovedPermanently)
 		return nil
+	}
+	if err := w.reserve(treeRequestBytes); err != nil {
+		return err
 	}
 	links, err := directory.ListLinks(r.Context(), maxListedDirectoryBytes)
 	if err != nil {
 		return err
 	}
 	page := listingPage{Path: strings.ToValidUTF8(r.URL.Path, "\ufffd"), HasParent: hasParent, Items: make([]listingItem, len(links))}
+	fetch := g.newBlockFetcher(w, listingConcurrency)
 	var group errgroup.Group
 	group.SetLimit(listingConcurrency)
 	for index, link := range links {
 		group.Go(func() error {
-			page.Items[index] = g.describeLink(r.Context(), link, isFromBrowser(r))
+			page.Items[index] = describeLink(r.Context(), fetch, link, isFromBrowser(r))
 			return r.Context().Err()
 		})
 	}
@@ -87,13 +91,13 @@ func (g *Gateway) serveDirectory(w http.ResponseWriter, r *http.Request, directo
 	return writePage(w, http.StatusOK, "listing", page)
 }
 
-func (g *Gateway) describeLink(ctx context.Context, link tree.Link, isForBrowser bool) listingItem {
+func describeLink(ctx context.Context, fetch tree.Fetch, link tree.Link, isForBrowser bool) listingItem {
 	// Without "./", a name such as "javascript:x" would be read as a URL scheme.
 	item := listingItem{Name: strings.ToValidUTF8(link.Name, "\ufffd"), URL: "./" + url.PathEscape(link.Name), Detail: humanize.IBytes(link.Size)}
 	if link.CID.Type() == cid.Raw { // A raw block is always a file, so it need not be read.
 		return item
 	}
-	switch entry, err := tree.Resolve(ctx, g.fetchBlock, link.CID); {
+	switch entry, err := tree.Resolve(ctx, fetch, link.CID); {
 	case err != nil:
 		item.Detail = "unavailable"
 		// The entry may be a directory. A program that copies the tree must try to list it, and so learn of the error.

@@ -59,27 +59,20 @@ func (g *Gateway) readRecord(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return g.serveRecord(w, r, key, binaryType)
-}
-
-func (g *Gateway) serveRecord(w http.ResponseWriter, r *http.Request, key record.Key, contentType []string) error {
-	defer observeDuration(g.metrics.readDuration, time.Now())
-	if err := g.acquireReadBudget(minRequestBytes); err != nil {
-		return err
-	}
-	defer g.readBudget.Release(minRequestBytes)
-	data, err := g.node.ReadRecord(key)
+	response, err := g.readBudget.startDownload(w)
 	if err != nil {
 		return err
 	}
-	// The size is known only now. A slow client keeps data in memory until the response ends.
-	if excessBytes := int64(len(data)) - minRequestBytes; excessBytes > 0 {
-		if err := g.acquireReadBudget(excessBytes); err != nil {
-			return err
-		}
-		defer g.readBudget.Release(excessBytes)
-	}
+	defer response.finish()
+	return g.serveRecord(response, r, key, binaryType)
+}
 
+func (g *Gateway) serveRecord(w *download, r *http.Request, key record.Key, contentType []string) error {
+	defer observeDuration(g.metrics.readDuration, time.Now())
+	data, err := g.node.ReadRecord(key, w.reserve)
+	if err != nil {
+		return err
+	}
 	header := w.Header()
 	setContentHeaders(header, contentType)
 	values := []string{formatETag(key), formatDigest(key), strconv.Itoa(len(data))}
@@ -90,13 +83,6 @@ func (g *Gateway) serveRecord(w http.ResponseWriter, r *http.Request, key record
 	}
 	header["Accept-Ranges"], header["Content-Length"] = byteRanges, values[2:]
 	_, _ = w.Write(data)
-	return nil
-}
-
-func (g *Gateway) acquireReadBudget(byteCount int64) error {
-	if !g.readBudget.TryAcquire(byteCount) {
-		return newError(schema.CodeBusy, "reads in progress fill the budget of %d bytes", budgetBytes)
-	}
 	return nil
 }
 

@@ -61,6 +61,8 @@ func classifyError(err error) schema.Code {
 		return schema.CodeNotFound
 	case errors.Is(err, tree.ErrInvalid):
 		return schema.CodeBadRequest
+	case errors.Is(err, api.ErrBusy):
+		return schema.CodeBusy
 	case errors.Is(err, api.ErrGroupFull):
 		return schema.CodeGroupFull
 	case errors.Is(err, api.ErrRefused):

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -16,16 +17,27 @@ import (
 
 const (
 	rawBlockType = "application/vnd.ipld.raw"
-	// treeRequestBytes is what a request for a file or directory takes from the read budget: a file's read-ahead.
+	// readAheadCount is the number of blocks that boxo reads ahead in a file.
+	readAheadCount = 10
+	// treeRequestBytes is the least that a directory or a large file takes from the read budget.
 	treeRequestBytes = 4 << 20
 )
 
-func (g *Gateway) fetchBlock(_ context.Context, key record.Key) ([]byte, error) {
-	return g.node.ReadRecord(key)
+// newBlockFetcher returns a tree.Fetch that reserves memory for the blocks that it reads, up to heldCount of the largest size.
+func (g *Gateway) newBlockFetcher(w *download, heldCount int) tree.Fetch {
+	var fetchedBytes atomic.Int64
+	return func(_ context.Context, key record.Key) ([]byte, error) {
+		return g.node.ReadRecord(key, func(size int) error { return w.reserve(min(int(fetchedBytes.Add(int64(size))), heldCount*size)) })
+	}
 }
 
 // serveTree serves /ipfs/{cid}/{path}: a block, a file or a directory listing.
-func (g *Gateway) serveTree(w http.ResponseWriter, r *http.Request) error {
+func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error {
+	w, err := g.readBudget.startDownload(response)
+	if err != nil {
+		return err
+	}
+	defer w.finish()
 	root, names, err := tree.ParsePath(r.URL.Path)
 	if err != nil {
 		return err
@@ -40,11 +52,7 @@ func (g *Gateway) serveTree(w http.ResponseWriter, r *http.Request) error {
 		return g.serveBlock(w, r, root)
 	}
 
-	if err := g.acquireReadBudget(treeRequestBytes); err != nil {
-		return err
-	}
-	defer g.readBudget.Release(treeRequestBytes)
-	entry, err := tree.Resolve(r.Context(), g.fetchBlock, root, names...)
+	entry, err := tree.Resolve(r.Context(), g.newBlockFetcher(w, readAheadCount), root, names...)
 	switch {
 	case err != nil:
 		return err
@@ -57,6 +65,11 @@ func (g *Gateway) serveTree(w http.ResponseWriter, r *http.Request) error {
 	case entry.Kind == tree.KindSymlink:
 		serveEntryContent(w, r, entry, []string{"inode/symlink"}, strings.NewReader(entry.Target))
 		return nil
+	}
+	if entry.CID.Type() != cid.Raw { // A refusal of a later block would cut the response short.
+		if err := w.reserve(treeRequestBytes); err != nil {
+			return err
+		}
 	}
 	file, err := entry.Open(r.Context())
 	if err != nil {
@@ -84,7 +97,7 @@ func (g *Gateway) serveTree(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (g *Gateway) serveBlock(w http.ResponseWriter, r *http.Request, id cid.Cid) error {
+func (g *Gateway) serveBlock(w *download, r *http.Request, id cid.Cid) error {
 	key, err := tree.ExtractKey(id)
 	if err != nil {
 		return err
@@ -92,8 +105,8 @@ func (g *Gateway) serveBlock(w http.ResponseWriter, r *http.Request, id cid.Cid)
 	return g.serveRecord(w, r, key, []string{rawBlockType})
 }
 
-func serveEntryContent(w http.ResponseWriter, r *http.Request, entry tree.Entry, contentType []string, content io.ReadSeeker) {
+func serveEntryContent(w *download, r *http.Request, entry tree.Entry, contentType []string, content io.ReadSeeker) {
 	setContentHeaders(w.Header(), contentType)
 	w.Header().Set("Etag", `"`+entry.CID.String()+`"`)
-	http.ServeContent(streamWriter{w}, r, "", time.Time{}, content)
+	http.ServeContent(w, r, "", time.Time{}, content)
 }

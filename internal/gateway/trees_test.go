@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -115,4 +116,8 @@ func TestCharacterSplitByPrefixIsUTF8(t *testing.T) {
 	if split, whole := detectCharset([]byte("caf\xe9"), false), detectCharset([]byte("caf\xe9"), true); split != "utf-8" || whole != "windows-1252" {
 		t.Errorf("charset is %s for a prefix and %s for a whole file, expected utf-8 and windows-1252", split, whole)
 	}
+}
+
+func (g *Gateway) fetchBlock(_ context.Context, key record.Key) ([]byte, error) {
+	return g.node.ReadRecord(key, api.AdmitAll)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -25,6 +26,10 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		})
 	case wire.MethodRead:
 		return wire.Handle(request, n.replication.HandleRead)
+	case wire.MethodReadPart:
+		return wire.Handle(request, n.replication.HandleReadPart)
+	case wire.MethodVerifyCopy:
+		return wire.Handle(request, func(key *record.Key) transport.Message { return n.replication.HandleVerifyCopy(sender, *key) })
 	case wire.MethodSummarize:
 		return wire.Handle(request, n.replication.HandleSummarize)
 	case wire.MethodList:

@@ -154,7 +154,9 @@ func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
 }
 
 // ReadRecord implements api.Node.
-func (n *Node) ReadRecord(key record.Key) ([]byte, error) { return n.replication.ReadRecord(key) }
+func (n *Node) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
+	return n.replication.ReadRecord(key, admit)
+}
 
 // CheckCopies implements api.Node.
 func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {

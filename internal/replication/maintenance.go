@@ -65,7 +65,7 @@ func (s *Service) replaceDamaged(keys []record.Key) {
 			if _, err := s.Store.Get(key); err == nil {
 				return // The read error was transient.
 			}
-			if data, err := s.ReadRecord(key); err == nil && s.Store.Has(key) {
+			if data, err := s.ReadForCheck(key); err == nil && s.Store.Has(key) {
 				s.Governor.Pace(qos.ClassRepair, len(data))
 				s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
 			}

@@ -22,15 +22,17 @@ import (
 )
 
 const (
-	// smallRecordSize is the largest record that a hedged request returns, and whose latency steers background work.
+	// smallRecordSize is the largest record that is transferred in one message, and whose latency steers background work.
 	smallRecordSize = 64 << 10
 	minHedgeDelay   = 2 * time.Millisecond
 	maxHedgeDelay   = 250 * time.Millisecond
 	// minDialHedgeDelay precedes a hedge that needs a handshake. Otherwise a short stall makes each read dial its whole group,
 	// and the handshakes prolong the stall.
 	minDialHedgeDelay = 30 * time.Millisecond
-	// largeHedgeDelay is added to the delay before a second transfer of a large record.
-	largeHedgeDelay = 40 * time.Millisecond
+	// dialRoundTripCount covers a handshake and one request.
+	dialRoundTripCount = 4
+	// fallbackDelay is added to the last hedge delay before a read asks members outside the group.
+	fallbackDelay = 40 * time.Millisecond
 	// stragglerTimeout bounds the wait for a member that responds to pings but not to the read.
 	stragglerTimeout = 2 * time.Second
 )
@@ -66,7 +68,7 @@ func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Me
 	for index, member := range members {
 		health := s.Client.GetHealth(member)
 		score := (health.Delay + time.Millisecond) / 256 * (256 + time.Duration(factors[index%len(factors)]))
-		if health.IsStalled {
+		if health.IsStalled || health.IsSuspect {
 			score += time.Hour
 		}
 		if s.Client.IsConnected(member) {
@@ -84,20 +86,30 @@ func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Me
 }
 
 // ReadRecord implements api.Node.
-func (s *Service) ReadRecord(key record.Key) ([]byte, error) { return s.readRecord(key, false) }
+func (s *Service) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
+	return s.readRecord(key, admit, false)
+}
 
-// ReadForCheck is ReadRecord for a check of copies, whose own latency must not slow the proofs that it waits for.
-func (s *Service) ReadForCheck(key record.Key) ([]byte, error) { return s.readRecord(key, true) }
+// ReadForCheck is ReadRecord for a check or a repair of copies, whose latency must not slow other background work.
+func (s *Service) ReadForCheck(key record.Key) ([]byte, error) {
+	return s.readRecord(key, api.AdmitAll, true)
+}
 
-func (s *Service) readRecord(key record.Key, isBackground bool) ([]byte, error) {
+func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground bool) ([]byte, error) {
 	if data, found := s.cache.get(key); found {
-		return data, nil
+		return data, admit(len(data)) // The response can outlive the cache entry.
 	}
 	startedAt := s.Runtime.Now()
 	for attemptIndex := 0; ; attemptIndex++ {
 		standing := s.Membership.GetStanding()
-		read := readAttempt{service: s, view: standing.View, key: key, isBackground: isBackground, attempt: attempt{deadline: s.getAttemptDeadline(startedAt, 0)}}
-		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askLastResorts() {
+		read := readAttempt{
+			service: s, view: standing.View, key: key, admit: admit, startedAt: startedAt, isBackground: isBackground,
+			attempt: attempt{deadline: s.getAttemptDeadline(startedAt, 0)},
+		}
+		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askFallbackMembers() {
+			if read.refusal != nil {
+				return nil, read.refusal
+			}
 			s.cache.add(key, read.data)
 			return read.data, nil
 		}
@@ -111,21 +123,30 @@ func (s *Service) readRecord(key record.Key, isBackground bool) ([]byte, error) 
 	}
 }
 
-// readAttempt is one search for a record in one view. Its ask methods return true once data is set.
+// readAttempt is one search for a record in one view. Its ask methods return true once data or refusal is set.
 type readAttempt struct {
 	attempt
 	service *Service
 	view    *membership.View
 	key     record.Key
 	fanout  *rpc.Fanout
+	admit   api.AdmitFunc
+	// startedAt is the start of the first attempt.
+	startedAt sched.Instant
 	// isBackground keeps the attempt's latency from the governor.
 	isBackground bool
 
 	data []byte
+	// refusal reports a lack of memory or of link capacity.
+	refusal error
+	// isLastResort is set once members that are catching up are asked for the record.
+	isLastResort bool
+	// corruptParts has the parts of the downloads that had a wrong hash.
+	corruptParts []receivedPart
 	// isListed reports that some member has or wants the record, which rules out "not found".
 	isListed bool
-	// withholders have the record but did not return it, for its size or because they are catching up.
-	withholders []*identity.Member
+	// deferredSources have the record but did not return it, because they are catching up.
+	deferredSources []*identity.Member
 }
 
 func (r *readAttempt) isAbsent() bool {
@@ -133,27 +154,41 @@ func (r *readAttempt) isAbsent() bool {
 }
 
 func (r *readAttempt) readLocally() bool {
+	entry, isStored := r.service.findEntry(r.key)
+	if !isStored {
+		return false
+	}
+	if r.refusal = r.admit(int(entry.Size)); r.refusal != nil {
+		return true
+	}
 	data, err := r.service.readStore(r.key)
 	r.data = data
 	return err == nil && record.ComputeKey(data) == r.key
 }
 
-func (r *readAttempt) send(member *identity.Member, sizeLimit uint32, isLastResort bool) {
-	r.fanout.Send(member, wire.Encode(wire.MethodRead, &wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: sizeLimit, LastResort: isLastResort}))
+func (r *readAttempt) send(member *identity.Member) {
+	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(r.service.getWholeSizeLimit()), LastResort: r.isLastResort}
+	r.fanout.Send(member, wire.Encode(wire.MethodRead, &request))
 }
 
-// accept returns true if reply has the record.
+// accept takes a small record from reply, or downloads a large one that it announces.
 func (r *readAttempt) accept(reply rpc.Reply) bool {
 	switch reply.GetStatus() {
 	case wire.StatusOK:
 		// A header would share the receive buffer, which the cache keeps without counting it.
-		if len(reply.Header) == 0 && record.ComputeKey(reply.Body) == r.key {
+		if len(reply.Header) == 0 && len(reply.Body) <= smallRecordSize && record.ComputeKey(reply.Body) == r.key {
 			r.data = reply.Body
 			return true
 		}
 		reply.Kind, r.isListed = uint8(wire.StatusMalformed), true
-	case wire.StatusTooLarge, wire.StatusNotVoting:
-		r.withholders, r.isListed = append(r.withholders, reply.Peer), true
+	case wire.StatusTooLarge:
+		r.isListed = true
+		if size, err := wire.Decode[wire.RecordSize](reply.Message); err == nil && *size > 0 && *size <= record.MaxSize && r.downloadRecord(reply.Peer, int(*size)) {
+			return true
+		}
+		reply.Kind = uint8(wire.StatusListed)
+	case wire.StatusNotVoting:
+		r.deferredSources, r.isListed = append(r.deferredSources, reply.Peer), true
 	case wire.StatusListed:
 		r.isListed = true
 	}
@@ -166,72 +201,84 @@ func (r *readAttempt) askGroup() bool {
 	s, startedAt := r.service, r.service.Runtime.Now()
 	r.group, r.fanout = r.view.Ring.FindGroup(r.key), s.Client.NewFanout(transport.ClassRead, requestTimeout)
 	unasked, _ := s.rankMembers(r.view.GetMembers(r.group))
-	hedgeDelay, sendCount, isLarge := s.hedgeDelay.getUpperBound(), 1, false
+	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(), 2*s.Client.GetBaseRoundTrip()), 1
 	for len(unasked) > 0 {
 		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {
-			var sizeLimit uint32
-			if r.fanout.CountPending() > 0 && !isLarge {
-				sizeLimit = smallRecordSize
-			}
-			r.send(unasked[0], sizeLimit, false)
+			r.send(unasked[0])
 		}
 		if len(unasked) > 0 && !s.Client.IsConnected(unasked[0]) {
 			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)
 		}
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay, r.deadline.Sub(s.Runtime.Now())))
-		if ok && reply.GetStatus() == wire.StatusTooLarge && !isLarge {
-			// The first request is probably still in transfer, and a second one would only slow it down.
-			unasked, isLarge, r.isListed = slices.Insert(unasked, 0, reply.Peer), true, true
-			hedgeDelay = 8*hedgeDelay + largeHedgeDelay
-			continue
-		}
 		switch sendCount = 1; {
 		case !ok:
 			hedgeDelay *= 2
 		case r.accept(reply):
-			if now := s.Runtime.Now(); len(r.data) <= smallRecordSize && !r.isBackground {
+			if now := s.Runtime.Now(); reply.GetStatus() == wire.StatusOK && !r.isBackground {
 				s.hedgeDelay.add(reply.Elapsed)
 				s.Governor.ObserveRead(qos.SourceNetwork, now, now.Sub(startedAt))
 			}
 			return true
-		case reply.GetStatus() == wire.StatusAbsent && !isLarge:
+		case reply.GetStatus() == wire.StatusAbsent:
 			sendCount = len(unasked)
 		}
 	}
-	return r.receiveRemaining(largeHedgeDelay + hedgeDelay)
+	return r.receiveUntilAbsent(fallbackDelay + hedgeDelay)
 }
 
-// askLastResorts asks the members around the group, and then each member that withheld the record.
-func (r *readAttempt) askLastResorts() bool {
+// askFallbackMembers asks the members around the group, and then each member that has deferred its answer.
+func (r *readAttempt) askFallbackMembers() bool {
+	r.isLastResort = true
 	for _, member := range append(r.view.ListNearby(r.key, r.group), r.view.Self) {
 		if !r.group.Contains(member.Position()) {
-			r.send(member, smallRecordSize, true)
+			r.send(member)
 		}
 	}
-	if r.receiveRemaining(stragglerTimeout) {
+	if r.receiveUntilAbsent(stragglerTimeout) || r.receiveObjections() {
 		return true
 	}
-	for _, member := range slices.Clone(r.withholders) {
-		if r.send(member, 0, true); r.receiveRemaining(stragglerTimeout) {
+	for _, member := range slices.Clone(r.deferredSources) {
+		if r.send(member); r.receiveUntilAbsent(stragglerTimeout) {
 			return true
 		}
 	}
-	return !r.isAbsent() && r.receiveRemaining(requestTimeout)
+	return !r.isAbsent() && (r.receiveUntilAbsent(requestTimeout) || r.receiveObjections())
 }
 
-// receiveRemaining receives replies until none comes within timeout.
-func (r *readAttempt) receiveRemaining(timeout time.Duration) bool {
-	for {
+// receiveUntilAbsent receives replies until the key is absent, or none comes within timeout.
+func (r *readAttempt) receiveUntilAbsent(timeout time.Duration) bool {
+	for !r.isAbsent() {
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(timeout, r.deadline.Sub(r.service.Runtime.Now())))
 		if !ok || r.accept(reply) {
 			return ok
 		}
 	}
+	return false
+}
+
+// receiveObjections lets the members that have not answered refute a quorum of absent votes, which takes false votes.
+// If two members of the group are among them, three false votes suffice, so they get longer than the time of a read.
+func (r *readAttempt) receiveObjections() bool {
+	s := r.service
+	startedAt, readTimeout := s.Runtime.Now(), minDialHedgeDelay+s.hedgeDelay.getUpperBound()+dialRoundTripCount*s.Client.GetBaseRoundTrip()
+	for r.isAbsent() {
+		timeout := readTimeout
+		if r.countStatus(wire.StatusAbsent)+r.countStatus(wire.StatusNotHeld) <= quorum.Absent {
+			timeout = stragglerTimeout
+		}
+		reply, ok := r.fanout.ReceiveUnlessStalled(r.fanout.LimitOptionalWait(timeout - s.Runtime.Now().Sub(startedAt)))
+		if !ok || r.accept(reply) {
+			return ok
+		}
+	}
+	return false
 }
 
 // readStore reads from the local store and reports the latency to the governor.
 func (s *Service) readStore(key record.Key) ([]byte, error) {
 	startedAt := s.Runtime.Now()
+	s.recordReads.Acquire()
+	defer s.recordReads.Release()
 	data, err := s.Store.Get(key)
 	if err == nil && len(data) <= smallRecordSize {
 		now := s.Runtime.Now()
@@ -250,13 +297,12 @@ func isCatchingUp(standing *membership.Standing, now sched.Instant, keys record.
 // HandleRead answers wire.MethodRead.
 func (s *Service) HandleRead(request *wire.Read) transport.Message {
 	keys, standing, now := record.Span(request.Key), s.Membership.GetStanding(), s.Runtime.Now()
-	if request.SizeLimit > 0 {
-		if entries := s.Store.AppendEntries(nil, keys, 1); len(entries) > 0 && entries[0].Size > request.SizeLimit {
-			return wire.StatusTooLarge.NewReply()
-		}
-	}
-	if isCatchingUp(standing, now, keys) && !request.LastResort && s.Store.Has(request.Key) {
+	entry, isStored := s.findEntry(request.Key)
+	if isCatchingUp(standing, now, keys) && !request.LastResort && isStored {
 		return wire.StatusNotVoting.NewReply()
+	}
+	if entry.Size > min(cmp.Or(request.SizeLimit, smallRecordSize), smallRecordSize) {
+		return wire.Encode(wire.StatusTooLarge, new(wire.RecordSize(entry.Size)))
 	}
 	data, err := s.readStore(request.Key)
 	if err == nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/stripe"
 )
 
 // Options are experiment switches. The zero value is the default.
@@ -30,6 +31,9 @@ type Options struct {
 	StepBytes int64 `toml:"step_bytes"`
 	// CacheBytes is the size of the cache of hot records. A negative value disables it.
 	CacheBytes int `toml:"cache_bytes"`
+	// PartBytes fixes the size of a large record's parts, which otherwise follows the round trip. The simulator sets it,
+	// so that its small records are transferred in parts.
+	PartBytes int `toml:"-"`
 }
 
 // Config holds a Service's dependencies.
@@ -56,8 +60,11 @@ type Service struct {
 	Config
 	cache      *recordCache
 	hedgeDelay latencyEstimate
-	summaries  *summaryBatcher
-	slots      transferSlots
+	downlink   *stripe.LinkQueue
+	// recordReads and partReads bound the disk reads for clients.
+	recordReads, partReads *sched.Semaphore
+	summaries              *summaryBatcher
+	slots                  transferSlots
 	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
 	repairSignal, missedWriteSignal sched.Signal
 
@@ -79,6 +86,8 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
+		downlink:    stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
+		recordReads: sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
 	}

@@ -23,6 +23,11 @@ const (
 	maxProbeDelay = 4 * time.Second
 	// minStallTimeout is the part of a ping's allowed time that does not depend on the round-trip time.
 	minStallTimeout = 150 * time.Millisecond
+	// A peer's base round trip is its shortest in one baseRoundTripInterval.
+	baseRoundTripInterval = 10 * time.Second
+	// minTransferBytes is the size of a body whose latency depends on the link's rate.
+	minTransferBytes  = 16 << 10
+	suspicionDuration = 10 * time.Minute
 	// maxTrackedPeerCount bounds the health table, which is cleared when it is full.
 	maxTrackedPeerCount = 4096
 )
@@ -59,8 +64,15 @@ type peerHealth struct {
 	// probeSentAt is when the latest ping was sent, and unansweredSince when the first one after the last reply was.
 	probeSentAt, unansweredSince sched.Instant
 	isProbing                    bool
+	// stallEndedAt is when the peer last replied after a stall.
+	stallEndedAt sched.Instant
 	// roundTrip is smoothed over control and read requests.
 	roundTrip time.Duration
+	// baseRoundTrip is the shortest time to any reply since baseRoundTripSince.
+	baseRoundTrip      time.Duration
+	baseRoundTripSince sched.Instant
+	lastTransferAt     [transport.ClassCount]sched.Instant
+	suspectUntil       sched.Instant
 }
 
 // Client sends requests. A request to the local node goes directly to its handler.
@@ -76,7 +88,9 @@ type Client struct {
 	peers map[identity.PublicKey]*peerHealth
 	// roundTrip is smoothed over all peers, and is assumed for a peer that has never replied.
 	roundTrip time.Duration
-	// writeLatency is smoothed over the replies to writes.
+	// baseRoundTrip is smoothed over all peers.
+	baseRoundTrip time.Duration
+	// writeLatency is smoothed over the replies to wire.MethodWrite.
 	writeLatency time.Duration
 }
 
@@ -105,11 +119,25 @@ func (c *Client) GetTraffic() (sentBytes, receivedBytes int64) {
 	return c.sentBytes.Load(), c.receivedBytes.Load()
 }
 
-// GetWriteLatency returns the smoothed time from a request of transport.ClassWrite to its reply.
+// GetWriteLatency returns the smoothed time from a request of wire.MethodWrite to its reply.
 func (c *Client) GetWriteLatency() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.writeLatency
+}
+
+// GetBaseRoundTrip returns the round-trip time to a typical peer, without the time in queues and on disks.
+func (c *Client) GetBaseRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.baseRoundTrip
+}
+
+// MarkSuspect records that peer has sent wrong bytes.
+func (c *Client) MarkSuspect(peer *identity.Member) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.getHealth(peer).suspectUntil = c.runtime.Now().Add(suspicionDuration)
 }
 
 // IsConnected reports whether a request to peer needs no handshake.
@@ -142,18 +170,14 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 ) {
 	c.sentBytes.Add(measureMessage(request))
 	target := transport.Peer{PublicKey: peer.Certificate.PublicKey, Addresses: peer.Addresses}
+	method, requestBodySize := wire.Method(request.Kind), len(request.Body) // The callback must not keep the body in memory.
 	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {
 		now := c.runtime.Now()
 		c.mutex.Lock()
 		switch {
 		case err == nil:
 			c.receivedBytes.Add(measureMessage(message))
-			if class <= transport.ClassRead && health.unansweredSince == 0 || wire.Method(request.Kind) == wire.MethodPing {
-				c.sampleRoundTrip(health, now.Sub(sentAt))
-			} else if class == transport.ClassWrite {
-				c.writeLatency += (min(now.Sub(sentAt), 4*c.writeLatency+probeDelay) - c.writeLatency) / 8
-			}
-			health.lastReplyAt, health.waitingSince, health.unansweredSince = now, 0, 0
+			c.observeReply(health, method, class, max(requestBodySize, len(message.Body)), sentAt, now)
 		case errors.Is(err, transport.ErrOverloaded):
 			message = wire.StatusBusy.NewReply()
 		default:
@@ -167,11 +191,49 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 	})
 }
 
+// observeReply updates the estimates. The caller holds the mutex.
+func (c *Client) observeReply(health *peerHealth, method wire.Method, class transport.Class, bodySize int, sentAt, now sched.Instant) {
+	elapsed, isTransfer := now.Sub(sentAt), bodySize >= minTransferBytes
+	// The requests that a stall has held up are answered together. Only its one ping is a sample, or the next stall would be noticed late.
+	isDelayed := health.unansweredSince != 0 || sentAt < health.stallEndedAt
+	switch {
+	case method == wire.MethodPing || class <= transport.ClassRead && !isDelayed && !isTransfer:
+		c.sampleRoundTrip(health, elapsed)
+	case method == wire.MethodWrite:
+		c.writeLatency += (min(elapsed, 4*c.writeLatency+probeDelay) - c.writeLatency) / 8
+	}
+	if class <= transport.ClassRead && !isDelayed && !isTransfer || elapsed < health.baseRoundTrip {
+		c.sampleBaseRoundTrip(health, elapsed, now)
+	}
+	if isTransfer {
+		health.lastTransferAt[class] = now
+	}
+	if health.isOverdue(now) {
+		health.stallEndedAt = now
+	}
+	health.lastReplyAt, health.waitingSince, health.unansweredSince = now, 0, 0
+}
+
 // sampleRoundTrip limits each sample, so that one reply from a resumed peer does not inflate the estimates.
 func (c *Client) sampleRoundTrip(health *peerHealth, sample time.Duration) {
 	sample = min(sample, 4*health.roundTrip+probeDelay)
 	health.roundTrip += (sample - health.roundTrip) / 4
 	c.roundTrip += (sample - c.roundTrip) / 16
+}
+
+// sampleBaseRoundTrip lets the estimate fall faster than it rises, because queues only ever add to a sample.
+func (c *Client) sampleBaseRoundTrip(health *peerHealth, sample time.Duration, now sched.Instant) {
+	if sample < health.baseRoundTrip || health.baseRoundTrip == 0 || now.Sub(health.baseRoundTripSince) > baseRoundTripInterval {
+		health.baseRoundTrip, health.baseRoundTripSince = sample, now
+	}
+	switch difference := min(health.baseRoundTrip-c.baseRoundTrip, c.baseRoundTrip+probeDelay); {
+	case c.baseRoundTrip == 0:
+		c.baseRoundTrip = difference
+	case difference < 0:
+		c.baseRoundTrip += difference / 8
+	default:
+		c.baseRoundTrip += difference / 16
+	}
 }
 
 func (c *Client) getHealth(peer *identity.Member) *peerHealth {
@@ -191,6 +253,17 @@ func (h *peerHealth) getStallTimeout() time.Duration {
 		return 2*minStallTimeout + 8*h.roundTrip // The first request also pays for a handshake.
 	}
 	return minStallTimeout + 4*h.roundTrip
+}
+
+// isOverdue reports whether the peer is unreachable or has not answered a ping in time.
+func (h *peerHealth) isOverdue(now sched.Instant) bool {
+	return h.unansweredSince == 1 || h.unansweredSince != 0 && now.Sub(h.unansweredSince) > h.getStallTimeout()
+}
+
+// isTransferring reports whether a large message to or from peer has advanced within interval. A ping can wait behind its bytes.
+func (c *Client) isTransferring(peer *identity.Member, interval time.Duration) bool {
+	reporter, isSupported := c.transport.(transport.ProgressReporter)
+	return isSupported && reporter.HasProgressed(peer.Certificate.PublicKey, interval)
 }
 
 // startProbe reports whether the caller, which has waited for a reply of class since waitingSince, must call sendProbe.
@@ -225,34 +298,41 @@ func (c *Client) sendProbe(peer *identity.Member, health *peerHealth) {
 
 // Health is the client's current estimate of a peer.
 type Health struct {
-	// IsStalled reports that the peer is unreachable or that a ping is overdue.
+	// IsStalled reports that the peer is unreachable or that a ping is overdue, and that no large message is advancing.
 	IsStalled bool
+	// IsSuspect reports a recent call of MarkSuspect.
+	IsSuspect bool
+	// LastTransferAt is the time of the last reply in the class for which a large body was sent or received.
+	LastTransferAt sched.Instant
 	// Delay is the round-trip time, or the age of an unanswered ping if that is longer.
 	Delay time.Duration
 }
 
 // GetHealth returns the health of peer. It pings a stalled peer, to notice its recovery.
 func (c *Client) GetHealth(peer *identity.Member) Health {
-	return c.checkHealth(peer, transport.ClassControl, 0)
+	return c.CheckHealth(peer, transport.ClassControl, 0)
 }
 
-// checkHealth also pings peer if it has been silent for a while since waitingSince, unless that is zero.
-func (c *Client) checkHealth(peer *identity.Member, class transport.Class, waitingSince sched.Instant) Health {
+// CheckHealth is GetHealth for a caller that waits for a reply of class. It also pings peer if it has been silent for a while since waitingSince, unless that is zero.
+func (c *Client) CheckHealth(peer *identity.Member, class transport.Class, waitingSince sched.Instant) Health {
 	if peer.Certificate.PublicKey == c.self {
 		return Health{}
 	}
 	c.mutex.Lock()
 	health := c.getHealth(peer)
-	result, needsProbe := Health{Delay: health.roundTrip}, false
+	result, needsProbe := Health{Delay: health.roundTrip, LastTransferAt: health.lastTransferAt[class]}, false
+	result.IsSuspect = health.suspectUntil != 0 && c.runtime.Now() < health.suspectUntil
 	if waitingSince != 0 || health.unansweredSince != 0 {
 		now := c.runtime.Now()
 		if health.unansweredSince != 0 {
 			result.Delay = max(result.Delay, now.Sub(health.unansweredSince))
-			result.IsStalled = health.unansweredSince == 1 || result.Delay > health.getStallTimeout()
+			result.IsStalled = health.isOverdue(now)
 		}
 		needsProbe = c.startProbe(health, class, now, waitingSince)
 	}
+	stallTimeout := health.getStallTimeout()
 	c.mutex.Unlock()
+	result.IsStalled = result.IsStalled && !c.isTransferring(peer, stallTimeout+transport.ProgressInterval)
 	if needsProbe {
 		c.sendProbe(peer, health)
 	}

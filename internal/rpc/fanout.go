@@ -105,7 +105,7 @@ func (f *Fanout) ReceiveUnlessStalled(timeout time.Duration) (Reply, bool) {
 		}
 		isAnyResponsive := false
 		for _, peer := range f.pending {
-			isAnyResponsive = !f.client.checkHealth(peer, f.class, startedAt).IsStalled || isAnyResponsive
+			isAnyResponsive = !f.client.CheckHealth(peer, f.class, startedAt).IsStalled || isAnyResponsive
 		}
 		if remaining = timeout - f.client.runtime.Now().Sub(startedAt); !isAnyResponsive || remaining <= 0 {
 			return f.Receive(0)

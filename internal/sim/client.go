@@ -128,7 +128,7 @@ func (s *simulation) writeRecord(entry *member, tracked *trackedRecord) {
 // readRecord reads tracked through entry and checks P2 and P3.
 func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 	isSaved, current := tracked.savedAt != 0, s.round
-	data, err := entry.run.node.ReadRecord(tracked.Key)
+	data, err := entry.run.node.ReadRecord(tracked.Key, api.AdmitAll)
 	s.logCall("read", entry, tracked, err)
 	switch {
 	case err == nil && !bytes.Equal(data, tracked.Data):

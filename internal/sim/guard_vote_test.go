@@ -163,7 +163,7 @@ func TestForwardedReceiptsNeedValidSignatures(t *testing.T) {
 
 // readThrough returns the error of a client's read of key through entry.
 func (f *guardFixture) readThrough(entry *member, key record.Key) (err error) {
-	f.callThrough(entry, func(*member, *trackedRecord) { _, err = entry.run.node.ReadRecord(key) }, nil)
+	f.callThrough(entry, func(*member, *trackedRecord) { _, err = entry.run.node.ReadRecord(key, api.AdmitAll) }, nil)
 	return err
 }
 

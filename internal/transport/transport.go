@@ -74,3 +74,12 @@ type Transport interface {
 	// IsConnected reports whether a call to publicKey needs no handshake.
 	IsConnected(publicKey identity.PublicKey) bool
 }
+
+// ProgressInterval is the time between two reports that a large message is still arriving.
+const ProgressInterval = 100 * time.Millisecond
+
+// ProgressReporter is a Transport that observes the progress of large messages.
+type ProgressReporter interface {
+	// HasProgressed reports whether the peer's process has sent or received bytes of a large message within interval.
+	HasProgressed(publicKey identity.PublicKey, interval time.Duration) bool
+}

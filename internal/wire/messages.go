@@ -140,8 +140,20 @@ type Read struct {
 	Group placement.GroupID
 	// LastResort asks for the bytes even if the receiver is catching up.
 	LastResort bool
-	// SizeLimit, unless zero, is the size above which the receiver returns StatusTooLarge.
+	// SizeLimit is the size above which the receiver returns StatusTooLarge. Zero selects the receiver's own limit, which always applies.
 	SizeLimit uint32
+}
+
+// RecordSize is the header of StatusTooLarge.
+type RecordSize uint32
+
+// ReadPart asks for Length bytes from Offset of a record of Size bytes. A holder whose copy has another size returns StatusRefused.
+type ReadPart struct {
+	_                    struct{} `cbor:",toarray"`
+	Key                  record.Key
+	Size, Offset, Length uint32
+	// LastResort is as in Read.
+	LastResort bool
 }
 
 // Limits of the messages that compare cells.

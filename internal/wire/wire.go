@@ -22,7 +22,9 @@ const (
 	MethodCompareMembers                   // CompareMembers, CompareMembersReply
 	MethodEvict                            // Evict, EvictReply
 	MethodWrite                            // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
-	MethodRead                             // Read, a body
+	MethodRead                             // Read, a body or RecordSize with StatusTooLarge
+	MethodReadPart                         // ReadPart, a body
+	MethodVerifyCopy                       // record.Key, none
 	MethodSummarize                        // Summarize, SummarizeReply
 	MethodList                             // record.RangeSet, EntryList
 	MethodFetch                            // Fetch, a record batch
@@ -34,7 +36,7 @@ const (
 // Status is the outcome of a request.
 type Status uint8
 
-// The statuses. Only StatusOK and StatusBusy have a header.
+// The statuses. Only StatusOK, StatusTooLarge and StatusBusy have a header.
 const (
 	StatusOK Status = iota + 1
 	// StatusAbsent is a vote that the record is not stored.

@@ -86,7 +86,7 @@ func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
 }
 
 // ReadRecord implements api.Node.
-func (n *Node) ReadRecord(key record.Key) ([]byte, error) {
+func (n *Node) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
 	if n.BeforeRead != nil {
 		if err := n.BeforeRead(key); err != nil {
 			return nil, err
@@ -98,6 +98,9 @@ func (n *Node) ReadRecord(key record.Key) ([]byte, error) {
 	if !exists {
 		return nil, fmt.Errorf("%w: %s", api.ErrNotFound, key)
 	}
+	if err := admit(len(stored.data)); err != nil {
+		return nil, err
+	}
 	return stored.data, nil
 }
 
@@ -106,7 +109,7 @@ func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
 	checks := make([]api.CopyCheck, len(keys))
 	for index, key := range keys {
 		checks[index].Key = key
-		if _, err := n.ReadRecord(key); errors.Is(err, api.ErrNotFound) {
+		if _, err := n.ReadRecord(key, api.AdmitAll); errors.Is(err, api.ErrNotFound) {
 			checks[index].NotFound = true
 		} else if err != nil {
 			checks[index].Error = err.Error()

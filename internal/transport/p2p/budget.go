@@ -17,6 +17,8 @@ const (
 	maxClassRequestCount = 8192
 	// smallMessageHeadroom extends each byte limit for small messages, so that large ones cannot exclude them.
 	smallMessageHeadroom = 16 << 20
+	// maxReadBytes bounds the buffered bytes of reads alone. A reader that is refused has other holders.
+	maxReadBytes = 96 << 20
 )
 
 // maxTotalBytes is, for each class, the total of buffered bytes of all peers and classes up to which its messages are admitted.
@@ -48,9 +50,9 @@ func (u *usage) remove(size int) { u.count--; u.bytes -= size }
 
 // inboundBudget counts the requests of all peers and the replies that are queued for them.
 type inboundBudget struct {
-	mutex         sync.Mutex
-	bytes         int
-	requestCounts [transport.ClassCount]int
+	mutex            sync.Mutex
+	bytes, readBytes int
+	requestCounts    [transport.ClassCount]int
 }
 
 // reserve adds size bytes and requestCount requests, unless that exceeds a limit.
@@ -60,6 +62,12 @@ func (b *inboundBudget) reserve(class transport.Class, requestCount, size int) b
 	if b.requestCounts[class]+requestCount > maxClassRequestCount || !fitsLimit(b.bytes, size, maxTotalBytes[class]) {
 		return false
 	}
+	if class == transport.ClassRead {
+		if !fitsLimit(b.readBytes, size, maxReadBytes) {
+			return false
+		}
+		b.readBytes += size
+	}
 	b.requestCounts[class] += requestCount
 	b.bytes += size
 	return true
@@ -68,6 +76,9 @@ func (b *inboundBudget) reserve(class transport.Class, requestCount, size int) b
 func (b *inboundBudget) release(class transport.Class, requestCount, size int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if class == transport.ClassRead {
+		b.readBytes -= size
+	}
 	b.requestCounts[class] -= requestCount
 	b.bytes -= size
 }

@@ -35,6 +35,8 @@ const (
 	frameGoAway
 	// frameTunnel carries bytes of the yamux session that serves libp2p's own protocols.
 	frameTunnel
+	// frameProgress states that the sender has read bytes of a large message.
+	frameProgress
 )
 
 // The reasons in a frameRefusal.
@@ -117,7 +119,7 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 			int(h.payloadSize) <= h.getMessageSize() && h.lane == selectLane(h.lane.getClass(), h.getMessageSize())
 	case frameContinuation, frameTunnel:
 		isValid = isValid && h.payloadSize > 0
-	case frameAbort, frameRefusal, framePing, framePong, frameGoAway:
+	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress:
 		isValid = isValid && h.payloadSize == 0
 	default:
 		isValid = false

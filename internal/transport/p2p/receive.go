@@ -10,6 +10,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
+// progressStepSize is the payload of one TLS record.
+const progressStepSize = 16 << 10
+
 // assembly is a message whose chunks are arriving.
 type assembly struct {
 	header frameHeader
@@ -30,6 +33,8 @@ type receiver struct {
 	encodedHeader [frameHeaderSize]byte
 	// assemblies holds the incomplete message of each lane.
 	assemblies [messageLaneCount]*assembly
+	// progressReportedAt is when the last frameProgress was queued.
+	progressReportedAt instant
 }
 
 // runReader processes frames until the connection fails.
@@ -66,6 +71,8 @@ func (r *receiver) readFrame() error {
 		r.receiveRefusal(header)
 	case framePing:
 		r.sendSignal(frameHeader{frameType: framePong})
+	case frameProgress:
+		r.remote.progressAt.Store(int64(now))
 	case frameGoAway:
 		r.receiveGoAway()
 	case frameTunnel:
@@ -80,7 +87,7 @@ func (r *receiver) startMessage(header frameHeader, now instant) error {
 	}
 	message := assembly{header: header, remainingBytes: header.getMessageSize(), startedAt: now}
 	if isDropped, _ := r.transport.applyFilter(r.remote.key); !isDropped && r.admitMessage(header, now) {
-		message.isPooled = header.frameType == frameReply && header.lane.getClass() >= transport.ClassRepair && message.remainingBytes > maxChunkSize
+		message.isPooled = header.frameType == frameReply && message.remainingBytes > maxChunkSize
 		if message.isPooled {
 			message.buffer = pool.Get(message.remainingBytes)
 		} else {
@@ -114,13 +121,28 @@ func (r *receiver) continueMessage(header frameHeader) error {
 }
 
 func (r *receiver) readChunk(message *assembly, size int) (err error) {
-	if message.buffer == nil {
-		_, err = io.CopyN(io.Discard, r.secured, int64(size))
-	} else {
-		_, err = io.ReadFull(r.secured, message.buffer[len(message.buffer)-message.remainingBytes:][:size])
+	for size > 0 && err == nil {
+		stepSize := min(size, progressStepSize)
+		if message.buffer == nil {
+			_, err = io.CopyN(io.Discard, r.secured, int64(stepSize))
+		} else {
+			_, err = io.ReadFull(r.secured, message.buffer[len(message.buffer)-message.remainingBytes:][:stepSize])
+		}
+		size, message.remainingBytes = size-stepSize, message.remainingBytes-stepSize
+		if err == nil && message.header.getMessageSize() > progressStepSize {
+			r.noteProgress()
+		}
 	}
-	message.remainingBytes -= size
 	return err
+}
+
+// noteProgress tells both ends that a large message is advancing, so that neither takes a late reply to a ping for a stall.
+func (r *receiver) noteProgress() {
+	now := readClock()
+	if r.remote.progressAt.Store(int64(now)); now-r.progressReportedAt > transport.ProgressInterval {
+		r.progressReportedAt = now
+		r.sendSignal(frameHeader{frameType: frameProgress})
+	}
 }
 
 func (r *receiver) setAssembly(l lane, message *assembly) {

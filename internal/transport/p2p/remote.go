@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -57,6 +58,8 @@ func (h *callHeap) Pop() any {
 // remote is the state of one peer: its connections, the calls to it and its share of the limits.
 type remote struct {
 	key identity.PublicKey
+	// progressAt is the instant at which a large message last advanced in either direction, or 0.
+	progressAt atomic.Int64
 
 	// mutex protects the fields below and those of the connections. It is never held during I/O or a call's callback.
 	mutex sync.Mutex

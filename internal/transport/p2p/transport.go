@@ -222,6 +222,16 @@ func (t *Transport) IsConnected(publicKey identity.PublicKey) bool {
 	return r.current != nil
 }
 
+// HasProgressed implements transport.ProgressReporter.
+func (t *Transport) HasProgressed(publicKey identity.PublicKey, interval time.Duration) bool {
+	r := t.findRemote(publicKey)
+	if dropsInbound, dropsOutbound := t.applyFilter(publicKey); r == nil || dropsInbound || dropsOutbound {
+		return false
+	}
+	progressAt := instant(r.progressAt.Load())
+	return progressAt != 0 && readClock()-progressAt <= interval && t.IsConnected(publicKey)
+}
+
 // GetAddresses returns the multiaddresses to advertise, public ones first, without a peer ID at the end.
 func (t *Transport) GetAddresses() []string {
 	if t.nat != nil {

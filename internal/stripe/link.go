@@ -1,0 +1,147 @@
+package stripe
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
+
+const (
+	// A rate counts as measured after minRateInterval. Half of its samples are forgotten after each maxRateInterval.
+	minRateInterval = time.Second
+	maxRateInterval = 8 * time.Second
+	// A transfer that one estimate has accepted may overrun its timeout by this fraction, so that noise causes no late refusal.
+	graceDivisor = 5
+	// recheckInterval is the time between two estimates of a waiting transfer's end.
+	recheckInterval = 250 * time.Millisecond
+)
+
+// LinkQueue admits transfers to one direction of a node's link, in order of arrival. Without it, a burst shares the link
+// until every transfer times out. It measures the link's rate only while transfers wait, when the link is the limit.
+type LinkQueue struct {
+	runtime sched.Runtime
+	// A transfer starts while fewer bytes than minActiveBytes, or than the link carries in a second, are in progress.
+	minActiveBytes int
+
+	mutex       sync.Mutex // protects the fields below and those of each Reservation
+	activeBytes int
+	waiters     []*Reservation
+	// measuredSince is zero, or the time of the first progress since a transfer had to wait. measuredBytes is the progress since.
+	measuredSince  sched.Instant
+	measuredBytes  int
+	bytesPerSecond float64
+}
+
+// Reservation is the bytes that an admitted transfer has yet to move. Its methods never block.
+type Reservation struct {
+	queue          *LinkQueue
+	remainingBytes int
+	admitted       sched.Signal
+	isAccepted     bool
+}
+
+// NewLinkQueue returns a queue that always admits transfers up to minActiveBytes.
+func NewLinkQueue(runtime sched.Runtime, minActiveBytes int) *LinkQueue {
+	return &LinkQueue{runtime: runtime, minActiveBytes: minActiveBytes}
+}
+
+// Reserve waits for the turn of a transfer of byteCount bytes. It fails as soon as the transfer is not expected to end within timeout.
+// The caller must call Release.
+func (q *LinkQueue) Reserve(byteCount int, timeout time.Duration) (*Reservation, error) {
+	reservation := &Reservation{queue: q, remainingBytes: byteCount}
+	q.mutex.Lock()
+	if len(q.waiters) == 0 && q.hasRoomLocked() {
+		q.activeBytes, q.measuredSince = q.activeBytes+byteCount, 0
+		q.mutex.Unlock()
+		return reservation, nil
+	}
+	reservation.admitted = q.runtime.NewSignal()
+	q.waiters = append(q.waiters, reservation)
+	q.mutex.Unlock()
+	for deadline := q.runtime.Now().Add(timeout); ; {
+		if err := q.checkWaiter(reservation, deadline, timeout/graceDivisor); err != nil {
+			return nil, err
+		}
+		if reservation.admitted.Wait(recheckInterval) {
+			return reservation, nil
+		}
+	}
+}
+
+func (q *LinkQueue) hasRoomLocked() bool {
+	return q.activeBytes < max(q.minActiveBytes, int(q.bytesPerSecond))
+}
+
+// checkWaiter removes waiter from the queue and returns an error if it would end after deadline.
+func (q *LinkQueue) checkWaiter(waiter *Reservation, deadline sched.Instant, gracePeriod time.Duration) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := slices.Index(q.waiters, waiter)
+	if index < 0 {
+		return nil
+	}
+	now, backlogBytes := q.runtime.Now(), q.activeBytes
+	for _, earlier := range q.waiters[:index+1] {
+		backlogBytes += earlier.remainingBytes
+	}
+	if waiter.isAccepted {
+		deadline = deadline.Add(gracePeriod)
+	}
+	if isMeasured := q.updateRateLocked(now); now < deadline && (!isMeasured || float64(backlogBytes) <= q.bytesPerSecond*deadline.Sub(now).Seconds()) {
+		waiter.isAccepted = waiter.isAccepted || isMeasured
+		return nil
+	}
+	q.waiters = slices.Delete(q.waiters, index, index+1)
+	return fmt.Errorf("%d bytes wait for a link that carries %.0f bytes/s", backlogBytes, q.bytesPerSecond)
+}
+
+// updateRateLocked reports whether the current measurement is long enough. A shorter one gives only a lower bound.
+func (q *LinkQueue) updateRateLocked(now sched.Instant) (isMeasured bool) {
+	elapsed := now.Sub(q.measuredSince)
+	switch {
+	case q.measuredSince == 0:
+		return false
+	case elapsed < minRateInterval:
+		q.bytesPerSecond = max(q.bytesPerSecond, float64(q.measuredBytes)/minRateInterval.Seconds())
+		return false
+	}
+	q.bytesPerSecond = float64(q.measuredBytes) / elapsed.Seconds()
+	if elapsed > maxRateInterval {
+		q.measuredSince, q.measuredBytes = now.Add(-elapsed/2), q.measuredBytes/2
+	}
+	return true
+}
+
+// AddProgress reports that byteCount more bytes have crossed the link.
+func (r *Reservation) AddProgress(byteCount int) {
+	q := r.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.measuredSince == 0 && len(q.waiters) > 0 {
+		q.measuredSince, q.measuredBytes = q.runtime.Now(), 0
+	}
+	if q.measuredSince != 0 {
+		q.measuredBytes += byteCount
+		q.updateRateLocked(q.runtime.Now())
+	}
+	r.releaseLocked(min(byteCount, r.remainingBytes))
+}
+
+// Release gives up the remaining bytes. It may be called repeatedly.
+func (r *Reservation) Release() {
+	r.queue.mutex.Lock()
+	defer r.queue.mutex.Unlock()
+	r.releaseLocked(r.remainingBytes)
+}
+
+func (r *Reservation) releaseLocked(byteCount int) {
+	q := r.queue
+	r.remainingBytes -= byteCount
+	for q.activeBytes -= byteCount; len(q.waiters) > 0 && q.hasRoomLocked(); q.waiters = q.waiters[1:] {
+		q.activeBytes += q.waiters[0].remainingBytes
+		q.waiters[0].admitted.Notify()
+	}
+}

@@ -1,0 +1,106 @@
+// Package stripe moves one large record in parts, to or from several peers at once, and admits such transfers to a link.
+//
+// One TCP connection carries a small share of a distant, lossy link, and restarts slowly after an idle period.
+// So each peer gets a few parts at a time, and more as it finishes them. See journal/large-records.md.
+//
+// The package verifies nothing: its caller checks the hash of what it assembles.
+package stripe
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+)
+
+const (
+	// pollInterval is the longest time between two checks for late peers.
+	pollInterval = 20 * time.Millisecond
+	// A transfer uses one more peer after each minWidenInterval, or widenRoundTripCount round trips if that is longer.
+	minWidenInterval    = 100 * time.Millisecond
+	widenRoundTripCount = 4
+)
+
+// Outcome is the meaning of a reply to a Transfer.
+type Outcome int
+
+// The outcomes.
+const (
+	PartDone Outcome = iota
+	// PartRefused leaves the peer in use for other parts.
+	PartRefused
+	PeerFailed
+	TransferFailed
+)
+
+// Transfer is one request for each part of a record, to whichever peer can take it.
+type Transfer struct {
+	Runtime  sched.Runtime
+	Client   *rpc.Client
+	Class    transport.Class
+	Deadline sched.Instant
+	// Peers has at most 64 members, best first.
+	Peers     []*identity.Member
+	PartCount int
+	// Width is the number of peers in use at the start, and Window the most pending requests of each. Both are positive.
+	Width, Window int
+
+	// Run's task calls the functions below.
+	BuildRequest func(partIndex int) transport.Message
+	// HandleReply must not retain the slices of reply.
+	HandleReply func(partIndex int, reply rpc.Reply) Outcome
+	// IsPartDone, if not nil, reports the parts that have arrived in another way.
+	IsPartDone func(partIndex int) bool
+}
+
+// Run returns true once every part is done. It returns false at the deadline, or once no peer makes progress.
+func (t *Transfer) Run() bool {
+	type result struct {
+		request
+		reply rpc.Reply
+	}
+	plan, results := newSchedule(t.PartCount, len(t.Peers), t.Width, t.Window), sched.NewQueue[result](t.Runtime)
+	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
+	for {
+		now := t.Runtime.Now()
+		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline {
+			return plan.remainingCount == 0
+		}
+		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
+			t.Client.Send(t.Peers[next.peerIndex], t.Class, t.BuildRequest(next.partIndex), t.Deadline.Sub(now), func(reply rpc.Reply) { results.Push(result{next, reply}) })
+		}
+		next, ok := results.Pop(0)
+		if !ok && !plan.canProgress() {
+			return false
+		} else if !ok {
+			next, ok = results.Pop(pollInterval)
+		}
+		for ; ok; next, ok = results.Pop(0) {
+			outcome := t.HandleReply(next.partIndex, next.reply)
+			if next.reply.Release != nil {
+				next.reply.Release()
+			}
+			if outcome == TransferFailed {
+				return false
+			}
+			plan.finishRequest(t.Runtime.Now(), next.request, outcome)
+		}
+	}
+}
+
+func (t *Transfer) observeProgress(plan *schedule, now sched.Instant) {
+	for index, peer := range plan.peers {
+		var waitingSince sched.Instant
+		if len(peer.requests) > 0 {
+			waitingSince = peer.progressAt
+		}
+		plan.observeHealth(now, index, t.Client.CheckHealth(t.Peers[index], t.Class, waitingSince))
+	}
+	for index, part := range plan.parts {
+		if !part.isDone && t.IsPartDone != nil && t.IsPartDone(index) {
+			plan.markDone(index)
+		}
+	}
+}
