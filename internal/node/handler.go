@@ -24,6 +24,12 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(header *wire.Write) transport.Message {
 			return n.replication.HandleWrite(sender, header, request.Body)
 		})
+	case wire.MethodWritePart:
+		return wire.Handle(request, func(header *wire.WritePart) transport.Message {
+			return n.replication.HandleWritePart(header, request.Body)
+		})
+	case wire.MethodGatherPart:
+		return wire.Handle(request, n.replication.HandleGatherPart)
 	case wire.MethodRead:
 		return wire.Handle(request, n.replication.HandleRead)
 	case wire.MethodReadPart:

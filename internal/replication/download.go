@@ -68,8 +68,8 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	defer link.Release()
 	deadline := r.startedAt.Add(requestTimeout)
 	if r.corruptParts == nil {
-		others, connectedCount := s.rankMembers(slices.DeleteFunc(r.view.GetMembers(r.group), func(member *identity.Member) bool {
-			return member.Position() == holder.Position() || member.Position() == r.view.Self.Position() || s.Client.GetHealth(member).IsSuspect
+		others, connectedCount := s.rankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
+			return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
 		}))
 		_, scaledSize := s.choosePartSize()
 		width := min(1+(size-1)/(minStripePartCount*scaledSize), max(1+connectedCount, size/(minDialPartCount*scaledSize)))

@@ -100,11 +100,11 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 		return data, admit(len(data)) // The response can outlive the cache entry.
 	}
 	startedAt := s.Runtime.Now()
-	for attemptIndex := 0; ; attemptIndex++ {
+	for retries := s.newRetrySchedule(startedAt.Add(requestTimeout)); ; {
 		standing := s.Membership.GetStanding()
 		read := readAttempt{
 			service: s, view: standing.View, key: key, admit: admit, startedAt: startedAt, isBackground: isBackground,
-			attempt: attempt{deadline: s.getAttemptDeadline(startedAt, 0)},
+			attempt: attempt{deadline: retries.getAttemptDeadline()},
 		}
 		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askFallbackMembers() {
 			if read.refusal != nil {
@@ -116,7 +116,7 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 		if read.isAbsent() {
 			return nil, fmt.Errorf("read record %s: %w", key, api.ErrNotFound)
 		}
-		if !s.waitToRetry(&read.attempt, startedAt, attemptIndex) {
+		if !retries.waitToRetry(&read.attempt) {
 			return nil, fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent (%s)",
 				key, api.ErrUnavailable, read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
 		}

@@ -58,9 +58,10 @@ type Config struct {
 // Service is one node's part in replication.
 type Service struct {
 	Config
-	cache      *recordCache
-	hedgeDelay latencyEstimate
-	downlink   *stripe.LinkQueue
+	cache            *recordCache
+	hedgeDelay       latencyEstimate
+	uploads          uploadTable
+	uplink, downlink *stripe.LinkQueue
 	// recordReads and partReads bound the disk reads for clients.
 	recordReads, partReads *sched.Semaphore
 	summaries              *summaryBatcher
@@ -86,7 +87,8 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
-		downlink:    stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
+		uploads: uploadTable{runtime: config.Runtime},
+		uplink:  stripe.NewLinkQueue(config.Runtime, minUplinkBytes), downlink: stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
 		recordReads: sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
@@ -24,13 +23,8 @@ import (
 
 const (
 	receiptDomain = "fenwick receipt v1\x00"
-	// requestTimeout bounds a read or write whose peers are slow but respond.
-	requestTimeout = 25 * time.Second
-	// retryTimeout bounds the retries of a read or write, which outlast view changes and short catch-ups.
-	retryTimeout        = 5 * time.Second
-	firstAttemptTimeout = 4 * time.Second
-	firstRetryDelay     = 5 * time.Millisecond
-	maxRetryDelay       = 500 * time.Millisecond
+	// minUplinkBytes takes 0.8 s at 20 Mbit/s, which is well below firstAttemptTimeout.
+	minUplinkBytes = 2 << 20
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
 	// maxForwardCount bounds the forwarded attempts of one write.
@@ -38,7 +32,7 @@ const (
 	minForwardHedgeDelay = 50 * time.Millisecond
 )
 
-// WritePath selects how an entry node reaches a close group.
+// WritePath selects how an entry node sends a small record to its close group.
 type WritePath string
 
 // The write paths.
@@ -47,116 +41,85 @@ const (
 	WritePathForward WritePath = "forward"
 )
 
-// attempt is the outcome of one round of requests to a group that did not reach a quorum.
-type attempt struct {
-	group    placement.Group
-	statuses [quorum.GroupSize]wire.Status // parallel to group; zero without a reply
-	deadline sched.Instant
-	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.
-	tableSync sched.Signal
-}
-
-func (s *Service) recordReply(current *attempt, reply rpc.Reply) {
-	if index := slices.Index(current.group, reply.Peer.Position()); index >= 0 {
-		current.statuses[index] = reply.GetStatus()
-		if tableSync := s.Membership.SyncTableOnMismatch(reply); tableSync != nil {
-			current.tableSync = tableSync
-		}
-	}
-}
-
-func (a *attempt) countStatus(status wire.Status) (count int) {
-	for _, other := range a.statuses {
-		if other == status {
-			count++
-		}
-	}
-	return count
-}
-
-// describe lists the members whose status is not expected.
-func (a *attempt) describe(expected wire.Status) string {
-	var parts []string
-	for index, position := range a.group {
-		if status := a.statuses[index]; status == 0 {
-			parts = append(parts, fmt.Sprintf("%.8s: %s", position, wire.StatusNoReply))
-		} else if status != expected {
-			parts = append(parts, fmt.Sprintf("%.8s: %s", position, status))
-		}
-	}
-	return strings.Join(parts, "; ")
-}
-
-// getAttemptDeadline ends an attempt early enough for a retry, because its requests may have been lost on connections
-// that work again. Each attempt gets longer, and a large write is not repeated while it may still be in transfer.
-func (s *Service) getAttemptDeadline(startedAt sched.Instant, size int) sched.Instant {
-	if now := s.Runtime.Now(); size <= smallRecordSize {
-		return min(now.Add(firstAttemptTimeout+now.Sub(startedAt)), startedAt.Add(requestTimeout))
-	}
-	return startedAt.Add(requestTimeout)
-}
-
-// waitToRetry returns false if the request that started at startedAt must give up after its failed attempt.
-func (s *Service) waitToRetry(failed *attempt, startedAt sched.Instant, attemptIndex int) bool {
-	delay := min(firstRetryDelay<<min(attemptIndex, 10), maxRetryDelay)
-	now, timeout := s.Runtime.Now(), retryTimeout
-	if now >= failed.deadline {
-		timeout = requestTimeout
-	}
-	if now.Sub(startedAt)+delay > timeout {
-		return false
-	}
-	if failed.tableSync != nil && attemptIndex == 0 {
-		failed.tableSync.Wait(maxRetryDelay)
-	} else {
-		sched.Sleep(s.Runtime, delay)
-	}
-	return true
-}
-
 // WriteRecord implements api.Node.
 func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
-	startedAt := s.Runtime.Now()
-	for attemptIndex := 0; ; attemptIndex++ {
-		var receipts []wire.Receipt
-		if attemptIndex == 0 {
-			receipts = s.forwardWrite(item)
+	deadline, needsScatter, sentBytes := s.Runtime.Now().Add(requestTimeout), len(item.Data) > s.getWholeSizeLimit(), len(item.Data)
+	if !needsScatter {
+		sentBytes *= quorum.GroupSize
+	}
+	link, err := s.uplink.Reserve(sentBytes, admissionTimeout)
+	if err != nil {
+		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %w", item.Key, api.ErrBusy, err)
+	}
+	defer link.Release()
+	header := wire.Write{Key: item.Key}
+	var receipts []wire.Receipt
+	if !needsScatter {
+		if receipts = s.forwardWrite(item); len(receipts) > 0 {
+			link.Complete()
+		}
+	}
+	for retries := s.newRetrySchedule(deadline); len(receipts) < quorum.Write; {
+		if needsScatter {
+			var isDelivered bool
+			header.Scatter, isDelivered = s.scatterRecord(item, deadline, link)
+			needsScatter = !isDelivered
+			link.Release()
 		}
 		view := s.Membership.GetStanding().View
-		current := &attempt{group: view.Ring.FindGroup(item.Key)}
-		header := wire.Write{Key: item.Key, Group: current.group.ComputeID()}
-		if len(receipts) < quorum.Write {
-			current.deadline = s.getAttemptDeadline(startedAt, len(item.Data))
-			receipts = s.collectReceipts(view, current, header, item.Data)
+		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline()}
+		if !needsScatter {
+			current.resendDeadline = deadline
 		}
-		if len(receipts) >= quorum.Write {
-			result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
-			for index := range receipts {
-				result.Replicas[index] = receipts[index].Signer
-			}
-			return result, nil
+		header.Group = current.group.ComputeID()
+		if receipts = s.collectReceipts(view, current, header, item.Data, link.Complete); len(receipts) >= quorum.Write {
+			break
 		}
+		link.Release()
 		cause := api.ErrUnavailable
 		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
 			cause = api.ErrGroupFull
-		} else if s.waitToRetry(current, startedAt, attemptIndex) {
+		} else if retries.waitToRetry(current) {
 			continue
 		}
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
 			item.Key, cause, len(receipts), quorum.Write, len(current.group), current.describe(wire.StatusOK))
 	}
+	result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
+	for index := range receipts {
+		result.Replicas[index] = receipts[index].Signer
+	}
+	return result, nil
 }
 
-// collectReceipts sends data to the whole group, and returns on a quorum of receipts or once none can be expected.
-func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte) []wire.Receipt {
+// buildWrite returns the request for member. It has data as its body unless member has been sent the parts.
+func buildWrite(view *membership.View, member *identity.Member, header wire.Write, data []byte) transport.Message {
+	if header.Scatter.Size > 0 && member.Position() != view.Self.Position() {
+		return wire.Encode(wire.MethodWrite, &header)
+	}
+	return buildWholeWrite(header, data)
+}
+
+func buildWholeWrite(header wire.Write, data []byte) transport.Message {
+	header.Scatter = wire.Scatter{}
 	request := wire.Encode(wire.MethodWrite, &header)
 	request.Body = data
+	return request
+}
+
+// collectReceipts asks the whole group to store data, and returns on a quorum of receipts or once none can be expected.
+// It calls onDelivered at each receipt from another node.
+func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte, onDelivered func()) []wire.Receipt {
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Observe, fanout.Quorum = s.observeMissedWrites(header.Key), min(quorum.Write, len(current.group))
 	for _, member := range view.GetMembers(current.group) {
-		fanout.Send(member, request)
+		fanout.Send(member, buildWrite(view, member, header, data))
 	}
-	s.copyToJoiners(view, current.group, header.Key, data)
+	for _, joiner := range view.GetMembers(listJoiners(view, current.group, header.Key)) {
+		request := buildWrite(view, joiner, wire.Write{Key: header.Key, Mode: wire.WriteCopy, Scatter: header.Scatter}, data)
+		s.Client.Send(joiner, transport.ClassWrite, request, requestTimeout, func(rpc.Reply) {})
+	}
+	var wholeReceivers []*identity.Member
 	receipts := make([]wire.Receipt, 0, quorum.Write)
 	for len(receipts) < quorum.Write {
 		reply, ok := fanout.ReceiveUnlessStalled(current.deadline.Sub(s.Runtime.Now()))
@@ -168,8 +131,16 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 			break
 		}
 		s.recordReply(current, reply)
+		if reply.GetStatus() == wire.StatusIncomplete && current.resendDeadline != 0 && !slices.Contains(wholeReceivers, reply.Peer) {
+			// No relay can be relied on, so the member gets the whole record, and the time for it.
+			wholeReceivers, current.deadline = append(wholeReceivers, reply.Peer), current.resendDeadline
+			fanout.Send(reply.Peer, buildWholeWrite(header, data))
+		}
 		if reply.GetStatus() != wire.StatusOK {
 			continue
+		}
+		if reply.Peer.Position() != view.Self.Position() {
+			onDelivered()
 		}
 		receipt := wire.Receipt{Signer: reply.Peer.Position()}
 		if header.Mode == wire.WriteSigned {
@@ -184,18 +155,12 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	return receipts
 }
 
-// copyToJoiners sends a new record to the joining members that are about to take key over.
-func (s *Service) copyToJoiners(view *membership.View, group placement.Group, key record.Key, data []byte) {
+// listJoiners returns the joining members that are about to take key over from group.
+func listJoiners(view *membership.View, group placement.Group, key record.Key) []placement.Position {
 	if view.JoiningCount == 0 {
-		return
+		return nil
 	}
-	for _, position := range view.GetFutureRing().FindGroup(key) {
-		if !group.Contains(position) {
-			request := wire.Encode(wire.MethodWrite, &wire.Write{Key: key, Mode: wire.WriteCopy})
-			request.Body = data
-			s.Client.Send(view.GetMember(position), transport.ClassWrite, request, requestTimeout, func(rpc.Reply) {})
-		}
-	}
+	return slices.DeleteFunc(slices.Clone(view.GetFutureRing().FindGroup(key)), group.Contains)
 }
 
 // forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
@@ -208,9 +173,7 @@ func (s *Service) forwardWrite(item record.Record) []wire.Receipt {
 			return nil
 		}
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
-		request := wire.Encode(wire.MethodWrite, &header)
-		request.Body = item.Data
-		reply := s.callForwarders(members, request)
+		reply := s.callForwarders(members, buildWholeWrite(header, item.Data))
 		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
 			return s.verifyReceipts(&header, members, forwarded.Receipts)
 		}
@@ -276,6 +239,9 @@ func (s *Service) buildReceiptMessage(header *wire.Write) []byte {
 
 // HandleWrite answers wire.MethodWrite.
 func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data []byte) transport.Message {
+	if header.Scatter.Size > 0 {
+		return s.handleScatteredWrite(sender, *header)
+	}
 	standing := s.Membership.GetStanding()
 	if header.Mode > wire.WriteCopy || sender.Position() != standing.Self.Position() && record.ComputeKey(data) != header.Key {
 		return wire.StatusMalformed.NewReply()
@@ -286,7 +252,7 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 		return wire.StatusViewMismatch.NewReply()
 	case header.Mode == wire.WriteForward && isSameGroup:
 		header.Mode = wire.WriteSigned
-		receipts := s.collectReceipts(standing.View, &attempt{group: group, deadline: s.Runtime.Now().Add(requestTimeout)}, *header, data)
+		receipts := s.collectReceipts(standing.View, &attempt{group: group, deadline: s.Runtime.Now().Add(requestTimeout)}, *header, data, func() {})
 		return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
 	case header.Mode == wire.WriteForward:
 		return wire.StatusViewMismatch.NewReply()

@@ -117,9 +117,22 @@ func (q *LinkQueue) updateRateLocked(now sched.Instant) (isMeasured bool) {
 
 // AddProgress reports that byteCount more bytes have crossed the link.
 func (r *Reservation) AddProgress(byteCount int) {
+	r.queue.mutex.Lock()
+	defer r.queue.mutex.Unlock()
+	r.addProgressLocked(byteCount)
+}
+
+// Complete reports that the remaining bytes have crossed the link. It may be called repeatedly.
+func (r *Reservation) Complete() {
+	r.queue.mutex.Lock()
+	defer r.queue.mutex.Unlock()
+	if r.remainingBytes > 0 {
+		r.addProgressLocked(r.remainingBytes)
+	}
+}
+
+func (r *Reservation) addProgressLocked(byteCount int) {
 	q := r.queue
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if q.measuredSince == 0 && len(q.waiters) > 0 {
 		q.measuredSince, q.measuredBytes = q.runtime.Now(), 0
 	}

@@ -110,7 +110,7 @@ const (
 	WriteCopy
 )
 
-// Write stores the body.
+// Write stores the body, or the parts that were sent before it.
 type Write struct {
 	_     struct{} `cbor:",toarray"`
 	Key   record.Key
@@ -118,6 +118,32 @@ type Write struct {
 	Mode  WriteMode
 	// Nonce makes signed receipts fresh.
 	Nonce uint64
+	// Scatter, unless zero, identifies the parts, and replaces the body.
+	Scatter Scatter
+}
+
+// Scatter identifies one transfer of a record of Size bytes in parts of PartSize bytes.
+type Scatter struct {
+	_              struct{} `cbor:",toarray"`
+	Nonce          uint64
+	Size, PartSize uint32
+}
+
+// PartID identifies one part of a scattered record.
+type PartID struct {
+	_       struct{} `cbor:",toarray"`
+	Key     record.Key
+	Scatter Scatter
+	Index   uint32
+}
+
+// WritePart has the receiver keep the body in memory for a Write, and pass it on to the other Targets.
+type WritePart struct {
+	_       struct{} `cbor:",toarray"`
+	ID      PartID
+	Targets []placement.Position
+	// AwaitedCount is the number of Targets that must have the part before the receiver replies, unless too many fail or stall.
+	AwaitedCount uint8
 }
 
 // Receipt is a member's statement that it has durably stored a record.

@@ -22,6 +22,8 @@ const (
 	MethodCompareMembers                   // CompareMembers, CompareMembersReply
 	MethodEvict                            // Evict, EvictReply
 	MethodWrite                            // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
+	MethodWritePart                        // WritePart with a body, none
+	MethodGatherPart                       // PartID, a body
 	MethodRead                             // Read, a body or RecordSize with StatusTooLarge
 	MethodReadPart                         // ReadPart, a body
 	MethodVerifyCopy                       // record.Key, none
@@ -55,6 +57,8 @@ const (
 	StatusRefused
 	StatusMalformed
 	StatusUnknownPeer
+	// StatusIncomplete reports that the peer could not assemble a scattered record.
+	StatusIncomplete
 	// StatusNoReply is never sent. It stands for a request that ended in a transport error.
 	StatusNoReply
 )
@@ -65,6 +69,7 @@ var statusTexts = [...]string{
 	StatusViewMismatch: "has a different member table", StatusNotVoting: "has no lease or is catching up",
 	StatusBusy: "busy", StatusFull: "disk is full", StatusDiskFailed: "disk has failed", StatusRefused: "refused",
 	StatusMalformed: "malformed message", StatusUnknownPeer: "does not know this node", StatusNoReply: "not responding",
+	StatusIncomplete: "has not received the whole record",
 }
 
 // String describes the peer that returned s.

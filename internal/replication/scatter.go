@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/stripe"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// scatterWindow exceeds downloadWindow because a relay replies only after its own transfers.
+	scatterWindow = 6
+	// maxRelayTargetCount covers a group and as many joining members.
+	maxRelayTargetCount = 2 * quorum.GroupSize
+)
+
+// scatterRecord sends each part of item to one member of its group, which relays it to the others and to the joining members.
+// That only moves bytes: a receipt still takes a wire.Write from this node, whose reply also tells who lacks a part.
+func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link *stripe.Reservation) (scatter wire.Scatter, isDelivered bool) {
+	view := s.Membership.GetStanding().View
+	group := view.Ring.FindGroup(item.Key)
+	relays, _ := s.rankMembers(listOtherMembers(view, group))
+	// A short record is spread over more relays, down to parts that fit in a connection's initial congestion window.
+	partSize, scaledSize := s.choosePartSize()
+	layout := stripe.Layout{Size: len(item.Data), PartSize: min(partSize, max(scaledSize/3, len(item.Data)/max(len(relays), 1)+1))}
+	scatter = wire.Scatter{Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt)), Size: uint32(layout.Size), PartSize: uint32(layout.PartSize)}
+	header := wire.WritePart{ID: wire.PartID{Key: item.Key, Scatter: scatter}}
+	for _, relay := range relays {
+		// A member that only looks stalled fetches the parts when it is asked for its receipt.
+		if !s.Client.GetHealth(relay).IsStalled {
+			header.Targets = append(header.Targets, relay.Position())
+		}
+	}
+	// The relay, and this node if it is in the group, complete the quorum.
+	header.AwaitedCount = uint8(max(0, len(relays)-quorum.MaxMissing-1))
+	header.Targets = append(header.Targets, listJoiners(view, group, item.Key)...)
+	isDone := make([]bool, layout.CountParts())
+	transfer := stripe.Transfer{
+		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: deadline,
+		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize, Window: scatterWindow,
+		BuildRequest: func(partIndex int) transport.Message {
+			header.ID.Index = uint32(partIndex)
+			request := wire.Encode(wire.MethodWritePart, &header)
+			start, end := layout.GetBounds(partIndex)
+			request.Body = item.Data[start:end]
+			return request
+		},
+		HandleReply: func(partIndex int, reply rpc.Reply) stripe.Outcome {
+			if reply.GetStatus() != wire.StatusOK {
+				return stripe.PeerFailed
+			}
+			if start, end := layout.GetBounds(partIndex); !isDone[partIndex] {
+				isDone[partIndex] = true
+				link.AddProgress(end - start)
+			}
+			return stripe.PartDone
+		},
+	}
+	return scatter, transfer.Run()
+}
+
+// HandleWritePart answers wire.MethodWritePart. The late reply of a relay keeps the entry node from outrunning the relay's link.
+func (s *Service) HandleWritePart(header *wire.WritePart, part []byte) transport.Message {
+	if !isValidScatter(header.ID.Scatter) || len(part) > maxPartSize || len(header.Targets) > maxRelayTargetCount {
+		return wire.StatusMalformed.NewReply()
+	}
+	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
+	if len(header.Targets) > 0 {
+		request := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
+		request.Body = part
+		for _, target := range listOtherMembers(s.Membership.GetStanding().View, header.Targets) {
+			fanout.Send(target, request)
+		}
+	}
+	if entry, isStored := s.findEntry(header.ID.Key); !isStored || entry.Damaged {
+		s.uploads.addPart(header.ID, part)
+	}
+	// A target that fails at once says nothing about this node's link.
+	for deliveredCount := 0; deliveredCount < int(header.AwaitedCount); {
+		reply, ok := fanout.ReceiveUnlessStalled(requestTimeout)
+		if !ok {
+			break
+		}
+		if reply.GetStatus() == wire.StatusOK {
+			deliveredCount++
+		}
+	}
+	return wire.StatusOK.NewReply()
+}
+
+// listOtherMembers returns the members of view at positions, except this node.
+func listOtherMembers(view *membership.View, positions []placement.Position) []*identity.Member {
+	return slices.DeleteFunc(view.GetMembers(positions), func(member *identity.Member) bool { return member.Position() == view.Self.Position() })
+}
