@@ -19,11 +19,14 @@ import (
 const (
 	// scatterWindow exceeds downloadWindow because a relay replies only after its own transfers.
 	scatterWindow = 6
+	// A record of more than minExtraRelayPartCount parts also has up to maxExtraRelayCount relays outside its group.
+	minExtraRelayPartCount = 2 * quorum.GroupSize
+	maxExtraRelayCount     = quorum.GroupSize
 	// maxRelayTargetCount covers a group and as many joining members.
 	maxRelayTargetCount = 2 * quorum.GroupSize
 )
 
-// scatterRecord sends each part of item to one member of its group, which relays it to the others and to the joining members.
+// scatterRecord sends each part of item to one relay, which passes it to the group and to the joining members.
 // That only moves bytes: a receipt still takes a wire.Write from this node, whose reply also tells who lacks a part.
 func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link *stripe.Reservation) (scatter wire.Scatter, isDelivered bool) {
 	view := s.Membership.GetStanding().View
@@ -43,10 +46,17 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 	// The relay, and this node if it is in the group, complete the quorum.
 	header.AwaitedCount = uint8(max(0, len(relays)-quorum.MaxMissing-1))
 	header.Targets = append(header.Targets, listJoiners(view, group, item.Key)...)
+	if len(item.Data) > minExtraRelayPartCount*scaledSize {
+		// The connections limit a long transfer, so the group's neighbors add theirs. They keep no part.
+		neighbors, _ := s.rankMembers(slices.DeleteFunc(view.ListNearby(item.Key, group), func(member *identity.Member) bool {
+			return group.Contains(member.Position()) || member.Position() == view.Self.Position() || member.State != identity.StateActive
+		}))
+		relays = append(relays, neighbors[:min(len(neighbors), maxExtraRelayCount)]...)
+	}
 	isDone := make([]bool, layout.CountParts())
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: deadline,
-		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize, Window: scatterWindow,
+		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize + maxExtraRelayCount, Window: scatterWindow,
 		BuildRequest: func(partIndex int) transport.Message {
 			header.ID.Index = uint32(partIndex)
 			request := wire.Encode(wire.MethodWritePart, &header)
@@ -73,15 +83,16 @@ func (s *Service) HandleWritePart(header *wire.WritePart, part []byte) transport
 	if !isValidScatter(header.ID.Scatter) || len(part) > maxPartSize || len(header.Targets) > maxRelayTargetCount {
 		return wire.StatusMalformed.NewReply()
 	}
-	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
+	view, fanout := s.Membership.GetStanding().View, s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	if len(header.Targets) > 0 {
 		request := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
 		request.Body = part
-		for _, target := range listOtherMembers(s.Membership.GetStanding().View, header.Targets) {
+		for _, target := range listOtherMembers(view, header.Targets) {
 			fanout.Send(target, request)
 		}
 	}
-	if entry, isStored := s.findEntry(header.ID.Key); !isStored || entry.Damaged {
+	isTarget := len(header.Targets) == 0 || slices.Contains(header.Targets, view.Self.Position())
+	if entry, isStored := s.findEntry(header.ID.Key); isTarget && (!isStored || entry.Damaged) {
 		s.uploads.addPart(header.ID, part)
 	}
 	// A target that fails at once says nothing about this node's link.
