@@ -26,7 +26,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		})
 	case wire.MethodWritePart:
 		return wire.Handle(request, func(header *wire.WritePart) transport.Message {
-			return n.replication.HandleWritePart(header, request.Body)
+			return n.replication.HandleWritePart(header, request)
 		})
 	case wire.MethodGatherPart:
 		return wire.Handle(request, n.replication.HandleGatherPart)

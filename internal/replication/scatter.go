@@ -3,6 +3,7 @@ package replication
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
@@ -79,33 +80,51 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 }
 
 // HandleWritePart answers wire.MethodWritePart. The late reply of a relay keeps the entry node from outrunning the relay's link.
-func (s *Service) HandleWritePart(header *wire.WritePart, part []byte) transport.Message {
-	if !isValidScatter(header.ID.Scatter) || len(part) > maxPartSize || len(header.Targets) > maxRelayTargetCount {
+func (s *Service) HandleWritePart(header *wire.WritePart, request transport.Message) transport.Message {
+	if !isValidScatter(header.ID.Scatter) || len(request.Body) > maxPartSize || len(header.Targets) > maxRelayTargetCount {
 		return wire.StatusMalformed.NewReply()
 	}
-	view, fanout := s.Membership.GetStanding().View, s.Client.NewFanout(transport.ClassWrite, requestTimeout)
-	if len(header.Targets) > 0 {
-		request := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
-		request.Body = part
-		for _, target := range listOtherMembers(view, header.Targets) {
-			fanout.Send(target, request)
-		}
-	}
+	view := s.Membership.GetStanding().View
 	isTarget := len(header.Targets) == 0 || slices.Contains(header.Targets, view.Self.Position())
 	if entry, isStored := s.findEntry(header.ID.Key); isTarget && (!isStored || entry.Damaged) {
-		s.uploads.addPart(header.ID, part)
+		s.uploads.addPart(header.ID, request.Body)
+	}
+	if targets := listOtherMembers(view, header.Targets); len(targets) > 0 {
+		s.relayPart(header, request, targets)
+	} else if request.Release != nil {
+		request.Release()
+	}
+	return wire.StatusOK.NewReply()
+}
+
+// relayPart sends the body of request to targets, and returns once header.AwaitedCount have it, or no more are expected to.
+func (s *Service) relayPart(header *wire.WritePart, request transport.Message, targets []*identity.Member) {
+	relayed := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
+	relayed.Body = request.Body
+	if request.Release != nil {
+		// The transport releases each copy once it has been written. After a failed call the buffer is left to the garbage collector.
+		var writtenCount atomic.Int32
+		relayed.Release = func() {
+			if int(writtenCount.Add(1)) == len(targets) {
+				request.Release()
+			}
+		}
+	}
+	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
+	fanout.Quorum = min(int(header.AwaitedCount), len(targets))
+	for _, target := range targets {
+		fanout.Send(target, relayed)
 	}
 	// A target that fails at once says nothing about this node's link.
-	for deliveredCount := 0; deliveredCount < int(header.AwaitedCount); {
+	for deliveredCount := 0; deliveredCount < fanout.Quorum; {
 		reply, ok := fanout.ReceiveUnlessStalled(requestTimeout)
 		if !ok {
-			break
+			return
 		}
 		if reply.GetStatus() == wire.StatusOK {
 			deliveredCount++
 		}
 	}
-	return wire.StatusOK.NewReply()
 }
 
 // listOtherMembers returns the members of view at positions, except this node.

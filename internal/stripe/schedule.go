@@ -17,8 +17,9 @@ const (
 	// maxQueueDelay is how long the progress of other transfers keeps a peer from being late in this one.
 	maxQueueDelay = 8 * time.Second
 	// At most one part in hedgeDivisor is repeated while its first peer makes progress, and one more before that peer is late.
-	hedgeDivisor  = 6
-	minHedgeDelay = 20 * time.Millisecond
+	hedgeDivisor = 6
+	// Shorter delays come from busy processors, on which a hedge only adds work.
+	minHedgeDelay = 200 * time.Millisecond
 )
 
 // request is one part in transfer with one peer.

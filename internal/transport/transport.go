@@ -55,7 +55,7 @@ type Message struct {
 	// Header holds the encoded fields, and Body holds record bytes.
 	Header []byte
 	Body   []byte
-	// Release, if not nil, recycles the slices of a bulk reply, which saves garbage collections. Whoever was handed
+	// Release, if not nil, recycles the slices of a large message, which saves garbage collections. Whoever was handed
 	// the message may call it once, after its last use of them.
 	Release func()
 }

@@ -87,7 +87,7 @@ func (r *receiver) startMessage(header frameHeader, now instant) error {
 	}
 	message := assembly{header: header, remainingBytes: header.getMessageSize(), startedAt: now}
 	if isDropped, _ := r.transport.applyFilter(r.remote.key); !isDropped && r.admitMessage(header, now) {
-		message.isPooled = header.frameType == frameReply && message.remainingBytes > maxChunkSize
+		message.isPooled = header.bodySize > maxChunkSize && (header.frameType == frameReply || message.remainingBytes <= maxMediumSize)
 		if message.isPooled {
 			message.buffer = pool.Get(message.remainingBytes)
 		} else {
@@ -130,16 +130,16 @@ func (r *receiver) readChunk(message *assembly, size int) (err error) {
 		}
 		size, message.remainingBytes = size-stepSize, message.remainingBytes-stepSize
 		if err == nil && message.header.getMessageSize() > progressStepSize {
-			r.noteProgress()
+			r.noteProgress(message)
 		}
 	}
 	return err
 }
 
 // noteProgress tells both ends that a large message is advancing, so that neither takes a late reply to a ping for a stall.
-func (r *receiver) noteProgress() {
+func (r *receiver) noteProgress(message *assembly) {
 	now := readClock()
-	if r.remote.progressAt.Store(int64(now)); now-r.progressReportedAt > transport.ProgressInterval {
+	if r.remote.progressAt.Store(int64(now)); now-max(message.startedAt, r.progressReportedAt) > transport.ProgressInterval {
 		r.progressReportedAt = now
 		r.sendSignal(frameHeader{frameType: frameProgress})
 	}
