@@ -104,6 +104,8 @@ type Status struct {
 	Synchronized      bool            `json:"synchronized"`
 	Responsibility    record.RangeSet `json:"responsibility"`
 	ActiveMemberCount int             `json:"active_member_count"`
+	// Deferred is the part of Responsibility that the node has gained by an eviction, and whose older records it has not copied yet.
+	Deferred record.RangeSet `json:"deferred,omitempty"`
 
 	RecordCount  int64 `json:"record_count"`
 	RecordBytes  int64 `json:"record_bytes"`

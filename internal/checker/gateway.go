@@ -136,6 +136,7 @@ type nodeStatus struct {
 	RingPositions []*Hash `json:"ring_positions"`
 	Voting        bool
 	Reason        string `json:"not_voting_reason"`
+	Deferred      []KeyRange
 	// A rewrite is running or due unless both are zero.
 	PendingRewriteBytes int64 `json:"pending_rewrite_bytes"`
 	UnreclaimedBytes    int64 `json:"unreclaimed_bytes"`

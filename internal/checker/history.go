@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -143,10 +144,22 @@ type Inventory struct {
 	Keys   []Hash `json:"keys"`
 	// ReturnedAt is a time at which the node was still away, for SourceReturn.
 	ReturnedAt time.Time `json:"returned_at,omitzero"`
+	// Deferred has the ranges in which the node reported that it had not copied the older records, for SourceReturn.
+	Deferred []KeyRange `json:"deferred,omitempty"`
 	// Final marks the node's last disk inventory.
 	Final bool `json:"final,omitempty"`
 	// Scan is set if the checker also searched the store's files.
 	Scan *DiskScan `json:"scan,omitempty"`
+}
+
+// KeyRange is the keys from First to Last, both included.
+type KeyRange struct {
+	First Hash `json:"first"`
+	Last  Hash `json:"last"`
+}
+
+func (r KeyRange) contains(key Hash) bool {
+	return bytes.Compare(r.First[:], key[:]) <= 0 && bytes.Compare(key[:], r.Last[:]) <= 0
 }
 
 // Settlement states that the final inventories were taken after the network had converged or had used up the time that P6 allows.

@@ -150,6 +150,10 @@ func (j *judge) checkReturns() {
 			if !savedAt.Before(inventory.ReturnedAt) || !members.isInGroup(inventory.Node, key) {
 				continue
 			}
+			if !held[key] && slices.ContainsFunc(inventory.Deferred, func(keys KeyRange) bool { return keys.contains(key) }) {
+				j.report.countUnjudged(promiseCatchUp)
+				continue
+			}
 			// With more than 2 others down, the record may be unfetchable, which does not block a catch-up.
 			if !held[key] && (j.countDown(key, inventory.Node, window) > maxDownCount || j.mayAllHoldersBeDown(key, inventory.Node, window)) {
 				j.report.countUnjudged(promiseCatchUp)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -23,6 +24,9 @@ type observer struct {
 	recorder *recorder
 	// detectReturns treats a refused connection as a restart. It is for histories that have no fault timeline.
 	detectReturns bool
+	// allowsDeferral excuses the ranges that a returned node reports as deferred. hasSeenDeferral is set once any node has reported one.
+	allowsDeferral  bool
+	hasSeenDeferral atomic.Bool
 	// isStaggered spreads the polls of a wide cluster evenly over time. inventoryInterval applies if it exceeds the default.
 	isStaggered       bool
 	inventoryInterval time.Duration
@@ -81,6 +85,9 @@ func (o *observer) pollNode(ctx context.Context, target gateway, state *observat
 	if o.detectReturns && errors.Is(err, syscall.ECONNREFUSED) {
 		state.refusedAt = start
 	}
+	if len(status.Deferred) > 0 {
+		o.hasSeenDeferral.Store(true)
+	}
 	isVoting := err == nil && status.Position == target.position && status.Voting
 	if err != nil {
 		status.Reason = err.Error()
@@ -103,9 +110,13 @@ func (o *observer) pollNode(ctx context.Context, target gateway, state *observat
 
 // recordReturn records the keys of a node that has just reported that it votes, and reports whether it could.
 func (o *observer) recordReturn(ctx context.Context, target gateway, returnedAt time.Time) bool {
+	var status nodeStatus
+	if o.allowsDeferral {
+		status, _ = o.client.fetchStatus(ctx, target.url) // Without a status, no range is excused.
+	}
 	inventory, err := o.client.fetchInventory(ctx, target, SourceReturn)
 	if err == nil {
-		inventory.ReturnedAt = returnedAt
+		inventory.ReturnedAt, inventory.Deferred = returnedAt, status.Deferred
 		o.recorder.appendEvent(event{Inventory: &inventory})
 	}
 	return err == nil

@@ -86,7 +86,7 @@ func Run(ctx context.Context, scenario Scenario, binary, directory string, logge
 	}
 	client := newGatewayClient("")
 	h.workload = newWorkload(client, h.roster, h.recorder, scenario.Seed)
-	h.observer = &observer{client: client, roster: h.roster, recorder: h.recorder}
+	h.observer = &observer{client: client, roster: h.roster, recorder: h.recorder, allowsDeferral: h.scenario.RepairDelayBytes != ""}
 	err = h.executeScenario(ctx, scenario.drawFaults(mountErr == nil))
 	if err = errors.Join(err, h.stopCluster(context.WithoutCancel(ctx)), h.recorder.Close()); err != nil {
 		return nil, err
@@ -116,6 +116,9 @@ func (h *harness) executeScenario(ctx context.Context, drawn []FaultSpec) error 
 	stopRecoveries := func() { cancelRecoveries(); h.recoveries.Wait() }
 	defer stopRecoveries()
 	h.injectFaults(ctx, drawn)
+	if h.observer.allowsDeferral && !h.observer.hasSeenDeferral.Load() {
+		h.recordIncident(ctx, fmt.Errorf("no node deferred a repair at repair_delay_bytes %s", h.scenario.RepairDelayBytes))
+	}
 	// Waiting for the last replies must not extend the time that P6 allows.
 	writesEnded := make(chan struct{})
 	go func() { stopWrites(); close(writesEnded) }()
@@ -139,6 +142,9 @@ func (h *harness) startCluster(ctx context.Context) error {
 	}
 	if h.scenario.RingCount != 0 {
 		arguments = append(arguments, "--rings", strconv.Itoa(h.scenario.RingCount))
+	}
+	if h.scenario.RepairDelayBytes != "" {
+		arguments = append(arguments, "--repair-delay-bytes", h.scenario.RepairDelayBytes)
 	}
 	if _, err := h.devnet.runSubcommand(ctx, "up", arguments...); err != nil {
 		return err

@@ -67,6 +67,8 @@ type Scenario struct {
 	Load     Load         `toml:"load"`
 	Faults   []FaultSpec  `toml:"faults"`
 	Random   RandomFaults `toml:"random"`
+	// RepairDelayBytes is a size that must make some node defer a repair.
+	RepairDelayBytes string `toml:"repair_delay_bytes"`
 }
 
 // NewScenario returns the defaults: a small cluster under load, with no fault.

@@ -37,18 +37,21 @@ type Config struct {
 	Bootstrap   []transport.Peer
 	// IsDiskFailed must not wait for the disk.
 	IsDiskFailed func() bool
+	// GetStoredBytes, unless nil, returns the size of the stored records, which determines the repair delay. It must not wait for the disk.
+	GetStoredBytes func() int64
 }
 
 // Service is one node's membership. It publishes the table, the lease and the confirmations together, as one Standing.
 type Service struct {
-	runtime      sched.Runtime
-	client       *rpc.Client
-	logger       *slog.Logger
-	network      *identity.Network
-	key          identity.PrivateKey
-	position     placement.Position
-	bootstrap    []*identity.Member
-	isDiskFailed func() bool
+	runtime        sched.Runtime
+	client         *rpc.Client
+	logger         *slog.Logger
+	network        *identity.Network
+	key            identity.PrivateKey
+	position       placement.Position
+	bootstrap      []*identity.Member
+	isDiskFailed   func() bool
+	getStoredBytes func() int64
 
 	heartbeats *heartbeater
 	gossip     *gossiper
@@ -83,7 +86,7 @@ func New(config Config) (*Service, error) {
 	runtime := config.Runtime
 	s := &Service{
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
-		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, addresses: config.Addresses,
+		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, getStoredBytes: config.GetStoredBytes, addresses: config.Addresses,
 		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(), leases: newLeaseState(config.Network),
 	}
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}

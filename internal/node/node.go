@@ -95,7 +95,8 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.membership, err = membership.New(membership.Config{
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap,
-		IsDiskFailed: func() bool { return n.getDiskFailure() != nil },
+		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
+		GetStoredBytes: func() int64 { return n.store.GetStats().RecordBytes },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load the membership: %w", err)
@@ -129,7 +130,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	})
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
-		Store: n.store, Log: n.log, Governor: governor, Guard: guard, Options: config.Tuning.Prune,
+		Store: n.store, Log: n.log, Governor: governor, Guard: guard, NoteRefusedChallenge: n.replication.NoteRefusedChallenge, Options: config.Tuning.Prune,
 	})
 	n.addOperatorServices(fs)
 	n.client.Serve(n.handleAndObserve)

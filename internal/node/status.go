@@ -18,6 +18,7 @@ func (n *Node) collectStatus() api.Status {
 		Responsibility: append(record.RangeSet{}, standing.Responsibility...), ActiveMemberCount: standing.ActiveCount,
 		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
 	}
+	status.Deferred = standing.Ledger.ListDeferredKeys()
 	status.Voting = status.NotVotingReason == ""
 	status.Synchronized = status.Voting && standing.IsConfirmed() && standing.Ledger.IsComplete()
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.

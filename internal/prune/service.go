@@ -18,6 +18,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/store"
@@ -61,6 +62,8 @@ type Config struct {
 	Governor   *qos.Governor
 	Guard      *Guard
 	Options    Options
+	// NoteRefusedChallenge is told of the keys in which this node could give no proof. It must not block.
+	NoteRefusedChallenge func(record.Range)
 }
 
 // Service is one node's pruner and prover.

@@ -38,11 +38,18 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary) boo
 	return isListed && isFetched && !hasShrunk
 }
 
+// fetchQueue is the part of a fetcher that a differenceSearch calls.
+type fetchQueue interface {
+	add(lister *identity.Member, entry record.Entry)
+	isStopped() bool
+	hasFailed() bool
+}
+
 // differenceSearch finds the records of one cell that member has and the store lacks, and queues them in fetcher.
 type differenceSearch struct {
 	service *Service
 	member  *identity.Member
-	fetcher *fetcher
+	fetcher fetchQueue
 	// unlisted has the ranges that differ and whose list has not been requested yet.
 	unlisted record.RangeSet
 	// comparedCount is the number of records that member has shown so far, in matching summaries or in lists.
@@ -88,7 +95,7 @@ func (d *differenceSearch) compareParts(keys record.Range, parts []wire.Summary,
 func (d *differenceSearch) fetchUnlisted() bool {
 	s, keys := d.service, d.unlisted
 	for d.unlisted = nil; len(keys) > 0 && !d.fetcher.isStopped(); {
-		page, _ := rpc.Decode[wire.EntryList](s.callForComparison(d.member, wire.Encode(wire.MethodList, &keys)))
+		page, _ := rpc.Decode[wire.EntryList](s.summaries.call(d.member, wire.Encode(wire.MethodList, &keys)))
 		if page == nil || d.fetcher.hasFailed() {
 			return false
 		}

@@ -11,6 +11,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
+// maxHintedRangeCount bounds the hints of all entry nodes together. A node of the target network misses about 1,700 writes before it is evicted.
+const maxHintedRangeCount = 4096
+
 // missedWrites has the keys of the writes that one member did not confirm, and has not been told about.
 type missedWrites struct {
 	position placement.Position
@@ -34,7 +37,6 @@ func isMissed(reply rpc.Reply) bool {
 
 // noteMissedWrites has a hint for keys sent to the member at position. It never blocks.
 func (s *Service) noteMissedWrites(position placement.Position, keys ...record.Range) {
-	ring := s.Membership.GetStanding().Ring
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := slices.IndexFunc(s.missedWrites, func(missed missedWrites) bool { return missed.position == position })
@@ -42,15 +44,15 @@ func (s *Service) noteMissedWrites(position placement.Position, keys ...record.R
 		index, s.missedWrites = len(s.missedWrites), append(s.missedWrites, missedWrites{position: position})
 		s.missedWriteSignal.Notify()
 	}
-	s.missedWrites[index].keys = addHintedKeys(s.missedWrites[index].keys, keys, ring.GetRingCount())
+	s.missedWrites[index].keys = addHintedKeys(s.missedWrites[index].keys, keys, s.Network.GetRingCount(), wire.MaxRangeCount)
 }
 
-// addHintedKeys returns a superset of hinted and keys with at most wire.MaxRangeCount ranges: single keys while they fit, and then whole rings.
-func addHintedKeys(hinted record.RangeSet, keys []record.Range, ringCount int) record.RangeSet {
+// addHintedKeys returns a superset of hinted and keys with at most maxCount ranges: single keys while they fit, and then whole rings.
+func addHintedKeys(hinted record.RangeSet, keys []record.Range, ringCount, maxCount int) record.RangeSet {
 	if len(keys) == 1 && hinted.Covers(keys[0]) {
 		return hinted
 	}
-	if hinted = hinted.Add(keys...); len(hinted) > wire.MaxRangeCount {
+	if hinted = hinted.Add(keys...); len(hinted) > maxCount {
 		return expandToRings(hinted, ringCount)
 	}
 	return hinted
@@ -102,7 +104,7 @@ func (s *Service) HandleHintRepair(keys *record.RangeSet) transport.Message {
 func (s *Service) requestComparison(keys record.RangeSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.hintedKeys = addHintedKeys(s.hintedKeys, keys, s.Network.GetRingCount())
+	s.hintedKeys = addHintedKeys(s.hintedKeys, keys, s.Network.GetRingCount(), maxHintedRangeCount)
 	s.repairSignal.Notify()
 }
 

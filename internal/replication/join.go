@@ -231,7 +231,7 @@ func (s *Service) measureCell(standing *membership.Standing, cell placement.Cell
 	}
 	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount; receivedCount++ {
 		result, _ := results.Pop(sched.Forever)
-		if result.answer != nil {
+		if result.answer != nil && !result.answer.IsDeferred {
 			return wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)}
 		}
 		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 const (
@@ -43,7 +44,7 @@ func (s *Service) runMaintenance() {
 			timeout += maintenanceInterval
 		}
 		if s.Runtime.Now().Sub(sleptAt) > timeout+maintenanceInterval {
-			s.requestComparison(record.RangeSet{record.FullRange}) // The process was paused, so it has missed writes.
+			s.requestComparison(s.Membership.GetStanding().Ledger.ListKeys(voting.StateComplete)) // The process was paused, so it has missed writes.
 		}
 		s.sendRepairHints()
 		s.checkCatchUp(&catchUp)

@@ -109,7 +109,9 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.cell.Group.ComputeID(), PartCount: 1, FormerHolders: c.named}
 	for _, member := range pending {
 		s.summaries.request(member, query, func(result summaryResult) {
-			c.fetcher.observeReply(result.reply)
+			if result.answer != nil && !result.answer.IsDeferred {
+				c.fetcher.observeReply(result.reply)
+			}
 			results.Push(result)
 		})
 	}
@@ -180,6 +182,7 @@ func (c *cellSync) evaluate() voting.Verdict {
 func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
 	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome, Resolved: verdict.Resolved}
+	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
 	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed {
 		return voting.OutcomeFailed

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/voting"
@@ -49,6 +50,8 @@ func (q *retryQueue) takeDueKeys(now sched.Instant) (keys record.RangeSet) {
 type comparisonResult struct {
 	keys       record.Range
 	isComplete bool
+	// isMissedWrite marks a hinted part of a deferred cell.
+	isMissedWrite bool
 }
 
 // repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so no cell delays another. One task owns it.
@@ -64,6 +67,8 @@ type repairScheduler struct {
 	requestedAt sched.Instant
 	// incompleteRetries has the keys that are not complete after a comparison, and completeRetries those that were complete before a failed one.
 	incompleteRetries, completeRetries retryQueue
+	// missed has the hinted keys of deferred cells.
+	missed retryQueue
 	// periodicAt is the time of the next comparison of every cell, and resolveAt that of the cells with displaced members, or zero.
 	periodicAt, resolveAt sched.Instant
 }
@@ -75,12 +80,13 @@ func (s *Service) runRepair() {
 		incompleteRetries: retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
 		completeRetries:   retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
 	}
+	r.missed.backoff = r.completeRetries.backoff
 	for {
 		timeout := sched.Forever
 		r.collectResults()
 		if standing, now := s.Membership.GetStanding(), s.Runtime.Now(); standing.HasLease(now) {
 			r.runPass(standing, now)
-			timeout = r.findNextPassTime().Sub(now)
+			timeout = r.findNextPassTime(now).Sub(now)
 		}
 		s.repairSignal.Wait(timeout)
 	}
@@ -93,8 +99,13 @@ func (s *Service) drawPeriodicTime() sched.Instant {
 func (r *repairScheduler) collectResults() {
 	s := r.service
 	for result, ok := r.results.Pop(0); ok; result, ok = r.results.Pop(0) {
-		switch r.running = r.running.Subtract(record.RangeSet{result.keys}); {
+		if !result.isMissedWrite {
+			r.running = r.running.Subtract(record.RangeSet{result.keys})
+		}
+		switch {
 		case result.isComplete:
+		case result.isMissedWrite:
+			r.missed.add(s.Runtime, result.keys)
 		case s.Membership.GetStanding().Ledger.GetState(result.keys) == voting.StateComplete:
 			r.completeRetries.add(s.Runtime, result.keys)
 		default:
@@ -124,7 +135,7 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	r.running, r.previous = r.running.Add(due...), standing
 	for cell := range standing.Ring.SplitCells(due) {
 		s.Runtime.Go(func() {
-			r.results.Push(comparisonResult{cell.Range, s.compareCell(cell)})
+			r.results.Push(comparisonResult{keys: cell.Range, isComplete: s.compareCell(cell)})
 			s.repairSignal.Notify()
 		})
 	}
@@ -139,11 +150,14 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 	if now >= r.periodicAt {
 		requested, r.periodicAt = append(requested, standing.Responsibility...), s.drawPeriodicTime()
 	}
-	if hinted := s.takeHintedKeys(); len(hinted) > 0 {
-		for cell := range standing.Ring.SplitCells(standing.Responsibility.Intersect(expandToRings(hinted, standing.Ring.GetRingCount()))) {
-			if hinted.Overlaps(cell.Range) {
-				requested = append(requested, cell.Range)
-			}
+	hinted := s.takeHintedKeys()
+	if len(hinted) > 0 {
+		r.missed.backoff.Reset()
+	}
+	if hinted = hinted.Add(r.missed.takeDueKeys(now)...); len(hinted) > 0 {
+		requested = append(requested, listTouchedCells(standing, hinted)...)
+		for part := range standing.Ring.SplitCells(hinted.Intersect(standing.Ledger.ListDeferredKeys())) {
+			r.startMissedWrites(part)
 		}
 	}
 	isResolveDue, hasFormerHolder := r.resolveAt != 0 && now >= r.resolveAt, false
@@ -166,14 +180,30 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 	r.requested = r.requested.Add(requested...)
 }
 
+// startMissedWrites fetches a hinted key of a deferred cell. A hint that names more than single keys needs the whole cell.
+func (r *repairScheduler) startMissedWrites(part placement.Cell) {
+	s := r.service
+	if part.Range.First != part.Range.Last {
+		s.endDeferral(part.Range, "this node has missed many writes")
+		return
+	}
+	s.Runtime.Go(func() {
+		r.results.Push(comparisonResult{keys: part.Range, isComplete: s.fetchMissedWrites(part), isMissedWrite: true})
+		s.repairSignal.Notify()
+	})
+}
+
 // isInGroups reports whether member, which may be nil, is active or joining.
 func isInGroups(member *identity.Member) bool {
 	return member != nil && member.State != identity.StateLeaving
 }
 
-func (r *repairScheduler) findNextPassTime() sched.Instant {
+func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	next := r.periodicAt
-	for _, queue := range []*retryQueue{&r.incompleteRetries, &r.completeRetries} {
+	if deadline, found := r.previous.Ledger.FindNextDeadline(now); found {
+		next = min(next, deadline)
+	}
+	for _, queue := range []*retryQueue{&r.incompleteRetries, &r.completeRetries, &r.missed} {
 		if len(queue.keys) > 0 {
 			next = min(next, queue.retryAt)
 		}

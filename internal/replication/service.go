@@ -103,6 +103,7 @@ func New(config Config) *Service {
 // Start starts the background tasks.
 func (s *Service) Start() {
 	s.Runtime.Go(s.runRepair)
+	s.Runtime.Go(s.runDeferralPolls)
 	s.Runtime.Go(s.runJoin)
 	s.Runtime.Go(s.runMaintenance)
 	s.Runtime.Go(s.runScrub)

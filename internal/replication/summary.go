@@ -126,8 +126,9 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 
 // answerQuery reads the standing before the index: every write that this node confirmed in an earlier view is then in the summary.
 func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
+	answer.IsDeferred = s.Membership.GetStanding().Ledger.GetState(query.Range).IsDeferred()
 	if !query.IsReportRequested() {
-		return wire.SummaryAnswer{Parts: s.summarizeParts(query)}
+		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, Parts: s.summarizeParts(query)}
 	}
 	standing, report := s.buildReport(query.Range, query.FormerHolders)
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
@@ -199,9 +200,11 @@ func (s *Service) HandlePush(batch transport.Message) transport.Message {
 	if err != nil || len(records) == 0 {
 		return wire.StatusMalformed.NewReply()
 	}
-	if !s.Membership.GetStanding().Accepts(record.Span(records[0].Key, records[len(records)-1].Key)) {
+	keys := record.Span(records[0].Key, records[len(records)-1].Key)
+	if !s.Membership.GetStanding().Accepts(keys) {
 		return wire.StatusViewMismatch.NewReply()
 	}
+	s.endDeferral(keys, "a pruner lacks proofs")
 	s.Governor.Pace(qos.ClassHandoff, qos.ReceiveCost*len(batch.Body))
 	return s.storeRecords(quota.PriorityRepair, records).NewReply()
 }

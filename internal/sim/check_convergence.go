@@ -15,18 +15,27 @@ import (
 // so one lost request could otherwise use up the 30 scaled minutes.
 const minConvergenceTimeout = 2 * time.Minute
 
+// maxRepairDelay is the longest that a node may defer the seventh copy, before scaling.
+const maxRepairDelay = 4 * time.Hour
+
 // checkConvergence checks P6 once faults have stopped: within 30 scaled minutes every leave has finished,
 // every other member votes, and each record is on exactly its 7 nearest members. A member that still misbehaves is exempt.
 func (s *simulation) checkConvergence() {
 	startedAt, timeout := s.scheduler.Now(), max(s.networkFile.Scale(30*time.Minute), minConvergenceTimeout)
 	defer s.scheduler.After(timeout/3, s.restartOrphans).Stop()
 	defer s.scheduler.After(timeout*2/3, s.revokeOnAlarm).Stop()
-	if s.waitUntil(timeout, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
+	// Only the seventh copy may wait for a repair delay.
+	var repairDelay time.Duration
+	if s.networkFile.RepairDelayBytes > 0 {
+		repairDelay = s.networkFile.Scale(maxRepairDelay)
+		defer s.scheduler.After(timeout, s.checkSurplusIsGone).Stop()
+	}
+	if s.waitUntil(timeout+repairDelay, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
 		for _, m := range s.members {
 			m.converged.run, m.converged.incarnation = m.run, m.getIncarnation()
 		}
 		s.logEvent("converged after %v", s.scheduler.Now()-startedAt)
-		if s.scheduler.Now()-max(startedAt, s.alarmRevokedAt) > s.networkFile.Scale(30*time.Minute) {
+		if s.scheduler.Now()-max(startedAt, s.alarmRevokedAt) > s.networkFile.Scale(30*time.Minute)+repairDelay {
 			s.useExemption(exemptUnscaledDelay)
 		}
 		return
@@ -35,6 +44,14 @@ func (s *simulation) checkConvergence() {
 		s.logEvent("status of %v: %+v", m, m.run.node.GetStatus())
 	}
 	s.fail(CheckConvergence, "%v after the last fault, %s", timeout, s.describeDivergence())
+}
+
+func (s *simulation) checkSurplusIsGone() {
+	for _, m := range s.selectMembers(func(m *member) bool { return m.isServing() && m.double == nil }) {
+		if status := m.run.node.GetStatus(); m.isLeaving || status.SurplusCount > 0 {
+			s.fail(CheckConvergence, "%v has not pruned its surplus, and has status %+v", m, status)
+		}
+	}
 }
 
 // restartOrphans gives a working bootstrap peer to each newcomer that has never reached the network, because all of its

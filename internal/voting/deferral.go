@@ -3,6 +3,7 @@ package voting
 import (
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -43,4 +44,54 @@ func (l *Ledger) FindNextDeadline(now sched.Instant) (deadline sched.Instant, fo
 		}
 	}
 	return deadline, found
+}
+
+// ComputeRepairDelay returns the unscaled delay for a network whose standard node stores storedBytes: an hour for each delayBytes.
+func ComputeRepairDelay(storedBytes, delayBytes int64) time.Duration {
+	return time.Duration(min(float64(time.Hour)*float64(storedBytes)/float64(delayBytes), float64(MaxRepairDelay)))
+}
+
+// Holding is what a poll has shown about another member of the group of a deferred cell.
+type Holding uint8
+
+// The holdings.
+const (
+	// HoldingNone is that of a member that is silent, has stalled, or would leave the copy to this node, which is nearer.
+	HoldingNone Holding = iota
+	// HoldingCopying is that of a nearer member that is not complete, and lacks fewer bytes than at the previous poll, if there was one.
+	HoldingCopying
+	HoldingComplete
+)
+
+// cheapCopyDivisor is the inverse of the largest share of a cell whose copy is not worth deferring.
+const cheapCopyDivisor = 16
+
+// Poll is the state of a deferred cell.
+type Poll struct {
+	Holdings []Holding
+	// CellBytes is the most that any member of the group stores in the cell, and OwnBytes what this node does.
+	CellBytes, OwnBytes int64
+	// IsHolderAway reports that a former holder is evicted, or joining and silent.
+	IsHolderAway bool
+	// ReturnerBytes is the most that a former holder which is joining again stores in the cell.
+	ReturnerBytes int64
+}
+
+// FindRepairReason returns why the node must copy the cell before its deadline, or "".
+func (p *Poll) FindRepairReason() string {
+	holderCount := 0
+	for _, holding := range p.Holdings {
+		if holding != HoldingNone {
+			holderCount++
+		}
+	}
+	switch {
+	case holderCount < quorum.Proof:
+		return "fewer than 6 members have the cell or are copying it"
+	case p.CellBytes-p.OwnBytes <= p.CellBytes/cheapCopyDivisor:
+		return "little is left to copy"
+	case !p.IsHolderAway && p.ReturnerBytes < p.CellBytes/2:
+		return "no member can return with the records"
+	}
+	return ""
 }

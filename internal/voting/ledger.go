@@ -125,6 +125,8 @@ type Comparison struct {
 	Outcome Outcome
 	// Resolved is Verdict.Resolved, if the node has stored all that its sources have.
 	Resolved []Tenure
+	// IsActive reports that the node has all of its range.
+	IsActive bool
 }
 
 // ApplyComparison records finished, and reports whether that changed the ledger.
@@ -147,6 +149,10 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 	}
 	if isComplete && !l.IsDistrustedSince(finished.Epoch) && l.unverified.Overlaps(finished.Keys) {
 		l.unverified, l.suspect, isChanged = l.unverified.Subtract(keys), l.suspect.Subtract(keys), true
+		// Sources have now agreed with every group of the node, so its view is current sooner than ExpireOutside assumes.
+		if finished.IsActive && l.IsComplete() && l.GetState(finished.Keys) == StateComplete {
+			l.suspect = nil
+		}
 	}
 	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
 		if finished.Epoch < holder.since || !holder.Keys.Overlaps(finished.Keys) || !isComplete && !holder.IsAmong(finished.Resolved) {

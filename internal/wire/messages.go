@@ -210,7 +210,7 @@ type SummaryQuery struct {
 	FormerHolders []voting.Tenure
 }
 
-// IsReportRequested reports whether the answer has more than Parts.
+// IsReportRequested reports whether the answer has more than IsDeferred and Parts.
 func (q *SummaryQuery) IsReportRequested() bool { return q.Group != placement.GroupID{} }
 
 // Fingerprint is the SHA-256 of ascending keys.
@@ -237,6 +237,8 @@ type SummaryAnswer struct {
 	// Agrees reports that the replier has the requested group for the whole range, and has had a lease since its start.
 	Agrees bool
 	Report voting.Report
+	// IsDeferred reports that the replier lacks the older records of the range.
+	IsDeferred bool
 	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.
 	Unfetchable KeyList
 	Parts       []Summary

@@ -27,5 +27,10 @@ func init() {
 		{"restarted source resolves a new eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
 			{"voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Intersect(l.ListKeys(StateComplete))", ""},
 		}},
+		{"deferral with 5 holders", detectByTest("sim", "TestDeferralEnds/silent holder"), []edit{{"voting/deferral.go", "holderCount < quorum.Proof", "holderCount < quorum.Write"}}},
+		{"stalled member counts as a holder", detectByTest("sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
+			{"replication/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
+		}},
+		{"deferred cell votes after a restart", detectByTest("sim", "TestDeadlineSurvivesARestart"), []edit{{"voting/state.go", "return StateSuspended", "return StateDeferred"}}},
 	})
 }

@@ -347,6 +347,7 @@ components:
         unreachable_neighbors: {type: array, items: *hex}
         synchronized: {type: boolean}
         responsibility: *ranges
+        deferred: *ranges
         active_member_count: *count
         record_count: *count
         record_bytes: *count

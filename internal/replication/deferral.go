@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/voting"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// pollConfirmationDivisor gives the part of a lease after which a poll with a silent member is repeated, so that a short stall starts no copy.
+const pollConfirmationDivisor = 16
+
+// deferredCell is the polling state of one deferred cell. Its task owns missingBytes while isPolling.
+type deferredCell struct {
+	cell      placement.Cell
+	pollAt    sched.Instant
+	isPolling atomic.Bool
+	// missingBytes has what each incomplete member lacked at the previous poll.
+	missingBytes map[placement.Position]int64
+}
+
+// runDeferralPolls polls the group of each deferred cell when that group changes, and once per lease.
+func (s *Service) runDeferralPolls() {
+	changed, cells := s.Membership.Subscribe(), map[record.Range]*deferredCell{}
+	for {
+		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
+		current, timeout := map[record.Range]*deferredCell{}, sched.Forever
+		waiting := standing.Ledger.ListDeferredKeys().Subtract(standing.Ledger.ListDueKeys(now))
+		if !standing.HasLease(now) {
+			waiting = nil
+		}
+		for cell := range standing.Ring.SplitCells(waiting) {
+			deferred := cells[cell.Range]
+			if deferred == nil || !slices.Equal(deferred.cell.Group, cell.Group) {
+				deferred = &deferredCell{cell: cell}
+			}
+			if now >= deferred.pollAt {
+				if deferred.pollAt = now.Add(s.Network.LeaseDuration()); !deferred.isPolling.Swap(true) {
+					s.Runtime.Go(func() { s.reviewDeferral(deferred) })
+				}
+			}
+			current[cell.Range], timeout = deferred, min(timeout, deferred.pollAt.Sub(now))
+		}
+		cells = current
+		changed.Wait(timeout)
+	}
+}
+
+// reviewDeferral ends the deferral of a cell if a poll gives a reason.
+func (s *Service) reviewDeferral(deferred *deferredCell) {
+	defer deferred.isPolling.Store(false)
+	standing, answers := s.pollHolders(deferred.cell)
+	if slices.ContainsFunc(deferred.cell.Group, func(position placement.Position) bool {
+		return answers[position] == nil && position != standing.Self.Position()
+	}) {
+		sched.Sleep(s.Runtime, s.Network.LeaseDuration()/pollConfirmationDivisor)
+		standing, answers = s.pollHolders(deferred.cell)
+	}
+	poll := s.buildPoll(standing, deferred, answers)
+	if _, isSameGroup := s.Membership.GetStanding().MatchGroup(deferred.cell.Range, deferred.cell.Group.ComputeID()); isSameGroup {
+		s.endDeferral(deferred.cell.Range, poll.FindRepairReason())
+	}
+}
+
+// endDeferral starts the copy of the deferred cells that keys touches, unless reason is empty.
+func (s *Service) endDeferral(keys record.Range, reason string) {
+	standing := s.Membership.GetStanding()
+	if reason == "" || !standing.Ledger.GetState(keys).IsDeferred() {
+		return
+	}
+	for _, cell := range listTouchedCells(standing, record.RangeSet{keys}.Subtract(standing.Ledger.ListDueKeys(s.Runtime.Now()))) {
+		s.Logger.Info("repairing a deferred cell", "first_key", cell.First, "reason", reason)
+		s.Membership.EndDeferral(cell)
+	}
+}
+
+// listTouchedCells returns the cells of the node's range that overlap keys.
+func listTouchedCells(standing *membership.Standing, keys record.RangeSet) (cells []record.Range) {
+	for cell := range standing.Ring.SplitCells(standing.Responsibility.Intersect(expandToRings(keys, standing.Ring.GetRingCount()))) {
+		if keys.Overlaps(cell.Range) {
+			cells = append(cells, cell.Range)
+		}
+	}
+	return cells
+}
+
+// NoteRefusedChallenge starts the copy of a suspended cell in keys, because a pruner may need this node's proof.
+func (s *Service) NoteRefusedChallenge(keys record.Range) {
+	if s.Membership.GetStanding().Ledger.GetState(keys) == voting.StateSuspended {
+		s.endDeferral(keys, "a member needs a proof")
+	}
+}
+
+// pollHolders returns the totals and reports of the group of cell, and of its former holders that are joining.
+func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer) {
+	standing := s.Membership.GetStanding()
+	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member == standing.Self })
+	for _, tenure := range standing.Ledger.ListFormerHolders(cell.Range) {
+		if member := standing.GetMember(tenure.Position); member != nil && member.State == identity.StateJoining && !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	results, answers := sched.NewQueue[summaryResult](s.Runtime), map[placement.Position]*wire.SummaryAnswer{}
+	for _, member := range members {
+		s.summaries.request(member, wire.SummaryQuery{Range: cell.Range, Group: cell.Group.ComputeID()}, results.Push)
+	}
+	for range members {
+		result, _ := results.Pop(sched.Forever)
+		answers[result.reply.Peer.Position()] = result.answer
+	}
+	return standing, answers
+}
+
+// buildPoll also replaces deferred.missingBytes. A complete member counts in any view, because it may not have heard of the eviction yet.
+func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCell, answers map[placement.Position]*wire.SummaryAnswer) (poll voting.Poll) {
+	cell, ownPositions, missingBytes := deferred.cell, standing.Self.Certificate.GetRingPositions(), map[placement.Position]int64{}
+	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return answers[member.Position()] == nil })
+	_, poll.OwnBytes = s.Store.CountRange(cell.Range)
+	for _, member := range members {
+		poll.CellBytes = max(poll.CellBytes, answers[member.Position()].Parts[0].Bytes)
+	}
+	for _, member := range members {
+		position, holding := member.Position(), voting.HoldingComplete
+		if answer := answers[position]; answer.Report.Disk != voting.DiskComplete {
+			missingBytes[position], holding = poll.CellBytes-answer.Parts[0].Bytes, voting.HoldingCopying
+			previousBytes, wasIncomplete := deferred.missingBytes[position]
+			if wasIncomplete && missingBytes[position] >= previousBytes || answer.IsDeferred && ownPositions.IsNearer(cell.Range.First, member.Certificate.GetRingPositions()) {
+				holding = voting.HoldingNone
+			}
+		}
+		poll.Holdings = append(poll.Holdings, holding)
+	}
+	deferred.missingBytes = missingBytes
+	for _, tenure := range standing.Ledger.ListFormerHolders(cell.Range) {
+		switch answer, isAsked := answers[tenure.Position]; {
+		case cell.Group.Contains(tenure.Position):
+		case answer != nil:
+			poll.ReturnerBytes = max(poll.ReturnerBytes, answer.Parts[0].Bytes)
+		case isAsked || s.Membership.FindPresence(tenure) == voting.PresenceEvicted:
+			poll.IsHolderAway = true
+		}
+	}
+	return poll
+}
+
+// fetchMissedWrites fetches the records of a hinted part of a deferred cell, which stays deferred. It returns true on success.
+func (s *Service) fetchMissedWrites(part placement.Cell) bool {
+	c := s.newCellSync(part, transport.ClassRepair)
+	return c != nil && c.askMembers(c.standing.GetMembers(part.Group)).Outcome != voting.OutcomeFailed && !c.fetcher.isStopped()
+}

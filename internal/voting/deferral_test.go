@@ -1,0 +1,39 @@
+package voting
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestComputeRepairDelay(t *testing.T) {
+	for storedBytes, expected := range map[int64]time.Duration{0: 0, 125e9: 30 * time.Minute, 1e12: 4 * time.Hour, math.MaxInt64: 4 * time.Hour} {
+		if actual := ComputeRepairDelay(storedBytes, 250e9); actual != expected {
+			t.Errorf("ComputeRepairDelay(%d, 250 GB) = %v, expected %v", storedBytes, actual, expected)
+		}
+	}
+}
+
+func TestFindRepairReason(t *testing.T) {
+	for _, testCase := range []struct {
+		name     string
+		change   func(*Poll)
+		expected bool
+	}{
+		{"6 complete members", func(*Poll) {}, false},
+		{"5 complete members", func(p *Poll) { p.Holdings[0] = HoldingNone }, true},
+		{"5 complete members and a nearer one that copies", func(p *Poll) { p.Holdings[0] = HoldingCopying }, false},
+		{"a sixteenth is missing", func(p *Poll) { p.OwnBytes = 1500 }, true},
+		{"over a sixteenth is missing", func(p *Poll) { p.OwnBytes = 1499 }, false},
+		{"revocation", func(p *Poll) { p.IsHolderAway = false }, true},
+		{"return with half of the cell", func(p *Poll) { p.IsHolderAway, p.ReturnerBytes = false, 800 }, false},
+		{"return with less", func(p *Poll) { p.IsHolderAway, p.ReturnerBytes = false, 799 }, true},
+	} {
+		poll := Poll{Holdings: slices.Repeat([]Holding{HoldingComplete}, 6), CellBytes: 1600, IsHolderAway: true}
+		testCase.change(&poll)
+		if reason := poll.FindRepairReason(); (reason != "") != testCase.expected {
+			t.Errorf("%s: the reason is %q, but a repair is expected = %t", testCase.name, reason, testCase.expected)
+		}
+	}
+}
