@@ -71,7 +71,7 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		var lastFaultAt time.Time
 		_, _, err = s.runTraffic(ctx, "", foreground, func() error {
 			_, err := c.measureUsage(ctx, "", func() error {
-				err := b.runFaults(ctx, c)
+				err := s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c) })
 				lastFaultAt = time.Now()
 				return err
 			})
@@ -93,7 +93,8 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
-		return c.checker.finishLoad()
+		err = s.readMissingKeys(ctx, "final_", func() error { return sleep(ctx, b.Duration/20) })
+		return errors.Join(err, c.checker.finishLoad())
 	})
 }
 
