@@ -85,7 +85,7 @@ func (s *Service) applyViewToLedger(standing *Standing, next *View) {
 		ring := next.withHolder(member)
 		s.addFormerHolder(ledger, getTenure(member), ring.FindResponsibility(member.Position()))
 		if !member.IsPresent() {
-			ledger.NoteEviction()
+			ledger.NoteEviction(getTenure(member))
 		} else if known := standing.GetMember(member.Position()); known == nil || known.State == identity.StateJoining {
 			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
 		}
@@ -158,32 +158,21 @@ func (s *Service) expireLedger() {
 	}
 }
 
-// FindPresence returns what the table says about tenure.
-func (s *Service) FindPresence(tenure voting.Tenure) voting.Presence {
+// FindPresence returns what the table says about tenure, a former holder of keys. If isDiskReadable, the ledger may resolve it.
+func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskReadable bool) voting.Presence {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	switch known := s.table.entries[tenure.Position]; {
 	case known == nil:
 	case known.member.IsPresent():
 		return voting.PresenceMember
+	case known.member.Incarnation >= tenure.Incarnation &&
+		(known.hasLeft || isDiskReadable && !slices.Contains(s.departures, known.member) && s.GetStanding().Ledger.HasResolved(keys, tenure.Position)):
+		return voting.PresenceResolved
 	case known.member.State == identity.StateRevoked:
 		return voting.PresenceRevoked
-	case known.hasLeft && known.member.Incarnation >= tenure.Incarnation:
-		return voting.PresenceLeft
 	}
 	return voting.PresenceEvicted
-}
-
-// BuildReport returns the current standing, and its voting.Report on keys for an asker that names the former holders in named.
-func (s *Service) BuildReport(keys record.Range, named []voting.Tenure) (*Standing, voting.Report) {
-	s.mutex.RLock()
-	standing := s.GetStanding()
-	evicted := slices.DeleteFunc(slices.Clone(named), func(tenure voting.Tenure) bool {
-		known := s.table.entries[tenure.Position]
-		return known == nil || known.member.IsPresent() || known.member.Incarnation < tenure.Incarnation || standing.GetMember(tenure.Position) != nil
-	})
-	s.mutex.RUnlock()
-	return standing, standing.Ledger.BuildReport(keys, evicted, standing.HasLease(s.runtime.Now()))
 }
 
 // ApplyComparison records finished, and makes adopted former holders of its keys. It returns once those are durable:

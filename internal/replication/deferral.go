@@ -143,7 +143,7 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 		case cell.Group.Contains(tenure.Position):
 		case answer != nil:
 			poll.ReturnerBytes = max(poll.ReturnerBytes, answer.Parts[0].Bytes)
-		case isAsked || s.Membership.FindPresence(tenure) == voting.PresenceEvicted:
+		case isAsked || s.Membership.FindPresence(tenure, cell.Range, false) == voting.PresenceEvicted:
 			poll.IsHolderAway = true
 		}
 	}

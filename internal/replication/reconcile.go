@@ -35,9 +35,8 @@ type cellSync struct {
 	// ownReport is this node's report, and answers has those of the other sources.
 	ownReport voting.Report
 	answers   []summaryResult
-	// asked has the members that were asked, and named the former holders that the requests name.
+	// asked has the members that were asked.
 	asked []*identity.Member
-	named []voting.Tenure
 	// hasAskedNearby reports that asked includes every member near the cell.
 	hasAskedNearby bool
 	// covered has the fingerprints of the cell that need no further comparison.
@@ -46,11 +45,11 @@ type cellSync struct {
 
 // newCellSync returns nil if cell no longer has its group, or the node has no lease.
 func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellSync {
-	standing, report := s.buildReport(cell.Range, nil)
+	standing, report := s.buildReport(cell.Range)
 	if _, isSameGroup := standing.MatchGroup(cell.Range, cell.Group.ComputeID()); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &cellSync{service: s, standing: standing, cell: cell, ownReport: report, named: report.FormerHolders}
+	c := &cellSync{service: s, standing: standing, cell: cell, ownReport: report}
 	c.fetcher = s.newFetcher(class, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
 }
@@ -106,7 +105,7 @@ func (c *cellSync) listUnasked(candidates []*identity.Member) (members []*identi
 func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 	s, pending := c.service, c.listUnasked(members)
 	results := sched.NewQueue[summaryResult](s.Runtime)
-	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.cell.Group.ComputeID(), PartCount: 1, FormerHolders: c.named}
+	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.cell.Group.ComputeID(), PartCount: 1}
 	for _, member := range pending {
 		s.summaries.request(member, query, func(result summaryResult) {
 			if result.answer != nil && !result.answer.IsDeferred {
@@ -157,7 +156,10 @@ func (c *cellSync) evaluate() voting.Verdict {
 	s := c.service
 	survey := voting.Survey{
 		Group: c.cell.Group, Sources: []voting.Source{{Position: c.standing.Self.Position(), Report: c.ownReport}},
-		FindPresence: s.Membership.FindPresence, IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked),
+		FindPresence: func(tenure voting.Tenure) voting.Presence {
+			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData)
+		},
+		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked),
 	}
 	for _, result := range c.answers {
 		source := voting.Source{Position: result.reply.Peer.Position(), Report: result.answer.Report}
@@ -165,30 +167,24 @@ func (c *cellSync) evaluate() voting.Verdict {
 		if len(result.answer.Unfetchable) >= maxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
 			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
 		}) {
-			source.Report.Disk, source.Report.Resolved = voting.DiskSuspect, nil
+			source.Report.Disk = voting.DiskSuspect
 		}
 		survey.Sources = append(survey.Sources, source)
 	}
-	verdict := survey.Evaluate()
-	if verdict.Outcome == voting.OutcomeComplete || len(verdict.Evicted) == 0 {
-		return verdict
-	}
-	_, report := s.buildReport(c.cell.Range, verdict.Evicted)
-	survey.Sources[0].Report.Resolved = report.Resolved
 	return survey.Evaluate()
 }
 
 // applyVerdict publishes the result of the comparison.
 func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
-	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome, Resolved: verdict.Resolved}
+	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome}
 	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
 	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed {
 		return voting.OutcomeFailed
 	}
 	if c.fetcher.isFull {
-		finished.Outcome, finished.Resolved = voting.OutcomeIncomplete, nil
+		finished.Outcome = voting.OutcomeIncomplete
 	}
 	var adopted []voting.Tenure
 	// A node that is complete already goes on voting absent.
@@ -206,14 +202,14 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 
 func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
 	s, keys := c.service, c.cell.Range
-	// Silent members answer or are evicted without an operator, and a source may resolve a former holder once a request names it.
-	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && slices.ContainsFunc(verdict.Evicted, func(tenure voting.Tenure) bool { return tenure.IsAmong(c.named) })
-	if isOperatorNeeded {
+	// Silent members answer or are evicted without an operator. After a start, other members may be about to complete the cell.
+	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && s.Runtime.Now().Sub(c.standing.LeasedAt) >= s.Network.LeaseDuration()
+	if isOperatorNeeded && len(verdict.Evicted) > 0 {
 		s.raiseCellAlarm(alarmPossibleLoss, keys, describePossibleLoss(keys, verdict.Evicted))
-	} else if isUndecided && len(verdict.Silent) == 0 && len(verdict.Unreadable) > 0 {
+	} else if isOperatorNeeded && len(verdict.Unreadable) > 0 {
 		s.raiseCellAlarm(alarmPossibleLoss, keys, fmt.Sprintf("possible data loss: member %s cannot read a part of its disk, which may have the only copies of records with keys from %s to %s; "+
 			"a read that finds no copy there is unavailable until that disk is readable or replaced", verdict.Unreadable[0], keys.First, keys.Last))
-	} else if !isUndecided || len(verdict.Evicted) == 0 {
+	} else if !isUndecided || len(verdict.Evicted)+len(verdict.Unreadable) == 0 {
 		s.clearCellAlarm(alarmPossibleLoss, record.RangeSet{keys})
 	}
 	if c.fetcher.isFull {

@@ -45,7 +45,7 @@ func (c *cellSync) acquireSlot(remote, local wire.Summary) (release func()) {
 // estimateHolderCount returns the other responsive members of the group, less those that have replaced a departed member.
 func (c *cellSync) estimateHolderCount() int {
 	departedCount := 0
-	for _, tenure := range c.named {
+	for _, tenure := range c.ownReport.FormerHolders {
 		if c.standing.GetMember(tenure.Position) == nil {
 			departedCount++
 		}

@@ -110,7 +110,7 @@ func (s *Service) summarizeCell(keys record.Range) wire.Summary {
 // HandleSummarize answers wire.MethodSummarize.
 func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	if len(request.Queries) > wire.MaxQueryCount || slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool {
-		return !query.Range.IsValid() || query.PartCount < 0 || query.PartCount > splitCount || len(query.FormerHolders) > wire.MaxTenureCount
+		return !query.Range.IsValid() || query.PartCount < 0 || query.PartCount > splitCount
 	}) {
 		return wire.StatusMalformed.NewReply()
 	}
@@ -130,7 +130,7 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	if !query.IsReportRequested() {
 		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, Parts: s.summarizeParts(query)}
 	}
-	standing, report := s.buildReport(query.Range, query.FormerHolders)
+	standing, report := s.buildReport(query.Range)
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)
@@ -140,11 +140,10 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 }
 
 // buildReport must precede the reading of the index.
-func (s *Service) buildReport(keys record.Range, named []voting.Tenure) (*membership.Standing, voting.Report) {
-	standing, report := s.Membership.BuildReport(keys, named)
-	if report.HasUnreadableData = s.Store.HasUnreadableData(); report.HasUnreadableData {
-		report.Resolved = nil
-	}
+func (s *Service) buildReport(keys record.Range) (*membership.Standing, voting.Report) {
+	standing := s.Membership.GetStanding()
+	report := standing.Ledger.BuildReport(keys, standing.HasLease(s.Runtime.Now()))
+	report.HasUnreadableData = s.Store.HasUnreadableData()
 	return standing, report
 }
 

@@ -159,8 +159,8 @@ func (s *simulation) forgeBytes(_ *member, _ transport.Class, request transport.
 func (s *simulation) denyRecords(_ *member, _ transport.Class, request transport.Message, _ func() transport.Message) (transport.Message, bool) {
 	if summarize, err := wire.Decode[wire.Summarize](request); wire.Method(request.Kind) == wire.MethodSummarize && err == nil {
 		var reply wire.SummarizeReply
-		for _, query := range summarize.Queries {
-			report := voting.Report{Disk: voting.DiskComplete, Resolved: query.FormerHolders}
+		for range summarize.Queries {
+			report := voting.Report{Disk: voting.DiskComplete}
 			reply.Answers = append(reply.Answers, wire.SummaryAnswer{Agrees: true, Report: report, Parts: make([]wire.Summary, 1)})
 		}
 		return wire.Encode(wire.StatusOK, &reply), true

@@ -3,6 +3,7 @@ package voting
 import (
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -18,9 +19,11 @@ type Ledger struct {
 	isCatchingUp bool
 
 	formerHolders []FormerHolder
-	// previouslyComplete is the keys for which the disk has every record of the known evicted members that are not in formerHolders.
-	// A snapshot of the disk keeps that true.
+	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
+	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
 	previouslyComplete record.RangeSet
+	// laterEvictions has the evictions that the node has learned of while a previously complete key was not complete.
+	laterEvictions []Tenure
 
 	// unverified is the keys without a complete comparison since the disk may last have lost records, which was at distrustEpoch.
 	// suspect is the part of it for which the node may have voted before then.
@@ -101,8 +104,16 @@ func (l *Ledger) LoseRecords(keys record.RangeSet) {
 }
 
 // NoteEviction must accompany every eviction that the node learns of. Where the node is not complete, it may not know that the member was a holder.
-func (l *Ledger) NoteEviction() {
-	l.previouslyComplete = l.previouslyComplete.Intersect(l.ListKeys(StateComplete))
+func (l *Ledger) NoteEviction(evicted Tenure) {
+	if !slices.Equal(l.previouslyComplete, l.ListKeys(StateComplete)) {
+		l.laterEvictions = mergeTenures(slices.Clone(l.laterEvictions), evicted)
+	}
+}
+
+// HasResolved reports whether the node has completed keys since the departure of the member at position, which is in its table.
+// Only the node's own ledger counts, because one dishonest source could otherwise dismiss a whole group.
+func (l *Ledger) HasResolved(keys record.Range, position placement.Position) bool {
+	return l.previouslyComplete.Covers(keys) && findTenure(l.ListFormerHolders(keys), position) < 0 && findTenure(l.laterEvictions, position) < 0
 }
 
 // ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
@@ -123,8 +134,6 @@ type Comparison struct {
 	// Epoch is from before the first request.
 	Epoch   Epoch
 	Outcome Outcome
-	// Resolved is Verdict.Resolved, if the node has stored all that its sources have.
-	Resolved []Tenure
 	// IsActive reports that the node has all of its range.
 	IsActive bool
 }
@@ -145,7 +154,10 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 			}
 			return status.apply(event, l.epoch)
 		})
-		l.previouslyComplete = l.previouslyComplete.Add(l.ListKeys(StateComplete)...)
+		complete := l.ListKeys(StateComplete)
+		if l.previouslyComplete = l.previouslyComplete.Add(complete...); slices.Equal(l.previouslyComplete, complete) {
+			l.laterEvictions = nil
+		}
 	}
 	if isComplete && !l.IsDistrustedSince(finished.Epoch) && l.unverified.Overlaps(finished.Keys) {
 		l.unverified, l.suspect, isChanged = l.unverified.Subtract(keys), l.suspect.Subtract(keys), true
@@ -155,7 +167,7 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 		}
 	}
 	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
-		if finished.Epoch < holder.since || !holder.Keys.Overlaps(finished.Keys) || !isComplete && !holder.IsAmong(finished.Resolved) {
+		if finished.Epoch < holder.since || !holder.Keys.Overlaps(finished.Keys) || !isComplete {
 			return holder.Keys
 		}
 		isChanged = true
@@ -164,9 +176,8 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 	return isChanged || !slices.Equal(l.spans, previous.spans)
 }
 
-// BuildReport returns the node's report on keys. evicted has the tenures that the asker named and whose eviction is in the node's table.
-// A node without a lease may have been evicted, so its disk is suspect.
-func (l *Ledger) BuildReport(keys record.Range, evicted []Tenure, hasLease bool) Report {
+// BuildReport returns the node's report on keys. A node without a lease may have been evicted, so its disk is suspect.
+func (l *Ledger) BuildReport(keys record.Range, hasLease bool) Report {
 	report := Report{FormerHolders: l.ListFormerHolders(keys)}
 	switch {
 	case !hasLease || l.suspect.Overlaps(keys):
@@ -177,11 +188,6 @@ func (l *Ledger) BuildReport(keys record.Range, evicted []Tenure, hasLease bool)
 		report.Disk = DiskComplete
 	default:
 		report.Disk = DiskIntact
-	}
-	for _, tenure := range evicted {
-		if l.previouslyComplete.Covers(keys) && findTenure(report.FormerHolders, tenure.Position) < 0 {
-			report.Resolved = append(report.Resolved, tenure)
-		}
 	}
 	return report
 }

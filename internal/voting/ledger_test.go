@@ -82,9 +82,9 @@ func TestCellsSettleSeparately(t *testing.T) {
 	completeKeys(&ledger, settled)
 	ledger.ApplyComparison(Comparison{Keys: blocked, Epoch: ledger.GetEpoch(), Outcome: OutcomeIncomplete})
 	for keys, expected := range map[record.Range]Report{
-		settled: {Disk: DiskComplete, Resolved: []Tenure{departed}}, blocked: {Disk: DiskSuspect, FormerHolders: []Tenure{departed}},
+		settled: {Disk: DiskComplete}, blocked: {Disk: DiskSuspect, FormerHolders: []Tenure{departed}},
 	} {
-		if actual := ledger.BuildReport(keys, []Tenure{departed}, true); !reflect.DeepEqual(actual, expected) {
+		if actual := ledger.BuildReport(keys, true); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the report from %s is %+v, expected %+v", keys.First, actual, expected)
 		}
 	}
@@ -96,7 +96,7 @@ func TestComparisonIgnoresLaterEvents(t *testing.T) {
 	ledger.AddFormerHolder(departed, wholeCell, 0)
 	ledger.LoseRecords(wholeCell)
 	ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: epoch, Outcome: OutcomeComplete})
-	if actual, expected := ledger.BuildReport(record.FullRange, nil, true), (Report{Disk: DiskSuspect, FormerHolders: []Tenure{departed}}); !reflect.DeepEqual(actual, expected) {
+	if actual, expected := ledger.BuildReport(record.FullRange, true), (Report{Disk: DiskSuspect, FormerHolders: []Tenure{departed}}); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the report is %+v, expected %+v", actual, expected)
 	}
 }
@@ -108,16 +108,21 @@ func TestResolvedEvictions(t *testing.T) {
 		isResolved   bool
 	}{
 		{"eviction before the restart", func(*Ledger) {}, true},
-		{"eviction after the restart", (*Ledger).NoteEviction, false},
+		{"eviction after the restart", func(ledger *Ledger) { ledger.NoteEviction(departed) }, false},
+		{"eviction between two restarts", func(ledger *Ledger) {
+			ledger.NoteEviction(departed)
+			*ledger = RestoreLedger(ledger.Export(wholeCell, Clock{}), wholeCell, Clock{}, 0)
+		}, false},
+		{"another eviction after the restart", func(ledger *Ledger) { ledger.NoteEviction(Tenure{}) }, true},
 		{"lost records", func(ledger *Ledger) { ledger.LoseRecords(record.RangeSet{buildRange(5, 5)}) }, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			ledger := newCompleteLedger(record.FullRange)
-			ledger.NoteEviction()
+			ledger.NoteEviction(departed)
 			ledger = RestoreLedger(ledger.Export(wholeCell, Clock{}), wholeCell, Clock{}, 0)
 			testCase.afterRestart(&ledger)
-			if report := ledger.BuildReport(record.FullRange, []Tenure{departed}, true); departed.IsAmong(report.Resolved) != testCase.isResolved {
-				t.Errorf("the report is %+v, but isResolved = %t", report, testCase.isResolved)
+			if actual := ledger.HasResolved(record.FullRange, departed.Position); actual != testCase.isResolved {
+				t.Errorf("HasResolved = %t, expected %t", actual, testCase.isResolved)
 			}
 		})
 	}

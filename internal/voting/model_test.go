@@ -147,7 +147,7 @@ func (member *modelMember) applyTable(next modelTable) {
 	for _, tenure := range next.evicted {
 		if !tenure.IsAmong(member.table.evicted) {
 			member.ledger.AddFormerHolder(tenure, wholeCell, 0)
-			member.ledger.NoteEviction()
+			member.ledger.NoteEviction(tenure)
 		}
 	}
 	member.table = next
@@ -163,7 +163,13 @@ func (m *model) findMember(position placement.Position) *modelMember {
 
 // compare runs a comparison of asker. It adds one source at a time, in order, and stops if the verdict is complete before a source with further records.
 func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
-	survey := Survey{Sources: make([]Source, 0, len(order)), FindPresence: func(tenure Tenure) Presence { return m.findMember(tenure.Position).presence }}
+	survey := Survey{Sources: make([]Source, 0, len(order)), FindPresence: func(tenure Tenure) Presence {
+		presence := m.findMember(tenure.Position).presence
+		if presence != PresenceMember && asker.ledger.HasResolved(record.FullRange, tenure.Position) {
+			return PresenceResolved
+		}
+		return presence
+	}}
 	for _, tenure := range m.table.group {
 		survey.Group = append(survey.Group, tenure.Position)
 	}
@@ -175,14 +181,14 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 		if isStopped = source.records&^asker.records != 0 && survey.Evaluate().Outcome == OutcomeComplete; isStopped {
 			break
 		}
-		report := source.ledger.BuildReport(record.FullRange, source.table.evicted, true)
+		report := source.ledger.BuildReport(record.FullRange, true)
 		report.HasUnreadableData = source.unreadable != 0
 		survey.Sources = append(survey.Sources, Source{source.tenure.Position, report})
 		asker.records |= source.records
 	}
 	survey.IsNearbyCovered = !isStopped && !slices.ContainsFunc(m.members, func(member *modelMember) bool { return member.presence == PresenceMember && member.isSilent })
 	verdict := survey.Evaluate()
-	asker.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: asker.ledger.GetEpoch(), Outcome: verdict.Outcome, Resolved: verdict.Resolved})
+	asker.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: asker.ledger.GetEpoch(), Outcome: verdict.Outcome})
 	if verdict.Outcome == OutcomeComplete {
 		m.checkComplete(asker)
 	}

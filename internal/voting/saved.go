@@ -37,6 +37,9 @@ type Clock struct {
 // Export returns what a restart must not forget about the retained keys.
 func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
 	saved := Saved{PreviouslyComplete: l.previouslyComplete}
+	if len(l.laterEvictions) > 0 {
+		saved.PreviouslyComplete = l.ListKeys(StateComplete)
+	}
 	for _, holder := range l.formerHolders {
 		if keys := holder.Keys.Intersect(retained); len(keys) > 0 {
 			saved.FormerHolders = append(saved.FormerHolders, SavedHolder{Tenure: holder.Tenure, Keys: keys})

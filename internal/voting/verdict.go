@@ -27,8 +27,6 @@ type Report struct {
 	_             struct{} `cbor:",toarray"`
 	Disk          Disk
 	FormerHolders []Tenure
-	// Resolved has evicted members whose saved records in the cell are all on the source's disk.
-	Resolved []Tenure
 	// HasUnreadableData reports that the disk may have records that the source cannot list yet. Ledger.BuildReport leaves it to the caller.
 	HasUnreadableData bool
 }
@@ -50,8 +48,8 @@ const (
 	PresenceMember
 	// PresenceRevoked never returns, and its copies count as destroyed.
 	PresenceRevoked
-	// PresenceLeft has pruned every record.
-	PresenceLeft
+	// PresenceResolved has left after pruning every record, or is departed and Ledger.HasResolved applies.
+	PresenceResolved
 )
 
 // Survey is what a comparison of one cell has learned so far.
@@ -89,8 +87,8 @@ const (
 // Verdict is the evaluation of a Survey. The possible holders of a cell are its group and the former holders that any source names.
 type Verdict struct {
 	Outcome Outcome
-	// FormerHolders has the unresolved former holders, and Resolved the evicted ones whose records a source has.
-	FormerHolders, Resolved []Tenure
+	// FormerHolders has the unresolved former holders.
+	FormerHolders []Tenure
 	// Silent has the possible holders that are present but not sources.
 	Silent []placement.Position
 	// Unreadable has the suspect sources with unreadable data.
@@ -103,13 +101,13 @@ type Verdict struct {
 func (s *Survey) Evaluate() (verdict Verdict) {
 	var named []Tenure
 	for _, source := range s.Sources {
-		named, verdict.Resolved = mergeTenures(named, source.Report.FormerHolders...), mergeTenures(verdict.Resolved, source.Report.Resolved...)
+		named = mergeTenures(named, source.Report.FormerHolders...)
 	}
 	counts, present := tally{peerCount: len(s.Sources) - 1}, slices.Clip(s.Group)
 	for _, tenure := range named {
 		switch presence := s.FindPresence(tenure); {
 		case s.Group.Contains(tenure.Position):
-		case presence == PresenceLeft || presence != PresenceMember && tenure.IsAmong(verdict.Resolved):
+		case presence == PresenceResolved:
 			continue
 		case presence == PresenceMember:
 			present = append(present, tenure.Position)

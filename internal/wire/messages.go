@@ -188,7 +188,7 @@ const (
 	MaxQueryCount = 64
 	// MaxRangeCount bounds the ranges in a request for keys, and in a hint.
 	MaxRangeCount = 256
-	// MaxTenureCount bounds the former holders in a query or a report.
+	// MaxTenureCount bounds the former holders in a report.
 	MaxTenureCount = 256
 )
 
@@ -206,8 +206,6 @@ type SummaryQuery struct {
 	// Group, unless zero, asks for a report as well.
 	Group     placement.GroupID
 	PartCount int
-	// FormerHolders has the members that the report may resolve.
-	FormerHolders []voting.Tenure
 }
 
 // IsReportRequested reports whether the answer has more than IsDeferred and Parts.
@@ -246,7 +244,7 @@ type SummaryAnswer struct {
 
 // HasValidReport reports whether Report is within the limits.
 func (a *SummaryAnswer) HasValidReport() bool {
-	return a.Report.Disk <= voting.DiskComplete && max(len(a.Report.FormerHolders), len(a.Report.Resolved)) <= MaxTenureCount
+	return a.Report.Disk <= voting.DiskComplete && len(a.Report.FormerHolders) <= MaxTenureCount
 }
 
 // Fetch asks for records with a total size of Bytes.

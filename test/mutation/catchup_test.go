@@ -26,7 +26,7 @@ func init() {
 			{"membership/ledger.go", "s.addFormerHolder(ledger, exit.Tenure, exit.Keys)", "_ = exit"},
 		}},
 		{"source with an unknown unfetchable key counts", detectByTest("sim", "TestSourcesWithAnUnfetchableKeyDoNotCompleteACell"), []edit{
-			{"replication/reconcile.go", "source.Report.Disk, source.Report.Resolved = voting.DiskSuspect, nil", ""},
+			{"replication/reconcile.go", "source.Report.Disk = voting.DiskSuspect", ""},
 		}},
 		{"source in another view counts", detectByTest("sim", "TestSourcesCountOnlyInTheSameView"), []edit{
 			{"replication/reconcile.go", " && answer.Agrees {", " {"},
@@ -38,7 +38,7 @@ func init() {
 			{"replication/difference.go", "isListed && isFetched &&", "isListed && (isFetched || true) &&"},
 		}},
 		{"full disk completes a cell", detectByTest("sim", "TestMissedRecordIsNotVotedAbsent/disk is full"), []edit{
-			{"replication/reconcile.go", "finished.Outcome, finished.Resolved = voting.OutcomeIncomplete, nil", ""},
+			{"replication/reconcile.go", "finished.Outcome = voting.OutcomeIncomplete", ""},
 		}},
 		{"summary agrees with any view", detectByTest("sim", "TestSourcesCountOnlyInTheSameView"), []edit{
 			{"replication/summary.go", "answer.Agrees = isSameGroup", "answer.Agrees = (isSameGroup || true)"},

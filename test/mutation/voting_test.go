@@ -8,24 +8,24 @@ func init() {
 		{"4 faulty holders are too many", byEnumeration, []edit{{"voting/verdict.go", "t.suspectCount < quorum.Write", "t.suspectCount+1 < quorum.Write"}}},
 		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "uncoveredCount == 0", "uncoveredCount <= 1"}}},
 		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
-		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceLeft ||", "presence >= PresenceRevoked ||"}}},
+		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceRevoked"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "present = append(present, tenure.Position)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "findTenure(named, position) >= 0", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
-		{"incomplete source resolves an eviction", byEnumeration, []edit{{"voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
-		{"source resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && findTenure(report.FormerHolders, tenure.Position) < 0", ""}}},
+		{"incomplete node resolves an eviction", byEnumeration, []edit{{"voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
+		{"node resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && findTenure(l.ListFormerHolders(keys), position) < 0", ""}}},
 		{"incomplete comparison verifies the disk", byEnumeration, []edit{{"voting/ledger.go", "if isComplete && !l.", "if !l."}}},
-		{"incomplete comparison drops former holders", detectByTest("voting", "TestCellsSettleSeparately"), []edit{{"voting/ledger.go", " || !isComplete && !holder.IsAmong(finished.Resolved)", ""}}},
+		{"incomplete comparison drops former holders", detectByTest("voting", "TestCellsSettleSeparately"), []edit{{"voting/ledger.go", " || !isComplete", ""}}},
 		{"restart forgets former holders", detectByTest("voting", "TestRestartKeepsFormerHoldersAndDeadlines"), []edit{
 			{"voting/saved.go", "l.AddFormerHolder(holder.Tenure, holder.Keys, clock.Now)", "_ = holder"},
 		}},
 		{"comparison resolves a later departure", detectByTest("voting", "TestComparisonIgnoresLaterEvents"), []edit{{"voting/ledger.go", "finished.Epoch < holder.since || ", ""}}},
 		{"comparison verifies a later loss", detectByTest("voting", "TestComparisonIgnoresLaterEvents"), []edit{{"voting/ledger.go", "return epoch < l.distrustEpoch", "return false"}}},
-		{"source with lost records resolves an eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
+		{"node with lost records resolves an eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
 			{"voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Subtract(keys)", ""},
 		}},
-		{"restarted source resolves a new eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
-			{"voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Intersect(l.ListKeys(StateComplete))", ""},
+		{"restarted node resolves a new eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
+			{"voting/ledger.go", " && findTenure(l.laterEvictions, position) < 0", ""},
 		}},
 		{"deferral with 5 holders", detectByTest("sim", "TestDeferralEnds/silent holder"), []edit{{"voting/deferral.go", "holderCount < quorum.Proof", "holderCount < quorum.Write"}}},
 		{"stalled member counts as a holder", detectByTest("sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
