@@ -91,33 +91,15 @@ func (s *Service) applyViewToLedger(standing *Standing, next *View) {
 		}
 	}
 	s.departures = nil
+	s.applyPlannedDeferrals(ledger, next)
 	var delay time.Duration
 	if len(evictedKeys) > 0 && next.Self == standing.Self {
-		delay = s.computeRepairDelay(next.Self)
+		delay = s.ComputeRepairDelay(next.Self)
 	}
 	if delay == 0 {
 		evictedKeys = nil
 	}
 	ledger.SetResponsibility(next.Responsibility, evictedKeys.Subtract(otherKeys), s.runtime.Now().Add(delay))
-}
-
-// computeRepairDelay returns how long self defers a cell that it gains by an eviction. A delay that would end before the second poll is zero.
-func (s *Service) computeRepairDelay(self *identity.Member) time.Duration {
-	if s.getStoredBytes == nil || self.GetState() != identity.StateActive {
-		return 0
-	}
-	standardBytes := s.getStoredBytes() * int64(s.network.GetRingCount()) / int64(max(self.Certificate.RingPrefixes.CountAssigned(), 1))
-	if delay := s.network.Scale(voting.ComputeRepairDelay(standardBytes, s.network.GetRepairDelayBytes())); delay > s.network.LeaseDuration() {
-		return delay
-	}
-	return 0
-}
-
-// EndDeferral makes the copy of those of keys that are deferred due now.
-func (s *Service) EndDeferral(keys record.Range) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.changeLedger(func(ledger *voting.Ledger) { ledger.EndDeferral(record.RangeSet{keys}, s.runtime.Now()) })
 }
 
 // listGroupExits returns the members that are in a group in previous but not in next, for the keys that the node retains in either.

@@ -73,6 +73,8 @@ type Service struct {
 	isViewStale bool
 	// departures has the members that were evicted or began to leave since the last view.
 	departures []*identity.Member
+	// plannedDeferrals has the arguments of DeferOnEntry, for keys that the node has not gained yet.
+	plannedDeferrals []plannedDeferral
 }
 
 // New loads the saved table. The service sends nothing until Start.

@@ -108,7 +108,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	if n.isStoreEmpty() {
-		n.membership.ReportLostRecords(record.RangeSet{record.FullRange}) // The list of the store's files may have been removed with them.
+		n.membership.ReportLostRecords(n.membership.GetStanding().Responsibility) // The list of the store's files may have been removed with them.
 	}
 	n.reportLostFiles()
 	runtime.Go(func() {

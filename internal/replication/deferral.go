@@ -3,10 +3,12 @@ package replication
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -138,6 +140,11 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 		poll.Holdings = append(poll.Holdings, holding)
 	}
 	deferred.missingBytes = missingBytes
+	future := standing.GetFutureRing().FindGroup(cell.Range.First)
+	poll.IsNewcomerDue = !future.Contains(standing.Self.Position()) && slices.ContainsFunc(future, func(position placement.Position) bool {
+		_, isAsked := answers[position]
+		return !isAsked
+	})
 	for _, tenure := range standing.Ledger.ListFormerHolders(cell.Range) {
 		switch answer, isAsked := answers[tenure.Position]; {
 		case cell.Group.Contains(tenure.Position):
@@ -148,6 +155,42 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 		}
 	}
 	return poll
+}
+
+// tryDeferCell reports whether this joining node may take cell over without copying it, and if so has it deferred from then on.
+// The 6 members that stay must be complete, and either the displaced member has deferred the cell, or a newcomer will displace this node in turn.
+// The member whose eviction caused the deferral does not inherit it.
+func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
+	// A node has about 7 cells on each ring. The estimate spares a small archive the poll.
+	if s.Network.Scale(voting.ComputeRepairDelay(cellBytes, s.Network.GetRepairDelayBytes()))*time.Duration(quorum.GroupSize*s.Network.GetRingCount()) <= s.Network.LeaseDuration() {
+		return false
+	}
+	standing, answers := s.pollHolders(cell)
+	members := standing.GetMembers(cell.Group)
+	if len(members) < quorum.GroupSize {
+		return false
+	}
+	displaced := members[0]
+	for _, member := range members {
+		if displaced.Certificate.GetRingPositions().IsNearer(cell.Range.First, member.Certificate.GetRingPositions()) {
+			displaced = member
+		}
+	}
+	answer := answers[displaced.Position()]
+	if answer == nil || answer.RepairDelay <= 0 {
+		return false
+	}
+	self := standing.Self.Position()
+	isReturner := slices.ContainsFunc(answer.Report.FormerHolders, func(tenure voting.Tenure) bool { return tenure.Position == self })
+	isCopyNeeded := !answer.IsDeferred && standing.GetFutureRing().FindGroup(cell.Range.First).Contains(self)
+	if isReturner || isCopyNeeded || slices.ContainsFunc(members, func(member *identity.Member) bool {
+		other := answers[member.Position()]
+		return member != displaced && (other == nil || other.Report.Disk != voting.DiskComplete)
+	}) {
+		return false
+	}
+	s.Membership.DeferOnEntry(cell.Range, s.Runtime.Now().Add(min(answer.RepairDelay, s.Network.Scale(voting.MaxRepairDelay))), answer.Report.FormerHolders)
+	return true
 }
 
 // fetchMissedWrites fetches the records of a hinted part of a deferred cell, which stays deferred. It returns true on success.

@@ -212,6 +212,9 @@ func (j *join) choosePiece(standing *membership.Standing, available record.Range
 func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) record.RangeSet {
 	const maxPartCount = 1024
 	size := s.measureCell(standing, piece)
+	if s.tryDeferCell(piece, size.Bytes) {
+		return record.RangeSet{piece.Range}
+	}
 	// A part with less than one record would cost a comparison and copy nothing.
 	partCount := min(size.Bytes/max(s.getStepBytes()/concurrentPieceCount, 1)+1, max(size.Count, 1))
 	piece.Range.Last = piece.Range.Interpolate(1, int(min(partCount, maxPartCount)))

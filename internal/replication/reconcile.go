@@ -114,17 +114,21 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 			results.Push(result)
 		})
 	}
-	for c.asked = append(c.asked, pending...); ; {
-		verdict := c.evaluate()
-		result, ok := results.Pop(c.getReplyTimeout(verdict.Outcome, pending))
-		if !ok || c.isCopy && verdict.Outcome == voting.OutcomeComplete {
-			return verdict
+	c.asked = append(c.asked, pending...)
+	for outcome := c.evaluate().Outcome; !c.isCopy || outcome != voting.OutcomeComplete; {
+		result, ok := results.Pop(c.getReplyTimeout(outcome, pending))
+		if !ok {
+			break
 		}
 		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.reply.Peer })
 		if answer := result.answer; answer != nil && c.coverMember(result.reply.Peer, answer.Parts[0]) && answer.Agrees {
-			c.answers = append(c.answers, result)
+			// The nearby members matter only all together.
+			if c.answers = append(c.answers, result); !c.hasAskedNearby && len(c.answers) >= quorum.Intersecting && outcome != voting.OutcomeComplete {
+				outcome = c.evaluate().Outcome
+			}
 		}
 	}
+	return c.evaluate()
 }
 
 // getReplyTimeout returns how long the replies of pending are worth waiting for.

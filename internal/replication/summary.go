@@ -134,6 +134,11 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)
+	if query.PartCount == 0 && answer.IsDeferred {
+		answer.RepairDelay = max(standing.Ledger.GetDeadline(query.Range.First), standing.Ledger.GetDeadline(query.Range.Last)).Sub(s.Runtime.Now())
+	} else if query.PartCount == 0 {
+		answer.RepairDelay = s.Membership.ComputeRepairDelay(standing.Self)
+	}
 	// Before its first lease, the node's table may lack former holders.
 	answer.Agrees = isSameGroup && standing.LeasedAt != 0 && !s.Membership.GetStanding().Ledger.IsDistrustedSince(standing.Ledger.GetEpoch())
 	return answer

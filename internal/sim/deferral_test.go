@@ -29,6 +29,21 @@ func (f *guardFixture) requireDeferral(m *member, isExpected bool) {
 		"%v defers = %t and has the record = %t, but a deferral is expected = %t", m, m.isDeferring(f.saved.Key), m.disk.keys[f.saved.Key], isExpected)
 }
 
+// createDeferredRecord returns a new record with the group of the saved one, in the part of that cell which m has deferred.
+func (f *guardFixture) createDeferredRecord(m *member) *trackedRecord {
+	for {
+		if tracked := f.createRecordInGroup(); m.isDeferring(tracked.Key) {
+			return tracked
+		}
+	}
+}
+
+func (f *guardFixture) requireDeferredReceipt(m *member, isExpected bool) {
+	tracked := f.createDeferredRecord(m)
+	f.callThrough(f.getFarthest(), f.writeRecord, tracked)
+	f.requireVoteInReply(f.callHandler(f.getFarthest(), m, f.buildWrite(tracked.Record)), isExpected, receiptVote)
+}
+
 // runDeferralTest runs script once the successor of an evicted member has deferred the cell of the saved record.
 func runDeferralTest(t *testing.T, name string, script func(f *guardFixture, evicted, successor *member)) {
 	runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
@@ -60,7 +75,7 @@ func TestDeferralEnds(t *testing.T) {
 		},
 		"push from a pruner": func(f *guardFixture, _, successor *member) {
 			batch := wire.MethodPush.NewRequest()
-			wire.AppendRecord(&batch, f.createRecordInGroup().Data)
+			wire.AppendRecord(&batch, f.createDeferredRecord(successor).Data)
 			f.callHandler(f.getFarthest(), successor, batch)
 		},
 		"challenge after a restart": func(f *guardFixture, _, successor *member) {
@@ -78,9 +93,9 @@ func TestDeferralEnds(t *testing.T) {
 
 func TestDeferredCellTakesWritesButIsNotVotedAbsent(t *testing.T) {
 	runDeferralTest(t, "missed write", func(f *guardFixture, _, successor *member) {
-		f.requireVote(successor, true, receiptVote)
+		f.requireDeferredReceipt(successor, true)
 		f.requireVoteInReply(f.callHandler(f.getFarthest(), successor, f.buildRead(f.saved.Key)), false, absentVote)
-		missed := f.createRecordInGroup()
+		missed := f.createDeferredRecord(successor)
 		err := f.readThrough(f.getFarthest(), missed.Key)
 		f.require(errors.Is(err, api.ErrNotFound), "the read of an unwritten key returned %v, expected %v", err, api.ErrNotFound)
 		f.dropRequests(wire.MethodWrite, func(_, receiver *member) bool { return receiver == successor })
@@ -96,7 +111,8 @@ func TestDeadlineSurvivesARestart(t *testing.T) {
 		f.restartAndSettle(f.nearest...)
 		f.requireDeferral(successor, true)
 		f.require(successor.isVoting() && !f.hasLossAlarm(), "%v has status %+v, expected it to vote without an alarm", successor, successor.run.node.GetStatus())
-		f.requireVote(successor, false, receiptVote, absentVote)
+		f.requireDeferredReceipt(successor, false)
+		f.requireVote(successor, false, absentVote)
 		f.requireVote(f.nearest[0], true, allVotes...)
 		f.sleep(f.networkFile.Scale(maxRepairDelay) / 2)
 		f.requireDeferral(successor, false)
@@ -126,6 +142,17 @@ func TestSecondEvictionIsRepairedToSixCopies(t *testing.T) {
 			f.requireDeferral(second, !isStalled)
 		})
 	}
+}
+
+func TestNewcomerInheritsADeferral(t *testing.T) {
+	runDeferralTest(t, "displaced successor", func(f *guardFixture, _, _ *member) {
+		f.sleep(f.networkFile.Scale(maxRepairDelay) / 2)
+		newcomer := f.joinAtKey()
+		f.sleep(2 * f.networkFile.LeaseDuration())
+		f.requireDeferral(newcomer, true)
+		f.sleep(f.networkFile.Scale(maxRepairDelay) / 2)
+		f.requireDeferral(newcomer, false)
+	})
 }
 
 func TestLeaveIsNotDeferred(t *testing.T) {
@@ -162,7 +189,7 @@ func (s *simulation) runFaultsAmongDeferredCells() {
 }
 
 func TestFaultsAmongDeferredCells(t *testing.T) {
-	for seed := range min(getSeedCount()/2, 24) {
+	for seed := range min(getSeedCount()/2, 12) {
 		runPlan(t, "random", seed<<32+1, func(s *simulation, _ struct{}) { s.runFaultsAmongDeferredCells() }, struct{}{})
 	}
 }

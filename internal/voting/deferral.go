@@ -21,6 +21,11 @@ func (l *Ledger) deferKeys(keys record.RangeSet, repairAt sched.Instant) {
 // ListDeferredKeys returns the keys whose older records the node has yet to copy after an eviction.
 func (l *Ledger) ListDeferredKeys() record.RangeSet { return l.ListKeys(StateDeferred, StateSuspended) }
 
+// GetDeadline returns the deadline of key, or zero unless it is deferred.
+func (l *Ledger) GetDeadline(key record.Key) sched.Instant {
+	return l.spans[l.spans.findIndex(key)].repairAt
+}
+
 // EndDeferral moves the deadline of those of keys that are deferred to now.
 func (l *Ledger) EndDeferral(keys record.RangeSet, now sched.Instant) {
 	l.spans = l.spans.update(keys, func(status keyStatus) keyStatus {
@@ -73,6 +78,8 @@ type Poll struct {
 	CellBytes, OwnBytes int64
 	// IsHolderAway reports that a former holder is evicted, or joining and silent.
 	IsHolderAway bool
+	// IsNewcomerDue reports that a joining member which is no former holder will displace this node.
+	IsNewcomerDue bool
 	// ReturnerBytes is the most that a former holder which is joining again stores in the cell.
 	ReturnerBytes int64
 }
@@ -90,7 +97,7 @@ func (p *Poll) FindRepairReason() string {
 		return "fewer than 6 members have the cell or are copying it"
 	case p.CellBytes-p.OwnBytes <= p.CellBytes/cheapCopyDivisor:
 		return "little is left to copy"
-	case !p.IsHolderAway && p.ReturnerBytes < p.CellBytes/2:
+	case !p.IsHolderAway && !p.IsNewcomerDue && p.ReturnerBytes < p.CellBytes/2:
 		return "no member can return with the records"
 	}
 	return ""

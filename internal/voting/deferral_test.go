@@ -27,6 +27,7 @@ func TestFindRepairReason(t *testing.T) {
 		{"a sixteenth is missing", func(p *Poll) { p.OwnBytes = 1500 }, true},
 		{"over a sixteenth is missing", func(p *Poll) { p.OwnBytes = 1499 }, false},
 		{"revocation", func(p *Poll) { p.IsHolderAway = false }, true},
+		{"newcomer", func(p *Poll) { p.IsHolderAway, p.IsNewcomerDue = false, true }, false},
 		{"return with half of the cell", func(p *Poll) { p.IsHolderAway, p.ReturnerBytes = false, 800 }, false},
 		{"return with less", func(p *Poll) { p.IsHolderAway, p.ReturnerBytes = false, 799 }, true},
 	} {

@@ -72,9 +72,14 @@ func (l spanList) update(keys record.RangeSet, change func(keyStatus) keyStatus)
 	return updated
 }
 
+func (l spanList) findIndex(key record.Key) int {
+	index, _ := slices.BinarySearchFunc(l, key, func(current span, key record.Key) int { return current.keys.Last.Compare(key) })
+	return index
+}
+
 // findLowestState takes logarithmic time, plus one step for each span that overlaps keys.
 func (l spanList) findLowestState(keys record.Range) State {
-	index, _ := slices.BinarySearchFunc(l, keys.First, func(current span, key record.Key) int { return current.keys.Last.Compare(key) })
+	index := l.findIndex(keys.First)
 	lowest := l[index].state
 	for ; l[index].keys.Last.Compare(keys.Last) < 0; index++ {
 		lowest = min(lowest, l[index+1].state)

@@ -237,6 +237,8 @@ type SummaryAnswer struct {
 	Report voting.Report
 	// IsDeferred reports that the replier lacks the older records of the range.
 	IsDeferred bool
+	// RepairDelay is what remains of that deferral, or the delay of a new one. It is set only with a report and a PartCount of zero.
+	RepairDelay time.Duration
 	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.
 	Unfetchable KeyList
 	Parts       []Summary
