@@ -1,5 +1,7 @@
 # Segment layout: key order freed by range, against arrival order with compaction
 
+[sequential-layout.md](sequential-layout.md) replaces the policy for large records and hand-off. The benchmark below is that of edc7aa7.
+
 ## Problem
 
 Pruning proves and removes contiguous key ranges, but uploads arrive in random key order. Every freed byte is read 7 or 8 times for proofs,

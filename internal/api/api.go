@@ -147,6 +147,8 @@ type Counters struct {
 	ReceivedBytes int64 `json:"received_bytes"`
 	// DiskWrittenBytes is what the store has written, rewrites included.
 	DiskWrittenBytes int64 `json:"disk_written_bytes"`
+	// CompactedBytes is the part of DiskWrittenBytes that the store copied to free space.
+	CompactedBytes int64 `json:"compacted_bytes"`
 	// DiskReadBytes is what the store has read since its recovery, from the disk or the page cache.
 	DiskReadBytes int64 `json:"disk_read_bytes"`
 }

@@ -111,6 +111,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"failed_audits_total", counter, status.Counters.FailedAuditCount, "Audits that failed."},
 		{"peer_sent_bytes_total", counter, status.Counters.SentBytes, "Size of messages sent to peers."},
 		{"peer_received_bytes_total", counter, status.Counters.ReceivedBytes, "Size of messages received from peers."},
+		{"compacted_bytes_total", counter, status.Counters.CompactedBytes, "Bytes that the store copied to free space."},
 		{"disk_read_bytes_total", counter, status.Counters.DiskReadBytes, "Bytes read by the store, from the disk or the page cache."},
 		{"disk_written_bytes_total", counter, status.Counters.DiskWrittenBytes, "Bytes written by the store, rewrites included."},
 	} {

@@ -138,6 +138,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.replication.Start()
 	n.prune.Start()
 	runtime.Go(n.runLeave)
+	runtime.Go(n.runRangeUpdates)
 	return n, nil
 }
 

@@ -140,6 +140,15 @@ func (a *Account) GetAvailableBytes(priority Priority) int64 {
 	return max(0, a.limits[priority]-a.GetUsedBytes())
 }
 
+// GetScratchBytes returns the available bytes of which temporary copies may take a part. While uploads
+// are accepted, that leaves out the space that only repair may use, so that the copies do not stop them.
+func (a *Account) GetScratchBytes() int64 {
+	if clientBytes := a.GetAvailableBytes(PriorityClient); clientBytes > 0 {
+		return max(clientBytes, a.limits[PriorityReserve]-a.limits[PriorityRepair])
+	}
+	return a.GetAvailableBytes(PriorityReserve)
+}
+
 // RetryWithReserve runs write, and while that fails with ENOSPC gives up a part of the ballast and runs it again.
 // write must be repeatable from its start: a bare fsync is not. A final ENOSPC is also wrapped in ErrFull.
 func (a *Account) RetryWithReserve(write func() error) error {

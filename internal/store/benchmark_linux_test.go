@@ -3,7 +3,6 @@ package store
 import (
 	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -19,7 +18,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
-var benchmarkRecordCount = flag.Int("records", 200_000, "number of records for BenchmarkLayout and BenchmarkDeep")
+var benchmarkRecordCount = flag.Int("records", 200_000, "number of records for BenchmarkDeep")
 
 // proofBatchCount is the number of keys in a full prune batch.
 const proofBatchCount = 8192
@@ -42,14 +41,6 @@ func drawEqualRecords(count, size int) []record.Record {
 	return drawRecords(rand.New(rand.NewPCG(1, 1)), count, func(*rand.Rand) int { return size })
 }
 
-// drawMixedSize is lognormal with a median of 2 KiB, and log-uniform from 64 KiB to 4 MiB for 0.1% of records.
-func drawMixedSize(random *rand.Rand) int {
-	if random.IntN(1000) == 0 {
-		return int(64 << 10 * math.Pow(64, random.Float64()))
-	}
-	return int(min(max(2048*math.Exp(random.NormFloat64()), 1024), record.MaxSize))
-}
-
 func listKeys(s *Store, limit int) (keys []record.Key) {
 	for _, entry := range s.AppendEntries(nil, record.FullRange, limit) {
 		keys = append(keys, entry.Key)
@@ -65,11 +56,10 @@ func waitUntilIdle(b *testing.B, s *Store) {
 }
 
 // ingestUploads stores count records in random key order, 500 at a time, and waits for the background work.
-func ingestUploads(b *testing.B, s *Store, count int, drawSize func(*rand.Rand) int, afterBatch func()) {
+func ingestUploads(b *testing.B, s *Store, count int, drawSize func(*rand.Rand) int) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for ; count > 0; count -= 500 {
 		requireNoError(b, s.Put(quota.PriorityClient, drawRecords(random, min(count, 500), drawSize)))
-		afterBatch()
 	}
 	time.Sleep(idleTimeout + 100*time.Millisecond)
 	waitUntilIdle(b, s)
@@ -123,41 +113,12 @@ func measurePrune(b *testing.B, s *Store, count, stepCount int) {
 	b.ReportMetric(float64(allocatedBytes-measureRealStore(b, s))/prunedBytes, "freed/pruned")
 }
 
-// BenchmarkLayout compares key order with arrival order on uploads of mixed sizes, a third of which are then pruned.
-// The store is sorted after every segment, as on a node whose uploads arrive slowly.
-func BenchmarkLayout(b *testing.B) {
-	for _, isArrivalOrder := range []bool{false, true} {
-		for _, testCase := range []struct {
-			stepCount int
-			isFull    bool
-		}{{1, false}, {4, false}, {1, true}} {
-			b.Run(fmt.Sprintf("arrival=%t/steps=%d/full=%t", isArrivalOrder, testCase.stepCount, testCase.isFull), func(b *testing.B) {
-				for b.Loop() {
-					s := openRealStore(b, b.TempDir(), Options{ArrivalOrder: isArrivalOrder})
-					ingestUploads(b, s, *benchmarkRecordCount, drawMixedSize, func() {
-						s.mutex.Lock()
-						s.lastBurstAt = 0
-						s.mutex.Unlock()
-						s.rewriteSignal.Notify()
-						waitUntilIdle(b, s)
-					})
-					measureColdProofRead(b, s)
-					if testCase.isFull { // Leave 1 MiB of the reserve.
-						requireNoError(b, s.account.Reserve(quota.PriorityReserve, s.account.GetAvailableBytes(quota.PriorityReserve)-1<<20))
-					}
-					measurePrune(b, s, *benchmarkRecordCount/3, testCase.stepCount)
-				}
-			})
-		}
-	}
-}
-
 // BenchmarkDeep uploads records of 1 KiB at full speed, opens the store again, and prunes a fifth of them.
 func BenchmarkDeep(b *testing.B) {
 	for b.Loop() {
 		directory := b.TempDir()
 		s := openRealStore(b, directory, Options{})
-		ingestUploads(b, s, *benchmarkRecordCount, func(*rand.Rand) int { return 1024 }, func() {})
+		ingestUploads(b, s, *benchmarkRecordCount, func(*rand.Rand) int { return 1024 })
 		requireNoError(b, s.Close())
 		dropPageCache(b, s)
 		oldHeapBytes, start := measureHeap(), time.Now()

@@ -2,26 +2,44 @@ package store
 
 import "sync"
 
-// bufferSize is the most bytes in one coalesced read or write. A smaller one has too few records for 16 hash lanes,
-// and a larger one exceeds the second-level cache.
-const bufferSize = 1 << 20
+const (
+	// bufferSize is the most bytes in one coalesced read or write. A smaller one has too few records for 16 hash lanes,
+	// and a larger one exceeds the second-level cache.
+	bufferSize = 1 << 20
+	// streamBufferSize is what a large batch reads in one turn at the disk. A hard disk transfers it in the time of 8 seeks.
+	streamBufferSize = 8 << 20
+)
 
-// bufferPools holds *[]byte of ascending sizes. The smallest keeps a lightly loaded store's memory low.
-var bufferPools = [...]struct {
-	sync.Pool
-	size int64
-}{{size: 32 << 10}, {size: bufferSize}, {size: maxEntrySize}}
+type bufferPool struct {
+	sync.Pool // of *[]byte
+	size      int64
+}
 
-// useBuffer calls use with a pooled buffer of size bytes, at most maxEntrySize, whose content is arbitrary.
-func useBuffer(size int64, use func(buffer []byte)) {
+// bufferPools ascend by size. The smallest keeps a lightly loaded store's memory low.
+var bufferPools = [...]bufferPool{{size: 32 << 10}, {size: bufferSize}, {size: maxEntrySize}, {size: streamBufferSize}}
+
+func findPool(size int64) *bufferPool {
 	index := 0
 	for bufferPools[index].size < size {
 		index++
 	}
-	buffer, isReused := bufferPools[index].Get().(*[]byte)
-	if !isReused {
-		buffer = new(make([]byte, bufferPools[index].size))
+	return &bufferPools[index]
+}
+
+// acquireBuffer returns a buffer of at least size bytes, at most streamBufferSize, whose content is arbitrary.
+func acquireBuffer(size int64) *[]byte {
+	pool := findPool(size)
+	if buffer, isReused := pool.Get().(*[]byte); isReused {
+		return buffer
 	}
+	return new(make([]byte, pool.size))
+}
+
+func releaseBuffer(buffer *[]byte) { findPool(int64(len(*buffer))).Put(buffer) }
+
+// useBuffer calls use with a pooled buffer of size bytes.
+func useBuffer(size int64, use func(buffer []byte)) {
+	buffer := acquireBuffer(size)
 	use((*buffer)[:size:size])
-	bufferPools[index].Put(buffer)
+	releaseBuffer(buffer)
 }

@@ -115,5 +115,3 @@ func (d *disk) remove(name string) error {
 		return nil
 	})
 }
-
-func (d *disk) removeTemporary(name string) error { return d.remove(name + temporarySuffix) }

@@ -19,7 +19,7 @@ const (
 	minPageCount       = pageCapacity / 4
 
 	damagedFlag = 1 << 31
-	// largeRecordSize is the size from which a record is never rewritten, and is freed by its own hole.
+	// largeRecordSize is the size from which a record has its own lane, and is worth a hole of its own.
 	largeRecordSize = 64 << 10
 )
 
@@ -78,6 +78,12 @@ type index struct {
 }
 
 func getPrefix(key *record.Key) uint64 { return binary.BigEndian.Uint64(key[:]) }
+
+// makePrefixKey returns the lowest key that has prefix.
+func makePrefixKey(prefix uint64) (key record.Key) {
+	binary.BigEndian.PutUint64(key[:], prefix)
+	return key
+}
 
 // search returns the position at which key is, or would be inserted.
 func (x *index) search(key *record.Key) (pageIndex, slot int, isFound bool) {
@@ -236,4 +242,30 @@ func (x *index) countRange(bounds record.Range) (count, bytes int64) {
 	}
 	bytes += sumSizes(x.pages[lastPageIndex].entries[:endSlot]) - sumSizes(x.pages[firstPageIndex].entries[:startSlot])
 	return count + int64(endSlot-startSlot), bytes
+}
+
+// byteRanks gives the rank of a key: the total size of the records before it. It is valid until the next update of index.
+type byteRanks struct {
+	index     *index
+	pageRanks []int64
+}
+
+func (x *index) computeRanks() byteRanks {
+	pageRanks := make([]int64, len(x.pages)+1)
+	for pageIndex, current := range x.pages {
+		pageRanks[pageIndex+1] = pageRanks[pageIndex] + int64(current.bytes)
+	}
+	return byteRanks{x, pageRanks}
+}
+
+// findRanks returns the record bytes before bounds, and those up to its end.
+func (r byteRanks) findRanks(bounds record.Range) (startRank, endRank int64) {
+	if len(r.index.pages) == 0 {
+		return 0, 0
+	}
+	getRank := func(pageIndex, slot int) int64 {
+		return r.pageRanks[pageIndex] + sumSizes(r.index.pages[pageIndex].entries[:slot])
+	}
+	pageIndex, slot, _ := r.index.search(&bounds.First)
+	return getRank(pageIndex, slot), getRank(r.index.searchEnd(&bounds.Last))
 }

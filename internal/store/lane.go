@@ -15,7 +15,10 @@ const (
 	laneClientSmall laneID = iota
 	laneClientLarge        // client batches with a large record
 	laneRepair             // repair batches that are small or scattered among stored keys
-	laneBulk               // dense batches, which are never sorted again
+	laneBulk               // dense batches
+	// Ranges that the node has gained have their own arrival segments, which then die together.
+	laneGainedSmall
+	laneGainedLarge
 	laneCount
 )
 
@@ -116,9 +119,9 @@ func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull
 	}
 	target, entries, now := l.writer.segment, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
 	s.mutex.Lock()
+	followsPause := target.dataEnd == 0 || now.Sub(target.lastWriteAt) >= idleTimeout/2
 	target.dataEnd, target.lastWriteAt = l.writer.getEnd(), now
 	target.chargedBytes += storedBytes
-	wasSealable := s.isSealableWhenIdle(target)
 	s.mutex.Unlock()
 	s.updateInBatches(len(entries), func(index int) {
 		if replaced, isReplacement := s.indexCopy(entries[index]); isReplacement {
@@ -128,14 +131,19 @@ func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isFull = target.smallBytes >= s.options.getSmallBytesLimit(l.kind) || int64(target.dataEnd) >= s.options.getFileBytesLimit()
-	if isFull || l.kind == kindBulk {
-		s.lastBurstAt = now
+	s.rewriteCreditBytes += int64(rewritesPerWrite * float64(storedBytes))
+	if followsPause {
+		s.rewriteSignal.Notify()
 	}
-	if !wasSealable && s.isSealableWhenIdle(target) {
-		s.reclaimSignal.Notify()
+	// Open scans the unsealed segments, so their size follows that of the store.
+	unitBytes := s.options.SegmentBytes
+	maxBytes := min(max(s.index.bytes/256, unitBytes), 8*unitBytes)
+	if l.kind == kindBulk {
+		s.activity.recordTransfer(now)
+		return int64(target.dataEnd) >= max(maxBytes, 4*unitBytes), nil
 	}
-	return isFull, nil
+	s.activity.recordUpload(now, storedBytes, s.options.getBurstBytes())
+	return target.smallBytes >= unitBytes || int64(target.dataEnd) >= max(maxBytes, 8*storedBytes), nil
 }
 
 func (l *lane) openSegment() error {

@@ -34,7 +34,7 @@ func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) (err error)
 		}
 	}
 	for _, current := range s.addSegments(names) {
-		if err := loader.loadSegment(current); err != nil {
+		if err := loader.loadSegment(current, cachedFooter{}); err != nil {
 			return err
 		}
 	}

@@ -74,8 +74,6 @@ type model struct {
 	hasLostTombstones bool
 	// mayRestoreRemoved is set from a recovery that could not read everything through the next one that could.
 	mayRestoreRemoved bool
-	// hasFailedUnlink reports an injected failure of an unlink in the current process.
-	hasFailedUnlink bool
 
 	process      *simsched.Process
 	account      *quota.Account
@@ -132,7 +130,6 @@ func (m *model) intercept(operation memfs.Operation, name string) error {
 	case operation == memfs.OperationPunchHole && m.isPunchUnsupported:
 		return syscall.EOPNOTSUPP
 	case m.random.Float64() < m.faultRate && slices.Contains(faultyOperations[m.faultErr], operation):
-		m.hasFailedUnlink = m.hasFailedUnlink || operation == memfs.OperationRemove
 		if slices.Contains(readOperations, operation) {
 			m.readErrorCount++
 		}
@@ -151,7 +148,6 @@ func (m *model) intercept(operation memfs.Operation, name string) error {
 // runProcess opens the store, runs workers on it, and ends the process in a random way at a random time.
 func (m *model) runProcess() {
 	m.process, m.store, m.workerCount, m.isStopping, m.faultRate = m.scheduler.NewProcess("store"), nil, 0, false, 0
-	m.hasFailedUnlink = false
 	if m.readErrorRates, m.logErrorCount = nil, 0; m.random.IntN(4) == 0 {
 		m.readErrorRates = map[memfs.Operation]float64{memfs.OperationRead: []float64{0.02, 0.3, 0.6}[m.random.IntN(3)]}
 		m.readErrorRates[readOperations[m.random.IntN(len(readOperations))]] += 0.02
@@ -249,6 +245,7 @@ func (m *model) runWorker() {
 			m.readBatch(selected)
 		default:
 			m.get(selected[0])
+			m.store.SetRanges(record.RangeSet{{Last: selected[0].Key}})
 		}
 		sched.Sleep(m.process, time.Duration(m.random.Int64N(int64(pause))))
 	}
@@ -380,13 +377,10 @@ func (m *model) stopAndCheckSpace() {
 		if stats.WrittenBytes != writtenBytes {
 			m.t.Errorf("store wrote %d bytes at rest", stats.WrittenBytes-writtenBytes)
 		}
-		if stats.DamagedCount != 0 || stats.PendingRewriteBytes != 0 && m.capacityBytes == 1<<30 {
+		if stats.DamagedCount != 0 || stats.PendingRewriteBytes != 0 {
 			m.t.Errorf("stats at rest = %+v, expected no damaged record and no pending rewrite", stats)
 		}
-		// A limit of docs/storage.md: a failed unlink leaves a file uncharged.
-		if !m.hasFailedUnlink {
-			checkSpace(m.t, m.store, m.fs, m.capacityBytes)
-		}
+		checkSpace(m.t, m.store, m.fs, m.capacityBytes)
 	}
 	if m.random.IntN(2) == 0 {
 		m.scheduler.Run(time.Minute, func(sched.Runtime) {

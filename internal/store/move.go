@@ -8,42 +8,42 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// moveChunkBytes is how much a rewrite reads, writes and fsyncs at a time. It bounds the rewrite's
-// memory, and the time for which a client's fsync can queue behind it on the device.
-const moveChunkBytes = 4 << 20
+// moveSyncBytes is how much a rewrite writes between fsyncs. It bounds the time for which a client's fsync can queue behind it on the device.
+const moveSyncBytes = 4 << 20
 
 var errNothingMoved = errors.New("no selected record could be read")
 
 // moveEntries copies entries, in their order, to a new segment, and points the index at the copies.
-// If mayUseBallast is set, it takes the ballast's space when the filesystem is full.
-func (s *Store) moveEntries(entries []indexEntry, priority quota.Priority, mayUseBallast bool) (err error) {
-	kind := kindSorted
-	if s.options.ArrivalOrder {
-		kind = kindArrival
-	}
-	output := s.drawSegment(kind)
+func (s *Store) moveEntries(entries []indexEntry, job *rewriteJob) error {
+	output := s.drawSegment(kindSorted)
 	output.state, output.chargedBytes = stateInstalling, edgeBytes+sumSizes(entries)+int64(len(entries))*getStoredBytes(0)
-	if err := s.account.Reserve(priority, output.chargedBytes); err != nil {
+	if err := s.account.Reserve(quota.PriorityReserve, output.chargedBytes); err != nil {
 		return err
 	}
 	writer := &segmentWriter{disk: s.disk, segment: output}
 	var originals []indexEntry
 	// A smaller output needs no fewer inodes, so a compaction takes one from the ballast at once.
-	err = s.runWithBallast(priority == quota.PriorityReserve, func() (err error) {
+	err := s.runWithBallast(job.isCompaction, func() (err error) {
 		writer.file, err = s.disk.create(output.name + temporarySuffix)
 		return err
 	})
 	if err == nil {
-		err = s.runWithBallast(mayUseBallast, func() (err error) {
-			originals, err = s.writeOutput(writer, entries)
+		err = s.runWithBallast(job.mayUseBallast, func() (err error) {
+			originals, err = s.writeOutput(writer, entries, max(moveSyncBytes, job.outputBytes/8))
 			return err
 		})
 		err = errors.Join(err, writer.file.Close())
 	}
 	if err != nil {
-		s.account.Release(output.chargedBytes)
-		return errors.Join(err, s.disk.removeTemporary(output.name))
+		return errors.Join(err, s.discardTemporary(output.name, output.chargedBytes))
 	}
+	s.mutex.Lock()
+	if job.isCompaction {
+		s.compactedBytes += output.chargedBytes
+	} else {
+		s.rewriteCreditBytes -= output.chargedBytes
+	}
+	s.mutex.Unlock()
 	return s.installOutput(output, originals, writer.entries)
 }
 
@@ -55,43 +55,31 @@ func (s *Store) runWithBallast(mayUseBallast bool, write func() error) error {
 }
 
 // writeOutput durably replaces the content of the writer's file, and returns those of entries that it holds.
-func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry) (originals []indexEntry, err error) {
-	if len(writer.entries) > 0 {
-		if err := s.disk.modify(func() error { return writer.file.Truncate(0) }); err != nil {
-			return nil, err
-		}
+// It keeps about readBytes in memory, and reads them with at most one seek per extent.
+func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry, readBytes int64) (originals []indexEntry, err error) {
+	if err := writer.preallocate(entries); err != nil {
+		return nil, err
 	}
 	writer.entries, originals = make([]indexEntry, 0, len(entries)), make([]indexEntry, 0, len(entries))
 	var arena []byte
-	var keys []record.Key
-	var records []record.Record
+	var records []record.Record // of the first of entries
 	for len(entries) > 0 {
-		chunk := entries[:countWithinBudget(entries, moveChunkBytes)]
-		entries = entries[len(chunk):]
-		chunkBytes := int(sumSizes(chunk))
-		if throttle := s.throttle.Load(); throttle != nil && *throttle != nil {
-			(*throttle)(chunkBytes)
+		if len(records) == 0 {
+			records, arena = s.gatherRecords(entries[:countWithinBudget(entries, readBytes)], arena)
 		}
 		if err := s.checkWritable(); err != nil {
 			return nil, err
 		}
-		arena, keys, records = slices.Grow(arena[:0], chunkBytes+1), keys[:0], records[:0]
-		for _, entry := range chunk {
-			keys, records = append(keys, entry.key), append(records, record.Record{Key: entry.key})
-		}
-		s.ReadBatch(keys, func(index int, data []byte) {
-			arena = append(arena, data...)
-			records[index].Data = arena[len(arena)-len(data):] // not nil, even if empty
-		})
-		for index, entry := range chunk {
+		count := countWithinBudget(entries[:len(records)], moveSyncBytes)
+		for index, entry := range entries[:count] {
 			if records[index].Data != nil {
 				originals = append(originals, entry)
 			}
 		}
-		if err := writer.writeEntries(slices.DeleteFunc(records, func(read record.Record) bool { return read.Data == nil })); err != nil {
+		if err := writer.writeEntries(slices.DeleteFunc(records[:count], func(read record.Record) bool { return read.Data == nil })); err != nil {
 			return nil, err
 		}
-		if len(entries) > 0 {
+		if entries, records = entries[count:], records[count:]; len(entries) > 0 {
 			if err := s.disk.sync(writer.file); err != nil {
 				return nil, err
 			}
@@ -105,6 +93,24 @@ func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry) (origin
 		return nil, err
 	}
 	return originals, s.disk.sync(writer.file)
+}
+
+// gatherRecords returns a record for each of entries, whose data is in the returned arena, or nil if it cannot be read.
+func (s *Store) gatherRecords(entries []indexEntry, arena []byte) ([]record.Record, []byte) {
+	byteCount := int(sumSizes(entries))
+	if throttle := s.throttle.Load(); throttle != nil && *throttle != nil {
+		(*throttle)(byteCount)
+	}
+	arena = slices.Grow(arena[:0], byteCount+1)
+	keys, records := make([]record.Key, len(entries)), make([]record.Record, len(entries))
+	for index, entry := range entries {
+		keys[index], records[index].Key = entry.key, entry.key
+	}
+	s.newBatchReader(keys).visitAll(visitEach(func(index int, data []byte) {
+		arena = append(arena, data...)
+		records[index].Data = arena[len(arena)-len(data):] // not nil, even if empty
+	}))
+	return records, arena
 }
 
 // installOutput gives output its final name, and replaces each of originals that is still indexed by its copy.
@@ -141,10 +147,15 @@ func (s *Store) installOutput(output *segment, originals, copies []indexEntry) e
 		}
 	})
 	s.mutex.Lock()
-	output.state, output.tier, output.isAbandoned = stateSealed, computeTier(output), err != nil
+	output.state, output.isAbandoned = stateSealed, err != nil
+	s.layoutVersion++
+	chargedBytes := output.chargedBytes
+	if output.isAbandoned {
+		output.chargedBytes = 0
+	}
 	s.mutex.Unlock()
 	if err != nil {
-		return errors.Join(err, s.disk.removeTemporary(output.name))
+		return errors.Join(err, s.discardTemporary(output.name, chargedBytes))
 	}
 	return s.writeQueuedTombstones()
 }

@@ -14,12 +14,11 @@ const (
 
 // Options tunes a Store. The zero value is the default.
 type Options struct {
-	// ArrivalOrder leaves small records in the order of their arrival and frees them by compaction. It saves the
-	// background rewrites, so a node that never prunes writes each byte once. It is off because pruning then reads at
-	// random and copies the surviving records each time. Turn it on only for comparisons: see journal/storage-layout.md.
+	// ArrivalOrder never sorts or merges, so a node that never prunes writes each byte once. It is off because a proof
+	// then takes a seek per record. Turn it on only for comparisons: see journal/sequential-layout.md.
 	ArrivalOrder bool `toml:"arrival_order"`
 	// SegmentBytes is the amount of small records at which an arrival segment is sealed, 8 MiB by default.
-	// The other segment sizes scale with it.
+	// The other sizes of the layout scale with it.
 	SegmentBytes int64 `toml:"segment_bytes"`
 	// MaxOpenFiles is the most idle segment files kept open for reading, 256 by default.
 	MaxOpenFiles int `toml:"max_open_files"`
@@ -36,16 +35,11 @@ func (o Options) applyDefaults() (Options, error) {
 	return o, nil
 }
 
-// getSmallBytesLimit returns the amount of small records that fills a segment of the given kind.
-func (o Options) getSmallBytesLimit(kind segmentKind) int64 {
-	if kind == kindArrival && !o.ArrivalOrder {
-		return o.SegmentBytes
-	}
-	return 4 * o.SegmentBytes
-}
+// getSeekBytes returns the least that reading consecutive keys should transfer per seek.
+func (o Options) getSeekBytes() int64 { return o.SegmentBytes / 2 }
 
-// getFileBytesLimit returns the size that fills any segment. It bounds the scan of an unsealed segment after a crash.
-func (o Options) getFileBytesLimit() int64 { return 32 * o.SegmentBytes }
+// getBurstBytes returns the uploads per idleTimeout that count as a burst.
+func (o Options) getBurstBytes() int64 { return o.SegmentBytes * 3 / 8 }
 
 // getMinBulkBytes returns the smallest batch that is written to a bulk segment.
 func (o Options) getMinBulkBytes() int64 { return o.SegmentBytes / 128 }
@@ -53,7 +47,7 @@ func (o Options) getMinBulkBytes() int64 { return o.SegmentBytes / 128 }
 // getPrefillBytes returns the most zeros that follow the entries of an open segment of small uploads.
 func (o Options) getPrefillBytes() int64 { return max(o.SegmentBytes/128, edgeBytes) }
 
-// getMinSortBytes returns the least amount of small records that is worth sorting.
+// getMinSortBytes returns the least amount that is worth sorting.
 func (o Options) getMinSortBytes() int64 { return o.SegmentBytes / 8 }
 
 // getMaxUnsortedBytes returns the amount of unsorted small records at which sorting no longer waits for a pause.

@@ -2,133 +2,119 @@ package store
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
 const (
-	// A segment is compacted once its removals pause for removalPause, or have gone on for maxCompactionDelay.
-	removalPause       = 200 * time.Millisecond
-	maxCompactionDelay = 5 * time.Second
-	// mergeWidth is the number of overlapping segments of one tier that are merged, and the density ratio between tiers.
-	mergeWidth = 8
-	// overdueMergeWidth is the overlap at which a merge no longer waits for a pause.
-	overdueMergeWidth = 3 * mergeWidth
+	// A segment is compacted once its removals pause, or have gone on for maxPauseCount times that pause.
+	removalPause  = 200 * time.Millisecond
+	maxPauseCount = 25
+	// maxTinySegmentCount is the number of sealed unsorted segments, each too small to sort, that are sorted together.
+	maxTinySegmentCount = 8
 )
 
-// rewriteJob moves the movable records of some segments into new ones.
-type rewriteJob struct {
-	sources []*segment
-	// remaining holds the keys that are yet to be moved.
-	remaining record.Range
-	// isCompaction marks a job that frees space. It may use the reserve.
-	isCompaction bool
-	// isOverdue marks a job that does not wait for a pause in bulk writes and removals.
-	isOverdue bool
+// getRemovalPause returns the time without removals after which g is compacted. It is one second for each SegmentBytes
+// of large records to copy, because the next step of a take-over may remove them. The caller holds the mutex, as for every function below.
+func (s *Store) getRemovalPause(g *segment) time.Duration {
+	return max(removalPause, time.Duration((s.getMovableBytes(g)-g.smallBytes)/s.options.SegmentBytes)*time.Second)
 }
 
-// newRewriteJob returns nil if there are no sources. The caller holds the mutex, as for every function below.
-func newRewriteJob(sources []*segment, isCompaction, isOverdue bool) *rewriteJob {
-	if len(sources) == 0 {
-		return nil
-	}
-	var union segment
-	for _, source := range sources {
-		union.includeKey(source.bounds.First)
-		union.includeKey(source.bounds.Last)
-	}
-	return &rewriteJob{sources: sources, remaining: union.bounds, isCompaction: isCompaction, isOverdue: isOverdue}
-}
-
-func (s *Store) sumMovableBytes(segments []*segment) (bytes int64) {
-	for _, current := range segments {
-		bytes += s.getMovableBytes(current)
-	}
-	return bytes
-}
-
-// planCompaction returns a job for segments whose removals have paused, or else the time until there may be one.
+// planCompaction returns segments whose removals have paused, or else the time until there may be some.
 // Arrival segments are compacted together, because that also sorts them.
-func (s *Store) planCompaction(now sched.Instant) (*rewriteJob, time.Duration) {
-	var sources []*segment
-	timeout := sched.Forever
+func (s *Store) planCompaction(now sched.Instant) (sources []*segment, timeout time.Duration) {
+	timeout = sched.Forever
 	for _, current := range s.segments {
 		if !s.needsCompaction(current) {
 			continue
 		}
-		if remaining := min(current.lastRemovalAt.Add(removalPause), current.firstRemovalAt.Add(maxCompactionDelay)).Sub(now); remaining > 0 && current.lastRemovalAt > s.removalsEndedAt {
+		pause := s.getRemovalPause(current)
+		remaining := min(current.lastRemovalAt.Add(pause), current.firstRemovalAt.Add(maxPauseCount*pause)).Sub(now)
+		if hasEnded := pause == removalPause && current.lastRemovalAt <= s.removalsEndedAt; remaining > 0 && !hasEnded {
 			timeout = min(timeout, remaining)
-			continue
+		} else {
+			sources = append(sources, current)
 		}
-		sources = append(sources, current)
 	}
 	// The segment with the least to copy goes first, because it frees its space soonest on a full disk.
 	slices.SortStableFunc(sources, func(a, b *segment) int { return cmp.Compare(s.getMovableBytes(a), s.getMovableBytes(b)) })
-	if len(sources) > 0 && (sources[0].kind != kindArrival || s.options.ArrivalOrder) {
-		sources = sources[:1]
-	} else {
-		sources = slices.DeleteFunc(sources, func(source *segment) bool { return source.kind != kindArrival })
+	if len(sources) > 0 && sources[0].kind != kindArrival {
+		return sources[:1], timeout
 	}
-	return newRewriteJob(sources, true, true), timeout
+	return slices.DeleteFunc(sources, func(source *segment) bool { return source.kind != kindArrival }), timeout
 }
 
-// findUnsorted returns the sealed arrival segments that hold small records, if there are enough to sort.
-func (s *Store) findUnsorted() (sources []*segment, bytes int64) {
+// backlog sums the unsorted segments of one kind.
+type backlog struct {
+	segments, tinySegments         []*segment
+	bytes, smallBytes, recordCount int64
+	lastWriteAt                    sched.Instant
+}
+
+func (s *Store) measureBacklog(kind segmentKind) (b backlog) {
 	for _, current := range s.segments {
-		if current.kind == kindArrival && current.state == stateSealed && current.smallBytes > 0 {
-			sources, bytes = append(sources, current), bytes+current.smallBytes
+		if current.kind != kind || current.liveCount == 0 {
+			continue
+		}
+		b.segments, b.lastWriteAt = append(b.segments, current), max(b.lastWriteAt, current.lastWriteAt)
+		b.bytes, b.smallBytes, b.recordCount = b.bytes+current.getLiveBytes(), b.smallBytes+current.smallBytes, b.recordCount+current.liveCount
+		if current.state == stateSealed && current.getLiveBytes() < s.options.getMinSortBytes() {
+			b.tinySegments = append(b.tinySegments, current)
 		}
 	}
-	if s.options.ArrivalOrder || bytes < s.options.getMinSortBytes() && len(sources) < mergeWidth {
-		return nil, 0
+	return b
+}
+
+// hasTooManyUnsorted reports whether the records of uploads, at one seek each, exceed their share of the seeks.
+func (s *Store) hasTooManyUnsorted(uploads backlog) bool {
+	limit := unsortedSeekShare * float64(s.index.bytes) / float64(s.options.getSeekBytes())
+	if uploads.bytes > s.rewriteCreditBytes {
+		limit = max(limit, relaxedUnsortedSeekCount*float64(s.index.bytes)/float64(s.getWindowBytes()))
 	}
-	return sources, bytes
+	return float64(uploads.recordCount) > limit
 }
 
-func (s *Store) planSort() *rewriteJob {
-	sources, bytes := s.findUnsorted()
-	return newRewriteJob(sources, false, bytes >= s.options.getMaxUnsortedBytes())
+// sortPlan is the unsorted segments that are due.
+type sortPlan struct {
+	sources []*segment
+	// isOverdue marks a sort that does not wait for a pause, because a larger one could not gather its small records from the page cache.
+	isOverdue bool
+	// timeout is the time until more may be due. A write notifies the rewriter only after a pause.
+	timeout time.Duration
 }
 
-// computeTier returns the logarithm of the density of g in key space. Merging mergeWidth segments of one tier
-// over one key range gives a higher tier, so a record is merged a logarithmic number of times.
-func computeTier(g *segment) int {
-	span := float64(getPrefix(&g.bounds.Last)-getPrefix(&g.bounds.First)) + 1
-	return int(math.Floor(math.Log(float64(g.smallBytes+1)/span) / math.Log(mergeWidth)))
-}
-
-// planMerge returns a job for a chain of overlapping sorted segments of one tier, in which mergeWidth share a key.
-func (s *Store) planMerge() *rewriteJob {
-	var sorted []*segment
-	for _, current := range s.segments {
-		if current.kind == kindSorted && current.smallBytes > 0 && !s.options.ArrivalOrder {
-			sorted = append(sorted, current)
+func (s *Store) planSort(now sched.Instant) sortPlan {
+	plan := sortPlan{timeout: sched.Forever}
+	for _, kind := range []segmentKind{kindBulk, kindArrival} {
+		unsorted := s.measureBacklog(kind)
+		isDue := unsorted.bytes >= s.options.getMinSortBytes() && (kind == kindBulk || s.hasTooManyUnsorted(unsorted))
+		if untilIdle := unsorted.lastWriteAt.Add(idleTimeout).Sub(now); untilIdle > 0 {
+			isDue, plan.timeout = isDue && unsorted.bytes >= s.options.SegmentBytes, min(plan.timeout, untilIdle)
+		}
+		if isDue {
+			// If only some fit the free space, neighbors in key order give the longest extents.
+			slices.SortStableFunc(unsorted.segments, func(a, b *segment) int { return a.bounds.First.Compare(b.bounds.First) })
+			plan.sources = append(plan.sources, unsorted.segments...)
+			plan.isOverdue = kind == kindArrival && unsorted.smallBytes >= max(s.options.getMaxUnsortedBytes(), unsorted.bytes/2)
+		} else if len(unsorted.tinySegments) >= maxTinySegmentCount {
+			plan.sources = append(plan.sources, unsorted.tinySegments...)
 		}
 	}
-	slices.SortStableFunc(sorted, func(a, b *segment) int {
-		return cmp.Or(cmp.Compare(a.tier, b.tier), a.bounds.First.Compare(b.bounds.First))
-	})
-	var overlapping []*segment
-	chainStart, chainEnd, width := 0, 0, 0
-	for index, current := range sorted {
-		overlapping = slices.DeleteFunc(overlapping, func(other *segment) bool {
-			return other.tier != current.tier || other.bounds.Last.Compare(current.bounds.First) < 0
-		})
-		if len(overlapping) == 0 {
-			if width >= mergeWidth {
-				break
-			}
-			chainStart = index
+	return plan
+}
+
+// planMerge returns the smallest merge that is due, of at most maxBytes, and the bytes of all that are.
+func (s *Store) planMerge(current *layout, maxBytes int64) (sources []*segment, dueBytes int64) {
+	for index, costs := range current.listCosts(s.segments) {
+		if len(costs) < 2 {
+			continue
 		}
-		overlapping = append(overlapping, current)
-		chainEnd, width = index+1, max(width, len(overlapping))
+		candidates := current.chooseMerge(current.regions[index], costs, s.rewriteCreditBytes, maxBytes)
+		if dueBytes += sumLiveBytes(candidates); sources == nil || candidates != nil && sumLiveBytes(candidates) < sumLiveBytes(sources) {
+			sources = candidates
+		}
 	}
-	if width < mergeWidth {
-		return nil
-	}
-	return newRewriteJob(sorted[chainStart:chainEnd], false, width >= overdueMergeWidth)
+	return sources, dueBytes
 }

@@ -48,7 +48,7 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 	return nil
 }
 
-// selectMissing returns the records that have no intact copy, distinct and in key order unless ArrivalOrder is set.
+// selectMissing returns the records that have no intact copy, distinct and in key order.
 func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing []record.Record, hasDuplicates bool) {
 	keys := make([]record.Key, len(records))
 	for index := range records {
@@ -58,16 +58,14 @@ func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing
 		check.StartProbe()
 	}
 	isIntact := make([]bool, len(records))
-	s.ReadBatch(keys, func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) })
+	s.newBatchReader(keys).visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
 	missing = make([]record.Record, 0, len(records))
 	for index, stored := range records {
 		if !isIntact[index] {
 			missing = append(missing, stored)
 		}
 	}
-	if hasDuplicates = len(missing) < len(records); s.options.ArrivalOrder {
-		return missing, hasDuplicates
-	}
+	hasDuplicates = len(missing) < len(records)
 	slices.SortFunc(missing, func(a, b record.Record) int { return a.Key.Compare(b.Key) })
 	return slices.CompactFunc(missing, func(a, b record.Record) bool { return a.Key == b.Key }), hasDuplicates
 }
@@ -86,16 +84,24 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 
 func (s *Store) chooseLane(priority quota.Priority, records []record.Record, storedBytes int64) laneID {
 	isClient := priority == quota.PriorityClient
-	if !s.options.ArrivalOrder && storedBytes >= s.options.getMinBulkBytes() && (!isClient || len(records) >= minClientBulkCount) {
+	if storedBytes >= s.options.getMinBulkBytes() && (!isClient || len(records) >= minClientBulkCount) {
 		storedCount, _ := s.CountRange(record.Range{First: records[0].Key, Last: records[len(records)-1].Key})
 		if storedCount <= maxSparseness*int64(len(records)) {
 			return laneBulk
 		}
 	}
+	hasLarge := slices.ContainsFunc(records, func(stored record.Record) bool { return len(stored.Data) >= largeRecordSize })
+	s.mutex.RLock()
+	isGained := s.ranges.isGained(records[0].Key)
+	s.mutex.RUnlock()
 	switch {
+	case isGained && isClient && !hasLarge:
+		return laneGainedSmall
+	case isGained:
+		return laneGainedLarge
 	case !isClient:
 		return laneRepair
-	case slices.ContainsFunc(records, func(stored record.Record) bool { return len(stored.Data) >= largeRecordSize }):
+	case hasLarge:
 		return laneClientLarge
 	default:
 		return laneClientSmall

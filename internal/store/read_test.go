@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 )
 
 func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
@@ -37,6 +38,42 @@ func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
 		}
 		if visitCount != len(kept) {
 			t.Errorf("ReadChunks visited %d records, expected %d", visitCount, len(kept))
+		}
+	})
+}
+
+func TestLargeBatchesTakeTurnsByWholeBuffers(t *testing.T) {
+	runWithStore(t, Options{SegmentBytes: maxSegmentBytes}, 1<<30, func(f *fixture) {
+		batches := [][]record.Record{makeEqualRecords(1, 120, 200_000), makeEqualRecords(2, 120, 200_000)}
+		for _, batch := range batches {
+			f.putEach(batch)
+			f.lanes[laneClientLarge].seal()
+		}
+		lastName, switchCount := "", 0
+		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+			if operation == memfs.OperationRead {
+				if f.sleep(time.Millisecond); name != lastName {
+					lastName, switchCount = name, switchCount+1
+				}
+			}
+			return nil
+		})
+		tasks := sched.NewTaskGroup(f.process, len(batches))
+		for _, batch := range batches {
+			tasks.Go(func() { f.ReadBatch(getKeys(batch), func(int, []byte) {}) })
+		}
+		if tasks.Wait(); switchCount > 6 {
+			t.Errorf("two batches of 3 buffers changed the file %d times, expected at most 6", switchCount)
+		}
+
+		readBytes, visitCount := f.GetStats().ReadBytes, 0
+		f.ReadChunks(getKeys(batches[0]), func([]int, [][]byte) bool {
+			visitCount++
+			f.sleep(time.Second)
+			return false
+		})
+		if readBytes = f.GetStats().ReadBytes - readBytes; visitCount != 1 || readBytes <= streamBufferSize || readBytes > 2*streamBufferSize {
+			t.Errorf("a stopped batch had %d visits and read %d bytes, expected 1 visit and two buffers", visitCount, readBytes)
 		}
 	})
 }

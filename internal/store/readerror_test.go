@@ -82,7 +82,7 @@ func TestUnreadableDuplicateIsKept(t *testing.T) {
 				}
 				f.runWithReadErrors(countRead, func() {
 					for _, loaded := range loader.addSegments(names) {
-						f.check(loader.loadSegment(loaded))
+						f.check(loader.loadSegment(loaded, cachedFooter{}))
 					}
 				})
 				f.fs = original

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// idleTimeout is the pause in writes after which an open segment is sealed, and sorting and merging start.
-	idleTimeout = 2 * time.Second
 	// minUrgentHoleBytes is the smallest hole that is punched in a segment that is going to be compacted.
 	minUrgentHoleBytes = 32 << 10
 
@@ -22,13 +20,13 @@ const (
 
 // runTask calls pass, which returns how long it can wait, on every notification until the store closes or fails.
 func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error)) {
-	retryDelay := minRetryDelay
+	backoff := sched.Backoff{First: minRetryDelay, Max: maxRetryDelay}
 	for s.checkWritable() == nil {
 		timeout, err := pass()
 		if err != nil {
-			timeout, retryDelay = min(timeout, retryDelay), min(2*retryDelay, maxRetryDelay)
+			timeout = min(timeout, backoff.NextDelay())
 		} else {
-			retryDelay = minRetryDelay
+			backoff.Reset()
 		}
 		signal.Wait(timeout)
 	}
@@ -38,32 +36,22 @@ func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error))
 func (s *Store) runReclaimer() {
 	s.runTask(s.reclaimSignal, func() (time.Duration, error) {
 		err := s.flushTombstones()
-		timeout := s.sealSegments()
-		return timeout, errors.Join(err, s.freeSegments(), s.syncFreedSpace(), s.checkpointLog())
+		s.sealSegments()
+		return sched.Forever, errors.Join(err, s.freeSegments(), s.removeLeftovers(), s.syncFreedSpace(), s.checkpointLog())
 	})
 }
 
-// isSealableWhenIdle reports whether the open segment g is large enough to be sealed early. The caller holds the mutex.
-func (s *Store) isSealableWhenIdle(g *segment) bool {
-	return g.smallBytes >= s.options.getMinSortBytes()
-}
-
-// sealSegments seals the open segments that are idle or end in dead blocks, and returns the time until the next is idle.
-func (s *Store) sealSegments() time.Duration {
+// sealSegments seals the open segments that end in dead blocks.
+func (s *Store) sealSegments() {
 	var due []*lane
 	var deadTailed []*segment
-	timeout, now := sched.Forever, s.runtime.Now()
 	s.mutex.RLock()
 	for _, current := range s.segments {
 		if current.dead.isTailPending {
 			deadTailed = append(deadTailed, current)
 		}
-		switch remaining := current.lastWriteAt.Add(idleTimeout).Sub(now); {
-		case current.state != stateAppending:
-		case current.isDead() || current.dead.isTailPending || s.isSealableWhenIdle(current) && remaining <= 0:
+		if current.state == stateAppending && (current.isDead() || current.dead.isTailPending) {
 			due = append(due, current.lane)
-		case s.isSealableWhenIdle(current):
-			timeout = min(timeout, remaining)
 		}
 	}
 	s.mutex.RUnlock()
@@ -75,7 +63,6 @@ func (s *Store) sealSegments() time.Duration {
 	for _, current := range deadTailed {
 		s.addDeadExtents(current, nil)
 	}
-	return timeout
 }
 
 func (s *Store) freeSegments() (err error) {
@@ -84,13 +71,16 @@ func (s *Store) freeSegments() (err error) {
 	for _, current := range s.segments {
 		if current.state == stateSealed && current.isDead() {
 			dead = append(dead, current)
-		} else if current.state != stateInstalling && current.dead.holeBytes > current.punchedBytes && !s.isPunchUnsupported {
+		} else if s.needsHoles(current) {
 			sparse = append(sparse, current)
 		}
 	}
 	s.mutex.RUnlock()
 	for _, current := range dead {
 		err = errors.Join(err, s.unlinkSegment(current))
+	}
+	if len(dead) > 0 && err == nil {
+		s.rewriteSignal.Notify()
 	}
 	for _, current := range sparse {
 		err = errors.Join(err, s.punchHoles(current))
@@ -111,6 +101,7 @@ func (s *Store) unlinkSegment(dead *segment) error {
 	s.segments = slices.DeleteFunc(s.segments, func(current *segment) bool { return current == dead })
 	s.unlinkedBytes += dead.chargedBytes
 	s.setCharge(dead, 0)
+	s.layoutVersion++
 	return nil
 }
 
@@ -148,9 +139,9 @@ func (s *Store) truncateDeadTail(target *segment) error {
 		return err
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.setCharge(target, min(target.chargedBytes, size))
-	return nil
+	s.mutex.Unlock()
+	return s.disk.modify(s.disk.fs.SyncFreedSpace)
 }
 
 // setCharge updates the quota account to the space that g now takes. The caller holds the mutex.
@@ -197,5 +188,7 @@ func (s *Store) punchHoles(target *segment) error {
 		s.setCharge(target, target.chargedBytes-holes.getLength())
 	}
 	target.punched, target.punchedBytes = punched, target.punchedBytes+holes.getLength()
+	s.layoutVersion++
+	s.rewriteSignal.Notify()
 	return nil
 }

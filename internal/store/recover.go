@@ -65,21 +65,15 @@ func (s *Store) recoverDirectory() error {
 		return err
 	}
 	s.log.size, s.log.chargedBytes = info.Size-info.Size%tombstoneSize, info.AllocatedBytes
-
-	segments := s.addSegments(names)
-	loaders, tasks := make([]segmentLoader, loaderCount), sched.NewTaskGroup(s.runtime, loaderCount)
-	errs := make([]error, loaderCount)
-	for first := range loaders {
-		loaders[first] = segmentLoader{Store: s, logContent: log, isWritable: true}
-		tasks.Go(func() {
-			for index := first; index < len(segments) && errs[first] == nil; index += loaderCount {
-				errs[first] = loaders[first].loadSegment(segments[index])
-			}
-			loaders[first].indexBatch()
-		})
+	if slices.Contains(names, footerCacheName) {
+		if info, err = fs.Stat(footerCacheName); err != nil {
+			return err
+		}
+		s.footerCacheBytes = info.AllocatedBytes
 	}
-	tasks.Wait()
-	if err := errors.Join(errs...); err != nil {
+
+	loaders, err := s.loadSegments(s.addSegments(names), log)
+	if err != nil {
 		return err
 	}
 	if err := s.recoverCatalog(log, names); err != nil {
@@ -88,10 +82,34 @@ func (s *Store) recoverDirectory() error {
 	for index := range loaders {
 		loaders[index].resolveDuplicates()
 	}
-	for _, current := range segments {
-		current.tier = computeTier(current)
-	}
 	return fs.EnableProbe(probeName, s.account)
+}
+
+// loadSegments indexes segments, which ascend by salt, and returns the loaders with their duplicates.
+func (s *Store) loadSegments(segments []*segment, log logContent) ([]segmentLoader, error) {
+	loaders, errs := make([]segmentLoader, loaderCount), make([]error, loaderCount)
+	s.readFooterCache(func(footers *footerReader) {
+		tasks, mutex := sched.NewTaskGroup(s.runtime, loaderCount), sched.NewMutex(s.runtime)
+		takeNext := func() (next *segment, footer cachedFooter) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if len(segments) > 0 {
+				next, footer, segments = segments[0], footers.findFooter(segments[0].salt), segments[1:]
+			}
+			return next, footer
+		}
+		for index := range loaders {
+			loaders[index] = segmentLoader{Store: s, logContent: log, isWritable: true}
+			tasks.Go(func() {
+				for next, footer := takeNext(); next != nil && errs[index] == nil; next, footer = takeNext() {
+					errs[index] = loaders[index].loadSegment(next, footer)
+				}
+				loaders[index].indexBatch()
+			})
+		}
+		tasks.Wait()
+	})
+	return loaders, errors.Join(errs...)
 }
 
 // recoverCatalog records the losses that log shows, and then makes the log describe the loaded segments. names lists the directory.
@@ -187,7 +205,7 @@ type segmentLoader struct {
 	duplicates []indexEntry
 }
 
-func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
+func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err error) {
 	file, err := l.disk.fs.Open(loaded.name)
 	if err != nil {
 		return err
@@ -200,6 +218,11 @@ func (l *segmentLoader) loadSegment(loaded *segment) (err error) {
 	loaded.chargedBytes = info.AllocatedBytes
 	size := uint32(min(info.Size, maxFileSize))
 	l.parser.file, l.parser.salt, l.parser.hasReadError = file, loaded.salt, false
+	if footer.matchesFile(info.Size) {
+		l.mutex.Lock()
+		l.parser.file, loaded.cachedFooterBytes = footerOverlay{file, footer}, int64(len(footer.encode()))
+		l.mutex.Unlock()
+	}
 	_, isSealed := l.parser.findFooter(size)
 	if !isSealed && l.isWritable {
 		// After a kill, entries may be only in the page cache. A footer shows that an earlier fsync covered them.
@@ -259,6 +282,11 @@ func (l *segmentLoader) indexBatch() {
 
 // sealRecovered cuts off the torn or dead tail of a segment and writes its footer, if the disk has room for it.
 func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size uint32, content *segmentContent) (vfs.FileInfo, error) {
+	if recovered.cataloged.isSealed {
+		if err := l.removeFooterCache(); err != nil {
+			return vfs.FileInfo{}, err
+		}
+	}
 	if content.dataEnd < size {
 		// The truncation must be durable, because the next checkpoint drops the tombstones of the tail.
 		if err := l.disk.truncate(file, int64(content.dataEnd)); err != nil {

@@ -111,7 +111,7 @@ func TestReadErrorDuringRecoveryDestroysNothing(t *testing.T) {
 }
 
 func TestSealedSegmentOpensWithoutScan(t *testing.T) {
-	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+	runWithStore(t, Options{SegmentBytes: maxSegmentBytes}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 20, 1<<20)
 		f.putEach(records)
 		f.remove(records[5:8])

@@ -25,10 +25,11 @@ func (s *Store) Remove(keys []record.Key) *Removal {
 		s.pendingDeadBytes += entry.getExtent().getLength()
 		removal.copies = append(removal.copies, entry.location)
 		owner := s.getSegment(entry.segment)
-		if now.Sub(owner.lastRemovalAt) > removalPause {
+		if now.Sub(owner.lastRemovalAt) > s.getRemovalPause(owner) {
 			owner.firstRemovalAt = now
 		}
-		owner.lastRemovalAt, s.lastBurstAt = now, now
+		owner.lastRemovalAt, owner.isDraining = now, false
+		s.activity.recordTransfer(now)
 	})
 	return removal
 }

@@ -1,189 +1,194 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
-// minOutputBytes is the smallest segment that a rewrite plans for. Any small record fits it.
-const minOutputBytes = 128 << 10
+const (
+	// minOutputBytes is the smallest step of a compaction. Any small record fits it.
+	minOutputBytes = 128 << 10
+	// diskBudgetLifetime is how long a lack of space that the filesystem did not announce limits the size of jobs.
+	diskBudgetLifetime = time.Minute
+)
 
 // rewriter is the state of the task that compacts, sorts and merges segments, one output segment at a time.
 type rewriter struct {
 	*Store
-	// current is a compaction or sort, which runs to its end. merge yields to those between outputs.
-	current, merge *rewriteJob
-	// diskBudget is the largest output that the filesystem is expected to have room for.
-	diskBudget int64
+	// compaction runs to its end. reordering is a sort or merge, which yields to compactions and transfers between outputs.
+	compaction, reordering *rewriteJob
+	// caughtUpAt is when nothing was last left to reorder, and caughtUpVersion the layoutVersion at that time.
+	caughtUpAt      sched.Instant
+	caughtUpVersion uint64
+	// diskBudget is the most bytes that a job may write, until diskBudgetEndsAt.
+	diskBudget       int64
+	diskBudgetEndsAt sched.Instant
 }
 
 func (s *Store) runRewriter() {
-	r := &rewriter{Store: s, diskBudget: maxFileSize}
+	r := &rewriter{Store: s}
 	s.runTask(s.rewriteSignal, r.runPass)
 }
 
 func (r *rewriter) runPass() (time.Duration, error) {
-	job, timeout := r.chooseJob()
-	if job == nil {
-		r.reclaimSignal.Notify() // Small holes wait for a compaction, which later writes to the segment may have made unnecessary.
+	if err := r.dropObsoleteFooters(); err != nil {
+		return sched.Forever, err
+	}
+	timeout, err := r.runCompaction()
+	if timeout == 0 || err != nil {
+		return timeout, err
+	}
+	r.reclaimSignal.Notify() // Small holes wait for a compaction, which later writes to the segment may have made unnecessary.
+	if r.options.ArrivalOrder {
 		return timeout, nil
 	}
-	isFinished, err := r.advanceJob(job)
-	if errors.Is(err, quota.ErrFull) {
-		r.diskBudget = minOutputBytes
-	} else if err == nil {
-		r.diskBudget = min(2*r.diskBudget, maxFileSize)
+	reorderingTimeout, err := r.runReordering()
+	return min(timeout, reorderingTimeout), err
+}
+
+// runCompaction writes one output of a compaction and returns 0, or returns the time until one may be due.
+func (r *rewriter) runCompaction() (time.Duration, error) {
+	var err error
+	if r.compaction == nil {
+		now := r.runtime.Now()
+		r.mutex.RLock()
+		sources, timeout := r.planCompaction(now)
+		r.mutex.RUnlock()
+		if len(sources) == 0 {
+			return timeout, nil
+		}
+		r.compaction, err = r.startCompaction(sources)
 	}
-	if job.isCompaction {
-		r.mutex.Lock()
-		r.isCompactionBlocked = err != nil
-		r.mutex.Unlock()
-		r.reclaimSignal.Notify()
+	if err == nil {
+		r.compaction, err = r.advanceJob(r.compaction)
 	}
-	switch {
-	case job == r.current && (isFinished || err != nil):
-		r.current = nil
-	case isFinished: // A merge resumes after an error. Planned anew, it would take its own outputs as sources.
-		r.merge = nil
+	r.mutex.Lock()
+	r.isCompactionBlocked = err != nil
+	r.mutex.Unlock()
+	if r.reclaimSignal.Notify(); err == nil {
+		return 0, nil
 	}
-	if err != nil {
-		return timeout, err
+	if r.reordering != nil { // The compaction may need the space of the copies that it has moved.
+		r.endJob(r.reordering)
+		r.reordering = nil
+	}
+	return sched.Forever, err
+}
+
+func (r *rewriter) startCompaction(sources []*segment) (*rewriteJob, error) {
+	if err := r.truncateDeadTail(sources[0]); err != nil {
+		return nil, err
+	}
+	maxBytes := max(minOutputBytes, r.measureSpareBytes(r.account.GetAvailableBytes(quota.PriorityReserve)))
+	job := &rewriteJob{sources: sources, isCompaction: true, mayUseBallast: maxBytes == minOutputBytes}
+	r.mutex.RLock()
+	job.layout, job.skipsLarge = r.buildLayout(), !r.isPunchUnsupported
+	r.mutex.RUnlock()
+	job.outputBytes = job.layout.segmentBytes
+	return r.startJob(job, maxBytes), nil
+}
+
+// measureSpareBytes returns the most that a job may write: half of what both the filesystem and quotaBytes have room for.
+func (r *rewriter) measureSpareBytes(quotaBytes int64) int64 {
+	if freeBytes, err := r.disk.fs.GetFreeBytes(); err == nil { // Otherwise a failed write sets diskBudget.
+		quotaBytes = min(quotaBytes, freeBytes)
+	}
+	if r.runtime.Now() < r.diskBudgetEndsAt {
+		return min(quotaBytes/2, r.diskBudget)
+	}
+	return quotaBytes / 2
+}
+
+// runReordering writes one output of a sort or merge and returns 0, or returns the time until one may run.
+func (r *rewriter) runReordering() (timeout time.Duration, err error) {
+	if r.reordering == nil {
+		return r.planReordering()
+	}
+	now := r.runtime.Now()
+	r.mutex.RLock()
+	untilPause := r.activity.lastTransferAt.Add(idleTimeout).Sub(now)
+	r.reordering.isOverdue = r.reordering.isOverdue || r.isBurstTooLong()
+	r.mutex.RUnlock()
+	if untilPause > 0 && !r.reordering.isOverdue {
+		return untilPause, nil
+	}
+	if r.reordering, err = r.advanceJob(r.reordering); err != nil {
+		return sched.Forever, err
 	}
 	return 0, nil
 }
 
-// chooseJob returns the most urgent job that may run now, if any, and the time until there may be another.
-func (r *rewriter) chooseJob() (*rewriteJob, time.Duration) {
+// isBurstTooLong reports whether the latest burst has delayed reordering for maxBurstDuration. The caller holds the mutex.
+func (r *rewriter) isBurstTooLong() bool {
+	return r.activity.lastBurstAt.Sub(max(r.activity.burstStartedAt, r.caughtUpAt)) >= maxBurstDuration
+}
+
+// planReordering starts the sort or merge that is due, if bursts have paused, and updates pendingRewriteBytes.
+func (r *rewriter) planReordering() (time.Duration, error) {
 	now := r.runtime.Now()
 	r.mutex.RLock()
-	compaction, timeout := r.planCompaction(now)
-	sorting, merge := r.planSort(), r.merge
-	if merge == nil {
-		merge = r.planMerge()
-	}
-	var plannedBytes int64
-	for _, job := range []*rewriteJob{cmp.Or(r.current, sorting), merge} {
-		if job != nil {
-			plannedBytes += r.sumMovableBytes(job.sources)
-		}
-	}
-	untilPause := r.lastBurstAt.Add(idleTimeout).Sub(now)
+	sorting, version := r.planSort(now), r.layoutVersion
+	untilPause, isOverdue := r.activity.lastBurstAt.Add(idleTimeout).Sub(now), sorting.isOverdue || r.isBurstTooLong()
+	r.pendingRewriteBytes.Store(max(r.pendingRewriteBytes.Load(), sumLiveBytes(sorting.sources)))
+	awaitsReclaimer := slices.ContainsFunc(r.segments, func(current *segment) bool { return current.isDead() || r.needsHoles(current) })
 	r.mutex.RUnlock()
-	r.mutex.Lock()
-	r.plannedRewriteBytes = plannedBytes
-	r.mutex.Unlock()
-
-	canRun := func(job *rewriteJob) bool { return job != nil && (job.isOverdue || untilPause <= 0) }
 	switch {
-	case r.current != nil:
-	case compaction != nil:
-		r.current = compaction
-	case canRun(sorting) && (merge == nil || !merge.isOverdue):
-		r.current = sorting
-	case canRun(merge):
-		r.merge = merge
-		return merge, timeout
-	case sorting != nil || merge != nil:
-		timeout = min(timeout, untilPause)
+	case version == r.caughtUpVersion && r.pendingRewriteBytes.Load() == 0:
+		r.caughtUpAt = now
+		return sorting.timeout, nil
+	case awaitsReclaimer: // The next job can use that space.
+		return sched.Forever, nil
+	case untilPause > 0 && !isOverdue:
+		return untilPause, nil
 	}
-	return r.current, timeout
-}
 
-// advanceJob writes the next output segment of job.
-func (r *rewriter) advanceJob(job *rewriteJob) (isFinished bool, err error) {
-	priority := quota.PriorityRepair
-	if job.isCompaction {
-		priority = quota.PriorityReserve
-	}
-	spareBytes := min(r.account.GetAvailableBytes(priority)/2, r.diskBudget)
-	if spareBytes < minOutputBytes && !job.isCompaction {
-		return false, fmt.Errorf("sort segments: %w: %d bytes are spare, %d bytes needed", quota.ErrFull, spareBytes, minOutputBytes)
-	}
-	budget := max(minOutputBytes, min(spareBytes, r.options.getSmallBytesLimit(kindSorted)))
+	maxBytes := r.measureSpareBytes(r.account.GetScratchBytes())
+	hasRoom := maxBytes >= r.options.getSeekBytes()
+	job := &rewriteJob{sources: sorting.sources, isOverdue: isOverdue}
 	r.mutex.RLock()
-	if job.sources[0].kind == kindArrival && r.sumMovableBytes(job.sources) > spareBytes {
-		// Moving arrival segments in key order frees nothing until the end, and there is no room for all of them.
-		job.sources = job.sources[:1]
+	dueBytes := sumLiveBytes(job.sources)
+	if job.layout = r.buildLayout(); hasRoom && dueBytes == 0 {
+		job.sources, dueBytes = r.planMerge(job.layout, maxBytes)
 	}
 	r.mutex.RUnlock()
-	r.sealSources(job)
-	if job.isCompaction && len(job.sources) == 1 {
-		if err := r.truncateDeadTail(job.sources[0]); err != nil {
-			return false, err
-		}
+	if hasRoom && dueBytes > 0 {
+		r.pendingRewriteBytes.Store(dueBytes)
+		job.outputBytes = job.layout.getOutputBytes(maxBytes)
+		r.reordering = r.startJob(job, maxBytes)
+		return 0, nil
 	}
-
-	entries, isFinished := r.selectEntries(job, budget)
-	if len(entries) == 0 {
-		return true, nil
+	if now < r.diskBudgetEndsAt {
+		return r.diskBudgetEndsAt.Sub(now), nil
 	}
-	if err := r.moveEntries(entries, priority, job.isCompaction && r.diskBudget == minOutputBytes); err != nil {
-		return false, fmt.Errorf("rewrite %d records from %s: %w", len(entries), job.sources[0].name, err)
-	}
-	return isFinished, nil
+	err := r.cacheFooters(maxBytes)
+	r.caughtUpAt, r.caughtUpVersion = now, version
+	r.pendingRewriteBytes.Store(0)
+	return sorting.timeout, err
 }
 
-// sealSources seals the sources that are still open, and extends the job to the keys that they gained meanwhile.
-func (r *rewriter) sealSources(job *rewriteJob) {
-	for _, source := range job.sources {
-		r.mutex.RLock()
-		owner := source.lane
-		r.mutex.RUnlock()
-		if owner != nil {
-			owner.seal()
-			r.mutex.RLock()
-			job.remaining = newRewriteJob(job.sources, false, false).remaining
-			r.mutex.RUnlock()
-		}
+// advanceJob writes the next output segment of job. It returns nil if the job has ended or failed, and otherwise job.
+func (r *rewriter) advanceJob(job *rewriteJob) (*rewriteJob, error) {
+	var err error
+	entries, isFinished := r.selectEntries(job)
+	if len(entries) > 0 {
+		err = r.moveEntries(entries, job)
 	}
-}
-
-// selectEntries returns the entries of the next output, about budget bytes, and whether the job ends with them.
-// Several sources are swept in key order. A single one gives its highest offsets, so that one hole or truncation frees them.
-func (r *rewriter) selectEntries(job *rewriteJob, budget int64) (entries []indexEntry, isFinished bool) {
-	ids := make([]segmentID, len(job.sources))
-	for index, source := range job.sources {
-		ids[index] = source.id
+	if err == nil && !isFinished {
+		return job, nil
 	}
-	firstID := slices.Min(ids)
-	isSource := make([]bool, slices.Max(ids)-firstID+1)
-	for _, id := range ids {
-		isSource[id-firstID] = true
+	r.endJob(job)
+	if err == nil {
+		r.diskBudget = 2 * min(r.diskBudget, math.MaxInt64/4)
+		return nil, nil
 	}
-	isFinished, isSweep := true, len(job.sources) > 1
-	var bytes int64
-	r.scanIndex(job.remaining, func(entry *indexEntry) bool {
-		if index := int(entry.segment - firstID); index >= len(isSource) || !isSource[index] || entry.isDamaged() || entry.isLarge() && !r.isPunchUnsupported {
-			return true
-		}
-		if isSweep && bytes >= budget {
-			job.remaining.First, isFinished = entry.key, false
-			return false
-		}
-		entries, bytes = append(entries, *entry), bytes+getStoredBytes(int(entry.getSize()))
-		return true
-	})
-	if isSweep {
-		return entries, isFinished
+	if errors.Is(err, quota.ErrFull) {
+		r.diskBudget, r.diskBudgetEndsAt = minOutputBytes, r.runtime.Now().Add(diskBudgetLifetime)
 	}
-	sortByOffset(entries)
-	slices.Reverse(entries)
-	entries = entries[:countWithinBudget(entries, budget)]
-	if slices.Reverse(entries); !r.options.ArrivalOrder {
-		sortByKey(entries)
-	}
-	return entries, true
-}
-
-// countWithinBudget returns the length of the shortest prefix of entries that reaches budget bytes, or of all.
-func countWithinBudget(entries []indexEntry, budget int64) (count int) {
-	for ; count < len(entries) && budget > 0; count++ {
-		budget -= getStoredBytes(int(entries[count].getSize()))
-	}
-	return count
+	return nil, fmt.Errorf("rewrite %d records from %s: %w", len(entries), job.sources[0].name, err)
 }

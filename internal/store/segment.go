@@ -55,13 +55,17 @@ type segment struct {
 	// isAbandoned marks a rewrite that never got its final name.
 	isAbandoned bool
 
-	// smallBytes and largeBytes cover the intact indexed entries. pinnedCount counts those that no rewrite moves: large or damaged.
-	smallBytes, largeBytes, pinnedCount int64
+	// liveCount, smallBytes and largeBytes cover the intact indexed entries.
+	liveCount, smallBytes, largeBytes int64
+	// pinnedCount counts the entries that a compaction may leave in place: large or damaged.
+	pinnedCount int64
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool
-	// tier ranks a sorted segment by its bytes per unit of key space.
-	tier int
+	// isDraining marks a source of a sort or merge whose only unfreed entries are those moved. The end of the job frees them at once.
+	isDraining bool
+	// cachedFooterBytes is the space of the segment in the footer cache.
+	cachedFooterBytes int64
 
 	// dead is the data under durable tombstones. Writing it also takes tombstoneLog.mutex.
 	dead deadSpace
@@ -119,6 +123,8 @@ func (g *segment) includeKey(key record.Key) {
 	g.hasBounds = true
 }
 
+func (g *segment) getLiveBytes() int64 { return g.smallBytes + g.largeBytes }
+
 // computeFileBytes returns the size of the sealed file.
 func (g *segment) computeFileBytes() int64 {
 	return vfs.RoundUp(int64(g.dataEnd)) + int64(len(g.footerSpans))*vfs.BlockSize
@@ -150,10 +156,10 @@ func (s *Store) getSegment(id segmentID) *segment {
 	return s.segments[index]
 }
 
-// getMovableBytes returns the bytes that a rewrite of g would copy.
+// getMovableBytes returns the bytes that a compaction of g would copy.
 func (s *Store) getMovableBytes(g *segment) int64 {
 	if s.isPunchUnsupported {
-		return g.smallBytes + g.largeBytes
+		return g.getLiveBytes()
 	}
 	return g.smallBytes
 }
@@ -171,13 +177,19 @@ func (s *Store) getExcessWaste(g *segment) int64 {
 }
 
 func (s *Store) needsCompaction(g *segment) bool {
-	return s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
+	return !g.isDraining && s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
+}
+
+func (s *Store) needsHoles(g *segment) bool {
+	return g.state != stateInstalling && g.dead.holeBytes > g.punchedBytes && !s.isPunchUnsupported && !g.isDraining
 }
 
 func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 	switch {
 	case g.isDead():
 		return g.chargedBytes
+	case g.isDraining:
+		return 0
 	case s.isPunchUnsupported:
 		return s.getExcessWaste(g)
 	case g.dead.isTailPending:

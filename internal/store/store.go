@@ -50,10 +50,12 @@ type Stats struct {
 	RecordCount, RecordBytes, DamagedCount int64
 	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
 	UnreclaimedBytes int64
-	// PendingRewriteBytes is the data that waits to be sorted or merged.
+	// PendingRewriteBytes is the data that is due to be sorted or merged, and has room for that. It may be on disk twice.
 	PendingRewriteBytes int64
 	// WrittenBytes is every byte of segments and tombstones written since Open, and ReadBytes every byte read after it.
 	WrittenBytes, ReadBytes int64
+	// CompactedBytes is the part of WrittenBytes that was copied to free space.
+	CompactedBytes int64
 	// Failure wraps ErrFailed. It is sticky, except while a write or fsync is only hung.
 	Failure error
 }
@@ -68,6 +70,9 @@ type Store struct {
 	lanes    [laneCount]lane
 	log      tombstoneLog
 	throttle atomic.Pointer[func(bytes int)]
+	// streamMutex is held while a large batch fills a buffer.
+	streamMutex         sched.Mutex
+	pendingRewriteBytes atomic.Int64
 
 	isClosed                                                               atomic.Bool
 	tasks                                                                  *sched.TaskGroup
@@ -88,9 +93,16 @@ type Store struct {
 	isLossPending, isCheckpointDue bool
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
-	// lastBurstAt is the latest bulk write, removal or filled segment. Sorting and merging wait for a pause in those.
-	lastBurstAt         sched.Instant
-	plannedRewriteBytes int64
+	activity        activity
+	ranges          keyRanges
+	// layoutVersion changes whenever a rewrite adds a segment or the reclaimer frees space.
+	layoutVersion uint64
+	// rewriteCreditBytes is what sorting and merging have left of their write budget.
+	rewriteCreditBytes int64
+	compactedBytes     int64
+	footerCacheBytes   int64
+	// leftovers has the charge of each temporary file whose unlink has failed, by final name.
+	leftovers           map[string]int64
 	isPunchUnsupported  bool
 	isCompactionBlocked bool
 }
@@ -102,10 +114,11 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		disk:          &disk{runtime: runtime, fs: monitor},
 		files:         &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
 		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
+		streamMutex:   sched.NewMutex(runtime),
 		tasks:         sched.NewTaskGroup(runtime, 4),
 		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
 		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
-		damagedKeys: map[record.Key]struct{}{},
+		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
 	}
 	for id := range s.lanes {
 		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
@@ -128,6 +141,8 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	if err := s.recoverDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", quota.WrapNoSpace(err)), s.closeFiles())
 	}
+	s.layoutVersion, s.rewriteCreditBytes = 1, s.index.bytes
+	s.activity.recordTransfer(runtime.Now()) // A node that returns is about to be challenged.
 	s.tasks.Go(s.runReclaimer)
 	s.tasks.Go(s.runRewriter)
 	s.tasks.Go(s.runCataloger)
@@ -247,15 +262,17 @@ func (s *Store) GetStats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
-	stats.UnreclaimedBytes = s.pendingDeadBytes + s.unlinkedBytes + s.getObsoleteLogBytes()
+	stats.UnreclaimedBytes = s.pendingDeadBytes + s.unlinkedBytes + s.getObsoleteLogBytes() + s.getObsoleteFooterBytes()
 	if s.isLossPending {
 		stats.DamagedCount += int64(len(s.losses))
 	}
 	for _, current := range s.segments {
 		stats.UnreclaimedBytes += s.getUnreclaimedBytes(current)
 	}
-	_, unsortedBytes := s.findUnsorted()
-	stats.PendingRewriteBytes = max(s.plannedRewriteBytes, unsortedBytes)
+	for _, chargedBytes := range s.leftovers {
+		stats.UnreclaimedBytes += chargedBytes
+	}
+	stats.PendingRewriteBytes, stats.CompactedBytes = s.pendingRewriteBytes.Load(), s.compactedBytes
 	return stats
 }
 
@@ -295,9 +312,9 @@ func (s *Store) countCopy(entry indexEntry, sign int64) {
 		delete(s.damagedKeys, entry.key)
 	case entry.isLarge():
 		owner.pinnedCount += sign
-		owner.largeBytes += bytes
+		owner.liveCount, owner.largeBytes = owner.liveCount+sign, owner.largeBytes+bytes
 	default:
-		owner.smallBytes += bytes
+		owner.liveCount, owner.smallBytes = owner.liveCount+sign, owner.smallBytes+bytes
 	}
 	if sign > 0 {
 		owner.includeKey(entry.key)

@@ -147,7 +147,7 @@ func TestFailedSyncIsSticky(t *testing.T) {
 	})
 }
 
-func TestBulkBatchesAreWrittenOnceAndFreedByRange(t *testing.T) {
+func TestBulkBatchesAreSortedOnceAndFreedByRange(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := sortRecords(slices.Concat(makeEqualRecords(1, 10_000, 1024), makeEqualRecords(2, 10, 300_000)))
 		batches := slices.Collect(slices.Chunk(records, 1001))
@@ -156,8 +156,8 @@ func TestBulkBatchesAreWrittenOnceAndFreedByRange(t *testing.T) {
 		}
 		f.sleep(settleTime)
 		before, counts := f.GetStats(), f.countOperations()
-		if before.WrittenBytes > before.RecordBytes*108/100 {
-			t.Errorf("wrote %d bytes for %d record bytes, expected at most 8%% more", before.WrittenBytes, before.RecordBytes)
+		if before.WrittenBytes > 2*before.RecordBytes*108/100 {
+			t.Errorf("wrote %d bytes for %d record bytes, expected two copies with at most 8%% more each", before.WrittenBytes, before.RecordBytes)
 		}
 		f.remove(records[1500:9500])
 		f.sleep(time.Millisecond)
@@ -170,13 +170,13 @@ func TestBulkBatchesAreWrittenOnceAndFreedByRange(t *testing.T) {
 	})
 }
 
-func TestLargeRecordsAreNeverRewritten(t *testing.T) {
-	runWithStore(t, smallSegments, testCapacityBytes, func(f *fixture) {
+func TestLargeRecordsAreFreedWithoutCopying(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 200, largeRecordSize)
 		f.putEach(records)
 		records = sortRecords(records)
 		f.remove(records[:100])
-		f.sleep(settleTime)
+		f.sleep(idleTimeout / 2)
 		if written := f.GetStats().WrittenBytes; written > 201*largeRecordSize {
 			t.Errorf("wrote %d bytes for 200 records of %d bytes", written, largeRecordSize)
 		}
@@ -237,8 +237,8 @@ func TestSortingAndMergingKeepRangeReadsSequential(t *testing.T) {
 		}
 		stats, counts := f.GetStats(), f.countOperations()
 		f.ReadBatch(getKeys(sortRecords(records)[1000:2000]), func(int, []byte) {})
-		if reads := counts[memfs.OperationRead]; reads > 2*mergeWidth || stats.PendingRewriteBytes != 0 {
-			t.Errorf("a range took %d reads with %d bytes pending, expected at most %d and 0", reads, stats.PendingRewriteBytes, 2*mergeWidth)
+		if reads := counts[memfs.OperationRead]; reads > 16 || stats.PendingRewriteBytes != 0 {
+			t.Errorf("a range took %d reads with %d bytes pending, expected at most 16 and 0", reads, stats.PendingRewriteBytes)
 		}
 		if int64(throttledBytes) < 2*stats.RecordBytes || stats.WrittenBytes > 6*stats.RecordBytes {
 			t.Errorf("throttled %d and wrote %d bytes for %d record bytes, expected the prefill, one sort and at most two merges", throttledBytes, stats.WrittenBytes, stats.RecordBytes)
@@ -319,7 +319,10 @@ func TestPutReplacesDamagedCopy(t *testing.T) {
 func TestOpenFilesAreBounded(t *testing.T) {
 	runWithStore(t, Options{SegmentBytes: minSegmentBytes, MaxOpenFiles: 3}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 10, 32*minSegmentBytes)
-		f.putEach(records)
+		for single := range slices.Chunk(records, 1) {
+			f.putEach(single)
+			f.lanes[laneClientLarge].seal()
+		}
 		f.checkContent(records)
 		for _, name := range f.listSegments() {
 			f.check(f.fs.Remove(name))

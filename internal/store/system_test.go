@@ -55,7 +55,7 @@ func visitFiles(t testing.TB, s *Store, visit func(vfs.File)) {
 	names, err := listDirectory(s.disk.fs)
 	requireNoError(t, err)
 	for _, name := range names {
-		file, err := s.disk.fs.Open(name)
+		file, err := s.disk.fs.FS.Open(name)
 		requireNoError(t, err)
 		visit(file)
 		requireNoError(t, file.Close())

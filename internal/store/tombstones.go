@@ -2,10 +2,8 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
-	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
@@ -147,7 +145,7 @@ func (s *Store) checkpointLog() error {
 	if !isDue {
 		return nil
 	}
-	return s.rewriteLog()
+	return s.account.RetryWithReserve(s.rewriteLog)
 }
 
 // rewriteLog replaces the log by the entries and dead extents of the existing segments. The caller holds the log's mutex.
@@ -167,25 +165,12 @@ func (s *Store) rewriteLog() error {
 		encoded = appendLogRecord(encoded, logComplete, 0, 0, 0)
 	}
 	neededBytes := int64(len(encoded))
-	if err := s.account.Reserve(quota.PriorityReserve, neededBytes); err != nil {
-		return err
-	}
-	defer s.account.Release(neededBytes)
 	if err := s.disk.syncDirectory(); err != nil { // The unlinks must be durable before their tombstones are dropped.
 		return err
 	}
-	file, err := s.disk.create(tombstoneLogName + temporarySuffix)
+	file, err := s.replaceFile(tombstoneLogName, neededBytes, func(file vfs.File) error { return s.disk.write(file, encoded, 0) })
 	if err != nil {
 		return err
-	}
-	if err = s.disk.write(file, encoded, 0); err == nil {
-		err = s.disk.sync(file)
-	}
-	if err == nil {
-		err = s.disk.publish(tombstoneLogName)
-	}
-	if err != nil {
-		return errors.Join(err, file.Close(), s.disk.removeTemporary(tombstoneLogName))
 	}
 	file, s.log.file = s.log.file, file
 	s.setLogSize(neededBytes)

@@ -25,7 +25,7 @@ func (s *Store) VerifyBatch(keys []record.Key) {
 		}
 	}
 	hasher := batchhash.NewSHA256()
-	s.ReadChunks(small, func(indexes []int, contents [][]byte) bool {
+	s.newBatchReader(small).visitAll(func(indexes []int, contents [][]byte) bool {
 		for position, sum := range hasher.ComputeSums(contents) {
 			if key := small[indexes[position]]; record.Key(sum) != key {
 				suspects = append(suspects, key)

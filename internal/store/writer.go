@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -55,6 +56,26 @@ func (w *segmentWriter) prefill(appendedBytes int64) {
 	})
 }
 
+// preallocate empties the file and reserves the space of entries, so that they lie together whatever else is being written.
+// That includes the footer, because XFS keeps spare blocks after a preallocated file that a write has extended.
+func (w *segmentWriter) preallocate(entries []indexEntry) error {
+	count := int64(len(entries))
+	fileBytes := vfs.RoundUp(sumSizes(entries)+count*entryHeaderSize) + (count+footerItemsPerBlock-1)/footerItemsPerBlock*vfs.BlockSize
+	err := w.disk.modify(func() error {
+		if w.prefilledEnd > 0 {
+			if err := w.file.Truncate(0); err != nil {
+				return err
+			}
+		}
+		w.prefilledEnd = fileBytes
+		return w.file.Allocate(w.prefilledEnd)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
 func (w *segmentWriter) getEnd() uint32 { return getSpan(w.entries).end }
 
 // writeEntries appends records without making them durable.
@@ -99,13 +120,13 @@ func (w *segmentWriter) writeBuffered(records []record.Record, buffer []byte) er
 // writer's last call. It does not fsync: recovery scans whatever data a missing or torn footer fails to list.
 func (w *segmentWriter) writeFooter(dead extentSet) ([]extent, error) {
 	dataEnd := w.getEnd()
-	if w.prefilledEnd > vfs.RoundUp(int64(dataEnd)) { // The footer must end the file.
+	w.entries = slices.DeleteFunc(w.entries, func(entry indexEntry) bool { return dead.overlaps(entry.getExtent()) })
+	footer, spans := w.segment.salt.encodeFooter(w.entries, dataEnd)
+	if w.prefilledEnd > vfs.RoundUp(int64(dataEnd))+int64(len(footer)) { // The footer must end the file.
 		if err := w.disk.modify(func() error { return w.file.Truncate(int64(dataEnd)) }); err != nil {
 			return nil, err
 		}
 	}
-	w.entries = slices.DeleteFunc(w.entries, func(entry indexEntry) bool { return dead.overlaps(entry.getExtent()) })
-	footer, spans := w.segment.salt.encodeFooter(w.entries, dataEnd)
 	if err := w.disk.write(w.file, footer, vfs.RoundUp(int64(dataEnd))); err != nil {
 		return nil, err
 	}

@@ -48,6 +48,13 @@ func openOS(directory string, readOnly bool) (*OS, error) {
 // GetTypeName returns the type of the filesystem, such as "btrfs".
 func (o *OS) GetTypeName() string { return o.typeName }
 
+// GetFreeBytes implements FS.
+func (o *OS) GetFreeBytes() (int64, error) {
+	var status syscall.Statfs_t
+	err := syscall.Statfs(o.root.Name(), &status)
+	return int64(status.Bavail * uint64(status.Bsize)), err
+}
+
 // CanPunchHoles implements FS. Btrfs frees an extent, and ZFS a record, only once no byte of it is in use.
 func (o *OS) CanPunchHoles() bool { return o.typeName != typeBtrfs && o.typeName != typeZFS }
 

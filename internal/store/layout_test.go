@@ -1,0 +1,173 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+)
+
+// layoutScale divides every size in these tests, so that a store of 8 GB takes a second.
+const layoutScale = 16
+
+func newScaledWorkload(storeBytes int64, ringCount int, canPunchHoles bool) *workload {
+	w := newWorkload(storeBytes/layoutScale, ringCount, canPunchHoles)
+	w.fs.maxSkipBytes /= layoutScale
+	w.options.SegmentBytes = defaultSegmentBytes / layoutScale
+	w.drawSize = func(random *rand.Rand) int { return drawFullSize(random) / layoutScale }
+	return w
+}
+
+func checkSequential(t *testing.T, phase string, result phaseResult) {
+	t.Helper()
+	if actual := result.getBytesPerSeek() * layoutScale; actual < 4e6 {
+		t.Errorf("%s read %.0f bytes per seek, expected at least 4 MB", phase, actual)
+	}
+}
+
+func TestUploadsAndHandOffBecomeSequential(t *testing.T) {
+	for _, testCase := range []struct {
+		storeBytes int64
+		ringCount  int
+		interval   time.Duration
+	}{{2e9, 8, burstInterval}, {6e9, 1, trickleInterval}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			t.Parallel()
+			w := newScaledWorkload(testCase.storeBytes, testCase.ringCount, false)
+			w.run(func() {
+				w.upload(w.storeBytes, testCase.interval)
+				w.waitUntilSettled()
+				if ratio := float64(w.fs.writtenBytes) / float64(w.store.GetStats().RecordBytes); ratio > 3 {
+					t.Errorf("wrote %.2f bytes per byte uploaded, expected at most 3", ratio)
+				}
+				checkSequential(t, "proofs of uploads", w.prove())
+
+				gained := w.gainSlot()
+				checkSequential(t, "proofs of a hand-off", w.readKeys(gained))
+				allocatedBytes := w.fs.allocatedBytes
+				result := w.release(gained)
+				if freedBytes := allocatedBytes - w.fs.allocatedBytes; result.getWrittenRatio() > 0.1 || freedBytes < result.recordBytes {
+					t.Errorf("a return wrote %d bytes and freed %d of %d without holes, expected at most 10%% and all", result.writtenBytes, freedBytes, result.recordBytes)
+				}
+			})
+		})
+	}
+}
+
+func TestSmallStoreKeepsItsWriteBudget(t *testing.T) {
+	w := newScaledWorkload(1e9, 4, false)
+	w.run(func() {
+		w.upload(w.storeBytes, trickleInterval)
+		if ratio := float64(w.fs.writtenBytes) / float64(w.storeBytes); ratio > 3 {
+			t.Errorf("wrote %.2f bytes per byte uploaded, expected at most 3", ratio)
+		}
+	})
+}
+
+func TestUnsortedStoreMigratesInPlace(t *testing.T) {
+	for _, testCase := range []struct {
+		capacityShare float64
+		canPunchHoles bool
+	}{{4, true}, {1.02, true}, {1.02, false}} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			t.Parallel()
+			w := newScaledWorkload(8e9, 1, testCase.canPunchHoles)
+			options := w.options
+			w.options = Options{ArrivalOrder: true, SegmentBytes: 256 << 20 / layoutScale}
+			w.run(func() {
+				w.upload(w.storeBytes, burstInterval)
+				w.options, w.capacityBytes = options, int64(testCase.capacityShare*float64(w.fs.allocatedBytes))
+				w.restart()
+				writtenBytes := w.fs.writtenBytes
+				sched.Sleep(w.process, time.Hour)
+				t.Logf("wrote %.2f bytes per byte stored", float64(w.fs.writtenBytes-writtenBytes)/float64(w.storeBytes))
+				if stats := w.store.GetStats(); stats.PendingRewriteBytes+stats.UnreclaimedBytes != 0 {
+					t.Errorf("stats = %+v after an hour, expected no background work", stats)
+				}
+				checkSequential(t, "proofs", w.prove())
+			})
+		})
+	}
+}
+
+func TestOpenTakesFewSeeks(t *testing.T) {
+	w := newScaledWorkload(8e9, 32, true)
+	w.run(func() {
+		w.upload(w.storeBytes, burstInterval)
+		w.waitUntilSettled()
+		if seekCount, fileCount := w.restart().seekCount, int64(len(w.fs.files)); seekCount > fileCount/4 {
+			t.Errorf("opening %d files took %d seeks, expected at most a quarter as many", fileCount, seekCount)
+		}
+	})
+}
+
+func TestReorderingWaitsForProofsButNotForEver(t *testing.T) {
+	w := newScaledWorkload(2e8, 1, true)
+	w.run(func() {
+		w.upload(w.storeBytes, burstInterval)
+		var keys []record.Key
+		for _, entry := range w.store.AppendEntries(nil, record.FullRange, 20) {
+			keys = append(keys, entry.Key)
+		}
+		startedAt, writtenBytes := w.process.Now(), w.fs.writtenBytes
+		for w.fs.writtenBytes < writtenBytes+w.storeBytes && w.process.Now().Sub(startedAt) < 2*maxBurstDuration {
+			w.store.ReadBatch(keys, func(int, []byte) {})
+			sched.Sleep(w.process, idleTimeout/2)
+		}
+		if elapsed := w.process.Now().Sub(startedAt); (elapsed - maxBurstDuration).Abs() > time.Minute {
+			t.Errorf("the sort ended after %v of continuous proofs, expected %v", elapsed, maxBurstDuration)
+		}
+	})
+}
+
+func TestFullStoreMigratesAcrossPowerLosses(t *testing.T) {
+	for _, canPunchHoles := range []bool{true, false} {
+		runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+			records := f.loadVersion1()
+			f.check(f.open())
+			uploads := slices.Concat(makeEqualRecords(2, 100, largeRecordSize), makeEqualRecords(3, 500, 2000))
+			f.putEach(uploads)
+			f.options = Options{SegmentBytes: 128 << 10}
+			f.fs.SetLimit(f.fs.GetAllocatedBytes() + 1<<20)
+			f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+				if f.sleep(time.Millisecond); operation == memfs.OperationPunchHole && !canPunchHoles {
+					return syscall.EOPNOTSUPP
+				}
+				return nil
+			})
+			restartCount := 0
+			for ; restartCount == 0 || f.GetStats().PendingRewriteBytes > 0; restartCount++ {
+				f.restart()
+				f.sleep(idleTimeout + time.Duration(restartCount)*time.Millisecond)
+			}
+			if restartCount < 20 {
+				t.Errorf("the migration ended after %d power losses, expected at least 20", restartCount)
+			}
+			f.sleep(time.Hour)
+			f.checkContent(slices.Concat(records, uploads))
+			checkSpace(t, f.Store, f.fs, f.capacityBytes)
+			if unsortedBytes := f.measureBacklog(kindArrival).bytes; unsortedBytes > f.index.bytes/2 || len(f.ListLosses()) > 0 {
+				t.Errorf("%d of %d bytes are unsorted with the losses %q, expected under half and none", unsortedBytes, f.index.bytes, f.ListLosses())
+			}
+		})
+	}
+}
+
+func TestSortStartsWithinThePauseAfterTheLastWrite(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		f.sleep(settleTime)
+		for _, uploaded := range slices.Concat(makeEqualRecords(1, 20, 30_000), makeEqualRecords(2, 6, 100_000)) {
+			f.putEach([]record.Record{uploaded})
+			f.sleep(10 * time.Millisecond)
+		}
+		if f.sleep(idleTimeout); f.measureBacklog(kindArrival).bytes > 0 {
+			t.Errorf("two open segments are unsorted %v after the last write, expected a sort", idleTimeout)
+		}
+	})
+}
