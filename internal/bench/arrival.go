@@ -120,7 +120,12 @@ func (t *testbed) printTimeline(ctx context.Context, oldNodes, started []*node, 
 // reportDiskWork includes the work for the foreground load.
 func (t *testbed) reportDiskWork(measured *wave, initialCounters []emulation.DiskCounters) {
 	work := measured.activity
-	// The stores of the old nodes would have shrunk by the freed bytes, but for the uploads.
+	var compactedBytes int64
+	for index, initial := range measured.initialStatuses {
+		compactedBytes += measured.finalStatuses[index].Counters.CompactedBytes - initial.Counters.CompactedBytes
+	}
+	t.report.Add("bytes_compacted_per_byte_freed", float64(compactedBytes)/work.prunedBytes)
+	// This leaves out the first write of each upload, but not its sorting.
 	old := sumActivity(measured.initialStatuses, measured.finalStatuses[:len(measured.oldNodes)])
 	t.report.Add("bytes_written_per_byte_freed", (old.storeWrittenBytes-old.storedBytes-old.prunedBytes)/work.prunedBytes)
 	t.report.Add("bytes_proved_per_byte_freed", work.provedBytes/work.prunedBytes)
