@@ -17,7 +17,7 @@ func TestScanAndDamageDisk(t *testing.T) {
 	writeTestFile(t, filepath.Join(directory, storeDirectoryName, "b"), slices.Concat(first, newCorpus(8).generateRecord(3)))
 	expectKeys := func(expected ...Hash) {
 		t.Helper()
-		if scan, err := scanDisk(process{DataDirectory: directory}, nil, records); err != nil || !slices.Equal(scan.Keys, expected) {
+		if scan, err := scanDisk(process{DataDirectory: directory}, newLayout(nil), records); err != nil || !slices.Equal(scan.Keys, expected) {
 			t.Fatalf("scanDisk = %+v, %v, expected keys %v", scan, err, expected)
 		}
 	}
