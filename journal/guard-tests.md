@@ -30,4 +30,5 @@ When the rules for absent votes were rewritten, the scripts needed the new summa
 - The first script for a forgotten eviction had one signer, and failed on correct code. One signature evicts nobody, and the member gets its lease from the rest. The guard applies when 2/3 have signed.
 - The recheck after a lookup seemed unreachable, because a miss does not touch the disk. A hit does: the script blocks the read, lets the holder prune the record, and releases it.
 - The simulator does not preempt between two blocking calls. The mutation that reads the index before the view therefore has a wait between the two. The same swap without a wait would survive.
+- Two mutations of the exclusion rule later survived, on 6 of 30 seeds for the one that was counted. The pruner did delete, but fetched the record again between two polls of its disk. The script now looks for the deletion itself.
 - Witnesses and the verification of a received eviction already had tests. They gained only mutations.

@@ -24,7 +24,11 @@ func (f *guardFixture) displaceHolder() *member {
 }
 
 func (f *guardFixture) requireDeletion(pruner *member, isExpected bool) {
-	isDeleted := f.waitUntil(2*settleDuration, 10*time.Millisecond, func() bool { return !pruner.disk.keys[f.saved.Key] })
+	startedAt := f.scheduler.Now()
+	// A comparison from an earlier view can fetch the record again between two polls.
+	isDeleted := f.waitUntil(2*settleDuration, 10*time.Millisecond, func() bool {
+		return !pruner.disk.keys[f.saved.Key] || pruner.missingSince[f.saved.Key] >= startedAt
+	})
 	f.require(isDeleted == isExpected, "isDeleted = %t on %v, expected %t", isDeleted, pruner, isExpected)
 }
 
