@@ -28,7 +28,7 @@ A file lost on a stopped node found nothing by itself, because any complete sour
 Its 2 failures after the disk checks each had one truncation within the last seconds of a segment, which looks like a torn write.
 
 Read errors found two gaps in the first fix. Both come from records that recovery could not read, and that are intact but not indexed yet: a leaver departed with them,
-and a group in which every holder had them voted absent.
+and a group in which every holder had them voted absent. With both fixed, the same 700 seeds pass.
 
 ## Not modelled
 

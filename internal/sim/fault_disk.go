@@ -33,10 +33,6 @@ var diskFaults = []fault{
 	{"file lost while running", func(s *simulation) { s.loseFiles(true) }},
 	{"file lost while stopped", func(s *simulation) { s.loseFiles(false) }},
 	{"segment lost on most holders", (*simulation).loseSegmentOfMostHolders},
-}
-
-// undrawnFaults run only if Options.ForcedFaults names them, because the product does not tolerate them yet.
-var undrawnFaults = []fault{
 	{"read errors", (*simulation).failReads},
 }
 
