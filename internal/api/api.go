@@ -100,7 +100,7 @@ type Status struct {
 	Voting bool `json:"voting"`
 	// NotVotingReason is set whenever Voting is false.
 	NotVotingReason string `json:"not_voting_reason,omitempty"`
-	// Synchronized is true if the node has reconciled every key that it is responsible for.
+	// Synchronized is true if the node has reconciled every key that it is responsible for, apart from those whose repair is not due yet.
 	Synchronized      bool            `json:"synchronized"`
 	Responsibility    record.RangeSet `json:"responsibility"`
 	ActiveMemberCount int             `json:"active_member_count"`

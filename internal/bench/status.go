@@ -116,7 +116,7 @@ func requireAll(conditions ...condition) condition {
 }
 
 func checkSynchronized(_ *node, status api.Status) error {
-	if status.State != identity.StateActive || !status.Synchronized {
+	if status.State != identity.StateActive || !status.Synchronized || len(status.Deferred) > 0 {
 		return fmt.Errorf("state %s, synchronized %t, %d records", status.State, status.Synchronized, status.RecordCount)
 	}
 	return nil

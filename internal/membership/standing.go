@@ -69,23 +69,3 @@ func (s *Service) updateStanding(change func(*Standing)) {
 		subscriber.Notify()
 	}
 }
-
-// extendLease applies the grants of heartbeats that were sent at sentAt.
-func (s *Service) extendLease(sentAt sched.Instant) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	standing, now := *s.GetStanding(), s.runtime.Now()
-	expiry := sentAt.Add(s.network.LeaseDuration())
-	switch {
-	case expiry <= max(now, standing.LeaseExpiry) || !standing.Self.IsPresent():
-	case standing.HasLease(now):
-		standing.LeaseExpiry = expiry
-		s.standing.Store(&standing)
-	default:
-		s.logger.Info("acquired a lease")
-		s.updateStanding(func(standing *Standing) {
-			standing.Ledger.RestartCatchUp()
-			standing.hasLapsed, standing.LeasedAt, standing.LeaseExpiry = standing.LeasedAt != 0, now, expiry
-		})
-	}
-}

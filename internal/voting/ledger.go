@@ -94,8 +94,10 @@ func (l *Ledger) DistrustDisk(keys record.RangeSet) {
 // IsDistrustedSince reports whether DistrustDisk was called after GetEpoch returned epoch.
 func (l *Ledger) IsDistrustedSince(epoch Epoch) bool { return epoch < l.distrustEpoch }
 
-// HasSuspectKeys reports whether the node has yet to complete a key of its range that it may have voted in before DistrustDisk.
-func (l *Ledger) HasSuspectKeys() bool { return len(l.suspect.Subtract(l.ListKeys(StateOutside))) > 0 }
+// HasSuspectKeys reports whether the node has yet to complete a key, other than a deferred one, that it may have voted in before DistrustDisk.
+func (l *Ledger) HasSuspectKeys() bool {
+	return len(l.suspect.Subtract(l.ListKeys(StateOutside, StateDeferred, StateSuspended))) > 0
+}
 
 // LoseRecords is DistrustDisk for a store that may lack records in keys which it had when the ledger was saved.
 func (l *Ledger) LoseRecords(keys record.RangeSet) {
