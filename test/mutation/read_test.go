@@ -20,7 +20,7 @@ func init() {
 		{"not found although a member lists the record", detectByTest("sim", "TestNotFoundNeedsAbsentQuorum/6 votes"), []edit{
 			{"replication/read.go", " && !r.isListed", ""},
 		}},
-		{"no hash check of an assembled record", detectByTest("sim", "TestLargeRead/survives and then avoids"), []edit{
+		{"no hash check of an assembled record", detectByTest("sim", "TestLargeRead/survives and then avoids two holders of wrong parts"), []edit{
 			{"replication/download.go", "record.ComputeKey(data) == r.key", "true"},
 		}},
 		{"no hash check at the entry node", detectByTest("sim", "TestReadVerifiesHash"), []edit{
