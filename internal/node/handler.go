@@ -44,6 +44,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(header *wire.Fetch) transport.Message { return n.replication.HandleFetch(sender, class, header) })
 	case wire.MethodPush:
 		return n.replication.HandlePush(request)
+	case wire.MethodQueryProver:
+		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.prune.HandleQueryProver(sender, header) })
 	case wire.MethodChallenge:
 		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.prune.HandleChallenge(sender, header) })
 	case wire.MethodHintRepair:

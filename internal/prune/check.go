@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
+	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -60,7 +61,7 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 	for view := s.Membership.GetStanding().View; len(readable) > 0; {
 		cell := view.Ring.FindCell(record.Range{First: readable[0].Key, Last: record.FullRange.Last})
 		end := slices.IndexFunc(readable, func(entry record.Entry) bool { return !cell.Range.Contains(entry.Key) })
-		batch, _ := record.TakeBatch(readable[:cmp.Or(max(end, 0), len(readable))], s.Options.BatchBytes)
+		batch, byteCount := record.TakeBatch(readable[:cmp.Or(max(end, 0), len(readable))], qos.TurnBytes)
 		readable = readable[len(batch):]
 		tasks.Go(func() {
 			digests := make([]proof.Digest, len(batch))
@@ -71,19 +72,20 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 				setError(batch, timeoutText)
 				return
 			}
-			r := s.newRound(view, cell.Group, nonce, batch, roundTimeout)
-			r.send(quorum.GroupSize)
-			r.collect(digests, quorum.GroupSize)
-			if r.hasUnfinishedWork && len(r.proofs) < quorum.Write {
+			r := s.newRound(newSurvey(view, cell.Group), nonce, batch, byteCount, roundTimeout)
+			r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize
+			r.setDigests(digests)
+			r.collectProofs()
+			if r.hasUnfinishedWork && len(r.listProofs()) < quorum.Write {
 				setError(batch, timeoutText)
 			}
 			for index, key := range batch {
 				result, receiptCount := &find(key).result, 0
-				for _, received := range r.proofs {
-					if !received.Held.Get(index) {
+				for _, received := range r.provers {
+					if !received.isVerified || !received.reply.Held.Get(index) {
 						continue
 					}
-					if result.Provers = append(result.Provers, received.Prover); slices.Contains(r.receiptGivers, received.Prover) {
+					if result.Provers = append(result.Provers, received.member.Position()); received.reply.MayGiveReceipt {
 						receiptCount++
 					}
 				}

@@ -40,13 +40,20 @@ func (g *Guard) CancelAudits(keys ...record.Key) {
 	}
 }
 
-// register must precede the challenge. It returns nil if keys overlap a running audit.
+// listRanges returns the key ranges of the running audits.
+func (g *Guard) listRanges() (ranges record.RangeSet) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, entry := range g.entries {
+		ranges = ranges.Add(record.Span(entry.keys...))
+	}
+	return ranges
+}
+
+// register must precede the challenge. keys must lie outside listRanges.
 func (g *Guard) register(keys []record.Key) *guardEntry {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if slices.ContainsFunc(g.entries, func(entry *guardEntry) bool { return entry.overlaps(keys) }) {
-		return nil
-	}
 	entry := &guardEntry{keys: keys, canceled: proof.NewBitmap(len(keys))}
 	g.entries = append(g.entries, entry)
 	return entry
@@ -58,20 +65,17 @@ func (g *Guard) unregister(entry *guardEntry) {
 	g.entries = slices.DeleteFunc(g.entries, func(other *guardEntry) bool { return other == entry })
 }
 
-// commit calls remove, under the commit lock, with the proved keys whose audit was not canceled. remove must not block.
-// commit returns those keys as a bitmap, or an empty bitmap if remove returns false.
-func (g *Guard) commit(entry *guardEntry, proved proof.Bitmap, remove func(keys []record.Key) bool) proof.Bitmap {
-	deleted, keys := proof.NewBitmap(len(entry.keys)), make([]record.Key, 0, len(entry.keys))
+// narrow registers only the selected keys of entry anew. At least one must be selected. It must precede the challenge.
+func (g *Guard) narrow(entry *guardEntry, isSelected func(index int) bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for index, key := range entry.keys {
-		if proved.Get(index) && !entry.canceled.Get(index) {
-			deleted.Set(index)
-			keys = append(keys, key)
-		}
-	}
-	if len(keys) == 0 || !remove(keys) {
-		return proof.NewBitmap(len(entry.keys))
-	}
-	return deleted
+	entry.keys = selectItems(entry.keys, isSelected)
+	entry.canceled = proof.NewBitmap(len(entry.keys))
+}
+
+// runLocked calls commit, which must not block, under the commit lock with the canceled keys of entry.
+func (g *Guard) runLocked(entry *guardEntry, commit func(canceled proof.Bitmap)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	commit(entry.canceled)
 }

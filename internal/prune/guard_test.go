@@ -8,49 +8,26 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-func TestGuardCommit(t *testing.T) {
-	keys := []record.Key{{1}, {3}, {5}}
-	for _, testCase := range []struct {
-		name                           string
-		canceledBefore, canceledDuring []record.Key
-		provedIndexes                  []int
-		isValid                        bool
-		expected                       []record.Key
-	}{
-		{"proved keys are removed", nil, nil, []int{0, 2}, true, []record.Key{{1}, {5}}},
-		{"a lookup during the audit excludes its key", nil, []record.Key{{2}, {3}}, []int{0, 1, 2}, true, []record.Key{{1}, {5}}},
-		{"a lookup before the audit excludes nothing", keys, nil, []int{0, 1, 2}, true, keys},
-		{"a failed recheck removes nothing", nil, nil, []int{0, 1, 2}, false, nil},
-	} {
-		t.Run(testCase.name, func(t *testing.T) {
-			var guard Guard
-			guard.CancelAudits(testCase.canceledBefore...)
-			entry, proved := guard.register(keys), proof.NewBitmap(len(keys))
-			guard.CancelAudits(testCase.canceledDuring...)
-			for _, index := range testCase.provedIndexes {
-				proved.Set(index)
-			}
-			var removed []record.Key
-			deleted := guard.commit(entry, proved, func(keys []record.Key) bool {
-				if testCase.isValid {
-					removed = keys
-				}
-				return testCase.isValid
-			})
-			if !slices.Equal(removed, testCase.expected) || deleted.Count() != len(testCase.expected) {
-				t.Errorf("removed %v with %d bits set, expected %v", removed, deleted.Count(), testCase.expected)
-			}
-		})
-	}
+func TestGuardCancelsOnlyKeysOfRunningAudits(t *testing.T) {
+	var guard Guard
+	guard.CancelAudits(record.Key{1})
+	entry := guard.register([]record.Key{{1}, {2}, {3}, {5}})
+	guard.narrow(entry, func(index int) bool { return index != 1 })
+	guard.CancelAudits(record.Key{2}, record.Key{3}, record.Key{4})
+	guard.runLocked(entry, func(canceled proof.Bitmap) {
+		if actual, expected := selectItems(entry.keys, canceled.Get), []record.Key{{3}}; !slices.Equal(actual, expected) {
+			t.Errorf("canceled keys = %v, expected %v", actual, expected)
+		}
+	})
 }
 
-func TestGuardRefusesOverlappingAudit(t *testing.T) {
+func TestGuardListsRangesOfRunningAudits(t *testing.T) {
 	var guard Guard
 	entry := guard.register([]record.Key{{1}, {3}})
-	if guard.register([]record.Key{{3}, {4}}) != nil {
-		t.Error("a key was registered in two audits")
+	if ranges := guard.listRanges(); !ranges.Contains(record.Key{3}) || ranges.Contains(record.Key{4}) {
+		t.Errorf("listRanges = %v, expected the keys 1 to 3", ranges)
 	}
-	if guard.unregister(entry); guard.register([]record.Key{{3}, {4}}) == nil {
-		t.Error("a key of a finished audit was refused")
+	if guard.unregister(entry); len(guard.listRanges()) > 0 {
+		t.Errorf("listRanges = %v after the audit, expected none", guard.listRanges())
 	}
 }

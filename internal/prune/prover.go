@@ -1,19 +1,18 @@
 package prune
 
 import (
-	"time"
+	"cmp"
 
 	"github.com/fenwick-commons/fenwick/internal/batchhash"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
-
-const busyRetryDelay = 100 * time.Millisecond
 
 // HandleChallenge answers wire.MethodChallenge.
 func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challenge) transport.Message {
@@ -29,20 +28,19 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	if byteCount > maxChallengeBytes {
 		return wire.StatusTooLarge.NewReply()
 	}
-	var held proof.Bitmap
-	var digests []proof.Digest
-	flow, diskCheck := qos.Flow{Class: qos.ClassAudit, Peer: sender.Position()}, s.Store.BeginDiskCheck()
-	if !s.Governor.Run(flow, byteCount, s.Network.ProofLifetime()/2, func() {
-		diskCheck.StartProbe()
-		if request.VerifyHashes {
-			s.Store.VerifyBatch(request.Keys)
-		}
-		s.Guard.CancelAudits(request.Keys...)
-		held, digests = s.computeDigests(request.Nonce, request.Keys)
-	}) {
-		return wire.Encode(wire.StatusBusy, &wire.Busy{RetryAfter: busyRetryDelay})
+	maxDelay, diskCheck := s.getMaxQueueDelay(), s.Store.BeginDiskCheck()
+	described := readRequest{peer: sender.Position(), nonce: request.Nonce, firstKey: keys.First, byteCount: byteCount, isProof: true}
+	job := s.queue.enqueue(described, min(cmp.Or(request.MaxDelay, maxDelay), maxDelay))
+	if job == nil {
+		return wire.StatusBusy.NewReply()
 	}
-	s.provedBytes.Add(int64(byteCount))
+	if byteCount <= qos.TurnBytes { // A probe would interrupt a longer read, during which some other write usually replaces it.
+		diskCheck.StartProbe()
+	}
+	held, digests, isFinished := s.readDigests(job, request.Keys, request.VerifyHashes)
+	if !isFinished {
+		return wire.StatusBusy.NewReply()
+	}
 	if diskCheck.Finish() != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
@@ -54,7 +52,7 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	challenge := proof.Challenge{Network: s.Network.Authority, Pruner: sender.Position(), Group: group, Nonce: request.Nonce, Keys: request.Keys}
 	signed := proof.Sign(challenge, standing.Self.Position(), s.Key, held, digests)
 	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{
-		Held: held, Signature: signed.Signature, Fetching: !standing.Ledger.GetState(keys).IsCompared(), MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
+		Held: held, Signature: signed.Signature, MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
 	})
 }
 
@@ -87,15 +85,61 @@ func (s *Service) measureRecords(keys []record.Key) int {
 	return int(byteCount)
 }
 
-// computeDigests reads every byte of each of keys that the store holds intact.
-func (s *Service) computeDigests(nonce proof.Nonce, keys []record.Key) (proof.Bitmap, []proof.Digest) {
-	held, digests, hasher := proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys)), batchhash.NewHMAC(nonce)
-	s.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) bool {
-		for position, digest := range hasher.ComputeSums(contents) {
-			held.Set(indexes[position])
-			digests[indexes[position]] = digest
+// readDigests runs job, which reads every byte of each of keys that the store holds intact. It returns false if the job was stopped.
+// With shouldVerifyHashes it also flags, and leaves out, the copies whose SHA-256 is not their key.
+func (s *Service) readDigests(job *readJob, keys []record.Key, shouldVerifyHashes bool) (held proof.Bitmap, digests []proof.Digest, isFinished bool) {
+	isFinished = s.queue.run(job, func(addProgress func(int) bool) {
+		if job.isProof {
+			s.Guard.CancelAudits(keys...)
 		}
-		return true
+		held, digests = proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys))
+		hasher, readStart := batchhash.NewHMAC(job.nonce), s.Runtime.Now()
+		s.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) bool {
+			byteCount, readEnd := 0, s.Runtime.Now()
+			for position, digest := range hasher.ComputeSums(contents) {
+				index, data := indexes[position], contents[position]
+				if byteCount += len(data); shouldVerifyHashes && record.ComputeKey(data) != keys[index] {
+					s.Store.VerifyBatch(keys[index : index+1])
+					continue
+				}
+				held.Set(index)
+				digests[index] = digest
+			}
+			if job.isProof {
+				s.provedBytes.Add(int64(byteCount))
+			}
+			s.Governor.ObserveBackgroundRead(readEnd, byteCount, readEnd.Sub(readStart))
+			shouldContinue := addProgress(byteCount * cmp.Or(s.sizeMultiplier, 1))
+			readStart = s.Runtime.Now()
+			return shouldContinue
+		})
 	})
-	return held, digests
+	return held, digests, isFinished
+}
+
+// HandleQueryProver answers wire.MethodQueryProver. It never blocks.
+func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.QueryProver) transport.Message {
+	if !request.Range.IsValid() {
+		return wire.StatusMalformed.NewReply()
+	}
+	described := readRequest{peer: sender.Position(), nonce: request.Nonce, firstKey: request.Range.First, byteCount: int(min(request.Bytes, maxChallengeBytes))}
+	if request.Cancel {
+		s.queue.cancel(described)
+	}
+	if _, code := s.checkStanding(request.Range, request.Group); code != wire.StatusOK {
+		if request.IsBlocked {
+			s.NoteRefusedChallenge(request.Range)
+		}
+		return code.NewReply()
+	}
+	status := s.queue.getStatus(described)
+	status.Held, status.Fetching = proof.NewBitmap(len(request.Keys)), !s.Membership.GetStanding().Ledger.GetState(request.Range).IsCompared()
+	status.FreeBytes = uint32(min(s.Account.GetAvailableBytes(quota.PriorityRepair), record.MaxSize))
+	found := make([]record.Entry, 0, 1)
+	for index, key := range request.Keys {
+		if found = s.Store.AppendEntries(found[:0], record.Span(key), 1); len(found) > 0 && !found[0].Damaged {
+			status.Held.Set(index)
+		}
+	}
+	return wire.Encode(wire.StatusOK, &status)
 }

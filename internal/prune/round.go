@@ -4,10 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/membership"
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -18,165 +14,262 @@ import (
 )
 
 const (
-	// minStragglerTimeout is the least that a round waits for a further proof when it already has a usable result.
-	minStragglerTimeout = 50 * time.Millisecond
-	// A member with another view is challenged again after a multiple of resendDelay, at most maxResendCount times per round.
-	resendDelay    = 2 * time.Millisecond
-	maxResendCount = 2 * quorum.GroupSize
+	// minPollInterval is added to the round-trip time to give the shortest interval between queries of a round's members.
+	// Shorter delays are noise of the scheduler, and reacting to them wastes reads.
+	minPollInterval = 200 * time.Millisecond
+	// checkInterval is how often a round looks for stalled members, and for those that it may challenge again.
+	checkInterval = 25 * time.Millisecond
+	// confirmationDelay lets a challenge arrive before the query that asks whether it was accepted.
+	confirmationDelay = 5 * time.Millisecond
+	// A member that is busy or has another view is challenged at most maxFailureCount times in a round.
+	maxFailureCount = 3
+
+	reasonIncomplete = "lacks some of the records"
 )
 
-// round is one challenge of a group with one nonce. Proofs of different rounds are never combined.
+// round is one challenge of a group with one nonce. Proofs of different rounds are never combined. One task owns it.
 type round struct {
 	service   *Service
 	challenge proof.Challenge
-	request   transport.Message
-	fanout    *rpc.Fanout
-	startedAt sched.Instant
-	deadline  sched.Instant
-	members   []*identity.Member // parallel to challenge.Group
-	unasked   []*identity.Member
+	query     wire.QueryProver
+	provers   []*prover // parallel to challenge.Group
+	// The round keeps challengedCount members challenged, until requiredCount have replied and every key has a quorum.
+	challengedCount, requiredCount int
+	// events has the results of other tasks, which the owner applies.
+	events *sched.Queue[func()]
 
-	proofs []proof.Proof
-	// reasons is parallel to members. It is empty for a member that proved every key.
-	reasons []string
-	// fetching has the provers that are still reconciling the range.
-	fetching []placement.Position
-	// invalidProvers has the members whose digests differed from the local ones. Either side may have a bad copy.
-	invalidProvers []*identity.Member
-	// receiptGivers has the provers whose copies count towards the write quorum.
-	receiptGivers []placement.Position
-	// hasUnfinishedWork reports that a prover was busy or did not finish in time.
+	startedAt, deadline, nextPollAt sched.Instant
+	pollInterval                    time.Duration
+	// lastActiveAt is the last time at which a responsive member was still working on the challenge.
+	lastActiveAt sched.Instant
+
+	// digests and verifier are nil until the pruner has read its own copies.
+	digests                             []proof.Digest
+	verifier                            *proof.Verifier
+	isLocalCopyDamaged, hasInvalidProof bool
+	// hasUnfinishedWork reports that a member was busy or did not finish in time.
 	hasUnfinishedWork bool
-	resendCount       int
 }
 
-// newRound prepares the challenge of keys, which must be ascending and all have group in view.
-func (s *Service) newRound(view *membership.View, group placement.Group, nonce proof.Nonce, keys []record.Key, timeout time.Duration) *round {
-	now := s.Runtime.Now()
+// newRound prepares the challenge of keys, which must be ascending, have byteCount bytes, and belong to the group of surveyed.
+func (s *Service) newRound(surveyed *survey, nonce proof.Nonce, keys []record.Key, byteCount int, timeout time.Duration) *round {
+	now, pollInterval := s.Runtime.Now(), minPollInterval+surveyed.roundTrip
 	r := &round{
-		service:   s,
-		challenge: proof.Challenge{Network: s.Network.Authority, Pruner: view.Self.Position(), Group: group, Nonce: nonce, Keys: keys},
-		request:   wire.Encode(wire.MethodChallenge, &wire.Challenge{Group: group.ComputeID(), Nonce: nonce, Keys: keys}),
-		fanout:    s.Client.NewFanout(transport.ClassAudit, timeout), startedAt: now, deadline: now.Add(timeout),
-		members: view.GetMembers(group), reasons: slices.Repeat([]string{wire.StatusNoReply.String()}, len(group)),
+		service:         s,
+		challenge:       proof.Challenge{Network: s.Network.Authority, Pruner: surveyed.self, Group: surveyed.group, Nonce: nonce, Keys: keys},
+		query:           wire.QueryProver{Group: surveyed.group.ComputeID(), Range: record.Span(keys...), Bytes: uint32(byteCount), Nonce: nonce},
+		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime),
+		startedAt: now, deadline: now.Add(timeout), nextPollAt: now.Add(pollInterval), pollInterval: pollInterval, lastActiveAt: now,
 	}
-	r.unasked = slices.Clone(r.members)
+	for _, known := range surveyed.provers {
+		added := &prover{member: known.member, reason: known.reason, isIncomplete: known.isIncomplete}
+		if known.status != nil {
+			added.status = &wire.ProverStatus{Delay: known.status.Delay, RemainingBytes: uint32(byteCount), BytesPerSecond: known.status.BytesPerSecond}
+		}
+		r.provers = append(r.provers, added)
+	}
 	return r
 }
 
-// send challenges count more members, responsive ones first.
-func (r *round) send(count int) {
-	if count < len(r.unasked) {
-		rotation := sched.DrawInt(r.service.Runtime, len(r.unasked))
-		r.unasked = slices.Concat(r.unasked[rotation:], r.unasked[:rotation])
-	}
-	var stalled []*identity.Member
-	for len(r.unasked) > 0 && count > 0 {
-		member := r.unasked[0]
-		if r.unasked = r.unasked[1:]; r.service.Client.GetHealth(member).IsStalled && !r.service.Options.SerialAudits {
-			stalled = append(stalled, member) // It would prove the batch long after the round has ended.
-			continue
+// collectProofs returns once every key has a quorum of verified proofs, or no more can be expected. It withdraws the remaining challenges.
+func (r *round) collectProofs() {
+	for {
+		now := r.service.Runtime.Now()
+		for _, current := range r.provers {
+			if current.state == stateSpare || current.state == stateChallenged {
+				current.isStalled = r.service.isStalled(current.member)
+			}
 		}
-		r.fanout.Send(member, r.request)
-		count--
+		if r.isProved() || r.isLocalCopyDamaged || now >= r.deadline {
+			break
+		}
+		if r.applyActions(now); !r.canImproveResult(now) {
+			break
+		}
+		if now >= r.nextPollAt {
+			r.pollProvers(now)
+		}
+		timeout := min(min(r.nextPollAt, r.deadline).Sub(now), max(checkInterval, now.Sub(r.startedAt)/16))
+		for apply, ok := r.events.Pop(timeout); ok; apply, ok = r.events.Pop(0) {
+			apply()
+		}
 	}
-	r.unasked = append(r.unasked, stalled...)
+	r.withdrawChallenges()
 }
 
-// collect verifies replies against digests until every key has quorum proofs, or no more can be expected.
-func (r *round) collect(digests []proof.Digest, requiredCount int) {
-	s, verifier := r.service, proof.NewVerifier(r.challenge, digests)
-	for !r.isProved(requiredCount) {
-		now := s.Runtime.Now()
-		timeout := r.deadline.Sub(now)
-		if requiredCount == quorum.Proof && (len(r.proofs) >= requiredCount || len(r.unasked) > 0 && len(r.proofs) == requiredCount-1) {
-			timeout = min(timeout, now.Sub(r.startedAt)+minStragglerTimeout)
+func (r *round) withdrawChallenges() {
+	now := r.service.Runtime.Now()
+	for _, current := range r.provers {
+		isLate := current.state == stateChallenged && max(now, current.finishAt) >= r.deadline
+		if r.hasUnfinishedWork = r.hasUnfinishedWork || isLate; current.reason == "" && current.state != stateReplied && (isLate || current.isStalled) {
+			current.reason = wire.StatusNoReply.String()
 		}
-		receive := r.fanout.ReceiveUnlessStalled
-		if s.Options.SerialAudits {
-			receive, timeout = r.fanout.Receive, r.deadline.Sub(now)
-		}
-		reply, ok := receive(timeout)
-		if ok && r.accept(verifier, reply) {
-			continue
-		}
-		pendingCount := r.fanout.CountPending()
-		r.send(len(r.unasked))
-		switch isHedged := r.fanout.CountPending() > pendingCount; {
-		case s.Runtime.Now() >= r.deadline:
-			r.hasUnfinishedWork = true
-			return
-		case len(r.proofs)+r.fanout.CountPending() < quorum.Proof && requiredCount == quorum.Proof:
-			return
-		case !ok && !isHedged && (len(r.proofs) >= quorum.Proof || s.Runtime.Now().Sub(now) < timeout):
-			return
+		if current.state == stateChallenged && !current.hasInvalidProof { // After an invalid proof, the member must still find its bad copy.
+			r.cancelChallenge(current)
 		}
 	}
 }
 
-// isProved reports whether at least quorum members have answered, and every key has ProofQuorum proofs.
-func (r *round) isProved(requiredCount int) bool {
-	keyCount := len(r.challenge.Keys)
-	return len(r.proofs) >= requiredCount && proof.FindProvedKeys(keyCount, r.proofs).Count() == keyCount
+// listProofs returns the verified proofs.
+func (r *round) listProofs() (proofs []proof.Proof) {
+	for _, current := range r.provers {
+		if current.isVerified {
+			proofs = append(proofs, current.getProof())
+		}
+	}
+	return proofs
 }
 
-// accept records a reply, and returns true if it is a valid proof of every key.
-func (r *round) accept(verifier *proof.Verifier, message rpc.Reply) bool {
-	s, member := r.service, message.Peer
-	reason := &r.reasons[slices.Index(r.members, member)]
-	reply, status := rpc.Decode[wire.ChallengeReply](message)
-	*reason = status.String()
-	if status == wire.StatusBusy {
-		delay := busyRetryDelay
-		if busy, err := wire.Decode[wire.Busy](message.Message); err == nil {
-			delay = min(max(busy.RetryAfter, delay), 10*delay)
+func (p *prover) getProof() proof.Proof {
+	return proof.Proof{Prover: p.member.Position(), Held: p.reply.Held, Signature: p.reply.Signature}
+}
+
+func (r *round) isProved() bool {
+	keyCount, proofs := len(r.challenge.Keys), r.listProofs()
+	return len(proofs) >= r.requiredCount && proof.FindProvedKeys(keyCount, proofs).Count() == keyCount
+}
+
+// canImproveResult reports whether the result of the round may still improve in reasonable time.
+func (r *round) canImproveResult(now sched.Instant) bool {
+	possibleCount := countProvers(r.provers, func(p *prover) bool { return p.state != stateFailed && (p.state != stateSpare || !p.isStalled) })
+	if r.requiredCount == quorum.Proof && possibleCount < quorum.Proof {
+		return false
+	}
+	hasResult := countProvers(r.provers, func(p *prover) bool { return p.state == stateReplied }) >= r.requiredCount
+	if hasResult && r.digests == nil || slices.ContainsFunc(r.provers, func(p *prover) bool {
+		isInTime := p.finishAt.Sub(now) < 2*r.deadline.Sub(now) && (!hasResult || now < p.dueAt)
+		return !p.isStalled && (p.state == stateChallenged && isInTime || p.state == stateSpare && !hasResult)
+	}) {
+		r.lastActiveAt = now
+		return true
+	}
+	// A brief stall of one member does not void what the others have read.
+	return !hasResult && now.Sub(r.lastActiveAt) < now.Sub(r.startedAt)/4 && slices.ContainsFunc(r.provers, func(p *prover) bool { return p.state == stateChallenged })
+}
+
+func (r *round) applyActions(now sched.Instant) {
+	for {
+		switch next := chooseAction(r.provers, r.challengedCount, now, r.pollInterval); next.kind {
+		case actionChallenge:
+			r.sendChallenge(next.target, next.maxDelay)
+		case actionCancel:
+			r.cancelChallenge(next.target)
+		case actionWait:
+			return
 		}
-		r.hasUnfinishedWork = true
-		r.fanout.SendAfter(delay, member, r.request)
-		return false
 	}
-	if s.Membership.SyncTableOnMismatch(message) != nil && r.resendCount < maxResendCount && r.isGroupCurrent() {
-		// The member has probably not seen the latest change yet. The other members' work need not be repeated.
-		r.resendCount++
-		r.fanout.SendAfter(time.Duration(r.resendCount)*resendDelay, member, r.request)
+}
+
+// sendRequest has the owner call handleReply with the reply of target.
+func (r *round) sendRequest(target *prover, class transport.Class, request transport.Message, handleReply func(reply rpc.Reply, isCurrent bool)) {
+	attempt := target.attempt
+	r.service.Client.Send(target.member, class, request, r.deadline.Sub(r.startedAt), func(reply rpc.Reply) {
+		r.events.Push(func() { handleReply(reply, attempt == target.attempt) })
+	})
+}
+
+func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
+	now := r.service.Runtime.Now()
+	estimate := now.Sub(r.startedAt)
+	if target.status != nil {
+		estimate = target.getEstimate()
 	}
-	if reply == nil {
-		return false
+	target.state, target.status, target.hasConfirmed, target.attempt = stateChallenged, nil, false, target.attempt+1
+	target.finishAt, target.dueAt, target.movableUntil = now.Add(estimate), now.Add(2*(estimate+r.pollInterval)), 0
+	if maxDelay > 0 {
+		r.nextPollAt = now.Add(confirmationDelay)
 	}
-	received := proof.Proof{Prover: member.Position(), Held: reply.Held, Signature: reply.Signature}
-	if err := verifier.Verify(received, member.Certificate.PublicKey); err != nil {
-		*reason = "gave an invalid proof"
-		if !slices.Contains(r.invalidProvers, member) {
-			r.invalidProvers = append(r.invalidProvers, member)
-			r.fanout.Send(member, wire.Encode(wire.MethodChallenge, &wire.Challenge{
-				Group: r.challenge.Group.ComputeID(), Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: true,
-			}))
+	request := &wire.Challenge{Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof, MaxDelay: maxDelay}
+	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodChallenge, request), func(message rpc.Reply, isCurrent bool) {
+		switch reply, status := rpc.Decode[wire.ChallengeReply](message); {
+		case target.state == stateReplied || target.state == stateFailed:
+		case reply != nil: // It may have crossed a cancellation.
+			target.state, target.reply, target.reason = stateReplied, reply, ""
+			r.verifyReply(target)
+		case isCurrent && status == wire.StatusBusy && maxDelay > 0:
+			target.state = stateSpare
+		case isCurrent:
+			r.recordRefusal(target, message, status)
 		}
-		return false
+	})
+}
+
+func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Status) {
+	target.state, target.reason, target.failureCount = stateFailed, status.String(), target.failureCount+1
+	r.hasUnfinishedWork = r.hasUnfinishedWork || status == wire.StatusBusy
+	// A member with another view has probably not seen the latest change yet. The other members' work need not be repeated.
+	isTransient := status == wire.StatusBusy || r.service.Membership.SyncTableOnMismatch(message) != nil && r.isGroupCurrent()
+	if isTransient && target.failureCount < maxFailureCount {
+		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*checkInterval)
 	}
-	r.proofs = append(r.proofs, received)
-	if reply.MayGiveReceipt {
-		r.receiptGivers = append(r.receiptGivers, member.Position())
-	}
-	if reply.Fetching {
-		r.fetching = append(r.fetching, member.Position())
-	}
-	if *reason = ""; reply.Held.Count() < len(r.challenge.Keys) {
-		*reason = "lacks some of the records"
-	}
-	return *reason == ""
 }
 
 func (r *round) isGroupCurrent() bool {
-	_, isSameGroup := r.service.Membership.GetStanding().MatchGroup(record.Span(r.challenge.Keys...), r.challenge.Group.ComputeID())
+	_, isSameGroup := r.service.Membership.GetStanding().MatchGroup(r.query.Range, r.query.Group)
 	return isSameGroup
 }
 
-func (r *round) listBlockers() (blockers []api.BlockingMember) {
-	for index, reason := range r.reasons {
-		if reason != "" {
-			blockers = append(blockers, api.BlockingMember{Position: r.challenge.Group[index], Reason: reason})
+// setDigests verifies the replies so far, and all later ones, against digests.
+func (r *round) setDigests(digests []proof.Digest) {
+	r.digests, r.verifier = digests, proof.NewVerifier(r.challenge, digests)
+	for _, current := range r.provers {
+		if current.state == stateReplied {
+			r.verifyReply(current)
 		}
 	}
-	return blockers
+}
+
+func (r *round) verifyReply(target *prover) {
+	if target.isIncomplete = target.reply.Held.Count() < len(r.challenge.Keys); target.isIncomplete {
+		target.reason = reasonIncomplete
+	}
+	if r.verifier == nil {
+		return
+	}
+	if target.isVerified = r.verifier.Verify(target.getProof(), target.member.Certificate.PublicKey) == nil; target.isVerified {
+		return
+	}
+	target.state, target.reason, target.isIncomplete, r.hasInvalidProof = stateFailed, "gave an invalid proof", true, true
+	if !target.hasInvalidProof { // Either side may have a copy with a wrong hash.
+		target.hasInvalidProof = true
+		r.sendChallenge(target, 0)
+	}
+}
+
+func (r *round) cancelChallenge(target *prover) {
+	request := r.query
+	request.Cancel = true
+	target.state, target.status, target.wasCanceled, target.attempt = stateSpare, nil, true, target.attempt+1
+	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodQueryProver, &request), func(rpc.Reply, bool) {})
+}
+
+// pollProvers updates the estimates, at intervals that grow with the age of the round.
+func (r *round) pollProvers(now sched.Instant) {
+	r.nextPollAt = now.Add(max(r.pollInterval, min(now.Sub(r.startedAt)/2, r.deadline.Sub(r.startedAt)/64)))
+	request := wire.Encode(wire.MethodQueryProver, &r.query)
+	for _, target := range r.provers {
+		if target.isStalled || target.state != stateSpare && target.state != stateChallenged {
+			continue
+		}
+		r.sendRequest(target, transport.ClassControl, request, func(message rpc.Reply, isCurrent bool) {
+			if status, _ := rpc.Decode[wire.ProverStatus](message); status != nil && isCurrent {
+				r.applyStatus(target, status)
+			}
+		})
+	}
+}
+
+func (r *round) applyStatus(target *prover, status *wire.ProverStatus) {
+	if target.state == stateSpare {
+		target.status = status
+	}
+	if target.state != stateChallenged || !status.HasChallenge {
+		return
+	}
+	now, reported := r.service.Runtime.Now(), prover{status: status}
+	estimate := reported.getEstimate()
+	target.movableUntil, target.idleAt = now.Add(reported.getDelay()-r.pollInterval), now.Add(min(max(status.Backlog, 0), maxEstimate))
+	if target.finishAt = now.Add(estimate); !target.hasConfirmed {
+		target.hasConfirmed, target.dueAt = true, now.Add(2*(estimate+r.pollInterval))
+	}
 }

@@ -1,6 +1,7 @@
 package prune
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -17,11 +18,16 @@ import (
 )
 
 const (
-	maxAuditCount = 12
-	// maxAuditsPerCell overlaps one batch's proofs with another's log writes. A cell that is failing gets one,
+	// maxAuditCount bounds the running surveys and audits. From maxOverlappedAuditCount on, only cells that have none start one,
 	// so that members that never finish a proof cannot take the capacity of the other cells.
+	maxAuditCount           = 32
+	maxOverlappedAuditCount = 12
+	// maxAuditsPerCell keeps the members' queues filled while a batch waits for messages and log writes. A cell that is failing gets one.
 	maxAuditsPerCell = 4
-	firstBackoff     = 20 * time.Millisecond
+	// minQueueTime is the work, beyond one batch and two round trips, that they keep queued.
+	minQueueTime = 50 * time.Millisecond
+	// minSurveyInterval is the least time between two surveys of a cell that start no audit.
+	minSurveyInterval = 5 * time.Millisecond
 	// idleScanInterval finds surplus that arrived without a change of view. That is a write that raced with the last change,
 	// so the interval doubles with each empty scan, up to maxIdleScanInterval or half the departure timeout.
 	idleScanInterval    = time.Second
@@ -35,27 +41,12 @@ const (
 	fetchingPassCount = 8
 )
 
-// cellState is the scheduler's progress in one cell with surplus. A pass takes each record of the cell once.
-type cellState struct {
-	cell placement.Cell
-	// remainder is the keys that the current pass has not taken yet; it is empty at the end of a pass.
-	remainder    record.RangeSet
-	runningCount int
-	// halvingCount is the number of times that the batch limits are halved.
-	halvingCount int
-	// failureCount is the number of backoffs since the last progress.
-	failureCount                     int
-	hasPassFailed, hasPassProgressed bool
-	retryAt                          sched.Instant
-	reason                           string
-	blockers                         []api.BlockingMember
-}
-
 // scheduler starts audits round-robin across the cells with surplus. One task owns it.
 type scheduler struct {
 	service *Service
 	signal  sched.Signal
-	results *sched.Queue[auditResult]
+	// events has the results of surveys and audits, which the owner applies.
+	events *sched.Queue[func()]
 
 	cells        []*cellState // ascending by range
 	nextIndex    int
@@ -67,8 +58,8 @@ type scheduler struct {
 func (s *scheduler) run() {
 	s.nextIndex = sched.DrawInt(s.service.Runtime, math.MaxInt32)
 	for emptyScanInterval := idleScanInterval; ; {
-		for result, ok := s.results.Pop(0); ok; result, ok = s.results.Pop(0) {
-			s.finishAudit(result)
+		for apply, ok := s.events.Pop(0); ok; apply, ok = s.events.Pop(0) {
+			apply()
 		}
 		timeout := stalledScanInterval
 		if !s.isHeld() {
@@ -128,31 +119,30 @@ func (s *scheduler) findCells(view *membership.View) {
 
 // newCellState starts the first pass of a large cell at a random key, so that frequent restarts still reach every record.
 func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cellState {
-	state := &cellState{cell: cell, remainder: record.RangeSet{cell.Range}}
+	state := &cellState{cell: cell, remainder: record.RangeSet{cell.Range}, halvingCount: firstHalvingCount}
+	state.backoff = sched.Backoff{First: firstBackoff, Max: max(s.service.Network.Scale(15*time.Second), 250*time.Millisecond)}
 	if isAboutToChange {
 		state.retryAt = s.service.Runtime.Now().Add(max(s.service.Network.Scale(settleDelay), minSettleDelay))
 	}
 	options := s.service.Options
-	if count, bytes := s.service.Store.CountRange(cell.Range); !options.FixedOrder &&
-		(count > int64(maxAuditsPerCell*options.BatchCount) || bytes > int64(maxAuditsPerCell*options.BatchBytes)) {
+	if count, bytes := s.service.Store.CountRange(cell.Range); count > int64(maxAuditsPerCell*options.BatchCount) || bytes > maxAuditsPerCell*int64(options.BatchBytes) {
 		state.remainder[0].First = cell.Range.Interpolate(sched.DrawInt(s.service.Runtime, math.MaxInt32), math.MaxInt32)
-		state.hasPassProgressed = true
+		state.pass.hasProgressed = true
 	}
 	return state
 }
 
 // startAudits returns the time after which a cell may be ready again.
 func (s *scheduler) startAudits(view *membership.View) time.Duration {
-	options, limit, timeout := s.service.Options, maxAuditCount, idleScanInterval
-	if options.SerialAudits {
-		limit = 1
+	candidates, timeout := s.cells, idleScanInterval
+	for _, state := range candidates {
+		if surveyed := state.survey; surveyed != nil {
+			state.survey = nil
+			s.applySurvey(state, surveyed)
+		}
 	}
-	candidates := s.cells
-	if options.FixedOrder {
-		candidates = candidates[:min(len(candidates), 1)]
-	}
-	for skippedCount := 0; skippedCount < len(candidates) && s.runningCount < limit; s.nextIndex++ {
-		if delay := s.startAudit(view, candidates[s.nextIndex%len(candidates)]); delay > 0 {
+	for skippedCount := 0; skippedCount < len(candidates) && s.runningCount < maxAuditCount; s.nextIndex++ {
+		if delay := s.startSurvey(view, candidates[s.nextIndex%len(candidates)]); delay > 0 {
 			skippedCount, timeout = skippedCount+1, min(timeout, delay)
 		} else {
 			skippedCount = 0
@@ -161,76 +151,139 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 	return timeout
 }
 
-// startAudit starts the next batch of state and returns zero, or returns how long to wait.
-func (s *scheduler) startAudit(view *membership.View, state *cellState) time.Duration {
+// startTask runs task concurrently, and then the function that it returns in the scheduler's task.
+func (s *scheduler) startTask(task func() (apply func())) {
+	s.runningCount++
+	s.service.Runtime.Go(func() {
+		apply := task()
+		s.events.Push(func() {
+			s.runningCount--
+			apply()
+		})
+		s.signal.Notify()
+	})
+}
+
+// startSurvey asks the group whether it can take the next batch of state and returns zero, or returns how long to wait.
+func (s *scheduler) startSurvey(view *membership.View, state *cellState) time.Duration {
 	service := s.service
-	if state.runningCount >= maxAuditsPerCell || state.runningCount > 0 && (state.failureCount > 0 || len(state.remainder) == 0) {
+	mayOverlap := state.runningCount < maxAuditsPerCell && s.runningCount < maxOverlappedAuditCount && state.failureCount == 0 && len(state.remainder) > 0
+	if state.isSurveying || state.runningCount > 0 && !mayOverlap {
 		return idleScanInterval
 	}
 	if len(state.remainder) == 0 {
-		s.startPass(state)
+		state.startPass(service.Runtime)
 	}
-	if delay := state.retryAt.Sub(service.Runtime.Now()); delay > 0 {
+	if delay := max(state.retryAt, state.surveyAt).Sub(service.Runtime.Now()); delay > 0 {
 		return delay
 	}
 	if !s.checkGroup(view, state) {
 		return stalledScanInterval
 	}
-	entries := service.Store.AppendEntries(nil, state.remainder[0], max(service.Options.BatchCount>>state.halvingCount, 1))
-	if len(entries) == 0 {
-		state.remainder = nil
-		return time.Millisecond
+	keys, byteCount, isFound := s.findNextRange(state)
+	if !isFound {
+		if len(state.remainder) == 0 {
+			return time.Millisecond
+		}
+		return idleScanInterval // An audit from before a change of view covers the rest. Its result wakes the scheduler.
 	}
-	last := entries[len(entries)-1].Key
-	entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return entry.Damaged })
-	keys, byteCount := record.TakeBatch(entries, service.Options.BatchBytes>>state.halvingCount)
-	if len(keys) < len(entries) {
-		last = keys[len(keys)-1]
-	}
-	current := audit{view: view, group: state.cell.Group, entries: entries[:len(keys)], byteCount: byteCount, mayPushToFetching: state.failureCount >= fetchingPassCount}
-	if len(keys) == 0 {
-		state.hasPassFailed, state.reason, state.blockers = true, "local copies are damaged, and no good copy has been found", nil
-	} else if current.guarded = service.Guard.register(keys); current.guarded == nil {
-		return idleScanInterval // An audit from before a change of view covers these keys. Its result wakes the scheduler.
-	}
-	state.remainder = state.remainder.Subtract(record.RangeSet{{Last: last}})
-	if len(keys) == 0 {
-		return time.Millisecond
-	}
-	state.runningCount, s.runningCount = state.runningCount+1, s.runningCount+1
-	service.Runtime.Go(func() {
-		result := service.runAudit(current)
-		service.Guard.unregister(current.guarded)
-		result.cell = state
-		s.results.Push(result)
-		s.signal.Notify()
+	state.isSurveying = true
+	surveyed := newSurvey(view, state.cell.Group)
+	query := wire.QueryProver{Range: keys, Bytes: uint32(min(byteCount, int64(service.Options.BatchBytes>>state.halvingCount)))}
+	query.IsBlocked = state.unavailableSince != 0 || state.needsInventory
+	s.startTask(func() func() {
+		service.runSurvey(surveyed, query)
+		return func() { state.isSurveying, state.survey = false, surveyed }
 	})
 	return 0
 }
 
-// startPass backs off first if the last pass failed without any progress.
-func (s *scheduler) startPass(state *cellState) {
-	if state.hasPassFailed && !state.hasPassProgressed {
-		s.backOff(state)
+// findNextRange returns the first part of the remainder that has records and no running audit. It drops the empty parts before that.
+func (s *scheduler) findNextRange(state *cellState) (keys record.Range, byteCount int64, isFound bool) {
+	for _, keys := range state.remainder.Subtract(s.service.Guard.listRanges()) {
+		if count, byteCount := s.service.Store.CountRange(keys); count > 0 {
+			return keys, byteCount, true
+		}
+		state.remainder = state.remainder.Subtract(record.RangeSet{keys})
 	}
-	state.remainder, state.hasPassFailed, state.hasPassProgressed = record.RangeSet{state.cell.Range}, false, false
+	return record.Range{}, 0, false
 }
 
-func (s *scheduler) backOff(state *cellState) {
-	runtime := s.service.Runtime
-	maxBackoff := max(s.service.Network.Scale(15*time.Second), 250*time.Millisecond)
-	state.retryAt = runtime.Now().Add(sched.AddJitter(runtime, min(firstBackoff<<min(state.failureCount, 16), maxBackoff)))
-	state.failureCount++
+// applySurvey starts the next audit of state, unless surveyed shows that it would fail or only wait in the members' queues.
+func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
+	service, now := s.service, s.service.Runtime.Now()
+	if len(surveyed.listAvailable()) < quorum.Proof {
+		state.reason, state.blockers = fmt.Sprintf("fewer than %d members can give proofs", quorum.Proof), listBlockers(surveyed.provers)
+		state.unavailableSince = cmp.Or(state.unavailableSince, now)
+		state.surveyAt = now.Add(min(minSurveyInterval+now.Sub(state.unavailableSince)/4, state.backoff.Max))
+		return
+	}
+	if state.unavailableSince = 0; now < state.retryAt || state.skipBlockedPass(service.Runtime, surveyed.computeCapacityDigest()) {
+		return
+	}
+	if !state.needsInventory {
+		state.reason, state.blockers = "", nil
+	}
+	// A cell's further audits only have to keep the queues from running empty.
+	maxDelay := service.getMaxQueueDelay() / 2
+	if state.runningCount > 0 {
+		maxDelay = min(maxDelay, surveyed.getQuorumTime((*prover).getReadTime)+2*surveyed.roundTrip+minQueueTime)
+	}
+	if excess := surveyed.getQuorumTime((*prover).getDelay) - maxDelay; excess > 0 {
+		state.surveyAt = now.Add(sched.AddJitter(service.Runtime, min(minSurveyInterval+excess+maxDelay/8, service.getBatchTime())))
+		return
+	}
+	s.startAudit(state, surveyed)
 }
 
-// checkGroup reports whether enough members respond for an audit to be worth its reads.
+// takeBatch removes the next batch from the remainder of state, and returns its intact records.
+func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, []record.Key) {
+	bounds, _, isFound := s.findNextRange(state)
+	if !isFound {
+		return nil, nil
+	}
+	entries := s.service.Store.AppendEntries(nil, bounds, max(s.service.Options.BatchCount>>state.halvingCount, 1))
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	bounds.Last = entries[len(entries)-1].Key
+	entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return entry.Damaged })
+	keys, _ := record.TakeBatch(entries, maxBytes>>state.halvingCount)
+	if len(keys) == 0 {
+		state.applyResult(s.service.Runtime, auditResult{reason: "local copies are damaged, and no good copy has been found"})
+	} else if len(keys) < len(entries) {
+		bounds.Last = keys[len(keys)-1]
+	}
+	state.remainder = state.remainder.Subtract(record.RangeSet{bounds})
+	return entries[:len(keys)], keys
+}
+
+func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
+	service := s.service
+	entries, keys := s.takeBatch(state, min(surveyed.computeBatchBytes(service.getBatchTime()), service.Options.BatchBytes))
+	if len(keys) == 0 {
+		return
+	}
+	current := &audit{
+		survey: surveyed, entries: entries, guarded: service.Guard.register(keys),
+		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
+	}
+	state.runningCount++
+	s.startTask(func() func() {
+		result := service.runAudit(current)
+		service.Guard.unregister(current.guarded)
+		return func() { s.finishAudit(state, result) }
+	})
+}
+
+// checkGroup reports whether the group is full and enough of its members respond.
 func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 	if len(state.cell.Group) < quorum.GroupSize {
 		state.reason, state.blockers = fmt.Sprintf("the close group has %d members, expected %d", len(state.cell.Group), quorum.GroupSize), nil
 		return false
 	}
-	stalled := slices.DeleteFunc(view.GetMembers(state.cell.Group), func(member *identity.Member) bool { return !s.service.Client.GetHealth(member).IsStalled })
-	if len(stalled) <= quorum.GroupSize-quorum.Proof || s.service.Options.SerialAudits {
+	stalled := slices.DeleteFunc(view.GetMembers(state.cell.Group), func(member *identity.Member) bool { return !s.service.isStalled(member) })
+	if len(stalled) <= quorum.GroupSize-quorum.Proof {
 		return true
 	}
 	state.reason, state.blockers = fmt.Sprintf("fewer than %d members respond", quorum.Proof), nil
@@ -238,38 +291,17 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 		state.blockers = append(state.blockers, api.BlockingMember{Position: member.Position(), Reason: wire.StatusNoReply.String()})
 	}
 	state.failureCount = 0 // The wait for these members replaces the backoff.
+	state.backoff.Reset()
 	return false
 }
 
-func (s *scheduler) finishAudit(result auditResult) {
-	state := result.cell
-	state.runningCount, s.runningCount = state.runningCount-1, s.runningCount-1
-	s.service.auditCount.Add(1)
-	if result.deletedCount > 0 {
-		state.failureCount, state.hasPassProgressed, s.hasDeleted = 0, true, true
-	}
-	if result.reason == "" {
-		state.halvingCount = max(state.halvingCount-1, 0)
-		if !state.hasPassFailed {
-			state.reason, state.blockers = "", nil
-		}
-		return
-	}
-	s.service.failedAuditCount.Add(1)
-	s.service.Logger.Debug("audit left records", "first_key", state.cell.Range.First, "reason", result.reason, "members", result.blockers)
-	state.reason, state.blockers, state.hasPassFailed = result.reason, result.blockers, true
-	// A peer that accepts every push and proves nothing must not cause a loop without backoff.
-	if result.hasProgressed && state.failureCount%4 == 0 {
-		state.failureCount, state.hasPassProgressed = state.failureCount+1, true
-	}
-	if result.isExpired {
-		state.halvingCount = min(state.halvingCount+1, 12)
-	}
-	if result.isGroupFailed && s.service.Runtime.Now() >= state.retryAt {
-		s.backOff(state)
-	}
-	if s.service.Options.FixedOrder {
-		state.remainder = nil
+func (s *scheduler) finishAudit(state *cellState, result auditResult) {
+	state.runningCount--
+	state.applyResult(s.service.Runtime, result)
+	s.hasDeleted = s.hasDeleted || result.deletedCount > 0
+	if s.service.auditCount.Add(1); result.reason != "" {
+		s.service.failedAuditCount.Add(1)
+		s.service.Logger.Debug("audit left records", "first_key", state.cell.Range.First, "reason", result.reason, "members", result.blockers)
 	}
 }
 

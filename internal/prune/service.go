@@ -1,8 +1,8 @@
 // Package prune deletes surplus records on logged possession proofs, and gives such proofs to other nodes.
 //
 // Invariants:
-//   - The only call of Store.Remove follows a durable intent with ProofQuorum verified proofs for each key, and checks
-//     under the commit lock that the audit is not canceled, the group is unchanged and the challenge is fresh.
+//   - The only call of Store.Remove follows a durable intent and applies commitState.selectDeletions under the commit lock.
+//   - Surveys, inventories and estimates only decide what to challenge, whom and when. No deletion relies on them.
 //   - A node cancels its own audit of a record before it reads that record for a proof.
 package prune
 
@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -18,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -25,16 +27,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
-const (
-	defaultBatchCount = 2048
-	defaultBatchBytes = 8 << 20
-	// maxChallengeBytes is the most that a prover reads for one challenge.
-	maxChallengeBytes = 64 << 20
-)
+// maxChallengeBytes is the most that a prover reads for one challenge: about 2 s of a hard disk.
+const maxChallengeBytes = 256 << 20
 
 // Options are experiment switches. The zero value is the default. None of them weakens a proof.
 type Options struct {
-	// BatchCount and BatchBytes bound an audit. See journal/audit-batches.md.
+	// BatchCount and BatchBytes bound an audit, whose size otherwise follows the members' speed. See journal/prune-pipeline.md.
 	BatchCount int `toml:"batch_count"`
 	BatchBytes int `toml:"batch_bytes"`
 	// ChallengeAll challenges the seventh member at once, instead of only when one of six fails or is late. It saves that delay,
@@ -42,10 +40,19 @@ type Options struct {
 	ChallengeAll bool `toml:"challenge_all"`
 	// HoldFile names a file in the data directory. No audit starts while it exists. Benchmarks use it to time the prune phase alone.
 	HoldFile string `toml:"hold_file"`
-	// SerialAudits runs one audit at a time and waits up to 30 s for every member. FixedOrder always starts at the lowest key.
-	// Both reproduce known failures as controls for benchmarks; they gain nothing, so never turn them on in production. See journal/controls.md.
-	SerialAudits bool `toml:"serial_audits"`
-	FixedOrder   bool `toml:"fixed_order"`
+}
+
+// recordStore is the subset of store.Store that this package calls.
+type recordStore interface {
+	AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry
+	CountRange(bounds record.Range) (count, bytes int64)
+	ReadBatch(keys []record.Key, visit func(index int, data []byte))
+	ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool)
+	VerifyBatch(keys []record.Key)
+	BeginDiskCheck() store.DiskCheck
+	GetFailure() error
+	Remove(keys []record.Key) *store.Removal
+	EndRemovals()
 }
 
 // Config holds a Service's dependencies.
@@ -57,18 +64,23 @@ type Config struct {
 	Key        identity.PrivateKey
 	Client     *rpc.Client
 	Membership *membership.Service
-	Store      *store.Store
+	Store      recordStore
+	Account    *quota.Account
 	Log        *prunelog.Log
 	Governor   *qos.Governor
 	Guard      *Guard
 	Options    Options
 	// NoteRefusedChallenge is told of the keys in which this node could give no proof. It must not block.
 	NoteRefusedChallenge func(record.Range)
+	// sizeMultiplier, if set, lets a test model large records by small ones.
+	sizeMultiplier int
 }
 
 // Service is one node's pruner and prover.
 type Service struct {
 	Config
+	queue readQueue
+
 	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
 
 	mutex        sync.Mutex // protects blockedCells
@@ -77,14 +89,23 @@ type Service struct {
 
 // New returns a service that gives proofs, but prunes nothing until Start.
 func New(config Config) *Service {
-	config.Options.BatchCount = min(cmp.Or(max(config.Options.BatchCount, 0), defaultBatchCount), proof.MaxBatchCount)
-	config.Options.BatchBytes = min(cmp.Or(max(config.Options.BatchBytes, 0), defaultBatchBytes), maxChallengeBytes)
-	return &Service{Config: config}
+	config.Options.BatchCount = min(cmp.Or(max(config.Options.BatchCount, 0), proof.MaxBatchCount), proof.MaxBatchCount)
+	config.Options.BatchBytes = min(cmp.Or(max(config.Options.BatchBytes, 0), maxChallengeBytes), maxChallengeBytes)
+	return &Service{Config: config, queue: readQueue{runtime: config.Runtime, governor: config.Governor, timeout: config.Network.ProofLifetime()}}
 }
+
+// getBatchTime returns the part of the proof lifetime that the reads of one batch are sized for.
+func (s *Service) getBatchTime() time.Duration { return s.Network.ProofLifetime() / 8 }
+
+// getMaxQueueDelay returns the longest expected wait with which a prover accepts a challenge.
+func (s *Service) getMaxQueueDelay() time.Duration { return s.Network.ProofLifetime() * 5 / 8 }
+
+// getRoundTimeout leaves an eighth of the proof lifetime for logging the intent.
+func (s *Service) getRoundTimeout() time.Duration { return s.Network.ProofLifetime() * 7 / 8 }
 
 // Start starts pruning.
 func (s *Service) Start() {
-	scheduler := &scheduler{service: s, signal: s.Membership.Subscribe(), results: sched.NewQueue[auditResult](s.Runtime)}
+	scheduler := &scheduler{service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime)}
 	s.Runtime.Go(scheduler.run)
 }
 

@@ -24,6 +24,8 @@ const (
 	minReadCount       = 10
 	// latencySlack is added to twice the idle latency to give the threshold of a slow read.
 	latencySlack = 8 * time.Millisecond
+	// maxTurnSlack bounds what the duration of a turn adds to that threshold.
+	maxTurnSlack = 200 * time.Millisecond
 	// maxSlowFraction of the reads in an interval may be slow.
 	maxSlowFraction = 0.02
 	increaseFactor  = 1.25
@@ -46,6 +48,11 @@ const (
 // That protects the disk and the link. journal/background-budget.md has the alternatives.
 type budget struct {
 	lastReadAt, lastSpentAt sched.Instant
+
+	// turnTime is how long the disk took for the TurnBytes up to lastTurnAt. A read may wait that long whatever the rate, so that does not make it slow.
+	turnTime, partialTurnTime time.Duration
+	partialTurnBytes          int
+	lastTurnAt                sched.Instant
 
 	bytesPerSecond float64
 	// idleLatency follows the latency quickly while there is no background work, and slowly otherwise.
@@ -75,6 +82,13 @@ func (b *budget) noteRead(now sched.Instant) {
 	b.lastReadAt = now
 }
 
+func (b *budget) observeBackgroundRead(now sched.Instant, bytes int, duration time.Duration) {
+	if b.partialTurnBytes, b.partialTurnTime = b.partialTurnBytes+bytes, b.partialTurnTime+duration; b.partialTurnBytes >= TurnBytes {
+		b.turnTime, b.lastTurnAt = time.Duration(float64(b.partialTurnTime)*TurnBytes/float64(b.partialTurnBytes)), now
+		b.partialTurnBytes, b.partialTurnTime = 0, 0
+	}
+}
+
 func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.Duration) {
 	b.noteRead(now)
 	idleLatency := &b.idleLatency[source]
@@ -82,6 +96,9 @@ func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.
 		*idleLatency = latency
 	}
 	threshold := 2**idleLatency + latencySlack
+	if now.Sub(b.lastTurnAt) < foregroundTimeout {
+		threshold += min(b.turnTime, maxTurnSlack)
+	}
 	if b.readCount++; latency > threshold {
 		b.slowCount++
 	}

@@ -16,10 +16,12 @@ const (
 	defaultSlotCount = 1
 	// idleSlotFactor multiplies the slots of a node that serves no reads. See journal/background-budget.md.
 	idleSlotFactor = 2
-	// maxQueuedPerFlow bounds the waiting jobs of one peer in one class. An honest peer has up to 12 fetches or 12 challenges in progress.
+	// maxQueuedPerFlow bounds the waiting jobs of one peer in one class. An honest peer has up to 12 fetches in progress.
 	maxQueuedPerFlow = 12
 	// minJobBytes charges a job for its seek and its signature.
 	minJobBytes = 16 << 10
+	// TurnBytes is what a long job moves before other jobs get the disk. A hard disk takes 8 times as long for it as for the seek back.
+	TurnBytes = 8 << 20
 	// ReceiveCost is the work of receiving and storing a byte, relative to that of reading and hashing or sending one.
 	ReceiveCost = 3
 )
@@ -114,11 +116,37 @@ func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func())
 		return false
 	}
 	work()
+	g.releaseSlot()
+	return true
+}
+
+// RunInTurns runs a local job of class that moves about totalBytes. work passes its progress to chargeBytes,
+// which blocks after each TurnBytes while other jobs have their share.
+func (g *Governor) RunInTurns(class Class, totalBytes int, work func(chargeBytes func(bytes int))) {
+	if g.options.Unthrottled {
+		work(func(int) {})
+		return
+	}
+	flow, paidBytes, movedBytes := Flow{Class: class}, min(totalBytes, TurnBytes), 0
+	g.enqueue(flow, max(paidBytes, minJobBytes)).admitted.Wait(sched.Forever)
+	work(func(bytes int) {
+		if movedBytes += bytes; movedBytes < paidBytes || movedBytes >= totalBytes {
+			return
+		}
+		dueBytes := min(totalBytes, movedBytes+TurnBytes) - paidBytes
+		next := g.enqueue(flow, dueBytes) // It must compete for the slot that it is about to release.
+		g.releaseSlot()
+		next.admitted.Wait(sched.Forever)
+		paidBytes += dueBytes
+	})
+	g.releaseSlot()
+}
+
+func (g *Governor) releaseSlot() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.runningCount--
 	g.dispatch()
-	return true
 }
 
 // Pace blocks until the budget allows a local job of class to move bytes. The job does not keep its slot.
@@ -202,4 +230,11 @@ func (g *Governor) ObserveRead(source ReadSource, now sched.Instant, latency tim
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.budget.observeRead(source, now, latency)
+}
+
+// ObserveBackgroundRead reports that a job has waited for the disk for duration to get bytes.
+func (g *Governor) ObserveBackgroundRead(now sched.Instant, bytes int, duration time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.budget.observeBackgroundRead(now, bytes, duration)
 }

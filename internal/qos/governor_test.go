@@ -1,6 +1,7 @@
 package qos
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -97,5 +98,45 @@ func TestSlotsDoubleWithoutReads(t *testing.T) {
 	g.scheduler.RunFor(foregroundTimeout)
 	if withoutReads := g.doneCounts[flow] - withReads; withReads > 1000 || withoutReads < 1980 || withoutReads > 2000 {
 		t.Errorf("%d jobs ran in the %v after a read and %d in the next, expected 1000 and 2000", withReads, foregroundTimeout, withoutReads)
+	}
+}
+
+// startLongJob starts an audit without end that reads a megabyte in 8 ms, and returns its count of megabytes.
+func (g *testGovernor) startLongJob() *int {
+	var megabytes int
+	g.process.Go(func() {
+		g.RunInTurns(ClassAudit, math.MaxInt, func(chargeBytes func(int)) {
+			for ; ; megabytes++ {
+				sched.Sleep(g.process, 8*time.Millisecond)
+				g.ObserveBackgroundRead(g.process.Now(), testJobBytes, 8*time.Millisecond)
+				chargeBytes(testJobBytes)
+			}
+		})
+	})
+	return &megabytes
+}
+
+func TestLongJobSharesItsSlotByWeight(t *testing.T) {
+	g, flow := newTestGovernor(t, 0), Flow{Class: ClassHandoff}
+	g.options.SlotCount = 1
+	megabytes := g.startLongJob()
+	g.saturate(flow, 8)
+	if g.scheduler.RunFor(4 * time.Second); math.Abs(float64(g.doneCounts[flow])/float64(*megabytes)-2) > 0.2 {
+		t.Errorf("the audit moved %d MiB and the hand-off %d MiB, expected twice as much", *megabytes, g.doneCounts[flow])
+	}
+}
+
+func TestWaitForOneTurnIsNoSlowRead(t *testing.T) {
+	for latency, isThrottleExpected := range map[time.Duration]bool{50 * time.Millisecond: false, 500 * time.Millisecond: true} {
+		g := newTestGovernor(t, 0)
+		g.ObserveRead(SourceDisk, g.process.Now(), time.Millisecond)
+		megabytes := g.startLongJob()
+		for range 40 {
+			g.scheduler.RunFor(500 * time.Millisecond)
+			g.ObserveRead(SourceDisk, g.process.Now(), latency)
+		}
+		if rate := *megabytes / 20; rate < 120 != isThrottleExpected {
+			t.Errorf("with reads of %v the audit moved %d of 125 MiB/s, expected throttling: %t", latency, rate, isThrottleExpected)
+		}
 	}
 }

@@ -202,7 +202,7 @@ func (s *simulation) forgeBusy(_ *member, class transport.Class, _ transport.Mes
 	if class == transport.ClassControl {
 		return transport.Message{}, false
 	}
-	return wire.Encode(wire.StatusBusy, &wire.Busy{RetryAfter: drawOne(s, -time.Second, 0, time.Second, sched.Forever)}), true
+	return wire.StatusBusy.NewReply(), true
 }
 
 // corruptReply corrupts half of the replies other than proofs, which stay valid after some changes.

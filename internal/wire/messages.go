@@ -264,6 +264,8 @@ type Challenge struct {
 	Keys  KeyList
 	// VerifyHashes follows an invalid proof. The prover first compares the SHA-256 of its copies with their keys.
 	VerifyHashes bool
+	// MaxDelay, if not zero, has the prover answer StatusBusy at once unless it expects to start within that time.
+	MaxDelay time.Duration
 }
 
 // ChallengeReply is a possession proof.
@@ -271,14 +273,6 @@ type ChallengeReply struct {
 	_         struct{} `cbor:",toarray"`
 	Held      proof.Bitmap
 	Signature identity.Signature
-	// Fetching reports that the prover has not finished reconciling the range, so that a push may duplicate a transfer.
-	Fetching bool
 	// MayGiveReceipt reports that the prover would also acknowledge a write of the keys.
 	MayGiveReceipt bool
-}
-
-// Busy is the header of StatusBusy.
-type Busy struct {
-	_          struct{} `cbor:",toarray"`
-	RetryAfter time.Duration
 }

@@ -32,13 +32,14 @@ const (
 	MethodFetch                            // Fetch, a record batch
 	MethodPush                             // a record batch, none
 	MethodChallenge                        // Challenge, ChallengeReply
+	MethodQueryProver                      // QueryProver, ProverStatus
 	MethodHintRepair                       // record.RangeSet, none
 )
 
 // Status is the outcome of a request.
 type Status uint8
 
-// The statuses. Only StatusOK, StatusTooLarge and StatusBusy have a header.
+// The statuses. Only StatusOK and StatusTooLarge have a header.
 const (
 	StatusOK Status = iota + 1
 	// StatusAbsent is a vote that the record is not stored.

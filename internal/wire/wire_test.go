@@ -38,7 +38,7 @@ func FuzzDecode(f *testing.F) {
 			checkStable[Heartbeat], checkStable[HeartbeatReply], checkStable[Gossip], checkStable[CompareMembers], checkStable[CompareMembersReply],
 			checkStable[WritePart], checkStable[PartID], checkStable[ReadPart], checkStable[RecordSize],
 			checkStable[Evict], checkStable[Write], checkStable[ForwardReply], checkStable[Read], checkStable[Summarize], checkStable[SummarizeReply],
-			checkStable[EntryList], checkStable[Fetch], checkStable[Challenge], checkStable[ChallengeReply],
+			checkStable[EntryList], checkStable[Fetch], checkStable[Challenge], checkStable[ChallengeReply], checkStable[QueryProver], checkStable[ProverStatus],
 		} {
 			check(t, message)
 		}

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("archive", []mutation{
 		{"every prover counts towards saved", detectByTest("sim", "TestUnconfirmedProverDoesNotMakeRecordSaved"), []edit{
-			{"prune/round.go", "if reply.MayGiveReceipt {", "if true {"},
+			{"prune/check.go", "received.reply.MayGiveReceipt", "true"},
 		}},
 		{"a leave needs no administration token", detectByTest("gateway", "TestLeaveNeedsAdminToken"), []edit{
 			{"gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},

@@ -74,10 +74,10 @@ func init() {
 			{"store/read.go", "level >= checkHash &&", "false &&"},
 		}},
 		{"prover ignores an invalid proof", detectByTest("sim", "TestInvalidProofFindsCopyWithWrongHash/prover"), []edit{
-			{"prune/prover.go", "s.Store.VerifyBatch(request.Keys)", ""},
+			{"prune/prover.go", "request.VerifyHashes", "false"},
 		}},
 		{"pruner trusts its own copy", detectByTest("sim", "TestInvalidProofFindsCopyWithWrongHash/pruner"), []edit{
-			{"prune/audit.go", "s.Store.VerifyBatch(keys)", ""},
+			{"prune/audit.go", "if r.hasInvalidProof &&", "if false &&"},
 		}},
 	})
 }

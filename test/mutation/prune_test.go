@@ -9,25 +9,26 @@ func init() {
 		}},
 		// A digest of the bytes cannot be computed from the index, so the pruner is mutated to accept a digest of the key.
 		{"proofs answered from the index", detectByCheck(sim.CheckPossession, "damaged records"), []edit{
-			{"prune/prover.go", "held, digests = s.computeDigests(request.Nonce, request.Keys)", `
+			{"prune/prover.go", "if !isFinished {", `
 			held, digests = proof.NewBitmap(len(request.Keys)), make([]proof.Digest, len(request.Keys))
 			for index, key := range request.Keys {
-				if s.Store.Has(key) {
+				if count, _ := s.Store.CountRange(record.Span(key)); count > 0 {
 					held.Set(index)
 					digests[index] = proof.NewDigester(request.Nonce).Compute(key[:])
 				}
-			}`},
-			{"prune/prover.go", "digests[indexes[position]] = digest", "_, digests[indexes[position]] = digest, proof.NewDigester(nonce).Compute(keys[indexes[position]][:])"},
+			}
+			if !isFinished {`},
+			{"prune/prover.go", "digests[index] = digest\n", "_, digests[index] = digest, proof.NewDigester(job.nonce).Compute(keys[index][:])\n"},
 		}},
 		{"no exclusion rule", detectByCheck(sim.CheckExclusion, "flapping member"), []edit{
 			{"prune/guard.go", "entry.canceled.Set(index)", "_ = index"},
 		}},
 		{"no proof expiry", detectByCheck(sim.CheckProofAge, "pruner frozen after its proofs"), []edit{
-			{"prune/audit.go", "age >= s.Network.ProofLifetime()", "false"},
+			{"prune/commit.go", "c.age >= c.proofLifetime", "false"},
 		}},
 		{"deletion before the log", detectByCheck(sim.CheckLoggedFirst), []edit{
-			{"prune/audit.go", "err := reservation.AppendIntent(intent); err != nil", "err := error(nil); err != nil"},
-			{"prune/audit.go", "err := reservation.AppendOutcome(", `if removal != nil {
+			{"prune/commit.go", "err := reservation.AppendIntent(intent); err != nil", "err := error(nil); err != nil"},
+			{"prune/commit.go", "err := reservation.AppendOutcome(", `if removal != nil {
 				_ = removal.Commit()
 			}
 			_ = reservation.AppendIntent(intent)
@@ -37,19 +38,25 @@ func init() {
 			{"node/node.go", "n.prune.Start()", ""},
 		}},
 		{"no group recheck at deletion", detectByTest("sim", "TestAuditIsCheckedAtDeletion/group changes"), []edit{
-			{"prune/audit.go", "if !isSameGroup ||", "if false && !isSameGroup ||"},
+			{"prune/commit.go", "!c.isSameGroup ||", ""},
 		}},
 		{"deletion of retained keys", detectByTest("sim", "TestAuditIsCheckedAtDeletion/pruner retains the key"), []edit{
-			{"prune/audit.go", "len(standing.Retained.Intersect(span)) > 0", "false"},
+			{"prune/commit.go", "c.isRetained ||", ""},
 		}},
 		{"proof cancels no audit", detectByTest("sim", "TestAuditIsCheckedAtDeletion/pruner gives a proof"), []edit{
-			{"prune/prover.go", "s.Guard.CancelAudits(request.Keys...)", ""},
+			{"prune/prover.go", "s.Guard.CancelAudits(keys...)", ""},
 		}},
 		{"receipt cancels no audit", detectByTest("sim", "TestAuditIsCheckedAtDeletion/pruner gives a receipt"), []edit{
 			{"replication/write.go", "s.CancelAudits(header.Key)", ""},
 		}},
 		{"no verification of proofs", detectByTest("sim", "TestDeletionNeedsSixValidProofs/invalid signature"), []edit{
-			{"prune/round.go", "member.Certificate.PublicKey); err != nil", "member.Certificate.PublicKey); false && err != nil"},
+			{"prune/round.go", "member.Certificate.PublicKey) == nil", "member.Certificate.PublicKey) == nil || true"},
+		}},
+		{"blocked surplus is proved on every pass", detectByTest("prune", "TestBlockedSurplusIsNotReadAgain"), []edit{
+			{"prune/audit.go", "if !current.needsInventory {", "if true {"},
+		}},
+		{"audit waits for its slowest member", detectByTest("prune", "TestAuditDoesNotWaitForOneMember"), []edit{
+			{"prune/plan.go", "spares[0].getDelay() < maxDelay", "false"},
 		}},
 		{"constant nonce", detectByTest("sim", "TestEachAuditDrawsNewNonce"), []edit{
 			{"prune/audit.go", "s.Runtime.FillRandom(nonce[:])", ""},

@@ -1,0 +1,49 @@
+package mutation
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+var controlDirectory = flag.String("control-dir", "", "absolute path of the directory into which TestControls builds fenwick-NAME for each control")
+
+// controls each bring back a known failure, to show that a benchmark can see it. See journal/controls.md.
+var controls = map[string][]edit{
+	// One audit runs at a time, and waits up to 30 s for every member.
+	"serial-audits": {
+		{"prune/scheduler.go", "s.runningCount < maxAuditCount", "s.runningCount < 1"},
+		{"prune/survey.go", "s.Client.GetHealth(member).IsStalled", "false"},
+		{"prune/service.go", "s.Network.ProofLifetime() * 7 / 8", "30 * time.Second"},
+		{"prune/audit.go", "r.collectProofs()", "r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize\nr.collectProofs()"},
+	},
+	// Every attempt starts at the lowest key.
+	"fixed-order": {
+		{"prune/scheduler.go", "candidates, timeout := s.cells,", "candidates, timeout := s.cells[:min(len(s.cells), 1)],"},
+		{"prune/scheduler.go", "state.remainder[0].First =", "_ ="},
+		{"prune/scheduler.go", "s.service.failedAuditCount.Add(1)", "s.service.failedAuditCount.Add(1)\nstate.remainder = nil"},
+	},
+}
+
+// TestControls checks that each control applies and, with -mutate, that it compiles.
+func TestControls(t *testing.T) {
+	for name, edits := range controls {
+		t.Run(name, func(t *testing.T) {
+			arguments := []string{"build", "-overlay", writeOverlay(t, edits)}
+			switch {
+			case *controlDirectory != "":
+				arguments = append(arguments, "-o", filepath.Join(*controlDirectory, "fenwick-"+name), "./cmd/fenwick")
+			case *shouldMutate:
+				arguments = append(arguments, "./internal/prune")
+			default:
+				return
+			}
+			command := exec.CommandContext(t.Context(), "go", arguments...)
+			command.Dir = moduleRoot
+			if output, err := command.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, output)
+			}
+		})
+	}
+}
