@@ -24,6 +24,8 @@ const (
 	minReadCount       = 10
 	// latencySlack is added to twice the idle latency to give the threshold of a slow read.
 	latencySlack = 8 * time.Millisecond
+	// Up to maxIdleFactor times the idle latency is never slow: a small record takes up to 3 round trips, and a lost packet one more.
+	maxIdleFactor = 4
 	// maxTurnSlack bounds what the duration of a turn adds to that threshold.
 	maxTurnSlack = 200 * time.Millisecond
 	// maxSlowFraction of the reads in an interval may be slow.
@@ -95,7 +97,7 @@ func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.
 	if *idleLatency == 0 {
 		*idleLatency = latency
 	}
-	threshold := 2**idleLatency + latencySlack
+	threshold := max(2**idleLatency+latencySlack, maxIdleFactor**idleLatency)
 	if now.Sub(b.lastTurnAt) < foregroundTimeout {
 		threshold += min(b.turnTime, maxTurnSlack)
 	}
