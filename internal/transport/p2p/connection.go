@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
@@ -39,6 +41,8 @@ type connection struct {
 	// These are instants. incompleteSince is 0 unless a request is partly received.
 	lastReceivedAt, incompleteSince atomic.Int64
 	isRetired                       atomic.Bool
+	// isHidden is set once the swarm has accepted a bulk connection. Its listener would close one that appeared closed before.
+	isHidden atomic.Bool
 	// streamCount counts the open yamux streams.
 	streamCount atomic.Int32
 
@@ -54,7 +58,8 @@ type connection struct {
 	callCount, requestCount, replyCount int
 	lastUsedAt                          instant
 	// isAdopted is set once the swarm has accepted the connection, which can then carry calls.
-	isAdopted, isRelayed             bool
+	isAdopted, isRelayed, isBulk     bool
+	address                          multiaddr.Multiaddr
 	hasSentGoAway, hasReceivedGoAway bool
 	tunnel                           *tunnel
 	closeCause                       error

@@ -31,8 +31,10 @@ func (r *remote) updateAddressesLocked(addresses []string) bool {
 		return false
 	}
 	isRemoved := func(address string) bool { return !slices.Contains(addresses, address) }
-	if r.current != nil && slices.ContainsFunc(r.addresses, isRemoved) {
-		r.current.probeLocked()
+	if slices.ContainsFunc(r.addresses, isRemoved) {
+		if r.retireBulkLocked(); r.current != nil {
+			r.current.probeLocked()
+		}
 	}
 	r.addresses, r.redialAt = slices.Clone(addresses), 0
 	return true
@@ -53,7 +55,7 @@ func (t *Transport) dial(r *remote, addresses []string) {
 		}
 		var failed []*call
 		// An inbound connection serves requests shortly before the swarm reports it. Its adoption assigns the waiting calls.
-		isAdoptionPending := slices.ContainsFunc(r.connections, func(c *connection) bool { return !c.isAdopted && c.lastReceivedAt.Load() != 0 })
+		isAdoptionPending := slices.ContainsFunc(r.connections, func(c *connection) bool { return !c.isAdopted && !c.isBulk && c.lastReceivedAt.Load() != 0 })
 		if r.dialCount--; err != nil && r.dialCount == 0 && !isAdoptionPending {
 			err = fmt.Errorf("%w: dial %s at %v: %w", transport.ErrUnreachable, r.key, addresses, err)
 			r.dialError, r.redialAt = err, readClock()+redialDelay

@@ -99,7 +99,7 @@ func (t *Transport) evictConnections(now instant, limit int) {
 	var candidates []candidate
 	neighbors := *t.neighbors.Load()
 	open := t.listConnections(func(c *connection) bool {
-		if c.isRetired.Load() || neighbors[c.remote.key] && c == c.remote.current {
+		if c.isRetired.Load() || c.isBulk || neighbors[c.remote.key] && c == c.remote.current {
 			return false
 		}
 		isNew := !c.isAdopted || c.lastUsedAt == c.createdAt && now-c.createdAt < firstUseTimeout
@@ -127,6 +127,9 @@ func (t *Transport) sweep(now instant) {
 	}) {
 		go c.closeWithCause(errRetired) // Closing a relayed connection can wait for the relay.
 	}
+	for _, c := range t.listConnections(func(c *connection) bool { return c.isBulk && c.isIdleLocked() && now-c.lastUsedAt > bulkIdleTimeout }) {
+		c.retire()
+	}
 	t.idleSweepCount.Add(1)
 	t.updateNeighbors()
 	t.evictConnections(now, t.getConnectionLimit())
@@ -139,7 +142,7 @@ func (t *Transport) runSweeper() {
 	for {
 		interval := sweepInterval
 		if t.countRemotes() <= maxIdleConnections {
-			interval *= maxIdleSweepCount // Only idleTimeout can apply.
+			interval *= maxIdleSweepCount // Only the idle timeouts can apply.
 		}
 		select {
 		case <-time.After(interval):

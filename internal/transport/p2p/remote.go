@@ -8,12 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
-// maxPeerConnectionCount bounds the connections to one peer, which overlap while one replaces another.
-const maxPeerConnectionCount = 8
+// maxPeerConnectionCount bounds the connections to one peer, which overlap while one replaces another, and likewise its bulk connections in each direction.
+const maxPeerConnectionCount = 2 * transport.MaxBulkConnectionCount
 
 // call is a request that awaits its reply.
 type call struct {
@@ -87,6 +89,9 @@ type remote struct {
 	// dialError is returned to calls until redialAt.
 	dialError error
 	redialAt  instant
+	// No bulk connection is dialed before bulkRedialAt.
+	bulkDialCount int
+	bulkRedialAt  instant
 }
 
 func (r *remote) addCallLocked(call *call, now instant) {
@@ -173,8 +178,8 @@ func (r *remote) selectConnectionLocked() {
 
 // adoptLocked starts to use c. Of the two ends, only the one with the lower key (isArbiter) retires
 // duplicates, so that simultaneous dials leave exactly one connection.
-func (r *remote) adoptLocked(c *connection, isRelayed, isArbiter bool) {
-	c.isAdopted, c.isRelayed = true, isRelayed
+func (r *remote) adoptLocked(c *connection, address multiaddr.Multiaddr, isArbiter bool) {
+	c.isAdopted, c.isRelayed, c.address = true, isRelayAddress(address), address
 	r.dialError, r.redialAt = nil, 0
 	r.selectConnectionLocked()
 	current := r.current
@@ -182,12 +187,12 @@ func (r *remote) adoptLocked(c *connection, isRelayed, isArbiter bool) {
 		return
 	}
 	for _, other := range r.connections {
-		if other == current || !other.isAdopted {
+		if other == current || !other.isAdopted && !other.isBulk {
 			continue
 		}
 		// If the peer has restarted, its kernel answers with a reset, which fails the calls on the stale connection.
 		other.queueSignalLocked(frameHeader{frameType: framePing})
-		if isArbiter && other.streamCount.Load() == 0 {
+		if isArbiter && !other.isBulk && other.streamCount.Load() == 0 {
 			other.retireLocked()
 		}
 	}

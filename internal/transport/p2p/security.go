@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -22,20 +23,21 @@ const fallbackProtocol = "libp2p"
 // security runs libp2p's TLS handshake on a socket. It replaces libp2ptls.Transport, which has no option for its certificate:
 // that is valid from an hour before its creation, so peers whose wall clocks differ by more reject each other.
 type security struct {
-	identity    *libp2ptls.Identity
-	localID     peer.ID
-	multiplexer protocol.ID
+	identity *libp2ptls.Identity
+	localID  peer.ID
+	// multiplexers are in order of preference.
+	multiplexers []protocol.ID
 }
 
 var _ sec.SecureTransport = (*security)(nil)
 
-func newSecurity(key crypto.PrivKey, localID peer.ID, multiplexer protocol.ID) (*security, error) {
+func newSecurity(key crypto.PrivKey, localID peer.ID, multiplexers ...protocol.ID) (*security, error) {
 	identity, err := libp2ptls.NewIdentity(key, libp2ptls.WithCertTemplate(&x509.Certificate{
 		Subject:   pkix.Name{CommonName: "fenwick"},
 		NotBefore: time.Date(1950, time.January, 1, 0, 0, 0, 0, time.UTC),
 		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's value for no expiry
 	}))
-	return &security{identity: identity, localID: localID, multiplexer: multiplexer}, err
+	return &security{identity: identity, localID: localID, multiplexers: multiplexers}, err
 }
 
 func (*security) ID() protocol.ID { return libp2ptls.ID }
@@ -51,7 +53,7 @@ func (s *security) SecureOutbound(ctx context.Context, conn net.Conn, id peer.ID
 // runHandshake accepts only the peer expectedID, or any peer if that is empty.
 func (s *security) runHandshake(ctx context.Context, conn net.Conn, expectedID peer.ID, newSession func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
 	config, verifiedKeys := s.identity.ConfigForPeer(expectedID)
-	config.NextProtos = []string{string(s.multiplexer), fallbackProtocol}
+	config.NextProtos = append(protocol.ConvertToStrings(s.multiplexers), fallbackProtocol)
 	socket, startTime := newSocket(conn), time.Now()
 	secured := &securedConn{Conn: newSession(socket, config), security: s, socket: socket}
 	err := secured.HandshakeContext(ctx)
@@ -80,8 +82,9 @@ func (c *securedConn) RemotePeer() peer.ID            { return c.remoteID }
 func (c *securedConn) RemotePublicKey() crypto.PubKey { return c.remoteKey }
 
 func (c *securedConn) ConnState() network.ConnectionState {
-	if c.ConnectionState().NegotiatedProtocol != string(c.security.multiplexer) {
+	negotiated := protocol.ID(c.ConnectionState().NegotiatedProtocol)
+	if !slices.Contains(c.security.multiplexers, negotiated) {
 		return network.ConnectionState{}
 	}
-	return network.ConnectionState{StreamMultiplexer: c.security.multiplexer, UsedEarlyMuxerNegotiation: true}
+	return network.ConnectionState{StreamMultiplexer: negotiated, UsedEarlyMuxerNegotiation: true}
 }

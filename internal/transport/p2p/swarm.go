@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/event"
@@ -21,16 +22,23 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 )
 
-// newSwarm assembles libp2p's TCP, TLS and dialer for key, with this package's framing as the stream multiplexer.
-// The multiplexer's name holds the wire version and the network, so the TLS handshake rejects incompatible peers.
-func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions ...tcp.Option) (*swarm.Swarm, libp2ptransport.Upgrader, error) {
-	privateKey, err := crypto.UnmarshalEd25519PrivateKey(key.Ed25519())
-	if err != nil {
-		return nil, nil, err
+// getProtocol returns the multiplexer's name. It holds the wire version and the network, so the TLS handshake rejects incompatible peers.
+func (t *Transport) getProtocol() protocol.ID {
+	return protocol.ID(fmt.Sprintf("/fenwick/%d/%s", wireVersion, t.config.Network))
+}
+
+func convertPrivateKey(key identity.PrivateKey) crypto.PrivKey {
+	converted, _ := crypto.UnmarshalEd25519PrivateKey(key.Ed25519()) // It fails only for a key of the wrong length.
+	return converted
+}
+
+// newTCPTransport assembles libp2p's TCP and TLS for key, with this package's framing as the stream multiplexer of each of protocols.
+func (t *Transport) newTCPTransport(key identity.PrivateKey, protocols []protocol.ID, options ...tcp.Option) (*tcp.TcpTransport, libp2ptransport.Upgrader, error) {
+	var muxers []upgrader.StreamMuxer
+	for _, id := range protocols {
+		muxers = append(muxers, upgrader.StreamMuxer{ID: id, Muxer: multiplexer{transport: t, isBulk: id != t.getProtocol()}})
 	}
-	muxers := []upgrader.StreamMuxer{{ID: protocol.ID(fmt.Sprintf("/fenwick/%d/%s", wireVersion, t.config.Network)), Muxer: multiplexer{t}}}
-	id := derivePeerID(key.Public())
-	security, err := newSecurity(privateKey, id, muxers[0].ID)
+	security, err := newSecurity(convertPrivateKey(key), derivePeerID(key.Public()), protocols...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -38,7 +46,14 @@ func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions 
 	if err != nil {
 		return nil, nil, err
 	}
-	tcpTransport, err := tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil, tcpOptions...)
+	tcpTransport, err := tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil, options...)
+	return tcpTransport, connectionUpgrader, err
+}
+
+// newSwarm returns libp2p's dialer and listener for key. The listener selects the bulk protocol only if a dialer offers no other.
+func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions ...tcp.Option) (*swarm.Swarm, libp2ptransport.Upgrader, error) {
+	privateKey, id := convertPrivateKey(key), derivePeerID(key.Public())
+	tcpTransport, connectionUpgrader, err := t.newTCPTransport(key, []protocol.ID{t.getProtocol(), t.getProtocol() + bulkProtocolSuffix}, tcpOptions...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -57,7 +72,10 @@ func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions 
 }
 
 // multiplexer turns each connection that libp2p has authenticated into a connection of this package.
-type multiplexer struct{ transport *Transport }
+type multiplexer struct {
+	transport *Transport
+	isBulk    bool
+}
 
 func (m multiplexer) NewConn(conn net.Conn, isServer bool, _ network.PeerScope) (network.MuxedConn, error) {
 	secured := conn.(*securedConn)
@@ -67,10 +85,13 @@ func (m multiplexer) NewConn(conn net.Conn, isServer bool, _ network.PeerScope) 
 	}
 	r := m.transport.lockRemote(key)
 	defer r.mutex.Unlock()
-	if len(r.connections) >= maxPeerConnectionCount {
-		go r.connections[0].closeWithCause(errRetired)
+	sameKind := slices.DeleteFunc(slices.Clone(r.connections), func(c *connection) bool { return c.isBulk != m.isBulk || c.isBulk && c.isServer != isServer })
+	if len(sameKind) >= maxPeerConnectionCount {
+		go sameKind[0].closeWithCause(errRetired)
 	}
-	return muxedConn{m.transport.startConnection(r, secured.Conn, secured.socket, isServer, secured.handshakeTime)}, nil
+	c := m.transport.startConnection(r, secured.Conn, secured.socket, isServer, secured.handshakeTime)
+	c.isBulk = m.isBulk
+	return muxedConn{c}, nil
 }
 
 // adoptConnection lets conn carry calls. It is idempotent.
@@ -79,10 +100,14 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 	if !conn.As(&c) {
 		return
 	}
+	if c.isBulk {
+		c.isHidden.Store(true)
+		return
+	}
 	c.remote.mutex.Lock()
 	isNew := !c.isAdopted
 	if isNew {
-		c.remote.adoptLocked(c, isRelayAddress(conn.RemoteMultiaddr()), bytes.Compare(t.publicKey[:], c.remote.key[:]) < 0)
+		c.remote.adoptLocked(c, conn.RemoteMultiaddr(), bytes.Compare(t.publicKey[:], c.remote.key[:]) < 0)
 	}
 	c.remote.mutex.Unlock()
 	if isNew && t.countRemotes() > t.config.MaxConnections+len(*t.neighbors.Load()) {

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
 	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
@@ -69,8 +70,10 @@ type Transport struct {
 	publicKey identity.PublicKey
 	logger    *slog.Logger
 	swarm     *swarm.Swarm
-	resources resourceManager
-	budget    inboundBudget
+	// bulkDialer never dials from the listening port, which allows only one connection per peer.
+	bulkDialer *tcp.TcpTransport
+	resources  resourceManager
+	budget     inboundBudget
 	// limiter is nil without an upload limit.
 	limiter *uploadLimiter
 	// nat is nil without NATTraversal.
@@ -109,6 +112,7 @@ func New(config Config) (*Transport, error) {
 		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		resources: resourceManager{
 			sockets:     counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxNeighborCount + maxExtraSocketCount)},
+			bulkSockets: counter{unit: "outbound bulk sockets", limit: int64(config.MaxConnections)},
 			tunnelBytes: counter{unit: "bytes of stream windows", limit: maxTunnelBytes},
 		},
 		closed:  make(chan struct{}),
@@ -138,6 +142,9 @@ func (t *Transport) start() error {
 	bus := eventbus.NewBus()
 	var upgrader libp2ptransport.Upgrader
 	if t.swarm, upgrader, err = t.newSwarm(t.config.Key, bus, tcpOptions...); err != nil {
+		return fmt.Errorf("start libp2p: %w", err)
+	}
+	if t.bulkDialer, _, err = t.newTCPTransport(t.config.Key, []protocol.ID{t.getProtocol() + bulkProtocolSuffix}, tcp.DisableReuseport()); err != nil {
 		return fmt.Errorf("start libp2p: %w", err)
 	}
 	t.swarm.Notify(&network.NotifyBundle{
@@ -198,7 +205,7 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 		r.addCallLocked(call, now)
 	case r.current != nil:
 		r.addCallLocked(call, now)
-		r.current.assignCallLocked(call, now)
+		t.chooseConnectionLocked(r, request.BulkConnectionCount, now).assignCallLocked(call, now)
 	case now < r.redialAt:
 		return r.dialError
 	default:

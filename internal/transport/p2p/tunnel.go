@@ -3,6 +3,7 @@ package p2p
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math"
 	"net"
@@ -64,6 +65,9 @@ func (c *connection) openTunnel() (*tunnel, error) {
 	defer c.remote.mutex.Unlock()
 	if c.closeCause != nil {
 		return nil, c.closeCause
+	}
+	if c.isBulk {
+		return nil, errors.New("a bulk connection carries no streams")
 	}
 	if c.tunnel != nil {
 		return c.tunnel, nil
@@ -145,8 +149,10 @@ func (m muxedConn) Close() error {
 
 func (m muxedConn) CloseWithError(network.ConnErrorCode) error { return m.Close() }
 
-// IsClosed is also true for a retired connection, so that the swarm dials a new one.
-func (m muxedConn) IsClosed() bool { return m.connection.isRetired.Load() }
+// IsClosed is also true for a retired connection and for a bulk connection, so that the swarm dials a new one.
+func (m muxedConn) IsClosed() bool {
+	return m.connection.isRetired.Load() || m.connection.isHidden.Load()
+}
 
 func (m muxedConn) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 	t, err := m.connection.openTunnel()
