@@ -218,6 +218,9 @@ func addFaultFlags(flags *pflag.FlagSet, churn *bench.Churn, defaults bench.Chur
 	flags.DurationVar(&churn.Duration, "duration", defaults.Duration, "real time under load and faults")
 	flags.Float64Var(&churn.ChurnFraction, "churn", 0.05, "fraction of the nodes that departs in each scaled hour")
 	flags.Float64Var(&churn.PausedFraction, "paused", 0.05, "fraction of the nodes that is paused at any time")
+	flags.Float64Var(&churn.ReturningFraction, "returning", 0.5, "fraction of the departed nodes that return with their disks")
+	flags.Float64Var(&churn.FullFraction, "full", 0, "fraction of the nodes that have no free space until the faults end")
+	flags.Var(&churn.RepairDelayBytes, "repair-delay-bytes", "data of a node for which the repair of a seventh copy waits one scaled hour (default: that of \"devnet up\")")
 	flags.DurationVar(&churn.IdleDuration, "idle", defaults.IdleDuration, "length of each idle measurement; 0 skips them")
 	flags.StringVar(&churn.CheckCommand, "check", "", "`command` of a history checker, split at spaces, such as 'fenwick-check follow --dir evidence'")
 }

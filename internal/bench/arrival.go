@@ -30,6 +30,8 @@ type arrival struct {
 	paused, slow *node
 	// untimed are the nodes whose surplus the clock does not wait for.
 	untimed []*node
+	// observe, unless nil, runs from the start of nodes until its context ends with the measurement.
+	observe func(context.Context)
 }
 
 // measureArrival starts the nodes under load, and reports on the time until the surplus that they cause is freed.
@@ -57,6 +59,9 @@ func (t *testbed) measureArrival(ctx context.Context, event arrival) (*wave, err
 			initialCounters = t.getDiskCounters()
 			startedAt, err = t.applyAction(ctx, actionStart, event.nodes...)
 			timeline.Go(func() { t.printTimeline(timelineContext, measured.oldNodes, event.nodes, startedAt) })
+			if event.observe != nil {
+				timeline.Go(func() { event.observe(timelineContext) })
+			}
 			return event.nodes, startedAt, err
 		}
 		if err := t.runWave(ctx, measured); err != nil {
@@ -129,6 +134,7 @@ func (t *testbed) reportDiskWork(measured *wave, initialCounters []emulation.Dis
 	old := sumActivity(measured.initialStatuses, measured.finalStatuses[:len(measured.oldNodes)])
 	t.report.Add("bytes_written_per_byte_freed", (old.storeWrittenBytes-old.storedBytes-old.prunedBytes)/work.prunedBytes)
 	t.report.Add("bytes_proved_per_byte_freed", work.provedBytes/work.prunedBytes)
+	t.report.Add("store_bytes_read_per_byte_freed", work.storeReadBytes/work.prunedBytes)
 	if initialCounters == nil {
 		return
 	}

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/bench/load"
+	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -22,6 +24,8 @@ const (
 	// overloadRecordsPerNode are uploaded through random entry nodes, by more clients than the machine can serve.
 	overloadRecordsPerNode = 20
 	orderedClientCount     = 1024
+	// maxFullFraction leaves each group of one ring a write quorum.
+	maxFullFraction = 0.25
 )
 
 // Churn runs a wide cluster under continuous departures, joins and pauses.
@@ -32,6 +36,10 @@ type Churn struct {
 	Hour, Duration time.Duration
 	// ChurnFraction of the nodes depart in each scaled hour, and as many join or return. PausedFraction are paused at any time.
 	ChurnFraction, PausedFraction float64
+	// ReturningFraction of the departed nodes return with their disks. FullFraction of the nodes have no free space until the faults end.
+	ReturningFraction, FullFraction float64
+	// RepairDelayBytes, unless zero, is that of the network file.
+	RepairDelayBytes datadir.Size
 	// IdleDuration, unless zero, is the length of the two idle measurements: before and after the records are uploaded.
 	IdleDuration time.Duration
 	// CheckCommand, unless empty, is the command line of a history checker that follows the faults.
@@ -45,11 +53,17 @@ func (b Churn) Validate() error {
 	if !(b.ChurnFraction >= 0 && b.PausedFraction >= 0 && b.ChurnFraction+b.PausedFraction <= 0.5) {
 		err = errors.Join(err, fmt.Errorf("--churn is %v and --paused is %v, expected fractions that sum to at most 0.5", b.ChurnFraction, b.PausedFraction))
 	}
+	if !(b.ReturningFraction >= 0 && b.ReturningFraction <= 1 && b.FullFraction >= 0 && b.FullFraction <= maxFullFraction) {
+		err = errors.Join(err, fmt.Errorf("--returning is %v and --full is %v, expected fractions of at most 1 and %v", b.ReturningFraction, b.FullFraction, maxFullFraction))
+	}
+	if b.FullFraction > 0 && b.CheckCommand != "" {
+		err = errors.Join(err, errors.New("--full cannot be combined with --check, which expects every node to accept its records"))
+	}
 	return err
 }
 
 func (b Churn) run(ctx context.Context, s *session) error {
-	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour}, func(c *cluster) error {
+	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour, repairDelayBytes: int64(b.RepairDelayBytes)}, func(c *cluster) error {
 		s.report.Add("start_seconds", time.Since(s.startedAt).Seconds())
 		if err := b.measureIdle(ctx, c, "idle_empty_"); err != nil {
 			return err
@@ -64,7 +78,10 @@ func (b Churn) run(ctx context.Context, s *session) error {
 			return err
 		}
 		foreground := s.newMixedTraffic(b.Rates)
-		var err error
+		full, err := c.fillNodes(ctx, b.FullFraction)
+		if err != nil {
+			return err
+		}
 		if c.checker, err = c.startChecker(ctx, strings.Fields(b.CheckCommand), b.Hour); err != nil {
 			return err
 		}
@@ -80,6 +97,10 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		s.report.promote("read_p99_ms", "upload_per_second", "upload_p99_ms", "node_cores_used")
 		s.report.checkLatency("read_p99_ms", MaxChurnReadMilliseconds)
 		if err != nil {
+			return err
+		}
+		full = slices.DeleteFunc(full, func(current *node) bool { return !slices.Contains(c.listRunning(), current) })
+		if err := c.setCapacities(ctx, full, func(int) int64 { return computeCapacityBytes(b.NodeCount) }); err != nil {
 			return err
 		}
 		_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
@@ -127,10 +148,15 @@ func (b Churn) uploadRecords(ctx context.Context, c *cluster) error {
 // runFaults injects faults for Duration, and reports the highest surplus of each scaled hour. It returns with no node paused or due to return.
 func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	s := c.session
+	initialStatuses, err := getStatuses(ctx, c.listRunning())
+	if err != nil {
+		return err
+	}
+	processes := processStatuses{indexes: map[placement.Position]int{}}
+	processes.update(initialStatuses)
 	injector := startFaults(ctx, c, b)
 	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
 	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
-	latestMovedBytes, movedBytes := map[placement.Position]int64{}, int64(0)
 	for startedAt, sampleIndex := time.Now(), 0; time.Since(startedAt) < b.Duration; sampleIndex++ {
 		hourIndex := min(int(time.Since(startedAt)/b.Hour), len(peakCounts)-1)
 		statuses := sampleStatuses(injector.ctx, c.listRunning(), min(b.Hour/30, b.Duration-time.Since(startedAt)))
@@ -139,19 +165,15 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 		}
 		for _, status := range statuses {
 			prunedCounts[status.Position] = status.PrunedCount
-			current := status.Counters.FetchedBytes + status.Counters.PushedBytes
-			if previous := latestMovedBytes[status.Position]; current >= previous { // A restart resets the counters.
-				movedBytes -= previous
-			}
-			movedBytes, latestMovedBytes[status.Position] = movedBytes+current, current
 		}
+		processes.update(statuses)
 		surplusCount := sumActivity(nil, statuses).surplusCount
 		peakCounts[hourIndex] = max(peakCounts[hourIndex], surplusCount)
 		if sampleIndex%5 == 0 {
 			s.printProgress("scaled hour %d: %d nodes running, %.0f surplus records", hourIndex+1, len(statuses), surplusCount)
 		}
 	}
-	err := injector.stopFaults()
+	err = injector.stopFaults()
 	for index, peakCount := range peakCounts {
 		s.report.Add(fmt.Sprintf("hour_%d_peak_surplus_count", index+1), peakCount)
 	}
@@ -159,11 +181,34 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	for _, count := range prunedCounts {
 		deletionCount += count
 	}
-	s.report.Add("moved_mb", float64(movedBytes)/1e6)
+	work := sumActivity(initialStatuses, processes.latest)
+	s.report.Add("moved_mb", work.movedBytes/1e6)
+	s.report.Add("store_read_mb", work.storeReadBytes/1e6)
+	if s.report.Add("freed_mb", work.prunedBytes/1e6); work.prunedBytes > 0 {
+		s.report.AddHeadline("bytes_moved_per_byte_freed", work.movedBytes/work.prunedBytes)
+		s.report.AddHeadline("store_bytes_read_per_byte_freed", work.storeReadBytes/work.prunedBytes)
+	}
 	s.report.Add("departure_count", float64(injector.departureCount.Load()))
 	s.report.Add("pause_count", float64(injector.pauseCount.Load()))
 	s.report.AddHeadline("deletion_count", float64(deletionCount))
 	return err
+}
+
+// processStatuses has the latest status of each process, because a restart resets a node's counters.
+type processStatuses struct {
+	latest []api.Status
+	// indexes has the index in latest of each node's last process.
+	indexes map[placement.Position]int
+}
+
+func (p *processStatuses) update(statuses []api.Status) {
+	for _, status := range statuses {
+		if index, isKnown := p.indexes[status.Position]; isKnown && status.Counters.SentBytes >= p.latest[index].Counters.SentBytes {
+			p.latest[index] = status
+		} else {
+			p.indexes[status.Position], p.latest = len(p.latest), append(p.latest, status)
+		}
+	}
 }
 
 // sampleStatuses asks nodes at even intervals over duration, because a burst of requests would delay the reads.

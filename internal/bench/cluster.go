@@ -24,6 +24,8 @@ func computeCapacityBytes(nodeCount int) int64 { return max(2<<30, 512<<30/int64
 type clusterOptions struct {
 	nodeCount int
 	hour      time.Duration
+	// repairDelayBytes, unless zero, is that of the network file.
+	repairDelayBytes int64
 	// holdFile, unless empty, becomes the nodes' prune.hold_file.
 	holdFile string
 }
@@ -58,7 +60,7 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 	startContext, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
 	if c.devnet, err = devnet.Up(startContext, devnet.Options{
-		Directory: directory, NodeCount: options.nodeCount, Hour: options.hour, RingCount: s.options.RingCount,
+		Directory: directory, NodeCount: options.nodeCount, Hour: options.hour, RingCount: s.options.RingCount, RepairDelayBytes: options.repairDelayBytes,
 		NodeOptions: devnet.NodeOptions{CapacityBytes: computeCapacityBytes(options.nodeCount), Binary: s.options.Executable, Tuning: tuning},
 	}); err != nil {
 		return err
@@ -174,8 +176,12 @@ func (c *cluster) killNodes(nodes ...*node) error {
 
 // restartNodes starts killed nodes on their directories, and returns when their gateways answer.
 func (c *cluster) restartNodes(ctx context.Context, nodes ...*node) error {
+	return c.restartWithOptions(ctx, devnet.RestartOptions{}, nodes...)
+}
+
+func (c *cluster) restartWithOptions(ctx context.Context, options devnet.RestartOptions, nodes ...*node) error {
 	return c.changeState(nodes, devnet.ProcessRunning, func(names ...string) error {
-		if err := c.devnet.Restart(ctx, devnet.RestartOptions{}, names...); err != nil {
+		if err := c.devnet.Restart(ctx, options, names...); err != nil {
 			return err
 		}
 		descriptions, err := c.devnet.FindNodes(names...)

@@ -107,7 +107,7 @@ func (f *faultInjector) repeatPauses() error {
 	}
 }
 
-// repeatDepartures kills nodes at even intervals. They alternate between being replaced at once by a newcomer, and returning later.
+// repeatDepartures kills nodes at even intervals. ReturningFraction of them return later, and a newcomer replaces each other one at once.
 func (f *faultInjector) repeatDepartures() error {
 	interval := time.Duration(float64(f.sizes.Hour) / (f.sizes.ChurnFraction * float64(f.sizes.NodeCount)))
 	for startedAt := time.Now(); sleep(f.ctx, time.Until(startedAt.Add(time.Duration(f.departureCount.Load())*interval))) == nil; {
@@ -115,7 +115,8 @@ func (f *faultInjector) repeatDepartures() error {
 		if victim == nil {
 			break
 		}
-		isReturning := f.departureCount.Add(1)%2 == 0
+		count := float64(f.departureCount.Add(1))
+		isReturning := int(count*f.sizes.ReturningFraction) > int((count-1)*f.sizes.ReturningFraction)
 		f.tasks.Go(func() error {
 			if isReturning {
 				return f.interruptNode(victim, absence)

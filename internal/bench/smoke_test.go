@@ -68,7 +68,7 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"deep", Deep{RecordCount: 1000, SurplusCount: 200, RecordSize: 1 << 10, ScaleFactor: 2}, []string{"deletion_count", "peak_resident_mib_growth"}},
 		{"churn", Churn{
 			NodeCount: 12, RecordCount: 500, Rates: wave.Rates, Hour: 10 * time.Second, Duration: 3 * time.Second,
-			ChurnFraction: 0.4, PausedFraction: 0.1, IdleDuration: 100 * time.Millisecond,
+			ChurnFraction: 0.4, PausedFraction: 0.1, ReturningFraction: 0.5, FullFraction: 0.1, IdleDuration: 100 * time.Millisecond,
 		}, []string{"idle_pss_mib", "departure_count", "pause_count", "final_reclaim_scaled_minutes"}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

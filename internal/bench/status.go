@@ -161,8 +161,8 @@ func checkRewritten(_ *node, status api.Status) error {
 
 // activity is the sum of the counters of several nodes.
 type activity struct {
-	surplusCount, prunedCount, prunedBytes, movedBytes, sentBytes, provedBytes float64
-	auditCount, failedAuditCount, storedBytes, storeWrittenBytes               float64
+	surplusCount, prunedCount, prunedBytes, movedBytes, sentBytes, provedBytes   float64
+	auditCount, failedAuditCount, storedBytes, storeWrittenBytes, storeReadBytes float64
 }
 
 // sumActivity returns the totals of after minus those of before.
@@ -178,6 +178,7 @@ func sumActivity(before, after []api.Status) (total activity) {
 			total.auditCount += sign * float64(status.Counters.AuditCount)
 			total.failedAuditCount += sign * float64(status.Counters.FailedAuditCount)
 			total.storedBytes += sign * float64(status.RecordBytes)
+			total.storeReadBytes += sign * float64(status.Counters.DiskReadBytes)
 			total.storeWrittenBytes += sign * float64(status.Counters.DiskWrittenBytes)
 		}
 	}

@@ -107,21 +107,31 @@ func (w *Workload) NewRead(driver Driver, selectKey Selector) Operation {
 
 // ReadRecord reads the acknowledged record with key through a random entry node, and verifies its hash.
 func (w *Workload) ReadRecord(driver Driver, key record.Key) error {
+	return w.sendRequest("read", key, func(gateway string) error { return w.verifyRead(driver, gateway, key) })
+}
+
+// ReadThrough is ReadRecord through gateway.
+func (w *Workload) ReadThrough(driver Driver, gateway string, key record.Key) error {
+	if err := w.verifyRead(driver, gateway, key); err != nil {
+		return w.noteError(fmt.Errorf("read %s through %s: %w", key, gateway, err))
+	}
+	return nil
+}
+
+func (w *Workload) verifyRead(driver Driver, gateway string, key record.Key) error {
 	buffer := w.buffers.Get().(*[]byte)
 	defer w.buffers.Put(buffer)
-	return w.sendRequest("read", key, func(gateway string) error {
-		data, err := driver.Read(gateway, key, *buffer)
-		switch {
-		case errors.Is(err, api.ErrNotFound):
-			return fmt.Errorf("%w: %w", ErrWrongAnswer, err)
-		case err != nil:
-			return err
-		case record.ComputeKey(data) != key:
-			return fmt.Errorf("%w: received %d bytes with hash %s", ErrWrongAnswer, len(data), record.ComputeKey(data))
-		}
-		*buffer = data
-		return nil
-	})
+	data, err := driver.Read(gateway, key, *buffer)
+	switch {
+	case errors.Is(err, api.ErrNotFound):
+		return fmt.Errorf("%w: %w", ErrWrongAnswer, err)
+	case err != nil:
+		return err
+	case record.ComputeKey(data) != key:
+		return fmt.Errorf("%w: received %d bytes with hash %s", ErrWrongAnswer, len(data), record.ComputeKey(data))
+	}
+	*buffer = data
+	return nil
 }
 
 // Preload uploads recordCount new records whose keys are in keys, from clientCount clients. It retries failed uploads.
