@@ -42,6 +42,14 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, n.replication.HandleList)
 	case wire.MethodFetch:
 		return wire.Handle(request, func(header *wire.Fetch) transport.Message { return n.replication.HandleFetch(sender, class, header) })
+	case wire.MethodFetchPart:
+		return wire.Handle(request, func(header *wire.FetchPart) transport.Message {
+			return n.replication.Stage.HandlePart(sender.Position(), header)
+		})
+	case wire.MethodReleaseBatch:
+		return wire.Handle(request, func(id *wire.BatchID) transport.Message {
+			return n.replication.Stage.HandleRelease(sender.Position(), *id)
+		})
 	case wire.MethodPush:
 		return n.replication.HandlePush(request)
 	case wire.MethodQueryProver:

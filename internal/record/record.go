@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -107,6 +108,19 @@ func (k Key) Previous() (Key, bool) {
 		}
 	}
 	return k, false
+}
+
+// SumSizes returns the total size of entries.
+func SumSizes(entries []Entry) (byteCount int) {
+	for index := range entries {
+		byteCount += int(entries[index].Size)
+	}
+	return byteCount
+}
+
+// SearchEntries returns the index of key in the ascending entries.
+func SearchEntries(entries []Entry, key Key) (index int, isFound bool) {
+	return slices.BinarySearchFunc(entries, key, func(entry Entry, key Key) int { return entry.Key.Compare(key) })
 }
 
 // TakeBatch returns the keys and total size of the longest prefix of entries that has at most byteLimit bytes.

@@ -19,8 +19,9 @@ import (
 const (
 	maintenanceInterval = time.Second
 	// maxIdleMaintenanceDelay is added to maintenanceInterval while there is no hint to send and no catch-up.
-	maxIdleMaintenanceDelay = 4 * time.Second
-	maxDamagedPerRound      = 1 << 16
+	maxIdleMaintenanceDelay    = 4 * time.Second
+	concurrentReplacementCount = 12
+	maxDamagedPerRound         = 1 << 16
 	// One batch per scrubInterval covers 2 TB in 30 days.
 	scrubBatchBytes = 4 << 20
 	scrubBatchCount = scrubBatchBytes >> 10
@@ -60,7 +61,7 @@ func (s *Service) runMaintenance() {
 // replaceDamaged reads good copies of keys from the network. The store keeps the damaged bytes until then.
 func (s *Service) replaceDamaged(keys []record.Key) {
 	slices.SortFunc(keys, record.Key.Compare)
-	tasks := sched.NewTaskGroup(s.Runtime, 2*fetchWindow)
+	tasks := sched.NewTaskGroup(s.Runtime, concurrentReplacementCount)
 	for _, key := range keys {
 		tasks.Go(func() {
 			if _, err := s.Store.Get(key); err == nil {

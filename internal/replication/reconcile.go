@@ -67,6 +67,15 @@ func (s *Service) copyCell(cell placement.Cell) bool {
 		return false
 	}
 	c.isCopy = true
+	if len(c.fetcher.sources) > 0 {
+		// The member that this node displaces has to read the cell anyway, for its audit.
+		c.fetcher.preferred = slices.MaxFunc(c.fetcher.sources, func(a, b *identity.Member) int {
+			if a.Certificate.GetRingPositions().IsNearer(cell.Range.Interpolate(1, 2), b.Certificate.GetRingPositions()) {
+				return -1
+			}
+			return 1
+		})
+	}
 	return c.run() != voting.OutcomeFailed && !c.fetcher.isFull
 }
 

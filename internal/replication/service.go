@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fenwick-commons/fenwick/internal/bulk"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/qos"
@@ -58,6 +59,10 @@ type Config struct {
 // Service is one node's part in replication.
 type Service struct {
 	Config
+	// Stage has the batches that peers are fetching.
+	Stage            *bulk.Stage
+	downloader       *bulk.Downloader
+	refused          refusedRecords
 	cache            *recordCache
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
@@ -93,6 +98,14 @@ func New(config Config) *Service {
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
 	}
+	s.Stage = bulk.NewStage(config.Runtime, config.Store)
+	s.downloader = bulk.NewDownloader(bulk.Config{
+		Runtime: config.Runtime, Client: config.Client, GetForegroundBytes: s.downlink.GetActiveBytes,
+		GetPartSize: func() int {
+			partSize, _ := s.choosePartSize()
+			return partSize
+		},
+	})
 	s.summaries = &summaryBatcher{
 		runtime: config.Runtime, call: s.callForComparison, pending: map[*identity.Member][]pendingQuery{},
 		syncTable: func(member *identity.Member) { config.Membership.SyncTable(member) },

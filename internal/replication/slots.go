@@ -11,14 +11,22 @@ import (
 )
 
 // Every cell that needs a comparison starts it at once, because identical cells cost one summary each. Only a cell that differs takes a slot,
-// which bounds the lists and batches in memory. The pools are separate, so that no copy of hours delays a catch-up or a record at risk.
+// which bounds the lists in memory. The pools are separate, so that no copy of hours delays a catch-up or a record at risk.
 const (
-	// smallSlotCount is for cells that lack at most smallDifferenceBytes and listThreshold records. Their cost is two round trips.
-	smallSlotCount       = 32
-	smallDifferenceBytes = 1 << 20
+	// smallSlotCount is for cells that lack at most listThreshold records. It covers all cells of a node on 32 rings.
+	smallSlotCount = 512
 	// urgentSlotCount is for cells that the node cannot vote in or that have few copies, and bulkSlotCount for all others.
-	urgentSlotCount = 3
-	bulkSlotCount   = 3
+	urgentSlotCount = 12
+	bulkSlotCount   = 12
+)
+
+// The ranks of transfers. That of an urgent cell is its number of holders.
+const (
+	// rankSmall is for up to smallDifferenceBytes, which delay no other transfer by much.
+	rankSmall            = 0
+	smallDifferenceBytes = 1 << 20
+	rankRepair           = quorum.GroupSize + 1
+	rankCopy             = rankRepair + 1
 )
 
 // transferSlots has one pool for each kind of difference.
@@ -29,17 +37,22 @@ func newTransferSlots(runtime sched.Runtime) transferSlots {
 	return transferSlots{small: newPool(smallSlotCount), urgent: newPool(urgentSlotCount), bulk: newPool(bulkSlotCount)}
 }
 
-// acquireSlot waits until the cell may transfer the difference between remote and local.
+// acquireSlot waits until the cell may transfer the difference between remote and local, and sets the rank of that transfer.
 func (c *cellSync) acquireSlot(remote, local wire.Summary) (release func()) {
-	slots := c.service.slots
-	if remote.Bytes-local.Bytes <= smallDifferenceBytes && remote.Count-local.Count <= listThreshold {
-		return slots.small.acquire(0)
+	slots, holderCount := c.service.slots, c.estimateHolderCount()
+	pool, rank := slots.bulk, rankRepair
+	if c.isCopy {
+		rank = rankCopy
+	} else if holderCount < quorum.Proof || c.standing.Ledger.GetState(c.cell.Range) == voting.StateCatchingUp {
+		pool, rank = slots.urgent, holderCount
 	}
-	holderCount := c.estimateHolderCount()
-	if !c.isCopy && (holderCount < quorum.Proof || c.standing.Ledger.GetState(c.cell.Range) == voting.StateCatchingUp) {
-		return slots.urgent.acquire(holderCount)
+	if remote.Count-local.Count <= listThreshold {
+		if pool = slots.small; remote.Bytes-local.Bytes <= smallDifferenceBytes {
+			rank = rankSmall
+		}
 	}
-	return slots.bulk.acquire(holderCount)
+	c.fetcher.rank = rank
+	return pool.acquire(rank)
 }
 
 // estimateHolderCount returns the other responsive members of the group, less those that have replaced a departed member.

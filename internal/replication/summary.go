@@ -6,9 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	pool "github.com/libp2p/go-buffer-pool"
-
-	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -171,31 +168,6 @@ func (s *Service) HandleList(keys *record.RangeSet) transport.Message {
 		}
 	}
 	return wire.Encode(wire.StatusOK, &entries)
-}
-
-func toJobClass(class transport.Class) qos.Class {
-	if class == transport.ClassRepair {
-		return qos.ClassRepair
-	}
-	return qos.ClassHandoff
-}
-
-// HandleFetch answers wire.MethodFetch with those of the records that are stored intact.
-func (s *Service) HandleFetch(sender *identity.Member, class transport.Class, request *wire.Fetch) transport.Message {
-	if request.Bytes > transport.MaxBodySize {
-		return wire.StatusMalformed.NewReply()
-	}
-	batch := wire.StatusOK.NewReply()
-	if !s.Governor.Run(qos.Flow{Class: toJobClass(class), Peer: sender.Position()}, int(request.Bytes), transferTimeout/2, func() {
-		buffer := pool.Get(int(request.Bytes))
-		batch.Body, batch.Release = buffer[:0], func() { pool.Put(buffer) }
-		s.Store.ReadBatch(request.Keys, func(_ int, data []byte) {
-			wire.AppendRecord(&batch, data)
-		})
-	}) {
-		return wire.StatusBusy.NewReply()
-	}
-	return batch
 }
 
 // HandlePush answers wire.MethodPush.

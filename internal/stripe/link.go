@@ -71,6 +71,13 @@ func (q *LinkQueue) Reserve(byteCount int, timeout time.Duration) (*Reservation,
 	}
 }
 
+// GetActiveBytes returns the bytes that the admitted transfers have yet to move.
+func (q *LinkQueue) GetActiveBytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.activeBytes
+}
+
 func (q *LinkQueue) hasRoomLocked() bool {
 	return q.activeBytes < max(q.minActiveBytes, int(q.bytesPerSecond))
 }

@@ -21,6 +21,15 @@ func AppendRecord(batch *transport.Message, data []byte) bool {
 	return true
 }
 
+// EncodeSizes returns the header of a record batch, which is the big-endian 32-bit size of each record. The body is their bytes.
+func EncodeSizes(entries []record.Entry) []byte {
+	header := make([]byte, 0, 4*len(entries))
+	for _, entry := range entries {
+		header = binary.BigEndian.AppendUint32(header, entry.Size)
+	}
+	return header
+}
+
 // DecodeRecords returns the records of a batch in key order. It computes their keys, and does not copy their bytes.
 func DecodeRecords(batch transport.Message) ([]record.Record, error) {
 	if len(batch.Header)%4 != 0 || len(batch.Header) > 4*MaxListCount {

@@ -249,11 +249,29 @@ func (a *SummaryAnswer) HasValidReport() bool {
 	return a.Report.Disk <= voting.DiskComplete && len(a.Report.FormerHolders) <= MaxTenureCount
 }
 
-// Fetch asks for records with a total size of Bytes.
+// Fetch asks for those of Keys that come first on the receiver's disk, up to a total size of MaxBytes.
+// If those are all that it has, and at most MaxInlineBytes, it returns them. Otherwise it stages them.
 type Fetch struct {
-	_     struct{} `cbor:",toarray"`
-	Keys  KeyList
-	Bytes uint32
+	_                        struct{} `cbor:",toarray"`
+	Keys                     KeyList
+	MaxBytes, MaxInlineBytes uint32
+}
+
+// BatchID identifies a staged batch.
+type BatchID uint64
+
+// StagedBatch reports that the replier keeps the concatenated records of Entries in memory.
+type StagedBatch struct {
+	_       struct{} `cbor:",toarray"`
+	ID      BatchID
+	Entries EntryList
+}
+
+// FetchPart asks for Length bytes from Offset of a staged batch.
+type FetchPart struct {
+	_              struct{} `cbor:",toarray"`
+	ID             BatchID
+	Offset, Length uint32
 }
 
 // Challenge asks for a possession proof of ascending keys that all have the close group Group.

@@ -29,7 +29,9 @@ const (
 	MethodVerifyCopy                       // record.Key, none
 	MethodSummarize                        // Summarize, SummarizeReply
 	MethodList                             // record.RangeSet, EntryList
-	MethodFetch                            // Fetch, a record batch
+	MethodFetch                            // Fetch, a record batch or StagedBatch with StatusTooLarge
+	MethodFetchPart                        // FetchPart, a body
+	MethodReleaseBatch                     // BatchID, none
 	MethodPush                             // a record batch, none
 	MethodChallenge                        // Challenge, ChallengeReply
 	MethodQueryProver                      // QueryProver, ProverStatus

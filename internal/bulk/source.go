@@ -1,0 +1,147 @@
+package bulk
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// minAdjustInterval is the least time between two pings of a source, and between two adjustments of the windows.
+	minAdjustInterval = 100 * time.Millisecond
+	// For the last drainLength of every drainPeriod adjustments, the windows shrink so that the queues drain. A standing queue would become part of the base round trip.
+	drainPeriod, drainLength = 200, 2
+	// A request is overdue after minOverdueTimeout plus overdueFactor times the usual latency. Each timeout in a row doubles that.
+	minOverdueTimeout = time.Second
+	overdueFactor     = 4
+	// After maxTimeoutCount timeouts in a row, a source loses its batches.
+	maxTimeoutCount = 4
+	// avoidanceDuration is how long after a timeout a source is asked only if no other can be.
+	avoidanceDuration = 5 * time.Second
+	// Below minBulkRoundTrip, one connection fills a link and drains before it delays a read.
+	minBulkRoundTrip = 10 * time.Millisecond
+	// A bulk connection is worth its handshake for minConnectionPartCount parts, and carries about connectionWindowPartCount in a round trip.
+	minConnectionPartCount    = 8
+	connectionWindowPartCount = 2
+)
+
+// source is what the downloader knows about one member.
+type source struct {
+	member *identity.Member
+	window window
+	path   path
+	// latency is smoothed over the parts. shortestLatency is that of the fastest one since the last adjustment, or zero.
+	latency, shortestLatency time.Duration
+	isPinging                bool
+	lastSentAt               sched.Instant
+	// timeoutCount counts the timeouts since the last reply, of which the latest was at timedOutAt.
+	timeoutCount int
+	timedOutAt   sched.Instant
+	// connectionCount is the number of bulk connections to use.
+	connectionCount int
+	// load is from the last call of measureLoad.
+	load sourceLoad
+}
+
+func (d *Downloader) getSource(member *identity.Member) *source {
+	found := d.sourcesByKey[member.Certificate.PublicKey]
+	if found == nil {
+		found = &source{window: newSourceWindow(), latency: d.Client.GetBaseRoundTrip()}
+		d.sources, d.sourcesByKey[member.Certificate.PublicKey] = append(d.sources, found), found
+	}
+	found.member = member
+	return found
+}
+
+// isHealthy reports whether candidate has lately neither stalled, nor timed out, nor sent wrong bytes.
+func (d *Downloader) isHealthy(candidate *source, now sched.Instant) bool {
+	health := d.Client.GetHealth(candidate.member)
+	return !health.IsStalled && !health.IsSuspect && !candidate.isAvoided(now)
+}
+
+func (s *source) isAvoided(now sched.Instant) bool {
+	return s.timedOutAt != 0 && now.Sub(s.timedOutAt) < avoidanceDuration<<s.timeoutCount
+}
+
+func (s *source) getOverdueTimeout() time.Duration {
+	return (minOverdueTimeout + overdueFactor*s.latency) << s.timeoutCount
+}
+
+// noteTimeout counts the requests that were in flight together as one timeout.
+func (s *source) noteTimeout(sentAt, now sched.Instant) {
+	if sentAt >= s.timedOutAt {
+		s.timeoutCount, s.timedOutAt = min(s.timeoutCount+1, maxTimeoutCount), now
+		s.window.partCount = max(s.window.partCount/2, s.window.minPartCount)
+	}
+}
+
+func (s *source) notePart(latency time.Duration) {
+	if s.shortestLatency == 0 || latency < s.shortestLatency {
+		s.shortestLatency = latency
+	}
+	s.latency, s.timeoutCount = s.latency+(latency-s.latency)/8, 0
+}
+
+// countConnections never lowers its result while the source has a backlog, so that the last parts also use warm connections.
+func (d *Downloader) countConnections(target *source) int {
+	roundTrip := target.path.getBase()
+	if target.path.sampleCount <= ignoredSampleCount {
+		roundTrip = d.Client.GetBaseRoundTrip()
+	}
+	if roundTrip >= minBulkRoundTrip {
+		useful := min(int(target.window.partCount)/connectionWindowPartCount+1, target.load.backlogBytes/(minConnectionPartCount*d.partSize), transport.MaxBulkConnectionCount)
+		target.connectionCount = max(target.connectionCount, useful)
+	}
+	return target.connectionCount
+}
+
+// adjustWindows applies the latest pings, and sends the next ones.
+//
+// The delay that most paths share is on this node's link, and steers the node's window. A source's own window follows
+// the rest of its delay, which is on its link, and the time for which its parts wait in the send queues of its connections.
+func (d *Downloader) adjustWindows(now sched.Instant) {
+	sampled := slices.DeleteFunc(slices.Clone(d.sources), func(current *source) bool { return !current.path.isFresh })
+	slices.SortStableFunc(sampled, func(a, b *source) int { return int(a.path.getQueueingDelay() - b.path.getQueueingDelay()) })
+	d.adjustAt, d.adjustmentCount = now.Add(minAdjustInterval), d.adjustmentCount+1
+	var sharedDelay time.Duration
+	if len(sampled) > 0 {
+		typical := sampled[len(sampled)/4].path
+		sharedDelay, d.adjustAt = typical.getQueueingDelay(), now.Add(max(minAdjustInterval, typical.getBase()+2*targetDelay))
+		d.window.adjust(sharedDelay, typical.latest)
+	}
+	for _, current := range sampled {
+		sendDelay := current.shortestLatency - current.path.latest*5/4
+		current.window.adjust(max(current.path.getQueueingDelay()-sharedDelay, sendDelay), current.path.latest+max(sendDelay, 0))
+		current.path.isFresh, current.shortestLatency = false, 0
+	}
+	for _, current := range d.sources {
+		if current.window.inFlightBytes+current.load.backlogBytes == 0 {
+			current.connectionCount = 0
+		} else if !current.isPinging && current.window.inFlightBytes+current.load.backlogBytes > d.partSize {
+			d.sendPing(current)
+		}
+	}
+}
+
+// getDrainedBytes returns what each window yields so that the queues drain.
+func (d *Downloader) getDrainedBytes() int {
+	if d.adjustmentCount%drainPeriod >= drainPeriod-drainLength {
+		return math.MaxInt32
+	}
+	return 0
+}
+
+func (d *Downloader) sendPing(target *source) {
+	target.isPinging = true
+	d.send(target, transport.ClassControl, wire.MethodPing.NewRequest(), func(reply rpc.Reply) {
+		if target.isPinging = false; reply.GetStatus() == wire.StatusOK {
+			target.path.observe(d.Runtime.Now(), reply.Elapsed)
+		}
+	})
+}
