@@ -51,7 +51,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 			return n.replication.Stage.HandleRelease(sender.Position(), *id)
 		})
 	case wire.MethodPush:
-		return n.replication.HandlePush(request)
+		return wire.Handle(request, func(offered *wire.EntryList) transport.Message { return n.replication.HandlePush(sender, *offered) })
 	case wire.MethodQueryProver:
 		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.prune.HandleQueryProver(sender, header) })
 	case wire.MethodChallenge:

@@ -49,13 +49,6 @@ func selectItems[Item any](items []Item, isSelected func(index int) bool) []Item
 	return selected
 }
 
-func sumSizes(entries []record.Entry) (byteCount int) {
-	for _, entry := range entries {
-		byteCount += int(entry.Size)
-	}
-	return byteCount
-}
-
 // runAudit prunes the records that enough members have, and then pushes the others.
 func (s *Service) runAudit(current *audit) (result auditResult) {
 	if !current.needsInventory {
@@ -82,7 +75,7 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 
 // proveAndDelete challenges the group, and deletes the records that have a quorum of proofs.
 func (s *Service) proveAndDelete(current *audit) auditResult {
-	keys, byteCount := current.guarded.keys, sumSizes(current.entries)
+	keys, byteCount := current.guarded.keys, record.SumSizes(current.entries)
 	reservation, err := s.Log.Reserve(len(keys))
 	if err != nil {
 		return auditResult{reason: fmt.Sprintf("cannot write the prune log: %v", err), isGroupFailed: true}

@@ -63,6 +63,6 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 		// The intent is durable, so the log covers the deletion even if the outcome could not be written.
 		err = errors.Join(err, removal.Commit())
 	}
-	s.prunedBytes.Add(int64(sumSizes(selectItems(current.entries, deleted.Get))))
+	s.prunedBytes.Add(int64(record.SumSizes(selectItems(current.entries, deleted.Get))))
 	return deleted.Count(), err
 }

@@ -86,6 +86,8 @@ type testNode struct {
 	process      *simsched.Process
 	disk         *modeledStore
 	refusalCount int
+	// offerable has every record of the network.
+	offerable map[record.Key]record.Record
 	// intercept, if set, may answer a request in place of the node.
 	intercept func(request transport.Message) (transport.Message, bool)
 }
@@ -102,7 +104,9 @@ func (n *testNode) handleRequest(senderKey identity.PublicKey, _ transport.Class
 	case wire.MethodQueryProver:
 		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.HandleQueryProver(sender, header) })
 	case wire.MethodPush:
-		requireValue(0, n.disk.Put(quota.PriorityRepair, []record.Record{record.New(request.Body)}))
+		for _, entry := range *requireValue(wire.Decode[wire.EntryList](request)) {
+			requireValue(0, n.disk.Put(quota.PriorityRepair, []record.Record{n.offerable[entry.Key]}))
+		}
 		return wire.StatusOK.NewReply()
 	default:
 		return n.Membership.HandleRequest(senderKey, request)
@@ -134,8 +138,9 @@ func startTestNetwork(t *testing.T, seed uint64, nodeCount, ringCount int) *test
 		}
 		network.Founders = append(network.Founders, identity.NewFounder(authority, certificate, nil))
 	}
+	offerable := map[record.Key]record.Record{}
 	for index, founder := range network.Founders {
-		process, added := n.scheduler.NewProcess(fmt.Sprint(index)), &testNode{position: founder.Position()}
+		process, added := n.scheduler.NewProcess(fmt.Sprint(index)), &testNode{position: founder.Position(), offerable: offerable}
 		n.nodes, added.process = append(n.nodes, added), process
 		process.Go(func() {
 			added.start(process, links.Attach(process, founder.Certificate.PublicKey, ""), network, getKey(index), founder.Certificate)
@@ -189,6 +194,7 @@ func (n *testNetwork) addSurplus(recordCount int, selectHolders func(nearest []*
 	for recordCount += len(n.surplus); len(n.surplus) < recordCount; {
 		item := record.New(binary.BigEndian.AppendUint64(nil, n.random.Uint64()))
 		nearest := n.listHolders(item.Key)
+		nearest[0].offerable[item.Key] = item
 		for _, holder := range selectHolders(slices.Clone(nearest)) {
 			batches[holder], n.surplus[item.Key] = append(batches[holder], item), nearest[quorum.GroupSize]
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -31,7 +30,7 @@ type inventory struct {
 
 func (s *Service) takeInventory(current *audit) *inventory {
 	keys := current.guarded.keys
-	s.runSurvey(current.survey, wire.QueryProver{Range: record.Span(keys...), Bytes: uint32(sumSizes(current.entries)), Keys: keys})
+	s.runSurvey(current.survey, wire.QueryProver{Range: record.Span(keys...), Bytes: uint32(record.SumSizes(current.entries)), Keys: keys})
 	listed := &inventory{survey: current.survey, entries: current.entries, holderCounts: make([]int, len(keys))}
 	available := listed.listAvailable()
 	for index := range keys {
@@ -101,8 +100,8 @@ func (s *Service) pushMissing(listed *inventory, mayPushToFetching bool) (hasPus
 		runningCount++
 		s.Runtime.Go(func() {
 			for isLast := false; !isLast && !isStopped.Load(); {
-				keys, byteCount := record.TakeBatch(missing, pushBatchBytes)
-				status := s.pushRecords(target.member, keys, byteCount)
+				keys, _ := record.TakeBatch(missing, pushBatchBytes)
+				status := s.pushRecords(target.member, missing[:len(keys)])
 				isLast = status != wire.StatusOK || len(keys) == len(missing)
 				results.Push(pushResult{target, indexes[:len(keys)], status, isLast})
 				missing, indexes = missing[len(keys):], indexes[len(keys):]
@@ -133,12 +132,11 @@ func formatRefusal(status wire.Status) string {
 	return reasonIncomplete + " and refuses them: " + status.String()
 }
 
-func (s *Service) pushRecords(member *identity.Member, keys []record.Key, byteCount int) wire.Status {
-	batch := wire.MethodPush.NewRequest()
-	s.Governor.Run(qos.Flow{Class: qos.ClassHandoff}, byteCount, sched.Forever, func() {
-		batch.Body = make([]byte, 0, byteCount)
-		s.Store.ReadBatch(keys, func(_ int, data []byte) { wire.AppendRecord(&batch, data) })
-	})
-	s.pushedBytes.Add(int64(len(batch.Body)))
-	return s.Client.Call(member, transport.ClassHandoff, batch, pushTimeout).GetStatus()
+// pushRecords offers entries to member, which fetches those for which it has reserved space.
+func (s *Service) pushRecords(member *identity.Member, entries wire.EntryList) wire.Status {
+	status := s.Client.Call(member, transport.ClassHandoff, wire.Encode(wire.MethodPush, &entries), pushTimeout).GetStatus()
+	if status == wire.StatusOK {
+		s.pushedBytes.Add(int64(record.SumSizes(entries)))
+	}
+	return status
 }

@@ -147,3 +147,28 @@ func (s *Service) HandleFetch(sender *identity.Member, class transport.Class, re
 	})
 	return reply
 }
+
+// HandlePush answers wire.MethodPush once it has fetched the offered records from sender.
+func (s *Service) HandlePush(sender *identity.Member, offered []record.Entry) transport.Message {
+	if len(offered) == 0 || record.SumSizes(offered) > bulk.MaxBatchBytes {
+		return wire.StatusMalformed.NewReply()
+	}
+	keys := record.Span(offered[0].Key, offered[len(offered)-1].Key)
+	if !s.Membership.GetStanding().Accepts(keys) {
+		return wire.StatusViewMismatch.NewReply()
+	}
+	s.endDeferral(keys, "a pruner lacks proofs")
+	result, status := s.downloadEntries(bulk.Job{
+		Class: transport.ClassHandoff, Rank: rankSmall, Entries: offered, Lister: sender,
+		ListSources: func() (responders, fallbacks []*identity.Member) { return []*identity.Member{sender}, nil },
+		IsNeeded: func(key record.Key) bool {
+			entry, isStored := s.findEntry(key)
+			return !isStored || entry.Damaged
+		},
+		CountBytes: func(int) {}, // The sender counts them.
+	})
+	if status == wire.StatusOK && (result.IsFailed || len(result.Denied) == len(offered)) {
+		status = wire.StatusIncomplete
+	}
+	return status.NewReply()
+}

@@ -7,8 +7,6 @@ import (
 	"sync"
 
 	"github.com/fenwick-commons/fenwick/internal/membership"
-	"github.com/fenwick-commons/fenwick/internal/qos"
-	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/voting"
@@ -168,19 +166,4 @@ func (s *Service) HandleList(keys *record.RangeSet) transport.Message {
 		}
 	}
 	return wire.Encode(wire.StatusOK, &entries)
-}
-
-// HandlePush answers wire.MethodPush.
-func (s *Service) HandlePush(batch transport.Message) transport.Message {
-	records, err := wire.DecodeRecords(batch)
-	if err != nil || len(records) == 0 {
-		return wire.StatusMalformed.NewReply()
-	}
-	keys := record.Span(records[0].Key, records[len(records)-1].Key)
-	if !s.Membership.GetStanding().Accepts(keys) {
-		return wire.StatusViewMismatch.NewReply()
-	}
-	s.endDeferral(keys, "a pruner lacks proofs")
-	s.Governor.Pace(qos.ClassHandoff, qos.ReceiveCost*len(batch.Body))
-	return s.storeRecords(quota.PriorityRepair, records).NewReply()
 }

@@ -74,9 +74,8 @@ func TestDeferralEnds(t *testing.T) {
 			f.startNode(evicted)
 		},
 		"push from a pruner": func(f *guardFixture, _, successor *member) {
-			batch := wire.MethodPush.NewRequest()
-			wire.AppendRecord(&batch, f.createDeferredRecord(successor).Data)
-			f.callHandler(f.getFarthest(), successor, batch)
+			offered := wire.EntryList{{Key: f.createDeferredRecord(successor).Key, Size: guardRecordSize}}
+			f.callHandler(f.getFarthest(), successor, wire.Encode(wire.MethodPush, &offered))
 		},
 		"challenge after a restart": func(f *guardFixture, _, successor *member) {
 			f.restartAndSettle(successor)

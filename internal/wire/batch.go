@@ -10,17 +10,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
-// AppendRecord adds data to a record batch, and returns false if it does not fit.
-// The header of a batch is the big-endian 32-bit size of each record, and the body is their bytes.
-func AppendRecord(batch *transport.Message, data []byte) bool {
-	if len(batch.Body)+len(data) > transport.MaxBodySize {
-		return false
-	}
-	batch.Header = binary.BigEndian.AppendUint32(batch.Header, uint32(len(data)))
-	batch.Body = append(batch.Body, data...)
-	return true
-}
-
 // EncodeSizes returns the header of a record batch, which is the big-endian 32-bit size of each record. The body is their bytes.
 func EncodeSizes(entries []record.Entry) []byte {
 	header := make([]byte, 0, 4*len(entries))

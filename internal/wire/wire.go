@@ -32,7 +32,7 @@ const (
 	MethodFetch                            // Fetch, a record batch or StagedBatch with StatusTooLarge
 	MethodFetchPart                        // FetchPart, a body
 	MethodReleaseBatch                     // BatchID, none
-	MethodPush                             // a record batch, none
+	MethodPush                             // EntryList, none
 	MethodChallenge                        // Challenge, ChallengeReply
 	MethodQueryProver                      // QueryProver, ProverStatus
 	MethodHintRepair                       // record.RangeSet, none

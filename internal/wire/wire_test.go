@@ -71,14 +71,8 @@ func TestDecodeRefusesMalformedLists(t *testing.T) {
 }
 
 func TestRecordBatch(t *testing.T) {
-	var batch transport.Message
 	expected := []record.Record{record.New([]byte("b")), record.New([]byte{})}
-	for _, item := range expected {
-		AppendRecord(&batch, item.Data)
-	}
-	if AppendRecord(&batch, make([]byte, transport.MaxBodySize)) {
-		t.Error("AppendRecord exceeded the body limit")
-	}
+	batch := transport.Message{Header: EncodeSizes([]record.Entry{{Size: 1}, {Size: 0}}), Body: []byte("b")}
 	if actual, err := DecodeRecords(batch); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("DecodeRecords() = %v, %v, expected %v", actual, err, expected)
 	}
