@@ -216,9 +216,16 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 		state.reason, state.blockers = fmt.Sprintf("fewer than %d members can give proofs", quorum.Proof), listBlockers(surveyed.provers)
 		state.unavailableSince = cmp.Or(state.unavailableSince, now)
 		state.surveyAt = now.Add(min(minSurveyInterval+now.Sub(state.unavailableSince)/4, state.backoff.Max))
+		if now.Sub(state.unavailableSince) >= state.backoff.Max { // Shorter waits follow every change of view.
+			service.countBlockedAudit()
+		}
 		return
 	}
-	if state.unavailableSince = 0; now < state.retryAt || state.skipBlockedPass(service.Runtime, surveyed.computeCapacityDigest()) {
+	if state.unavailableSince = 0; now < state.retryAt {
+		return
+	}
+	if state.skipBlockedPass(service.Runtime, surveyed.computeCapacityDigest()) {
+		service.countBlockedAudit()
 		return
 	}
 	if !state.needsInventory {

@@ -109,6 +109,12 @@ func (s *Service) Start() {
 	s.Runtime.Go(scheduler.run)
 }
 
+// countBlockedAudit counts an attempt that ended at its survey, so that the counter of failures keeps rising while surplus is blocked.
+func (s *Service) countBlockedAudit() {
+	s.auditCount.Add(1)
+	s.failedAuditCount.Add(1)
+}
+
 // AddStatus fills in the pruning fields of status.
 func (s *Service) AddStatus(status *api.Status) {
 	counters := &status.Counters
