@@ -20,6 +20,8 @@ const (
 	gatherDelayDivisor = 16
 	gatherPollInterval = 2 * time.Millisecond
 	gatherWindow       = 2
+	// maxDuplicateWriteCount bounds the stored copies that are in memory for a write. No other limit counts those bytes.
+	maxDuplicateWriteCount = 16
 )
 
 // handleScatteredWrite is HandleWrite for a record that was sent in parts.
@@ -32,6 +34,10 @@ func (s *Service) handleScatteredWrite(sender *identity.Member, header wire.Writ
 	}
 	id := uploadID{header.Key, header.Scatter}
 	defer s.uploads.finish(id)
+	if s.Store.Has(header.Key) {
+		s.duplicateWrites.Acquire()
+		defer s.duplicateWrites.Release()
+	}
 	data, err := s.Store.Get(header.Key)
 	if err != nil {
 		assembly, age := s.uploads.open(id)

@@ -23,7 +23,7 @@ import (
 
 // Options are experiment switches. The zero value is the default.
 type Options struct {
-	// WritePath is "fanout" or "forward". By default the entry node fans out when it has connections to the group, and
+	// WritePath is "fanout" or "forward", for records of up to 64 KiB. By default the entry node fans out when it has connections to the group, and
 	// forwards otherwise. Forwarding always saves the entry node's uplink, but costs signatures and a hop;
 	// choose it for an entry node on a slow link. See journal/write-path.md.
 	WritePath WritePath `toml:"write_path"`
@@ -67,10 +67,10 @@ type Service struct {
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
 	uplink, downlink *stripe.LinkQueue
-	// recordReads and partReads bound the disk reads for clients.
-	recordReads, partReads *sched.Semaphore
-	summaries              *summaryBatcher
-	slots                  transferSlots
+	// These bound the disk reads for clients.
+	recordReads, partReads, duplicateWrites *sched.Semaphore
+	summaries                               *summaryBatcher
+	slots                                   transferSlots
 	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
 	repairSignal, missedWriteSignal sched.Signal
 
@@ -92,8 +92,8 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
-		uploads: uploadTable{runtime: config.Runtime},
-		uplink:  stripe.NewLinkQueue(config.Runtime, minUplinkBytes), downlink: stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
+		uploads: uploadTable{runtime: config.Runtime}, duplicateWrites: sched.NewSemaphore(config.Runtime, maxDuplicateWriteCount),
+		uplink: stripe.NewLinkQueue(config.Runtime, minUplinkBytes), downlink: stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
 		recordReads: sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),

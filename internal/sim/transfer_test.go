@@ -174,6 +174,7 @@ func TestLargeWrite(t *testing.T) {
 		tracked, sentBytes := f.createLargeRecord(), f.limitUplinks(2_500_000)
 		f.requireUpload(tracked)
 		f.waitForCopies(tracked, time.Second, f.getGroup()...)
+		f.require(len(sentBytes) == guardMemberCount, "%d members sent parts, expected the group and its neighbors", len(sentBytes))
 		for m, byteCount := range sentBytes {
 			f.require(byteCount <= largeRecordSize*5/4, "%v sent %d bytes for a record of %d", m, byteCount, largeRecordSize)
 		}
