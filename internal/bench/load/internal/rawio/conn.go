@@ -18,7 +18,7 @@ const maxRawSize = 256 << 10
 // maxUnpolledReadCount is the number of consecutive reads without a wait after which another thread is woken to poll the network.
 const maxUnpolledReadCount = 8
 
-// Conn is a socket. One Read may run concurrently with one Write or TryWrite.
+// Conn is a socket. One Read may run concurrently with one Write.
 type Conn struct {
 	net.Conn
 	raw         syscall.RawConn
@@ -31,8 +31,7 @@ type transfer struct {
 	count int
 	err   error
 	// attempt returns false to wait until the socket is ready.
-	attempt    func(descriptor uintptr) bool
-	shouldWait bool
+	attempt func(descriptor uintptr) bool
 	// unpolledReadCount counts the reads since the last one that had to wait.
 	unpolledReadCount int
 }
@@ -51,9 +50,6 @@ func NewConn(conn net.Conn) (*Conn, bool) {
 	c.read.attempt, c.write.attempt = c.read.attemptRead, c.write.attemptWrite
 	return c, true
 }
-
-// Control calls use with the file descriptor.
-func (c *Conn) Control(use func(descriptor uintptr)) error { return c.raw.Control(use) }
 
 func (t *transfer) attemptRead(descriptor uintptr) bool {
 	for t.err = syscall.EINTR; errors.Is(t.err, syscall.EINTR); {
@@ -77,7 +73,7 @@ func (t *transfer) attemptWrite(descriptor uintptr) bool {
 		case err == nil:
 			t.count += count
 		case errors.Is(err, syscall.EAGAIN):
-			return !t.shouldWait
+			return false
 		case !errors.Is(err, syscall.EINTR):
 			t.err = err
 			return true
@@ -117,12 +113,6 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if len(data) > maxRawSize {
 		return c.Conn.Write(data)
 	}
-	c.write.data, c.write.shouldWait = data, true
-	return c.finishTransfer(&c.write, "write", c.raw.Write(c.write.attempt))
-}
-
-// TryWrite writes the prefix of data that fits in the socket's buffer, and returns its length. It never waits.
-func (c *Conn) TryWrite(data []byte) (int, error) {
-	c.write.data, c.write.shouldWait = data[:min(len(data), maxRawSize)], false
+	c.write.data = data
 	return c.finishTransfer(&c.write, "write", c.raw.Write(c.write.attempt))
 }

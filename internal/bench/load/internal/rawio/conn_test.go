@@ -31,22 +31,13 @@ func connectPair(t *testing.T) (client, server *Conn) {
 	return wrap(net.Dial("tcp", listener.Addr().String())), wrap(listener.Accept())
 }
 
-func TestWriteContinuesAfterPartialTryWrite(t *testing.T) {
+func TestWriteWaitsForFullSocket(t *testing.T) {
 	client, server := connectPair(t)
 	expected := make([]byte, 32<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
-	remaining := expected
-	for count := 1; count > 0; remaining = remaining[count:] {
-		var err error
-		count, err = client.TryWrite(remaining)
-		requireNoError(t, err)
-	}
-	if len(remaining) == 0 {
-		t.Fatalf("the socket accepted all %d bytes, expected it to fill", len(expected))
-	}
 	go func() {
 		defer client.Close()
-		if _, err := io.Copy(client, struct{ io.Reader }{bytes.NewReader(remaining)}); err != nil {
+		if _, err := io.Copy(client, struct{ io.Reader }{bytes.NewReader(expected)}); err != nil {
 			t.Error(err)
 		}
 	}()
