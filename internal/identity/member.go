@@ -16,10 +16,9 @@ const (
 	multiRingMemberDomain = "fenwick multi-ring member v1\x00"
 	evictionDomain        = "fenwick eviction v1\x00"
 
-	// MaxAddressCount, MaxAddressLength, MaxReachCount and MaxEvictionCount bound a member record.
+	// MaxAddressCount, MaxAddressLength and MaxEvictionCount bound a member record.
 	MaxAddressCount  = 16
 	MaxAddressLength = 256
-	MaxReachCount    = 16
 	MaxEvictionCount = 32
 )
 
@@ -89,6 +88,9 @@ func (m *Member) GetState() State {
 	return m.State
 }
 
+// GetMaxReachCount returns the most ranges that Reach may have: enough for every second piece of each ring.
+func (m *Member) GetMaxReachCount() int { return 8 * (m.Certificate.RingPrefixes.GetRingCount() + 1) }
+
 // IsPresent reports whether the member is joining, active or leaving.
 func (m *Member) IsPresent() bool { return m.GetState() != StateDeparted && m.State != StateRevoked }
 
@@ -156,7 +158,7 @@ func (m *Member) findDefect() string {
 		return fmt.Sprintf("incarnation %d is not valid in state %s", m.Incarnation, m.State)
 	case len(m.Addresses) > MaxAddressCount || slices.ContainsFunc(m.Addresses, func(address string) bool { return len(address) > MaxAddressLength }):
 		return fmt.Sprintf("addresses exceed the limit of %d entries of %d bytes", MaxAddressCount, MaxAddressLength)
-	case len(m.Reach) > MaxReachCount || !m.Reach.IsValid() || len(m.Reach) > 0 && m.State != StateJoining:
+	case len(m.Reach) > m.GetMaxReachCount() || !m.Reach.IsValid() || len(m.Reach) > 0 && m.State != StateJoining:
 		return fmt.Sprintf("reach of %d ranges is not valid in state %s", len(m.Reach), m.State)
 	case len(m.Evictions) > MaxEvictionCount || len(m.Evictions) > 0 && m.State == StateRevoked:
 		return fmt.Sprintf("%d eviction votes are not valid in state %s", len(m.Evictions), m.State)

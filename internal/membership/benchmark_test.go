@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -166,6 +168,37 @@ func BenchmarkWideTable(b *testing.B) {
 				b.ReportMetric(float64(config.Account.GetUsedBytes())/1e6, "disk-MB")
 				b.ReportMetric(liveMiB, "live-MiB")
 				b.ReportMetric(tombstoneMiB, "tombstone-MiB")
+			}
+		})
+	}
+}
+
+// newRingMembers returns count ascending members on ringCount rings.
+func newRingMembers(count, ringCount int) (members []*identity.Member) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for index := range count {
+		member, prefixes := newUnsignedMember(index, 1), make([]uint32, ringCount)
+		for ringIndex := range prefixes {
+			prefixes[ringIndex] = random.Uint32()
+		}
+		if members = append(members, member); ringCount > 1 {
+			member.Certificate.RingPrefixes = placement.NewRingPrefixes(prefixes)
+		}
+	}
+	slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
+	return members
+}
+
+// BenchmarkWideView builds a view of 32 rings at a start, after a newcomer's first record, and after any other change.
+func BenchmarkWideView(b *testing.B) {
+	members, empty := newRingMembers(benchmarkMemberCount, 32), placement.NewRings(32, nil)
+	for name, base := range map[string]*placement.Ring{
+		"start": empty, "newcomer": newView(members[1], members[1:], empty).presentRing, "change": newView(members[1], members, empty).presentRing,
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				newView(members[1], members, base).isInNeighborhood(members[0])
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -25,9 +26,9 @@ const (
 	// maxRelayDelay. Records then share messages, and nodes that share a machine do not all verify one at the same moment.
 	relayDelayPerMember = 2 * time.Millisecond
 	maxRelayDelay       = 2 * time.Second
-	// gossipPageSize keeps typical records far below the header limit, and the largest possible ones below it too.
+	// gossipPageSize keeps typical records far below the header limit.
 	gossipPageSize = 192
-	dialInterval   = 8 * time.Millisecond
+	dialInterval   = time.Millisecond
 	controlTimeout = 5 * time.Second
 )
 
@@ -36,6 +37,9 @@ type gossiper struct {
 	service *Service
 	// signal wakes run, and delayedSignal does so after the delay of a distant record.
 	signal, delayedSignal sched.Signal
+	recent                recentRecords
+	// announcedSelf is the last record of this node that run has announced.
+	announcedSelf identity.Member
 
 	mutex sync.Mutex // protects the fields below; it may be taken under Service.mutex
 	// outbox has the records to relay to a few members, and announcements those to push to every member that they concern.
@@ -106,9 +110,26 @@ func (g *gossiper) pushAnnouncements() {
 	view := s.GetStanding().View
 	targets := view.findPanel(s.position, 1)
 	for _, member := range announcements[:min(len(announcements), gossipFanout)] {
-		targets = appendDistinct(targets, view.GetMembers(view.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), quorum.GroupSize+1))...)
+		targets = appendDistinct(targets, g.listConcerned(view, member)...)
 	}
 	s.pushMembers(targets, announcements)
+}
+
+// listConcerned returns the members whose groups announced may change. A step of a join concerns only those near the keys that it adds.
+func (g *gossiper) listConcerned(view *View, announced *identity.Member) (concerned []*identity.Member) {
+	var added record.RangeSet
+	if previous := g.announcedSelf; announced.Position() == g.service.position {
+		if g.announcedSelf = *announced; previous.Incarnation == announced.Incarnation && previous.State == announced.State {
+			added = announced.Reach.Subtract(previous.Reach)
+		}
+	}
+	if len(added) == 0 {
+		return view.listRingNeighbors(announced, quorum.GroupSize+1)
+	}
+	for cell := range view.Ring.SplitCells(added) {
+		concerned = appendDistinct(concerned, view.ListNearby(cell.Range.First, nil)...)
+	}
+	return concerned
 }
 
 // relayOutbox reports whether there was any record to relay.
@@ -118,7 +139,7 @@ func (g *gossiper) relayOutbox() bool {
 		return false
 	}
 	view := s.GetStanding().View
-	s.pushMembers(appendDistinct(s.drawResponsive(view.findPanel(s.position, 1), gossipFanout), view.listNeighbors(s.position, 1)...), outbox)
+	s.offerMembers(appendDistinct(s.drawResponsive(view.findPanel(s.position, 1), gossipFanout), view.listNeighbors(s.position, 1)...), outbox)
 	return true
 }
 
@@ -179,11 +200,11 @@ func (s *Service) AnnounceSelf() {
 
 // handleGossip answers wire.MethodGossip.
 func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossip) transport.Message {
-	if len(request.Members) > gossipPageSize || len(request.Requested) > gossipPageSize {
+	if max(len(request.Members), len(request.Requested), len(request.Offered)) > gossipPageSize {
 		return wire.StatusMalformed.NewReply()
 	}
 	members, err := s.merge(request.Members, originPushed, nil)
-	var reply wire.Gossip
+	reply := wire.Gossip{Requested: s.gossip.recent.acceptOffers(request.Offered, s.runtime.Now())}
 	if request.IsSaveRequired {
 		if err != nil || s.FindSender(senderKey) == nil {
 			return wire.StatusRefused.NewReply()

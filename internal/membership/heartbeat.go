@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// maxHeartbeatInterval bounds how long a missed gossip message stays unrepaired.
-	maxHeartbeatInterval = 10 * time.Second
-	firstRetryInterval   = 100 * time.Millisecond
+	// exchangeIntervalPerMember bounds how long a missed gossip message stays unrepaired: 2 minutes at 40,000 members.
+	// There some record is always in flight, so the digests differ in every round.
+	exchangeIntervalPerMember = 3 * time.Millisecond
+	maxHeartbeatInterval      = 10 * time.Second
+	firstRetryInterval        = 100 * time.Millisecond
 	// maxRetryInterval is how long a node that was cut off may take to notice that it is connected again.
 	maxRetryInterval = 3 * time.Second
 	// partialTimeoutDivisor bounds the part of a heartbeat interval by which a failed partial round delays the full one.
@@ -40,6 +42,8 @@ type heartbeater struct {
 	// signal starts the next round at once.
 	signal   sched.Signal
 	contacts contactHistory
+	// nextExchangeAt is the earliest time at which a node with a lease acts on a differing table digest.
+	nextExchangeAt sched.Instant
 
 	// partialIndex counts the partial rounds. If the previous round was one, it went to partialMembers at partialSentAt.
 	partialIndex   int
@@ -50,8 +54,9 @@ type heartbeater struct {
 func (h *heartbeater) run() {
 	s := h.service
 	monitor, backoff := evictionMonitor{service: s}, newRetryBackoff(s.network)
-	for {
-		if !s.hasLease() {
+	// A saved table usually names a live panel, and so does one that has just changed this node's record.
+	for isPanelKnown := s.hasLeaseBasis(); ; {
+		if !s.hasLease() && !isPanelKnown {
 			h.syncWithAnyMember()
 		}
 		startedAt, interval := s.runtime.Now(), getHeartbeatInterval(s.network)
@@ -73,7 +78,7 @@ func (h *heartbeater) run() {
 			longestDelay := interval * 5 / 4
 			delay = longestDelay - (longestDelay-delay)/quietJitterDivisor
 		}
-		h.signal.Wait(delay - s.runtime.Now().Sub(startedAt))
+		isPanelKnown = h.signal.Wait(delay - s.runtime.Now().Sub(startedAt))
 	}
 }
 
@@ -149,15 +154,14 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
 	}))
 	silent = targets
-	for isTableCompared := false; ; {
+	for isTableCompared := s.hasLease() && round.SentAt < h.nextExchangeAt; s.GetStanding().Self.Incarnation == self.Incarnation; {
 		receive := fanout.Receive
 		if !s.hasLease() {
 			receive = fanout.ReceiveUnlessStalled // The next round may find members that have a lease by now.
 		}
 		message, ok := receive(timeout - s.runtime.Now().Sub(round.SentAt))
 		if !ok {
-			s.finishLeaseRound(round)
-			return silent
+			break
 		}
 		reply, _ := rpc.Decode[wire.HeartbeatReply](message)
 		if reply == nil {
@@ -170,10 +174,13 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		}
 		if !isTableCompared && reply.TableDigest != s.computeTableDigest() {
 			isTableCompared = true
+			h.nextExchangeAt = round.SentAt.Add(min(time.Duration(len(s.GetStanding().members))*exchangeIntervalPerMember, s.network.LeaseDuration()/2))
 			s.SyncTable(message.Peer)
 		}
 		if slices.Contains(panel, message.Peer) {
 			s.addPanelReply(round, message.Peer.Position(), reply)
 		}
 	}
+	s.finishLeaseRound(round)
+	return silent
 }

@@ -40,6 +40,13 @@ func getMemberID(member *identity.Member) lease.MemberID {
 
 func (s *Service) hasLease() bool { return s.GetStanding().HasLease(s.runtime.Now()) }
 
+// hasLeaseBasis reports whether the node has held a lease since it last joined.
+func (s *Service) hasLeaseBasis() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.leases.holder.Basis.Panel) > 0
+}
+
 // beginLeaseRound must precede the heartbeats that carry self to panel.
 func (s *Service) beginLeaseRound(self *identity.Member, panel []*identity.Member) *lease.Round {
 	current := lease.Basis{Incarnation: self.Incarnation, Panel: make([]lease.MemberID, len(panel))}

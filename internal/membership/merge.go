@@ -28,6 +28,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	if standing == nil { // The table is being loaded.
 		return true
 	}
+	s.gossip.recent.noteReceived(member)
 	if !s.table.entries[member.Position()].hasLeft {
 		s.noteDeparture(member)
 	}

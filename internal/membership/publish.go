@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -30,12 +31,16 @@ func (s *Service) buildView() *View {
 }
 
 // publishView publishes the table. The caller holds mutex.
-func (s *Service) publishView() {
+func (s *Service) publishView() { s.publishViewWith(nil) }
+
+// publishViewWith is publishView, and withholds the votes in stale from the same instant.
+func (s *Service) publishViewWith(stale record.RangeSet) {
 	view := s.buildView()
 	s.isViewStale = false
 	s.updateStanding(func(standing *Standing) {
 		s.markUnconfirmed(standing, view)
 		s.applyViewToLedger(standing, view)
+		standing.Ledger.InterruptKeys(stale)
 		standing.View, standing.Unconfirmed = view, standing.Unconfirmed.Intersect(view.Responsibility)
 		if !view.Self.IsPresent() {
 			standing.LeaseExpiry = 0

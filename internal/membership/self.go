@@ -23,8 +23,16 @@ func (s *Service) SetAddresses(addresses []string) {
 }
 
 // ApplyEvent publishes the node's record after event, and returns true, if that record is still expected and allows event.
-// reach is for lifecycle.EventTakeOver, and nil otherwise.
-func (s *Service) ApplyEvent(expected *identity.Member, event lifecycle.Event, reach record.RangeSet) bool {
+func (s *Service) ApplyEvent(expected *identity.Member, event lifecycle.Event) bool {
+	return s.changeSelf(expected, event, nil, nil)
+}
+
+// TakeOver is ApplyEvent for lifecycle.EventTakeOver. The node has not copied the keys in stale, and votes there only after a comparison.
+func (s *Service) TakeOver(expected *identity.Member, reach, stale record.RangeSet) bool {
+	return s.changeSelf(expected, lifecycle.EventTakeOver, reach, stale)
+}
+
+func (s *Service) changeSelf(expected *identity.Member, event lifecycle.Event, reach, stale record.RangeSet) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, isAllowed := lifecycle.ApplyEvent(*expected, event)
@@ -35,7 +43,7 @@ func (s *Service) ApplyEvent(expected *identity.Member, event lifecycle.Event, r
 		s.logger.Info("changed state", "from", expected.State, "to", next.State)
 	}
 	s.signSelf(next)
-	s.publishView()
+	s.publishViewWith(stale)
 	return true
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -77,7 +78,7 @@ type Service struct {
 	plannedDeferrals []plannedDeferral
 }
 
-// New loads the saved table. The service sends nothing until Start.
+// New loads the saved table. The service sends nothing until DialNeighbors or Start.
 func New(config Config) (*Service, error) {
 	if err := config.Certificate.Verify(config.Network.Authority); err != nil {
 		return nil, err
@@ -117,6 +118,15 @@ func New(config Config) (*Service, error) {
 		s.state.requestSave() // The saved table is what ties the directory to this network.
 	}
 	return s, nil
+}
+
+// DialNeighbors connects a node that has held a lease before to its panel and its groups. It never blocks, and may precede Start,
+// so that the handshakes overlap the recovery of the store.
+func (s *Service) DialNeighbors() {
+	if view := s.GetStanding().View; s.hasLeaseBasis() {
+		targets := appendDistinct(view.findPanel(s.position, 1), view.listRingNeighbors(view.Self, quorum.GroupSize)...)
+		s.sendToAll(s.client.NewFanout(transport.ClassControl, controlTimeout), targets, wire.MethodPing.NewRequest())
+	}
 }
 
 // Start starts the background tasks.

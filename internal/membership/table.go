@@ -3,8 +3,6 @@ package membership
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -100,8 +98,7 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 		delete(t.positions, known.member.Certificate.PublicKey)
 	}
 	if member.GetState() != identity.StateDeparted {
-		digest := sha256.Sum256(member.Signature[:])
-		stored.version = wire.Version(binary.BigEndian.Uint64(digest[:]))
+		stored.version = computeRecordID(member)
 	}
 	t.toggleVersion(stored)
 	t.entries[position], t.positions[member.Certificate.PublicKey] = stored, position

@@ -174,6 +174,11 @@ func (v *View) listNeighbors(position placement.Position, count int) []*identity
 	return slices.DeleteFunc(neighbors, func(member *identity.Member) bool { return member.Position() == position })
 }
 
+// listRingNeighbors returns the count present members on each side of member, on each of its rings.
+func (v *View) listRingNeighbors(member *identity.Member, count int) []*identity.Member {
+	return v.GetMembers(v.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), count))
+}
+
 func appendDistinct(members []*identity.Member, additions ...*identity.Member) []*identity.Member {
 	for _, member := range additions {
 		if !slices.Contains(members, member) {

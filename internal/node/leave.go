@@ -26,7 +26,7 @@ func (n *Node) StartLeave() error {
 		if !standing.Ring.HasFullGroups(standing.Self.Position()) {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
 		}
-		if n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave, nil) {
+		if n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave) {
 			n.saveLeaveState()
 			return nil
 		}
@@ -50,14 +50,14 @@ func (n *Node) runLeave() {
 			changed.Wait(sched.Forever)
 		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
-			n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave, nil)
+			n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave)
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
 		case handedOverCount != n.log.GetDeletionCount():
 			handedOverCount = n.log.GetDeletionCount()
 			n.logKeeper.HandOverLogs()
 		case !n.replication.Store.CloseIf(func() bool {
-			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(standing.Self, lifecycle.EventDepart, nil)
+			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(standing.Self, lifecycle.EventDepart)
 		}):
 			changed.Wait(leavePollInterval)
 		default:

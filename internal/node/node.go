@@ -101,6 +101,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the membership: %w", err)
 	}
+	n.membership.DialNeighbors()
 	if n.log, err = prunelog.Open(runtime, fs, n.account, config.Network.Authority, config.Key, config.Certificate); err != nil {
 		return nil, fmt.Errorf("open the prune log: %w", err)
 	}

@@ -161,14 +161,31 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 // The 6 members that stay must be complete, and either the displaced member has deferred the cell, or a newcomer will displace this node in turn.
 // The member whose eviction caused the deferral does not inherit it.
 func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
+	standing, answer := s.pollDisplaced(cell, cellBytes)
+	if answer == nil {
+		return false
+	}
+	self := standing.Self.Position()
+	isReturner := slices.ContainsFunc(answer.Report.FormerHolders, func(tenure voting.Tenure) bool { return tenure.Position == self })
+	isCopyNeeded := !answer.IsDeferred && standing.GetFutureRing().FindGroup(cell.Range.First).Contains(self)
+	if isReturner || isCopyNeeded {
+		return false
+	}
+	s.Membership.DeferOnEntry(cell.Range, s.Runtime.Now().Add(min(answer.RepairDelay, s.Network.Scale(voting.MaxRepairDelay))), answer.Report.FormerHolders)
+	return true
+}
+
+// pollDisplaced returns the answer of the member that this joining node would displace from cell.
+// That is nil unless the 6 members that stay are complete, and the seventh copy may wait.
+func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membership.Standing, *wire.SummaryAnswer) {
 	// A node has about 7 cells on each ring. The estimate spares a small archive the poll.
 	if s.Network.Scale(voting.ComputeRepairDelay(cellBytes, s.Network.GetRepairDelayBytes()))*time.Duration(quorum.GroupSize*s.Network.GetRingCount()) <= s.Network.LeaseDuration() {
-		return false
+		return nil, nil
 	}
 	standing, answers := s.pollHolders(cell)
 	members := standing.GetMembers(cell.Group)
 	if len(members) < quorum.GroupSize {
-		return false
+		return nil, nil
 	}
 	displaced := members[0]
 	for _, member := range members {
@@ -177,20 +194,13 @@ func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 		}
 	}
 	answer := answers[displaced.Position()]
-	if answer == nil || answer.RepairDelay <= 0 {
-		return false
-	}
-	self := standing.Self.Position()
-	isReturner := slices.ContainsFunc(answer.Report.FormerHolders, func(tenure voting.Tenure) bool { return tenure.Position == self })
-	isCopyNeeded := !answer.IsDeferred && standing.GetFutureRing().FindGroup(cell.Range.First).Contains(self)
-	if isReturner || isCopyNeeded || slices.ContainsFunc(members, func(member *identity.Member) bool {
+	if answer == nil || answer.RepairDelay <= 0 || slices.ContainsFunc(members, func(member *identity.Member) bool {
 		other := answers[member.Position()]
 		return member != displaced && (other == nil || other.Report.Disk != voting.DiskComplete)
 	}) {
-		return false
+		return nil, nil
 	}
-	s.Membership.DeferOnEntry(cell.Range, s.Runtime.Now().Add(min(answer.RepairDelay, s.Network.Scale(voting.MaxRepairDelay))), answer.Report.FormerHolders)
-	return true
+	return standing, answer
 }
 
 // fetchMissedWrites fetches the records of a hinted part of a deferred cell, which stays deferred. It returns true on success.

@@ -1,9 +1,7 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -13,26 +11,26 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
+// pieceEvent is the end of a task of a join.
+type pieceEvent uint8
+
 const (
-	// defaultStepBytes makes one step's surplus provable in about 6 minutes of sequential reads on a hard disk.
-	defaultStepBytes = 32 << 30
-	// minStepBytes keeps a join with little data to one or two member records.
-	minStepBytes = 16 << 20
-	// concurrentPieceCount overlaps the comparisons of one piece with the transfer of another.
-	concurrentPieceCount = 2
-	// maxPruneWait bounds the wait for the surplus of one piece, which members that are down can block.
-	maxPruneWait = 15 * time.Minute
-	// minWaitedBytes keeps tiny steps from costing a prune round each.
-	minWaitedBytes = 1 << 20
+	pieceMeasured pieceEvent = iota
+	pieceCopied
+	pieceFailed
+	// pieceDeferred and pieceStale may be taken over without a copy. piecePolled ends each task of pollForShortcuts.
+	pieceDeferred
+	pieceStale
+	piecePolled
 )
 
 type pieceResult struct {
-	// assigned is the keys that the task was given, and copied the part of them that it fetched.
-	assigned record.Range
-	copied   record.RangeSet
+	piece piece
+	event pieceEvent
 }
 
 // join is the state of one stay in identity.StateJoining. One task owns it.
@@ -42,18 +40,19 @@ type join struct {
 	startedAt   sched.Instant
 	changed     sched.Signal
 	results     *sched.Queue[pieceResult]
+	plan        joinPlan
 
-	// copied has the keys that the node has fetched; it is a superset of the published reach.
-	copied  record.RangeSet
-	running []record.Range
-	// unprunedCount is the number of large pieces whose surplus still exists. They count towards concurrentPieceCount.
-	unprunedCount atomic.Int32
-	// failed has the pieces to skip until retryAt.
-	failed       record.RangeSet
-	retryAt      sched.Instant
-	failureCount int
-	// publishedAtBytes is the service's fetched bytes at the last step.
-	publishedAtBytes int64
+	// future is the node's range in view once every joining member is active.
+	view   *membership.View
+	future record.RangeSet
+	// copied is the keys that need no further copy. measuring has the pieces that have yet to enter the plan, and failed those to skip until retryAt.
+	copied, measuring, failed record.RangeSet
+	retryAt                   sched.Instant
+	backoff                   sched.Backoff
+	// stale is the keys that the node takes over before it has fetched the writes that it missed there. The repair task fetches those.
+	stale     record.RangeSet
+	polledAt  sched.Instant
+	pollCount int
 	// waitUntil is when the node stops waiting for other joining members to take the rest of its range, or zero.
 	waitUntil sched.Instant
 }
@@ -69,7 +68,8 @@ func (s *Service) runJoin() {
 		} else if current == nil || current.incarnation != standing.Self.Incarnation {
 			current = &join{
 				service: s, incarnation: standing.Self.Incarnation, startedAt: now, changed: changed,
-				results: sched.NewQueue[pieceResult](s.Runtime), publishedAtBytes: s.fetchedBytes.Load(),
+				results: sched.NewQueue[pieceResult](s.Runtime), plan: joinPlan{fixedStepBytes: s.Options.StepBytes},
+				backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()},
 			}
 		}
 		timeout := sched.Forever
@@ -100,77 +100,82 @@ func (s *Service) isReachable(elapsed time.Duration) bool {
 	return err == nil
 }
 
-// advance publishes the node's progress and starts further pieces.
+// advance starts further pieces, and publishes the node's progress.
 func (j *join) advance(standing *membership.Standing, now sched.Instant) {
-	s, self := j.service, standing.Self
+	s, view, self := j.service, standing.View, standing.Self
 	j.collectResults(now)
-	if j.copied = j.copied.Add(self.Reach...); len(standing.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
-		s.Membership.ApplyEvent(self, lifecycle.EventActivate, nil)
+	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(standing.Ledger.ListKeys(voting.StateCatchingUp)))
+	if j.copied = j.copied.Add(self.Reach.Subtract(j.stale)...); len(view.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
+		s.Membership.ApplyEvent(self, lifecycle.EventActivate)
 		return
 	}
-	// Keys that other joining members will take are not copied, unless those members take much longer than this node.
-	missing := standing.GetFutureRing().FindResponsibility(self.Position()).Subtract(j.copied)
+	missing := j.listMissingKeys(view, now).Subtract(j.stale)
+	cellBytes := j.estimateCellBytes()
+	j.plan.memberCount = view.ActiveCount
+	for _, started := range j.plan.startPieces(func(keys record.Range) bool { return missing.Covers(keys) && view.Ring.FindCell(keys).Range == keys }) {
+		s.Runtime.Go(func() { j.copyPiece(view.Ring.FindCell(started.keys), started, cellBytes) })
+	}
+	j.measureKeys(view, missing.Subtract(j.failed.Add(slices.Concat(j.plan.listKeys(), j.measuring)...)))
+	if j.plan.isStepFull() || len(j.plan.running) == 0 || j.pollCount == 0 && len(j.stale.Subtract(self.Reach)) > 0 {
+		j.publishStep(self)
+	}
+	j.pollForShortcuts(view, now)
+}
+
+// listMissingKeys returns the keys to copy. Those that other joining members will take are left out, unless those members take much longer than this node.
+func (j *join) listMissingKeys(view *membership.View, now sched.Instant) record.RangeSet {
+	if j.view != view {
+		j.view, j.future = view, view.GetFutureRing().FindResponsibility(view.Self.Position())
+	}
+	missing := j.future.Subtract(j.copied)
 	switch {
 	case len(missing) > 0:
 		j.waitUntil = 0
 	case j.waitUntil == 0:
-		j.waitUntil = now.Add(2*now.Sub(j.startedAt) + 2*s.getMaxRetryDelay())
+		j.waitUntil = now.Add(2*now.Sub(j.startedAt) + 2*j.service.getMaxRetryDelay())
 	case now >= j.waitUntil:
-		missing = standing.Retained.Subtract(j.copied)
+		missing = view.Retained.Subtract(j.copied)
 	}
-	for len(j.running)+int(j.unprunedCount.Load()) < concurrentPieceCount {
-		available := missing.Subtract(j.failed.Add(j.running...))
-		if len(available) == 0 {
-			break
+	return missing
+}
+
+// measureKeys divides keys into pieces, and measures them all at once.
+//
+// The first pieces are those at the node's positions, which stay in its range even if it does not know every other joining member yet.
+// The others follow an order that all joining members share, so that the newcomers of a cell copy it at the same time, and its group changes once.
+// Equal orders are on different rings, so consecutive pieces load different disks.
+func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
+	s, ring := j.service, view.GetFutureRing()
+	j.measuring = j.measuring.Add(keys...)
+	for future := range ring.SplitCells(keys) {
+		order := -1
+		if ownKey, _ := view.Self.Certificate.GetRingPositions().GetKey(placement.FindRingIndex(future.Range.First, ring.GetRingCount())); !future.Range.Contains(ownKey) {
+			order = ring.FindPhase(future.Range.First)
 		}
-		piece := j.choosePiece(standing, available)
-		j.running = append(j.running, piece.Range)
-		s.Runtime.Go(func() { j.runPiece(standing, piece) })
-	}
-	isStepDue := len(j.running) == 0 || j.unprunedCount.Load() > 0 || s.fetchedBytes.Load()-j.publishedAtBytes >= max(s.Options.StepBytes/2, minStepBytes)
-	if isStepDue && !slices.Equal(j.copied, self.Reach) && len(j.copied) <= identity.MaxReachCount && s.Membership.IsPanelReachable() {
-		j.publishedAtBytes = s.fetchedBytes.Load()
-		s.Membership.ApplyEvent(self, lifecycle.EventTakeOver, j.copied)
+		for cell := range view.Ring.SplitCells(record.RangeSet{future.Range}) {
+			s.Runtime.Go(func() {
+				measured, local := piece{keys: cell.Range, order: order}, wire.Summary{}
+				local.Count, local.Bytes = s.Store.CountRange(cell.Range)
+				measured.setSize(s.measureCell(view, cell), local)
+				j.reportResult(measured, pieceMeasured)
+			})
+		}
 	}
 }
 
-// runPiece copies a prefix of piece. After a large one it holds back further pieces until the displaced member has pruned it:
-// a node that returns with its disk fetches little, and would otherwise release surplus far faster than hard disks can prove it.
-func (j *join) runPiece(standing *membership.Standing, piece placement.Cell) {
-	s := j.service
-	result := pieceResult{assigned: piece.Range, copied: s.copyPiece(standing, piece)}
-	var storedBytes int64
-	if len(result.copied) > 0 {
-		piece.Range = result.copied[0]
-		_, storedBytes = s.Store.CountRange(piece.Range)
+func (j *join) copyPiece(cell placement.Cell, started piece, cellBytes int64) {
+	event := pieceFailed
+	if 2*started.lackingBytes > started.bytes && j.service.tryDeferCell(cell, cellBytes) {
+		event = pieceDeferred
+	} else if j.service.copyCell(cell) {
+		event = pieceCopied
 	}
-	isLarge := storedBytes > max(s.getStepBytes()/16, minWaitedBytes)
-	if isLarge {
-		j.unprunedCount.Add(1)
-	}
-	j.results.Push(result)
+	j.reportResult(started, event)
+}
+
+func (j *join) reportResult(finished piece, event pieceEvent) {
+	j.results.Push(pieceResult{finished, event})
 	j.changed.Notify()
-	if isLarge {
-		s.waitUntilPruned(piece, storedBytes/8)
-		j.unprunedCount.Add(-1)
-		j.changed.Notify()
-	}
-}
-
-func (s *Service) getStepBytes() int64 { return cmp.Or(s.Options.StepBytes, defaultStepBytes) }
-
-// waitUntilPruned returns, at the latest after maxPruneWait, once this node has taken piece over and the member that it displaced has at most remainingBytes of it.
-func (s *Service) waitUntilPruned(piece placement.Cell, remainingBytes int64) {
-	deadline := s.Runtime.Now().Add(s.Network.Scale(maxPruneWait))
-	for delay := firstSyncRetryDelay; s.Runtime.Now() < deadline; delay = min(2*delay, s.getMaxRetryDelay()) {
-		sched.Sleep(s.Runtime, delay)
-		standing := s.Membership.GetStanding()
-		displaced := slices.DeleteFunc(slices.Clone(piece.Group), standing.Ring.FindGroup(piece.Range.First).Contains)
-		if standing.Self.GetState() != identity.StateJoining ||
-			standing.Self.Reach.Covers(piece.Range) && s.measureCell(standing, placement.Cell{Range: piece.Range, Group: displaced}).Bytes <= remainingBytes {
-			return
-		}
-	}
 }
 
 func (j *join) collectResults(now sched.Instant) {
@@ -178,55 +183,49 @@ func (j *join) collectResults(now sched.Instant) {
 		j.failed = nil
 	}
 	for result, ok := j.results.Pop(0); ok; result, ok = j.results.Pop(0) {
-		j.running = slices.DeleteFunc(j.running, func(keys record.Range) bool { return keys == result.assigned })
-		if len(result.copied) > 0 {
-			j.copied, j.failureCount = j.copied.Add(result.copied...), 0
-			continue
+		switch keys := result.piece.keys; result.event {
+		case pieceMeasured:
+			j.plan.addPiece(result.piece)
+			j.measuring = j.measuring.Subtract(record.RangeSet{keys})
+		case piecePolled:
+			j.pollCount--
+		case pieceStale:
+			j.stale = j.stale.Add(keys)
+		case pieceCopied, pieceDeferred:
+			j.plan.finishPiece(result.piece, result.event == pieceCopied)
+			j.copied = j.copied.Add(keys)
+			j.backoff.Reset()
+		case pieceFailed:
+			if j.plan.finishPiece(result.piece, false); len(j.failed) == 0 {
+				j.retryAt = now.Add(j.backoff.NextDelay())
+			}
+			j.failed = j.failed.Add(keys)
 		}
-		if len(j.failed) == 0 {
-			j.retryAt = now.Add(min(firstSyncRetryDelay<<min(j.failureCount, 16), j.service.getMaxRetryDelay()))
-			j.failureCount++
-		}
-		j.failed = j.failed.Add(result.assigned)
 	}
 }
 
-// choosePiece returns a part of available that has one group now and one in the future.
-//
-// The first pieces are those nearest to the node, which stay in its range even if it does not know every other joining member yet.
-// The others follow an order that all joining members share, so that the newcomers of a cell copy it at the same time, and its group changes once.
-func (j *join) choosePiece(standing *membership.Standing, available record.RangeSet) placement.Cell {
-	self, ring := record.Key(standing.Self.Position()), standing.GetFutureRing()
-	future := slices.MinFunc(slices.Collect(ring.SplitCells(available)), func(a, b placement.Cell) int {
-		if len(j.copied) > 0 {
-			return ring.FindPhase(a.Range.First) - ring.FindPhase(b.Range.First)
-		} else if placement.IsNearer(self, placement.Position(a.Range.Interpolate(1, 2)), placement.Position(b.Range.Interpolate(1, 2))) {
-			return -1
+// publishStep takes the copied and the stale keys over. It rounds their bounds to keep the record small,
+// except in the last step, for which other joining members may be waiting.
+func (j *join) publishStep(self *identity.Member) {
+	ranges := slices.Clone(j.copied.Add(j.stale...))
+	if len(j.future.Subtract(ranges)) > 0 {
+		for index, keys := range ranges {
+			ranges[index] = keys.RoundInward()
 		}
-		return 1
-	})
-	return standing.Ring.FindCell(future.Range)
-}
-
-// copyPiece fetches a prefix of piece that has at most a step's share of records, and returns it. It returns nil on failure.
-func (s *Service) copyPiece(standing *membership.Standing, piece placement.Cell) record.RangeSet {
-	const maxPartCount = 1024
-	size := s.measureCell(standing, piece)
-	if s.tryDeferCell(piece, size.Bytes) {
-		return record.RangeSet{piece.Range}
 	}
-	// A part with less than one record would cost a comparison and copy nothing.
-	partCount := min(size.Bytes/max(s.getStepBytes()/concurrentPieceCount, 1)+1, max(size.Count, 1))
-	piece.Range.Last = piece.Range.Interpolate(1, int(min(partCount, maxPartCount)))
-	if !s.copyCell(piece) {
-		return nil
+	reach, members := self.Reach.Add(ranges...), j.service.Membership
+	if slices.Equal(reach, self.Reach) || len(reach) > self.GetMaxReachCount() || !members.IsPanelReachable() || !members.TakeOver(self, reach, j.stale.Subtract(self.Reach)) {
+		reach = self.Reach // The result of a poll must not wait for a later step.
+	} else {
+		j.service.Logger.Info("took keys over", "copied_bytes", j.plan.copiedBytes, "total_bytes", j.plan.computeTotalBytes(), "range_count", len(reach))
+		j.plan.finishStep()
 	}
-	return record.RangeSet{piece.Range}
+	j.stale = j.stale.Intersect(reach)
 }
 
 // measureCell returns the count and size of the records in cell on the first member to answer, or zero.
-func (s *Service) measureCell(standing *membership.Standing, cell placement.Cell) wire.Summary {
-	members, _ := s.rankMembers(standing.GetMembers(cell.Group))
+func (s *Service) measureCell(view *membership.View, cell placement.Cell) wire.Summary {
+	members, _ := s.rankMembers(view.GetMembers(cell.Group))
 	members = members[:min(len(members), quorum.Intersecting)]
 	results, query := sched.NewQueue[summaryResult](s.Runtime), wire.SummaryQuery{Range: cell.Range}
 	for _, member := range members {

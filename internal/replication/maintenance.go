@@ -93,7 +93,7 @@ func (s *Service) checkCatchUp(progress *catchUpProgress) {
 	}
 	progress.fetchedBytes = fetchedBytes
 	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.ActiveCount > quorum.GroupSize {
-		s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack, nil)
+		s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack)
 	}
 }
 

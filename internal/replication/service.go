@@ -28,7 +28,8 @@ type Options struct {
 	// choose it for an entry node on a slow link. See journal/write-path.md.
 	WritePath WritePath `toml:"write_path"`
 	// StepBytes is the most data that a joining node copies before it takes the copied keys over.
-	// A value above the node's capacity activates it at one instant. See journal/take-over.md.
+	// By default a step is 1/32 to 1/4 of its range. A value above the node's capacity activates it at one instant, which saves gossip
+	// and delays all pruning until the copy ends; use it only to measure that. See journal/take-over.md.
 	StepBytes int64 `toml:"step_bytes"`
 	// CacheBytes is the size of the cache of hot records. A negative value disables it.
 	CacheBytes int `toml:"cache_bytes"`
@@ -142,8 +143,11 @@ func (s *Service) setAlarm(kind alarmKind, text string) {
 func (s *Service) raiseCellAlarm(kind alarmKind, keys record.Range, text string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.alarmKeys[kind] = s.alarmKeys[kind].Add(keys)
-	s.setAlarmLocked(kind, text)
+	// The view that took keys away may already have cleared their alarms.
+	if retained := s.Membership.GetStanding().Retained.Intersect(record.RangeSet{keys}); len(retained) > 0 {
+		s.alarmKeys[kind] = s.alarmKeys[kind].Add(retained...)
+		s.setAlarmLocked(kind, text)
+	}
 }
 
 func (s *Service) clearCellAlarm(kind alarmKind, keys record.RangeSet) {

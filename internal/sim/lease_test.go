@@ -114,7 +114,14 @@ func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
 		s.fail(checkScript, "%v do not vote one lease duration after the heal", listNotVoting())
 	}
 	s.logEvent("every member votes %v after the heal", s.scheduler.Now()-healedAt)
-	if s.waitUntil(2*s.networkFile.DepartureTimeout(), 500*time.Millisecond, s.hasLossAlarm) {
+	// A restarted disk may be a snapshot, so the dead member may have had the last copy if it and the restarted members are a write quorum.
+	isLossPossible := false
+	for offset := range groupSize {
+		isLossPossible = isLossPossible || isPowerLoss && len(slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+			return (index-unreachable[0].index+offset+founderCount)%founderCount >= groupSize
+		})) >= writeQuorum
+	}
+	if !isLossPossible && s.waitUntil(2*s.networkFile.DepartureTimeout(), 500*time.Millisecond, s.hasLossAlarm) {
 		s.fail(checkScript, "a member has a possible-loss alarm after the heal")
 	}
 	s.checkConvergence()

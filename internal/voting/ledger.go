@@ -79,6 +79,9 @@ func (l *Ledger) RestartCatchUp() {
 	l.applyEvent(record.RangeSet{record.FullRange}, EventInterrupt)
 }
 
+// InterruptKeys is for keys in which the node has missed writes.
+func (l *Ledger) InterruptKeys(keys record.RangeSet) { l.applyEvent(keys, EventInterrupt) }
+
 // FinishCatchUp ends the catch-up of a node with a lease, unless a key is in StateCatchingUp.
 func (l *Ledger) FinishCatchUp() {
 	l.isCatchingUp = l.isCatchingUp && slices.ContainsFunc(l.spans, func(current span) bool { return current.state == StateCatchingUp })

@@ -49,6 +49,8 @@ type layout struct {
 	// element is set for a slice, an array or a pointer, and fields for a struct.
 	element *layout
 	fields  []fieldLayout
+	// isPacked marks a slice that is encoded as a byte string. The library would also accept an array for it.
+	isPacked bool
 }
 
 type fieldLayout struct {
@@ -71,7 +73,11 @@ func getLayout(headerType reflect.Type) *layout {
 // A type with its own unmarshaling method bounds its own allocation.
 func buildLayout(valueType reflect.Type) *layout {
 	pointerType := reflect.PointerTo(valueType)
-	if pointerType.Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]()) || pointerType.Implements(reflect.TypeFor[cbor.Unmarshaler]()) {
+	isBinary := pointerType.Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]())
+	if isBinary && valueType.Kind() == reflect.Slice {
+		return &layout{isPacked: true}
+	}
+	if isBinary || pointerType.Implements(reflect.TypeFor[cbor.Unmarshaler]()) {
 		return nil
 	}
 	switch valueType.Kind() {
@@ -124,6 +130,8 @@ func (d *decoder) decodeValue(target reflect.Value, targetLayout *layout) (err e
 	case d.data[0] == cborNull && (kind == reflect.Slice || kind == reflect.Pointer):
 		d.data = d.data[1:]
 		return nil
+	case targetLayout.isPacked:
+		return fmt.Errorf("%v is not a byte string", target.Type())
 	case kind == reflect.Pointer:
 		if err := d.chargeBudget(1, target.Type().Elem()); err != nil {
 			return err

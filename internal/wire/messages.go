@@ -50,6 +50,8 @@ type Gossip struct {
 	_         struct{} `cbor:",toarray"`
 	Members   []identity.Member
 	Requested []Version
+	// Offered, in a request, names records that the sender has. The reply has those to push in Requested.
+	Offered []Version
 	// IsSaveRequired, in a request, asks the receiver to make its table durable before it replies.
 	IsSaveRequired bool
 	// Unconfirmed and IsActivationUnconfirmed, in the reply to such a request, are those of the replier's membership.Standing.

@@ -38,6 +38,12 @@ func init() {
 		{"unreadable votes count as none", detectByTest("membership", "TestReadErrorFailsTheStart"), []edit{
 			{"membership/statestore.go", " || errors.Is(err, errUnreadable)", ""},
 		}},
+		{"votes in a stale cell", detectByTest("sim", "TestSlowReturnTakesStaleCellsOver/complete group"), []edit{
+			{"membership/publish.go", "standing.Ledger.InterruptKeys(stale)", ""},
+		}},
+		{"stale cell is taken over beside a silent member", detectByTest("sim", "TestSlowReturnTakesStaleCellsOver/silent member"), []edit{
+			{"replication/deferral.go", "other == nil || other.Report", "other != nil && other.Report"},
+		}},
 		{"edited founder loads", detectByTest("identity", "TestParseNetworkRejectsEditedRecords"), []edit{
 			{"identity/network.go", "\"founders\", network.Founders", "\"founders\", nil"},
 		}},

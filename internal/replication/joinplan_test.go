@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// newTestPlan returns a plan with one piece of recordCount records of 200 kB for each element of lackingCounts.
+func newTestPlan(memberCount int, recordCount int64, lackingCounts []int64) *joinPlan {
+	plan := &joinPlan{memberCount: memberCount}
+	for index, lackingCount := range lackingCounts {
+		added := piece{keys: record.Span(record.Key{byte(index >> 8), byte(index)}, record.Key{byte(index >> 8), byte(index), 0xff})}
+		added.setSize(wire.Summary{Count: recordCount, Bytes: recordCount * 200e3}, wire.Summary{Count: recordCount - lackingCount, Bytes: (recordCount - lackingCount) * 200e3})
+		plan.addPiece(added)
+	}
+	return plan
+}
+
+func isAlwaysCurrent(record.Range) bool { return true }
+
+func TestJoinStartsTheCheapestPiecesWithinItsWindow(t *testing.T) {
+	started := newTestPlan(80, 90, slices.Repeat([]int64{9, 0, 1, 3}, 112)).startPieces(isAlwaysCurrent)
+	if expected := 112 + copyWindowBytes/200_000; len(started) != expected || started[111].lackingBytes != 0 || started[expected-1].lackingBytes != 200e3 {
+		t.Errorf("%d pieces started, expected the 112 complete ones and then %d that lack one record", len(started), expected-112)
+	}
+}
+
+func TestJoinStepCount(t *testing.T) {
+	for _, testCase := range []struct {
+		name                      string
+		memberCount, pieceCount   int
+		recordCount, lackingCount int64
+		minCount, maxCount        int
+	}{
+		{"return of 8 GB", 80, 448, 90, 1, 28, 32},
+		{"join of 8 GB on one ring", 20, 14, 2900, 2900, 16, 32},
+		{"return of 1.1 TB", 40_000, 448, 12_000, 120, 3, 4},
+		{"join of 1.1 TB", 40_000, 448, 12_000, 12_000, 36, 40},
+		{"join of 14 MB", 20, 14, 5, 5, 0, 0},
+	} {
+		plan, stepCount := newTestPlan(testCase.memberCount, testCase.recordCount, slices.Repeat([]int64{testCase.lackingCount}, testCase.pieceCount)), 0
+		missing := record.RangeSet(nil).Add(plan.listKeys()...)
+		for plan.startPieces(isAlwaysCurrent); len(plan.running) > 0; plan.startPieces(isAlwaysCurrent) {
+			missing = missing.Subtract(record.RangeSet{plan.running[0].keys})
+			if plan.finishPiece(plan.running[0], true); plan.isStepFull() {
+				stepCount++
+				plan.finishStep()
+			}
+		}
+		if len(missing) > 0 || stepCount < testCase.minCount || stepCount > testCase.maxCount {
+			t.Errorf("%s: %d steps and uncopied keys %v, expected %d to %d and none", testCase.name, stepCount, missing, testCase.minCount, testCase.maxCount)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+func TestSlowReturnTakesStaleCellsOver(t *testing.T) {
+	for name, isGroupComplete := range map[string]bool{"complete group": true, "silent member": false} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			returner, successor := f.nearest[0], f.nearest[groupSize]
+			// The missed record is small, and has the same displaced member as the saved one.
+			missed := record.New(nil)
+			for index := 0; !slices.Equal(f.listNearest(missed.Key, f.members)[:groupSize+1], f.nearest[:groupSize+1]); index++ {
+				missed = record.New(fmt.Append(nil, index))
+			}
+			f.evictMember(returner)
+			f.callThrough(f.nearest[0], f.writeRecord, f.trackRecord(missed))
+			f.networkFile.RepairDelayBytes = 1
+			if !isGroupComplete {
+				f.dropRequests(wire.MethodSummarize, func(sender, receiver *member) bool { return sender == returner && receiver == f.nearest[0] })
+			}
+			f.dropRequests(wire.MethodList, func(sender, _ *member) bool { return sender == returner })
+			f.startNode(returner)
+			isPruned := f.waitUntil(time.Minute, time.Second, func() bool { return !successor.disk.keys[f.saved.Key] })
+			f.require(isPruned == isGroupComplete, "the successor has pruned the record = %t, expected %t", isPruned, isGroupComplete)
+			f.require(f.getKnownState(returner, returner) == identity.StateJoining, "%v is no longer joining, although it lacks a record", returner)
+			f.setActive(returner, true)
+			f.requireVote(returner, false, duplicateReceiptVote, proofVote)
+			f.round.filters = nil
+			f.checkConvergence()
+			f.requireVote(returner, true, proofVote)
+		})
+	}
+}
+
+func TestNewcomerDefersTheShareOfAStalledNewcomer(t *testing.T) {
+	runGuardTest(t, "stalled comparisons", guardMemberCount, func(f *guardFixture) {
+		f.networkFile.RepairDelayBytes = 1
+		for range 4 * guardMemberCount {
+			f.callThrough(f.nearest[0], f.writeRecord, f.createRecord())
+		}
+		holders := []placement.Position{}
+		stalled, newcomer := f.admitMember(placement.Position{0x01}), f.admitMember(placement.Position{0x31})
+		for _, m := range f.members {
+			holders = append(holders, m.certificate.Position)
+		}
+		future := placement.NewRingOf(holders).FindResponsibility(newcomer.certificate.Position)
+		f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, sender, _ *member) {
+			if request, err := wire.Decode[wire.Summarize](packet.Message); err == nil && packet.Request == nil {
+				packet.IsDropped = slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool {
+					return sender == stalled || sender == newcomer && query.PartCount > 0 && !future.Covers(query.Range)
+				})
+			}
+		})
+		f.startNode(stalled)
+		f.sleep(time.Second)
+		f.startNode(newcomer)
+		f.sleep(2 * f.networkFile.LeaseDuration())
+		status := newcomer.run.node.GetStatus()
+		expected := status.Responsibility.Subtract(future)
+		f.require(status.State == identity.StateActive && len(expected) > 0 && slices.Equal(status.Deferred, expected),
+			"%v is %s and defers %v, expected active and %v", newcomer, status.State, status.Deferred, expected)
+	})
+}
+
+func TestReturnerAnnouncesItsCellsAfterFewRoundTrips(t *testing.T) {
+	const roundTrip, maxRoundTripCount = 80 * time.Millisecond, 7
+	runGuardTest(t, "intact disk", guardMemberCount, func(f *guardFixture) {
+		returner, successor := f.nearest[0], f.nearest[groupSize]
+		f.sleep(2 * f.networkFile.LeaseDuration())
+		f.evictMember(returner)
+		f.network.Conditions = simnet.Conditions{Delay: roundTrip / 2}
+		f.startNode(returner)
+		startedAt := f.scheduler.Now()
+		f.waitUntil(time.Minute, time.Millisecond, func() bool { return f.getKnownState(successor, returner) == identity.StateActive })
+		elapsed := f.scheduler.Now() - startedAt
+		f.logEvent("the return took %v", elapsed)
+		f.require(elapsed <= maxRoundTripCount*roundTrip, "the return took %v, expected at most %d round trips of %v", elapsed, maxRoundTripCount, roundTrip)
+	})
+}
