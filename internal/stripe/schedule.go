@@ -17,7 +17,7 @@ const (
 	// maxQueueDelay is how long the progress of other transfers keeps a peer from being late in this one.
 	maxQueueDelay = 8 * time.Second
 	// At most one part in hedgeDivisor is repeated while its first peer makes progress, and one more before that peer is late.
-	hedgeDivisor = 6
+	hedgeDivisor = 10
 	// Shorter delays come from busy processors, on which a hedge only adds work.
 	minHedgeDelay = 200 * time.Millisecond
 )
