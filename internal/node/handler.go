@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -34,8 +33,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, n.replication.HandleRead)
 	case wire.MethodReadPart:
 		return wire.Handle(request, n.replication.HandleReadPart)
-	case wire.MethodVerifyCopy:
-		return wire.Handle(request, func(key *record.Key) transport.Message { return n.replication.HandleVerifyCopy(sender, *key) })
+	case wire.MethodDigestParts:
+		return wire.Handle(request, n.replication.HandleDigestParts)
 	case wire.MethodSummarize:
 		return wire.Handle(request, n.replication.HandleSummarize)
 	case wire.MethodList:

@@ -52,6 +52,23 @@ func (s *Service) getWholeSizeLimit() int {
 type download struct {
 	*stripe.Assembly
 	sources []*identity.Member
+	// digests, unless nil, has the SHA-256 that each part must have, one after the other.
+	digests []byte
+}
+
+func newDownload(layout stripe.Layout) download {
+	return download{Assembly: stripe.NewAssembly(layout), sources: make([]*identity.Member, layout.CountParts())}
+}
+
+// addPart returns false if part has the wrong length or digest.
+func (d download) addPart(partIndex int, part []byte, source *identity.Member) bool {
+	if d.digests != nil && record.ComputeKey(part) != record.Key(d.digests[partIndex*record.KeySize:]) || !d.AddPart(partIndex, part) {
+		return false
+	}
+	if d.sources[partIndex] == nil {
+		d.sources[partIndex] = source
+	}
+	return true
 }
 
 // downloadRecord transfers the record of which holder claims to have size bytes. It returns true once r.data or r.refusal is set.
@@ -66,43 +83,28 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 		return true
 	}
 	defer link.Release()
-	deadline := r.startedAt.Add(requestTimeout)
-	if r.corruptParts == nil {
-		others, connectedCount := s.rankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
-			return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
-		}))
-		_, scaledSize := s.choosePartSize()
-		width := min(1+(size-1)/(minStripePartCount*scaledSize), max(1+connectedCount, size/(minDialPartCount*scaledSize)))
-		if r.verifyDownload(r.downloadParts(slices.Insert(others, 0, holder), width, size, deadline, link)) {
-			return true
-		}
-	}
-	if r.corruptParts == nil {
-		return false
-	}
-	// Any source may have sent the wrong part, so each holder is now tried alone. Two that are slow on purpose leave time for a third.
-	now := s.Runtime.Now()
-	return r.verifyDownload(r.downloadParts([]*identity.Member{holder}, 1, size, now.Add(deadline.Sub(now)/(quorum.MaxMissing+1)), link))
+	others, connectedCount := s.rankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
+		return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
+	}))
+	partSize, scaledSize := s.choosePartSize()
+	width := min(1+(size-1)/(minStripePartCount*scaledSize), max(1+connectedCount, size/(minDialPartCount*scaledSize)))
+	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: partSize})
+	return r.downloadParts(result, peers, width, r.startedAt.Add(requestTimeout), link) && (r.verifyDownload(result) || r.replaceWrongParts(result, peers, link))
 }
 
-func (r *readAttempt) downloadParts(peers []*identity.Member, width, size int, deadline sched.Instant, link *stripe.Reservation) download {
-	s := r.service
-	partSize, _ := s.choosePartSize()
-	layout := stripe.Layout{Size: size, PartSize: partSize}
-	result := download{stripe.NewAssembly(layout), make([]*identity.Member, layout.CountParts())}
+func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, link *stripe.Reservation) bool {
+	s, layout := r.service, result.Layout
 	hasOtherSize := map[*identity.Member]bool{}
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline,
 		Peers: peers, PartCount: layout.CountParts(), Width: width, Window: downloadWindow,
 		BuildRequest: func(partIndex int) transport.Message {
 			start, end := layout.GetBounds(partIndex)
-			return wire.Encode(wire.MethodReadPart, &wire.ReadPart{Key: r.key, Size: uint32(size), Offset: uint32(start), Length: uint32(end - start), LastResort: r.isLastResort})
+			return wire.Encode(wire.MethodReadPart, &wire.ReadPart{Key: r.key, Size: uint32(layout.Size), Offset: uint32(start), Length: uint32(end - start), LastResort: r.isLastResort})
 		},
 		HandleReply: func(partIndex int, reply rpc.Reply) stripe.Outcome {
-			if reply.GetStatus() == wire.StatusOK && result.AddPart(partIndex, reply.Body) {
-				if link.AddProgress(len(reply.Body)); result.sources[partIndex] == nil {
-					result.sources[partIndex] = reply.Peer
-				}
+			if reply.GetStatus() == wire.StatusOK && result.addPart(partIndex, reply.Body, reply.Peer) {
+				link.AddProgress(len(reply.Body))
 				return stripe.PartDone
 			}
 			if reply.GetStatus() == wire.StatusRefused {
@@ -112,44 +114,51 @@ func (r *readAttempt) downloadParts(peers []*identity.Member, width, size int, d
 			}
 			return stripe.PeerFailed
 		},
+		IsPartDone: func(partIndex int) bool { return result.sources[partIndex] != nil },
 	}
-	transfer.Run()
-	return result
+	return transfer.Run()
 }
 
-// receivedPart identifies the bytes that source sent for a range of a record.
-type receivedPart struct {
-	source     *identity.Member
-	start, end int
-	digest     record.Key
-}
-
-// verifyDownload sets r.data and returns true if result is the record. If it is complete but wrong, it sets r.corruptParts.
+// verifyDownload sets r.data and returns true if result, which is complete, is the record.
 func (r *readAttempt) verifyDownload(result download) bool {
-	data := result.GetData()
-	if data == nil {
-		return false
-	}
-	if record.ComputeKey(data) == r.key {
+	if data := result.GetData(); record.ComputeKey(data) == r.key {
 		r.data = data
-		r.reportWrongSources()
 		return true
-	}
-	for index, source := range result.sources {
-		start, end := result.GetBounds(index)
-		r.corruptParts = append(r.corruptParts, receivedPart{source, start, end, record.ComputeKey(data[start:end])})
 	}
 	return false
 }
 
-// reportWrongSources avoids the members whose parts differ from r.data, and has them verify their copies, which a read of a part does not.
-func (r *readAttempt) reportWrongSources() {
-	var reported []*identity.Member
-	for _, part := range r.corruptParts {
-		if !slices.Contains(reported, part.source) && (part.end > len(r.data) || record.ComputeKey(r.data[part.start:part.end]) != part.digest) {
-			reported = append(reported, part.source)
-			r.service.Client.MarkSuspect(part.source)
-			r.service.Client.Send(part.source, transport.ClassRead, wire.Encode(wire.MethodVerifyCopy, &r.key), requestTimeout, func(rpc.Reply) {})
+// replaceWrongParts asks peers for the digests of their parts, and downloads again the parts of corrupt that differ.
+// Digests may be false too, so it tries each distinct list until the record's hash is right.
+func (r *readAttempt) replaceWrongParts(corrupt download, peers []*identity.Member, link *stripe.Reservation) bool {
+	s, deadline := r.service, r.startedAt.Add(requestTimeout)
+	fanout := s.Client.NewFanout(transport.ClassRead, requestTimeout)
+	for _, peer := range peers {
+		fanout.Send(peer, wire.Encode(wire.MethodDigestParts, &wire.DigestParts{Key: r.key, Size: uint32(corrupt.Size), PartSize: uint32(corrupt.PartSize)}))
+	}
+	for isTried := map[string]bool{}; ; {
+		reply, ok := fanout.ReceiveUnlessStalled(min(firstAttemptTimeout, deadline.Sub(s.Runtime.Now())))
+		if !ok {
+			return false
+		}
+		if reply.GetStatus() != wire.StatusOK || len(reply.Body) != corrupt.CountParts()*record.KeySize || isTried[string(reply.Body)] {
+			continue
+		}
+		result := newDownload(corrupt.Layout)
+		result.digests, isTried[string(reply.Body)] = reply.Body, true
+		var wrongSources []*identity.Member
+		for index, source := range corrupt.sources {
+			if !result.addPart(index, corrupt.GetPart(index), source) {
+				wrongSources = append(wrongSources, source)
+			}
+		}
+		// Two false lists whose parts are slow on purpose leave time for a third.
+		now := s.Runtime.Now()
+		if r.downloadParts(result, peers, len(peers), now.Add(deadline.Sub(now)/(quorum.MaxMissing+1)), link) && r.verifyDownload(result) {
+			for _, source := range wrongSources {
+				s.Client.MarkSuspect(source)
+			}
+			return true
 		}
 	}
 }

@@ -20,8 +20,6 @@ const (
 	gatherDelayDivisor = 16
 	gatherPollInterval = 2 * time.Millisecond
 	gatherWindow       = 2
-	// maxDuplicateWriteCount bounds the stored copies that are in memory for a write. No other limit counts those bytes.
-	maxDuplicateWriteCount = 16
 )
 
 // handleScatteredWrite is HandleWrite for a record that was sent in parts.
@@ -35,8 +33,8 @@ func (s *Service) handleScatteredWrite(sender *identity.Member, header wire.Writ
 	id := uploadID{header.Key, header.Scatter}
 	defer s.uploads.finish(id)
 	if s.Store.Has(header.Key) {
-		s.duplicateWrites.Acquire()
-		defer s.duplicateWrites.Release()
+		s.wholeReads.Acquire()
+		defer s.wholeReads.Release()
 	}
 	data, err := s.Store.Get(header.Key)
 	if err != nil {

@@ -1,10 +1,10 @@
 package replication
 
 import (
+	"slices"
+
 	pool "github.com/libp2p/go-buffer-pool"
 
-	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -14,6 +14,8 @@ import (
 const (
 	maxRecordReadCount = 256
 	maxPartReadCount   = 32
+	// maxWholeReadCount is for large records that are read for their digests or for a repeated write.
+	maxWholeReadCount = 16
 )
 
 // findEntry returns the index entry of key. It never blocks.
@@ -46,12 +48,28 @@ func (s *Service) HandleReadPart(request *wire.ReadPart) transport.Message {
 	return transport.Message{Kind: uint8(wire.StatusOK), Body: part, Release: func() { pool.Put(part) }}
 }
 
-// HandleVerifyCopy answers wire.MethodVerifyCopy.
-func (s *Service) HandleVerifyCopy(sender *identity.Member, key record.Key) transport.Message {
-	entry, _ := s.findEntry(key)
-	flow := qos.Flow{Class: qos.ClassRepair, Peer: sender.Position()}
-	if !s.Governor.Run(flow, int(entry.Size), requestTimeout, func() { s.Store.VerifyBatch([]record.Key{key}) }) {
-		return wire.StatusBusy.NewReply()
+// HandleDigestParts answers wire.MethodDigestParts. Unlike a read of a part, it verifies the copy, and flags it if it is damaged.
+func (s *Service) HandleDigestParts(request *wire.DigestParts) transport.Message {
+	if !isValidScatter(wire.Scatter{Size: request.Size, PartSize: request.PartSize}) {
+		return wire.StatusMalformed.NewReply()
 	}
-	return wire.StatusOK.NewReply()
+	if entry, _ := s.findEntry(request.Key); entry.Size != request.Size {
+		return wire.StatusNotHeld.NewReply()
+	}
+	s.wholeReads.Acquire()
+	defer s.wholeReads.Release()
+	data, err := s.Store.Get(request.Key)
+	if err != nil {
+		return wire.StatusNotHeld.NewReply()
+	}
+	if record.ComputeKey(data) != request.Key {
+		s.Store.VerifyBatch([]record.Key{request.Key})
+		return wire.StatusNotHeld.NewReply()
+	}
+	reply := wire.StatusOK.NewReply()
+	for part := range slices.Chunk(data, int(request.PartSize)) {
+		digest := record.ComputeKey(part)
+		reply.Body = append(reply.Body, digest[:]...)
+	}
+	return reply
 }

@@ -141,8 +141,6 @@ type readAttempt struct {
 	refusal error
 	// isLastResort is set once members that are catching up are asked for the record.
 	isLastResort bool
-	// corruptParts has the parts of the downloads that had a wrong hash.
-	corruptParts []receivedPart
 	// isListed reports that some member has or wants the record, which rules out "not found".
 	isListed bool
 	// deferredSources have the record but did not return it, because they are catching up.

@@ -69,9 +69,9 @@ type Service struct {
 	uploads          uploadTable
 	uplink, downlink *stripe.LinkQueue
 	// These bound the disk reads for clients.
-	recordReads, partReads, duplicateWrites *sched.Semaphore
-	summaries                               *summaryBatcher
-	slots                                   transferSlots
+	recordReads, partReads, wholeReads *sched.Semaphore
+	summaries                          *summaryBatcher
+	slots                              transferSlots
 	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
 	repairSignal, missedWriteSignal sched.Signal
 
@@ -93,7 +93,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
-		uploads: uploadTable{runtime: config.Runtime}, duplicateWrites: sched.NewSemaphore(config.Runtime, maxDuplicateWriteCount),
+		uploads: uploadTable{runtime: config.Runtime}, wholeReads: sched.NewSemaphore(config.Runtime, maxWholeReadCount),
 		uplink: stripe.NewLinkQueue(config.Runtime, minUplinkBytes), downlink: stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
 		recordReads: sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),

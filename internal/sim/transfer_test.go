@@ -148,17 +148,27 @@ func TestLargeRead(t *testing.T) {
 	runGuardTest(t, "survives and then avoids two holders of wrong parts", guardMemberCount, func(f *guardFixture) {
 		first, second := f.saveLargeRecord(), f.saveLargeRecord()
 		f.useDistantLinks()
-		count, verifiers := f.corruptBodies(wire.MethodReadPart, f.nearest[:2]...), map[*member]bool{}
-		f.addFilter(wire.MethodVerifyCopy, func(packet *simnet.Packet, sender, _ *member) {
-			if packet.Request != nil {
-				verifiers[sender] = wire.Status(packet.Message.Kind) == wire.StatusOK
-			}
-		})
+		count := f.corruptBodies(wire.MethodReadPart, f.nearest[:2]...)
 		f.requireDownload(first)
 		firstCount := *count
 		f.requireDownload(second)
 		f.require(firstCount > 0 && *count == firstCount, "the first read got %d wrong parts and the second %d", firstCount, *count-firstCount)
-		f.require(len(verifiers) == 2 && verifiers[f.nearest[0]] && verifiers[f.nearest[1]], "%v verified their copies, expected %v", verifiers, f.nearest[:2])
+	})
+	runGuardTest(t, "transfers only the wrong parts again, despite false digests", guardMemberCount, func(f *guardFixture) {
+		tracked, totalBytes := f.saveLargeRecord(), 0
+		f.useDistantLinks()
+		sentBytes := f.limitUplinks(40_000) // One holder alone needs longer than a request may take.
+		partCount, listCount := f.corruptBodies(wire.MethodReadPart, f.nearest[0]), f.corruptBodies(wire.MethodDigestParts, f.nearest[1])
+		f.addFilter(wire.MethodDigestParts, func(packet *simnet.Packet, sender, _ *member) {
+			if packet.Request != nil && sender != f.nearest[1] {
+				packet.Delay += 2 * time.Second
+			}
+		})
+		f.requireDownload(tracked)
+		for _, byteCount := range sentBytes {
+			totalBytes += byteCount
+		}
+		f.require(*partCount > 0 && *listCount > 0 && totalBytes < largeRecordSize*7/4, "%d wrong parts and %d false lists took %d bytes", *partCount, *listCount, totalBytes)
 	})
 	runGuardTest(t, "survives a wrong size", guardMemberCount, func(f *guardFixture) {
 		tracked := f.saveLargeRecord()

@@ -175,6 +175,13 @@ type Read struct {
 // RecordSize is the header of StatusTooLarge.
 type RecordSize uint32
 
+// DigestParts asks for the digests of the parts of PartSize bytes of a record of Size bytes.
+type DigestParts struct {
+	_              struct{} `cbor:",toarray"`
+	Key            record.Key
+	Size, PartSize uint32
+}
+
 // ReadPart asks for Length bytes from Offset of a record of Size bytes. A holder whose copy has another size returns StatusRefused.
 type ReadPart struct {
 	_                    struct{} `cbor:",toarray"`

@@ -26,7 +26,7 @@ const (
 	MethodGatherPart                       // PartID, a body
 	MethodRead                             // Read, a body or RecordSize with StatusTooLarge
 	MethodReadPart                         // ReadPart, a body
-	MethodVerifyCopy                       // record.Key, none
+	MethodDigestParts                      // DigestParts, a body with each part's SHA-256
 	MethodSummarize                        // Summarize, SummarizeReply
 	MethodList                             // record.RangeSet, EntryList
 	MethodFetch                            // Fetch, a record batch or StagedBatch with StatusTooLarge
