@@ -21,8 +21,8 @@ const (
 	stepDeliveryCount          = 160_000
 	minStepCount, maxStepCount = 4, 32
 
-	// copyWindowBytes is what the running pieces may lack together. It covers 8 round trips of 80 ms at 100 Mbit/s.
-	copyWindowBytes = 8 << 20
+	// copyWindowBytes is what the running pieces may lack together. It keeps the downloader's queue full while further pieces are compared.
+	copyWindowBytes = 32 << 20
 	// minRunningCount pieces run whatever they lack, so that a copy has enough sources to fill a lossy link.
 	minRunningCount = 12
 	maxRunningCount = 512

@@ -23,8 +23,9 @@ func isAlwaysCurrent(record.Range) bool { return true }
 
 func TestJoinStartsTheCheapestPiecesWithinItsWindow(t *testing.T) {
 	started := newTestPlan(80, 90, slices.Repeat([]int64{9, 0, 1, 3}, 112)).startPieces(isAlwaysCurrent)
-	if expected := 112 + copyWindowBytes/200_000; len(started) != expected || started[111].lackingBytes != 0 || started[expected-1].lackingBytes != 200e3 {
-		t.Errorf("%d pieces started, expected the 112 complete ones and then %d that lack one record", len(started), expected-112)
+	expected := 224 + (copyWindowBytes-112*200_000)/600_000
+	if len(started) != expected || started[111].lackingBytes != 0 || started[223].lackingBytes != 200e3 {
+		t.Errorf("%d pieces started, expected %d, in ascending order of what they lack", len(started), expected)
 	}
 }
 
