@@ -28,13 +28,13 @@ type plannedDeferral struct {
 }
 
 // DeferOnEntry makes a joining node defer keys until repairAt once it takes them over. formerHolders are those of the member that it displaces.
-func (s *Service) DeferOnEntry(keys record.Range, repairAt sched.Instant, formerHolders []voting.Tenure) {
+func (s *Service) DeferOnEntry(keys record.Range, repairAt sched.Instant, formerHolders []voting.NamedHolder) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.plannedDeferrals = append(s.plannedDeferrals, plannedDeferral{keys, repairAt})
 	s.changeLedger(func(ledger *voting.Ledger) {
-		for _, tenure := range formerHolders {
-			s.addFormerHolder(ledger, tenure, record.RangeSet{keys})
+		for _, named := range formerHolders {
+			s.addFormerHolder(ledger, named.Tenure, record.RangeSet{named.Keys})
 		}
 	})
 }

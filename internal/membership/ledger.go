@@ -157,15 +157,15 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	return voting.PresenceEvicted
 }
 
-// ApplyComparison records finished, and makes adopted former holders of its keys. It returns once those are durable:
+// ApplyComparison records finished, and adds the former holders in adopted. It returns once those are durable:
 // the sources that named them may be gone after a restart.
-func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.Tenure) error {
+func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.NamedHolder) error {
 	s.mutex.Lock()
 	ledger := s.GetStanding().Ledger
-	isChanged, known := ledger.ApplyComparison(finished), ledger.ListFormerHolders(finished.Keys)
-	for _, tenure := range adopted {
-		if !tenure.IsAmong(known) {
-			s.addFormerHolder(&ledger, tenure, record.RangeSet{finished.Keys})
+	isChanged := ledger.ApplyComparison(finished)
+	for _, named := range adopted {
+		if !ledger.HasFormerHolder(named) {
+			s.addFormerHolder(&ledger, named.Tenure, record.RangeSet{named.Keys})
 			isChanged = true
 		}
 	}

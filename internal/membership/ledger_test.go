@@ -3,7 +3,6 @@ package membership
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,8 +24,11 @@ func TestFormatVersion2KeepsItsPossibleHolders(t *testing.T) {
 	content := append([]byte{2}, encoded...)
 	saved, err := decodeState(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
 	ledger := service.restoreLedger(saved, view, true)
-	actual, expected := ledger.ListFormerHolders(record.FullRange), []voting.Tenure{{Position: absent}, {Position: unsettled}}
-	if err != nil || !slices.Equal(actual, expected) || !ledger.HasResolved(keys, n.certificates[3].Position) {
+	actual, expected := ledger.ListFormerHolders(record.FullRange), []voting.NamedHolder{
+		{Tenure: voting.Tenure{Position: absent}, Keys: keys}, {Tenure: voting.Tenure{Position: unsettled}, Keys: record.Span(record.Key(unsettled))},
+	}
+	if err != nil || len(actual) != len(expected) || !ledger.HasFormerHolder(expected[0]) || !ledger.HasFormerHolder(expected[1]) ||
+		!ledger.HasResolved(keys, n.certificates[3].Position) {
 		t.Errorf("the former holders are %v with error %v, expected %v and every other member to be resolved", actual, err, expected)
 	}
 }

@@ -71,7 +71,7 @@ func (b *summaryBatcher) sendBatch(member *identity.Member, batch []pendingQuery
 	for index, pending := range batch {
 		result := summaryResult{keys: pending.query.Range, reply: reply}
 		if decoded != nil && len(decoded.Answers) == len(batch) {
-			if answer := &decoded.Answers[index]; len(answer.Parts) > 0 && len(answer.Parts) <= max(pending.query.PartCount, 1) && answer.HasValidReport() {
+			if answer := &decoded.Answers[index]; len(answer.Parts) > 0 && len(answer.Parts) <= max(pending.query.PartCount, 1) && answer.HasValidReport(result.keys) {
 				result.answer, hasDisagreed = answer, hasDisagreed || pending.query.IsReportRequested() && !answer.Agrees
 			}
 		}

@@ -104,8 +104,8 @@ func (s *Service) NoteRefusedChallenge(keys record.Range) {
 func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer) {
 	standing := s.Membership.GetStanding()
 	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member == standing.Self })
-	for _, tenure := range standing.Ledger.ListFormerHolders(cell.Range) {
-		if member := standing.GetMember(tenure.Position); member != nil && member.State == identity.StateJoining && !slices.Contains(members, member) {
+	for _, named := range standing.Ledger.ListFormerHolders(cell.Range) {
+		if member := standing.GetMember(named.Tenure.Position); member != nil && member.State == identity.StateJoining && !slices.Contains(members, member) {
 			members = append(members, member)
 		}
 	}
@@ -145,12 +145,12 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 		_, isAsked := answers[position]
 		return !isAsked
 	})
-	for _, tenure := range standing.Ledger.ListFormerHolders(cell.Range) {
-		switch answer, isAsked := answers[tenure.Position]; {
-		case cell.Group.Contains(tenure.Position):
+	for _, named := range standing.Ledger.ListFormerHolders(cell.Range) {
+		switch answer, isAsked := answers[named.Tenure.Position]; {
+		case cell.Group.Contains(named.Tenure.Position):
 		case answer != nil:
 			poll.ReturnerBytes = max(poll.ReturnerBytes, answer.Parts[0].Bytes)
-		case isAsked || s.Membership.FindPresence(tenure, cell.Range, false) == voting.PresenceEvicted:
+		case isAsked || s.Membership.FindPresence(named.Tenure, cell.Range, false) == voting.PresenceEvicted:
 			poll.IsHolderAway = true
 		}
 	}
@@ -166,7 +166,7 @@ func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 		return false
 	}
 	self := standing.Self.Position()
-	isReturner := slices.ContainsFunc(answer.Report.FormerHolders, func(tenure voting.Tenure) bool { return tenure.Position == self })
+	isReturner := voting.FindHolder(answer.Report.FormerHolders, self) >= 0
 	isCopyNeeded := !answer.IsDeferred && standing.GetFutureRing().FindGroup(cell.Range.First).Contains(self)
 	if isReturner || isCopyNeeded {
 		return false

@@ -199,11 +199,11 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	if c.fetcher.isFull {
 		finished.Outcome = voting.OutcomeIncomplete
 	}
-	var adopted []voting.Tenure
+	var adopted []voting.NamedHolder
 	// A node that is complete already goes on voting absent.
 	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && c.standing.Ledger.GetState(keys) != voting.StateComplete
 	if isUndecided {
-		adopted = slices.DeleteFunc(verdict.FormerHolders, func(tenure voting.Tenure) bool { return !c.isCredible(tenure) })
+		adopted = slices.DeleteFunc(verdict.FormerHolders, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
 	}
 	if err := s.Membership.ApplyComparison(finished, adopted); err != nil {
 		s.Logger.Warn("cannot save the former holders of a cell", "first_key", keys.First, "error", err)
@@ -236,7 +236,8 @@ func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
 func (c *cellSync) isCredible(tenure voting.Tenure) bool {
 	reporterCount := 0
 	for _, result := range c.answers {
-		if tenure.IsAmong(result.answer.Report.FormerHolders) {
+		holders := result.answer.Report.FormerHolders
+		if index := voting.FindHolder(holders, tenure.Position); index >= 0 && holders[index].Tenure.Incarnation >= tenure.Incarnation {
 			reporterCount++
 		}
 	}

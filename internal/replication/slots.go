@@ -58,8 +58,8 @@ func (c *cellSync) acquireSlot(remote, local wire.Summary) (release func()) {
 // estimateHolderCount returns the other responsive members of the group, less those that have replaced a departed member.
 func (c *cellSync) estimateHolderCount() int {
 	departedCount := 0
-	for _, tenure := range c.ownReport.FormerHolders {
-		if c.standing.GetMember(tenure.Position) == nil {
+	for _, named := range c.ownReport.FormerHolders {
+		if c.standing.GetMember(named.Tenure.Position) == nil {
 			departedCount++
 		}
 	}

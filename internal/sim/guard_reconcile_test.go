@@ -73,7 +73,7 @@ func TestDisplacedMemberIsReportedAcrossARestart(t *testing.T) {
 		f.sleep(settleDuration)
 		f.restartAndSettle(source)
 		named := f.requestSummary(source, f.saved.Key).Report.FormerHolders
-		f.require(len(named) == 1 && named[0].Position == displaced.certificate.Position, "the former holders are %v, expected %v", named, displaced)
+		f.require(len(named) == 1 && named[0].Tenure.Position == displaced.certificate.Position, "the former holders are %v, expected %v", named, displaced)
 		f.removeFilters()
 		f.sleep(settleDuration)
 		named = f.requestSummary(source, f.saved.Key).Report.FormerHolders

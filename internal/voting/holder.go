@@ -16,31 +16,50 @@ type Tenure struct {
 	Incarnation uint64
 }
 
-// IsAmong reports whether tenures has t, or a later tenure of the same member.
-func (t Tenure) IsAmong(tenures []Tenure) bool {
-	index := findTenure(tenures, t.Position)
-	return index >= 0 && tenures[index].Incarnation >= t.Incarnation
+// NamedHolder is a former holder in a Report.
+type NamedHolder struct {
+	_      struct{} `cbor:",toarray"`
+	Tenure Tenure
+	// Keys spans the keys that it held in the cell. Cells merge when groups change, so those may be only a part.
+	Keys record.Range
 }
 
-func findTenure(tenures []Tenure, position placement.Position) int {
-	for index := range tenures {
-		if tenures[index].Position == position {
+// FindHolder returns the index of the member at position in holders, or -1.
+func FindHolder(holders []NamedHolder, position placement.Position) int {
+	for index := range holders {
+		if holders[index].Tenure.Position == position {
 			return index
 		}
 	}
 	return -1
 }
 
-// mergeTenures adds additions to tenures, which has the latest tenure of each member.
-func mergeTenures(tenures []Tenure, additions ...Tenure) []Tenure {
-	for _, tenure := range additions {
-		if index := findTenure(tenures, tenure.Position); index >= 0 {
-			tenures[index].Incarnation = max(tenures[index].Incarnation, tenure.Incarnation)
-		} else {
-			tenures = append(tenures, tenure)
+// mergeHolders adds additions to holders, which has one element for each member.
+func mergeHolders(holders []NamedHolder, additions ...NamedHolder) []NamedHolder {
+	for _, added := range additions {
+		index := FindHolder(holders, added.Tenure.Position)
+		if index < 0 {
+			holders = append(holders, added)
+		} else if known := &holders[index]; *known != added {
+			known.Tenure.Incarnation = max(known.Tenure.Incarnation, added.Tenure.Incarnation)
+			known.Keys, _ = spanOverlap(record.RangeSet{known.Keys}.Add(added.Keys), record.FullRange)
 		}
 	}
-	return tenures
+	return holders
+}
+
+// spanOverlap returns the smallest range with every key that is in both set and bounds, and false if there is none.
+func spanOverlap(set record.RangeSet, bounds record.Range) (span record.Range, found bool) {
+	for _, part := range set[set.Search(bounds.First):] {
+		overlap, overlaps := part.Intersect(bounds)
+		if !overlaps {
+			break
+		} else if !found {
+			span.First = overlap.First
+		}
+		span.Last, found = overlap.Last, true
+	}
+	return span, found
 }
 
 // FormerHolder is a member that has left the groups of Keys, and may have records there that this node lacks.
@@ -60,7 +79,7 @@ func (l *Ledger) AddFormerHolder(tenure Tenure, keys record.RangeSet, expiresAt 
 		return
 	}
 	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
-		if holder.IsAmong([]Tenure{tenure}) {
+		if holder.Position == tenure.Position && holder.Incarnation <= tenure.Incarnation {
 			return holder.Keys.Subtract(keys)
 		}
 		return holder.Keys
@@ -83,12 +102,23 @@ func (l *Ledger) updateFormerHolders(change func(FormerHolder) record.RangeSet) 
 // WalkFormerHolders yields every former holder. A member may occur several times.
 func (l *Ledger) WalkFormerHolders() iter.Seq[FormerHolder] { return slices.Values(l.formerHolders) }
 
-// ListFormerHolders returns the latest tenure of each former holder of any of keys.
-func (l *Ledger) ListFormerHolders(keys record.Range) (tenures []Tenure) {
+// ListFormerHolders returns the former holders of any of keys, each with its latest tenure.
+func (l *Ledger) ListFormerHolders(keys record.Range) (holders []NamedHolder) {
 	for index := range l.formerHolders {
-		if holder := &l.formerHolders[index]; holder.Keys.Overlaps(keys) {
-			tenures = mergeTenures(tenures, holder.Tenure)
+		if span, overlaps := spanOverlap(l.formerHolders[index].Keys, keys); overlaps {
+			holders = mergeHolders(holders, NamedHolder{Tenure: l.formerHolders[index].Tenure, Keys: span})
 		}
 	}
-	return tenures
+	return holders
+}
+
+// HasFormerHolder reports whether the ledger has named, or a later tenure, for all of its keys.
+func (l *Ledger) HasFormerHolder(named NamedHolder) bool {
+	var keys record.RangeSet
+	for _, holder := range l.formerHolders {
+		if holder.Position == named.Tenure.Position && holder.Incarnation >= named.Tenure.Incarnation {
+			keys = keys.Add(holder.Keys...)
+		}
+	}
+	return keys.Covers(named.Keys)
 }

@@ -23,7 +23,7 @@ type Ledger struct {
 	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
 	previouslyComplete record.RangeSet
 	// laterEvictions has the evictions that the node has learned of while a previously complete key was not complete.
-	laterEvictions []Tenure
+	laterEvictions []placement.Position
 
 	// unverified is the keys without a complete comparison since the disk may last have lost records, which was at distrustEpoch.
 	// suspect is the part of it for which the node may have voted before then.
@@ -110,15 +110,15 @@ func (l *Ledger) LoseRecords(keys record.RangeSet) {
 
 // NoteEviction must accompany every eviction that the node learns of. Where the node is not complete, it may not know that the member was a holder.
 func (l *Ledger) NoteEviction(evicted Tenure) {
-	if !slices.Equal(l.previouslyComplete, l.ListKeys(StateComplete)) {
-		l.laterEvictions = mergeTenures(slices.Clone(l.laterEvictions), evicted)
+	if !slices.Equal(l.previouslyComplete, l.ListKeys(StateComplete)) && !slices.Contains(l.laterEvictions, evicted.Position) {
+		l.laterEvictions = append(slices.Clip(l.laterEvictions), evicted.Position)
 	}
 }
 
 // HasResolved reports whether the node has completed keys since the departure of the member at position, which is in its table.
 // Only the node's own ledger counts, because one dishonest source could otherwise dismiss a whole group.
 func (l *Ledger) HasResolved(keys record.Range, position placement.Position) bool {
-	return l.previouslyComplete.Covers(keys) && findTenure(l.ListFormerHolders(keys), position) < 0 && findTenure(l.laterEvictions, position) < 0
+	return l.previouslyComplete.Covers(keys) && FindHolder(l.ListFormerHolders(keys), position) < 0 && !slices.Contains(l.laterEvictions, position)
 }
 
 // ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
@@ -188,7 +188,8 @@ func (l *Ledger) BuildReport(keys record.Range, hasLease bool) Report {
 	case !hasLease || l.suspect.Overlaps(keys):
 		report.Disk = DiskSuspect
 	case l.unverified.Overlaps(keys):
-		report.Disk = DiskUnverified
+		span, _ := spanOverlap(l.unverified, keys)
+		report.Disk, report.UnverifiedKeys = DiskUnverified, record.RangeSet{span}
 	case l.GetState(keys) == StateComplete:
 		report.Disk = DiskComplete
 	default:

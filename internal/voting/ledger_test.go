@@ -82,7 +82,7 @@ func TestCellsSettleSeparately(t *testing.T) {
 	completeKeys(&ledger, settled)
 	ledger.ApplyComparison(Comparison{Keys: blocked, Epoch: ledger.GetEpoch(), Outcome: OutcomeIncomplete})
 	for keys, expected := range map[record.Range]Report{
-		settled: {Disk: DiskComplete}, blocked: {Disk: DiskSuspect, FormerHolders: []Tenure{departed}},
+		settled: {Disk: DiskComplete}, blocked: {Disk: DiskSuspect, FormerHolders: []NamedHolder{{Tenure: departed, Keys: blocked}}},
 	} {
 		if actual := ledger.BuildReport(keys, true); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the report from %s is %+v, expected %+v", keys.First, actual, expected)
@@ -96,8 +96,29 @@ func TestComparisonIgnoresLaterEvents(t *testing.T) {
 	ledger.AddFormerHolder(departed, wholeCell, 0)
 	ledger.LoseRecords(wholeCell)
 	ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: epoch, Outcome: OutcomeComplete})
-	if actual, expected := ledger.BuildReport(record.FullRange, true), (Report{Disk: DiskSuspect, FormerHolders: []Tenure{departed}}); !reflect.DeepEqual(actual, expected) {
+	if actual, expected := ledger.BuildReport(record.FullRange, true), (Report{Disk: DiskSuspect, FormerHolders: []NamedHolder{{Tenure: departed, Keys: record.FullRange}}}); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the report is %+v, expected %+v", actual, expected)
+	}
+}
+
+// Four restarted members have held and completed the lower half of a cell, and a fifth holder is evicted.
+func TestRestartedMemberIsSuspectOnlyWhereItWasAHolder(t *testing.T) {
+	for heldKeys, expected := range map[record.Range]Outcome{buildRange(0, 127): OutcomeComplete, buildRange(0, 128): OutcomeIncomplete} {
+		asker, restarted := NewLedger(), RestoreLedger(Saved{}, nil, Clock{}, 0)
+		completeKeys(&restarted, buildRange(0, 127))
+		restarted.ExpireOutside(nil, 0)
+		asker.AddFormerHolder(departed, wholeCell, 0)
+		presences := map[Tenure]Presence{}
+		survey := Survey{FindPresence: func(tenure Tenure) Presence { return presences[tenure] }}
+		for index := range byte(4) {
+			tenure := Tenure{Position: placement.Position{2, index}}
+			asker.AddFormerHolder(tenure, record.RangeSet{heldKeys}.Subtract(record.RangeSet{buildRange(6, 6)}), 0)
+			presences[tenure], survey.Sources = PresenceMember, append(survey.Sources, Source{tenure.Position, restarted.BuildReport(record.FullRange, true)})
+		}
+		survey.Sources = append(survey.Sources, Source{Report: asker.BuildReport(record.FullRange, true)})
+		if actual := survey.Evaluate().Outcome; actual != expected {
+			t.Errorf("with holders up to %s, the outcome is %d, expected %d", heldKeys.Last, actual, expected)
+		}
 	}
 }
 
@@ -137,7 +158,7 @@ func TestRestartKeepsFormerHoldersAndDeadlines(t *testing.T) {
 	for wallStep, expectedDelay := range map[time.Duration]time.Duration{time.Minute: delay - time.Minute, 2 * delay: 0, -100 * delay: maxDelay} {
 		after := Clock{Now: 1000, WallTime: before.WallTime.Add(wallStep)}
 		restored := RestoreLedger(ledger.Export(wholeCell, before), wholeCell, after, maxDelay)
-		if deadline, _ := restored.FindNextDeadline(0); deadline != after.Now.Add(expectedDelay) || !departed.IsAmong(restored.ListFormerHolders(gained)) {
+		if deadline, _ := restored.FindNextDeadline(0); deadline != after.Now.Add(expectedDelay) || !restored.HasFormerHolder(NamedHolder{Tenure: departed, Keys: gained}) {
 			t.Errorf("after %v, the delay is %v with former holders %v, expected %v and one", wallStep, deadline.Sub(after.Now), restored.ListFormerHolders(gained), expectedDelay)
 		}
 		completeKeys(&restored, buildRange(0, 9))

@@ -53,6 +53,10 @@ type model struct {
 	violation string
 }
 
+func findTenure(tenures []Tenure, position placement.Position) int {
+	return slices.IndexFunc(tenures, func(tenure Tenure) bool { return tenure.Position == position })
+}
+
 func newModel() *model {
 	m := &model{}
 	for range quorum.GroupSize {
@@ -117,7 +121,7 @@ func (member *modelMember) loseRecords() {
 }
 
 func (m *model) evict(member *modelMember, presence Presence) {
-	member.presence, member.isReplaced, m.table.evicted = presence, false, mergeTenures(slices.Clone(m.table.evicted), member.tenure)
+	member.presence, member.isReplaced, m.table.evicted = presence, false, append(slices.Clip(m.table.evicted), member.tenure)
 }
 
 // publishTable gives the current table to each reachable member, as membership.Service does. Members outside the group forget at once.
@@ -145,7 +149,7 @@ func (member *modelMember) applyTable(next modelTable) {
 		}
 	}
 	for _, tenure := range next.evicted {
-		if !tenure.IsAmong(member.table.evicted) {
+		if !slices.Contains(member.table.evicted, tenure) {
 			member.ledger.AddFormerHolder(tenure, wholeCell, 0)
 			member.ledger.NoteEviction(tenure)
 		}
@@ -192,9 +196,9 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 	if verdict.Outcome == OutcomeComplete {
 		m.checkComplete(asker)
 	}
-	for _, tenure := range verdict.FormerHolders {
-		if verdict.Outcome == OutcomeIncomplete && !tenure.IsAmong(asker.ledger.ListFormerHolders(record.FullRange)) {
-			asker.ledger.AddFormerHolder(tenure, wholeCell, 0)
+	for _, named := range verdict.FormerHolders {
+		if verdict.Outcome == OutcomeIncomplete && !asker.ledger.HasFormerHolder(named) {
+			asker.ledger.AddFormerHolder(named.Tenure, wholeCell, 0)
 		}
 	}
 	return verdict.Outcome

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 // Disk is what a source knows about its own copies of a cell.
@@ -14,7 +15,7 @@ type Disk uint8
 const (
 	// DiskSuspect may lack records for which the source has voted.
 	DiskSuspect Disk = iota
-	// DiskUnverified is DiskSuspect if the source is a former holder. Otherwise the source has not voted in the cell before its restart.
+	// DiskUnverified is DiskSuspect where the source is a former holder. Otherwise the source has not voted in the cell before its restart.
 	DiskUnverified
 	// DiskIntact has every record for which the source has voted and that it has not pruned.
 	DiskIntact
@@ -24,9 +25,11 @@ const (
 
 // Report is a source's state in a cell, from just before it listed its keys.
 type Report struct {
-	_             struct{} `cbor:",toarray"`
-	Disk          Disk
-	FormerHolders []Tenure
+	_    struct{} `cbor:",toarray"`
+	Disk Disk
+	// UnverifiedKeys spans the keys to which DiskUnverified applies.
+	UnverifiedKeys record.RangeSet
+	FormerHolders  []NamedHolder
 	// HasUnreadableData reports that the disk may have records that the source cannot list yet. Ledger.BuildReport leaves it to the caller.
 	HasUnreadableData bool
 }
@@ -35,6 +38,14 @@ type Report struct {
 type Source struct {
 	Position placement.Position
 	Report   Report
+}
+
+func (s *Source) isUnverifiedHolder(named []NamedHolder) bool {
+	if s.Report.Disk != DiskUnverified {
+		return false
+	}
+	index := FindHolder(named, s.Position)
+	return index >= 0 && s.Report.UnverifiedKeys.Overlaps(named[index].Keys)
 }
 
 // Presence is the state of a former holder in the asker's table.
@@ -88,7 +99,7 @@ const (
 type Verdict struct {
 	Outcome Outcome
 	// FormerHolders has the unresolved former holders.
-	FormerHolders []Tenure
+	FormerHolders []NamedHolder
 	// Silent has the possible holders that are present but not sources.
 	Silent []placement.Position
 	// Unreadable has the suspect sources with unreadable data.
@@ -99,12 +110,13 @@ type Verdict struct {
 
 // Evaluate returns the verdict on the sources so far.
 func (s *Survey) Evaluate() (verdict Verdict) {
-	var named []Tenure
+	var named []NamedHolder
 	for _, source := range s.Sources {
-		named = mergeTenures(named, source.Report.FormerHolders...)
+		named = mergeHolders(named, source.Report.FormerHolders...)
 	}
 	counts, present := tally{peerCount: len(s.Sources) - 1}, slices.Clip(s.Group)
-	for _, tenure := range named {
+	for _, holder := range named {
+		tenure := holder.Tenure
 		switch presence := s.FindPresence(tenure); {
 		case s.Group.Contains(tenure.Position):
 		case presence == PresenceResolved:
@@ -116,7 +128,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		default:
 			verdict.Evicted = append(verdict.Evicted, tenure)
 		}
-		verdict.FormerHolders = append(verdict.FormerHolders, tenure)
+		verdict.FormerHolders = append(verdict.FormerHolders, holder)
 	}
 	for _, position := range present {
 		switch source := s.findSource(position); {
@@ -124,7 +136,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 			verdict.Silent = append(verdict.Silent, position)
 		case source.Report.Disk == DiskComplete && s.Group.Contains(position):
 			counts.completeCount++
-		case source.Report.Disk == DiskSuspect || source.Report.Disk == DiskUnverified && findTenure(named, position) >= 0:
+		case source.Report.Disk == DiskSuspect || source.isUnverifiedHolder(named):
 			if counts.suspectCount++; source.Report.HasUnreadableData {
 				verdict.Unreadable = append(verdict.Unreadable, position)
 			}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -253,9 +254,12 @@ type SummaryAnswer struct {
 	Parts       []Summary
 }
 
-// HasValidReport reports whether Report is within the limits.
-func (a *SummaryAnswer) HasValidReport() bool {
-	return a.Report.Disk <= voting.DiskComplete && len(a.Report.FormerHolders) <= MaxTenureCount
+// HasValidReport reports whether Report is within the limits, and is about keys.
+func (a *SummaryAnswer) HasValidReport(keys record.Range) bool {
+	return a.Report.Disk <= voting.DiskComplete && len(a.Report.FormerHolders) <= MaxTenureCount && a.Report.UnverifiedKeys.IsValid() &&
+		!slices.ContainsFunc(a.Report.FormerHolders, func(named voting.NamedHolder) bool {
+			return !named.Keys.IsValid() || !(record.RangeSet{keys}).Covers(named.Keys)
+		})
 }
 
 // Fetch asks for those of Keys that come first on the receiver's disk, up to a total size of MaxBytes.

@@ -10,10 +10,10 @@ func init() {
 		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
 		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceRevoked"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "present = append(present, tenure.Position)", ""}}},
-		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "findTenure(named, position) >= 0", "false"}}},
+		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "source.isUnverifiedHolder(named)", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
 		{"incomplete node resolves an eviction", byEnumeration, []edit{{"voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
-		{"node resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && findTenure(l.ListFormerHolders(keys), position) < 0", ""}}},
+		{"node resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && FindHolder(l.ListFormerHolders(keys), position) < 0", ""}}},
 		{"incomplete comparison verifies the disk", byEnumeration, []edit{{"voting/ledger.go", "if isComplete && !l.", "if !l."}}},
 		{"incomplete comparison drops former holders", detectByTest("voting", "TestCellsSettleSeparately"), []edit{{"voting/ledger.go", " || !isComplete", ""}}},
 		{"restart forgets former holders", detectByTest("voting", "TestRestartKeepsFormerHoldersAndDeadlines"), []edit{
@@ -25,7 +25,7 @@ func init() {
 			{"voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Subtract(keys)", ""},
 		}},
 		{"restarted node resolves a new eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
-			{"voting/ledger.go", " && findTenure(l.laterEvictions, position) < 0", ""},
+			{"voting/ledger.go", " && !slices.Contains(l.laterEvictions, position)", ""},
 		}},
 		{"deferral with 5 holders", detectByTest("sim", "TestDeferralEnds/silent holder"), []edit{{"voting/deferral.go", "holderCount < quorum.Proof", "holderCount < quorum.Write"}}},
 		{"stalled member counts as a holder", detectByTest("sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
