@@ -148,11 +148,13 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	case known == nil:
 	case known.member.IsPresent():
 		return voting.PresenceMember
-	case known.member.Incarnation >= tenure.Incarnation &&
-		(known.hasLeft || isDiskReadable && !slices.Contains(s.departures, known.member) && s.GetStanding().Ledger.HasResolved(keys, tenure.Position)):
-		return voting.PresenceResolved
 	case known.member.State == identity.StateRevoked:
-		return voting.PresenceRevoked
+		return voting.PresenceGone
+	case known.member.Incarnation < tenure.Incarnation:
+	case known.hasLeft:
+		return voting.PresenceGone
+	case isDiskReadable && !slices.Contains(s.departures, known.member) && s.GetStanding().Ledger.HasResolved(keys, tenure.Position):
+		return voting.PresenceResolved
 	}
 	return voting.PresenceEvicted
 }

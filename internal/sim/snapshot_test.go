@@ -96,6 +96,29 @@ func TestRestoredSnapshotsDoNotHideStoppedHolders(t *testing.T) {
 	}
 }
 
+// A leaver hands over only the records that it still has.
+func TestLeaveAfterALossDoesNotHideStoppedHolders(t *testing.T) {
+	type leave struct {
+		rollback
+		leaverCount int
+	}
+	for name, plan := range map[string]leave{
+		"the only empty disk":       {rollback{skippedCount: 2, restoredCount: 1, isWiped: true}, 1},
+		"one of four snapshots":     {rollback{skippedCount: 2, restoredCount: 4}, 1},
+		"three of five empty disks": {rollback{restoredCount: 5, isWiped: true}, 3},
+	} {
+		runPlan(t, name, 1, func(s *simulation, plan leave) {
+			tracked, restored, stopped := s.stopAndRestoreHolders(plan.rollback)
+			s.restartAfter(0, restored...)
+			s.sleep(2 * time.Second)
+			s.askToLeave(restored[:plan.leaverCount])
+			s.readRepeatedly([]*trackedRecord{tracked}, 40*time.Second, 500*time.Millisecond)
+			s.restartAfter(0, stopped...)
+			s.checkConvergence()
+		}, plan)
+	}
+}
+
 // With 8 members, the eviction of the holder leaves 7 active ones, and it returns as a joining member.
 func TestSevenActiveMembersWaitForTheLastHolder(t *testing.T) {
 	for memberCount, seed := range map[int]uint64{7: 1, 8: 5} {

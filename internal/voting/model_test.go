@@ -207,7 +207,7 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 // checkComplete requires that asker has every record that is on a disk which can still return.
 func (m *model) checkComplete(asker *modelMember) {
 	for _, member := range m.members {
-		if (member.records|member.unreadable)&^asker.records != 0 && member.presence != PresenceRevoked && !member.isReplaced && m.violation == "" {
+		if (member.records|member.unreadable)&^asker.records != 0 && member.presence != PresenceGone && !member.isReplaced && m.violation == "" {
 			m.violation = fmt.Sprintf("member %d is complete without a record of member %d", asker.tenure.Position[0], member.tenure.Position[0])
 		}
 		member.isReplaced = member.presence == PresenceEvicted
@@ -272,7 +272,7 @@ var fates = []fate{
 	}},
 	{"silent", true, false, silenceMember},
 	{"evicted", true, false, evictMember},
-	{"revoked", true, false, func(m *model, member *modelMember) { m.evict(member, PresenceRevoked) }},
+	{"revoked, or left after a loss", true, false, func(m *model, member *modelMember) { m.evict(member, PresenceGone) }},
 	{"displaced", false, true, keepMember},
 	{"displaced and rolled back", true, true, rollBackMember},
 	{"displaced and silent", true, true, silenceMember},
@@ -369,7 +369,7 @@ func (m *model) runRandomStep(random *rand.Rand, comparisonWeight int) {
 	case member.presence == PresenceEvicted && action < 2:
 		member.returnAfterEviction()
 	case member.presence == PresenceEvicted && action == 2:
-		member.presence = PresenceRevoked
+		member.presence = PresenceGone
 	case member.presence != PresenceMember:
 	case action == 0:
 		member.restart(member.readDisk())

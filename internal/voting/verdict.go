@@ -57,9 +57,9 @@ const (
 	PresenceEvicted Presence = iota
 	// PresenceMember can be asked.
 	PresenceMember
-	// PresenceRevoked never returns, and its copies count as destroyed.
-	PresenceRevoked
-	// PresenceResolved has left after pruning every record, or is departed and Ledger.HasResolved applies.
+	// PresenceGone is revoked or has left. Its copies count as destroyed, because a leaver hands over only what it has not lost.
+	PresenceGone
+	// PresenceResolved is evicted, and Ledger.HasResolved applies.
 	PresenceResolved
 )
 
@@ -123,7 +123,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 			continue
 		case presence == PresenceMember:
 			present = append(present, tenure.Position)
-		case presence == PresenceRevoked:
+		case presence == PresenceGone:
 			counts.suspectCount++
 		default:
 			verdict.Evicted = append(verdict.Evicted, tenure)
@@ -154,7 +154,7 @@ type tally struct {
 	peerCount int
 	// completeCount is of sources in the group with DiskComplete.
 	completeCount int
-	// suspectCount is of sources that may have lost a copy, and of revoked former holders.
+	// suspectCount is of sources that may have lost a copy, and of former holders that are gone.
 	suspectCount              int
 	silentCount, evictedCount int
 	isEveryDiskListed         bool

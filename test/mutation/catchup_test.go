@@ -16,6 +16,9 @@ func init() {
 		{"restart leaves the disk trusted", detectByTest("sim", "TestRestoredSnapshotsDoNotHideStoppedHolders/five just after the write, holders evicted"), []edit{
 			{"voting/saved.go", "l.DistrustDisk(record.RangeSet{record.FullRange})", ""},
 		}},
+		{"leaver counts as having handed everything over", detectByTest("sim", "TestLeaveAfterALossDoesNotHideStoppedHolders"), []edit{
+			{"membership/ledger.go", "case known.hasLeft:\n\t\treturn voting.PresenceGone", "case known.hasLeft:\nreturn voting.PresenceResolved"},
+		}},
 		{"no check for a silent newcomer", detectByTest("sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
 			{"voting/verdict.go", "s.IsNearbyCovered && ", ""},
 		}},

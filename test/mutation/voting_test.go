@@ -8,7 +8,7 @@ func init() {
 		{"4 faulty holders are too many", byEnumeration, []edit{{"voting/verdict.go", "t.suspectCount < quorum.Write", "t.suspectCount+1 < quorum.Write"}}},
 		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "uncoveredCount == 0", "uncoveredCount <= 1"}}},
 		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
-		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceRevoked"}}},
+		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "present = append(present, tenure.Position)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "source.isUnverifiedHolder(named)", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
