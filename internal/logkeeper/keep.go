@@ -21,6 +21,8 @@ const (
 	// departureFile, in a kept log's directory, has the reading of this node's uptime clock at which the pruner left. It may be negative.
 	departureFile   = ".departure"
 	departureFormat = "version 1, uptime %d ns\n"
+	// capacityDivisor gives the share of the capacity for kept logs, which any member can send and nothing here verifies.
+	capacityDivisor = 50
 )
 
 // HandleKeep answers wire.MethodKeepLog. The bytes are durable before the reply.
@@ -33,7 +35,12 @@ func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, d
 	defer s.writeLock.Unlock()
 	// The reservation covers the data, and the departure file twice while it is replaced.
 	reservedBytes := vfs.RoundUp(int64(len(data))) + 2*vfs.BlockSize
-	if err := s.Account.Reserve(quota.PriorityRepair, reservedBytes); err != nil {
+	if keptBytes, err := s.measureKeptLogs(); err != nil {
+		return classifyError(err).NewReply()
+	} else if keptBytes+reservedBytes > s.CapacityBytes/capacityDivisor {
+		return wire.StatusFull.NewReply()
+	}
+	if err := s.Account.Reserve(quota.PriorityClient, reservedBytes); err != nil {
 		return classifyError(err).NewReply()
 	}
 	name, departureName := path.Join(getLogDirectory(log), request.Name), path.Join(getLogDirectory(log), departureFile)
@@ -63,6 +70,19 @@ func (s *Service) measureBlocks(names ...string) (totalBytes int64) {
 		totalBytes += vfs.RoundUp(s.getSize(name))
 	}
 	return totalBytes
+}
+
+// measureKeptLogs counts two blocks for each log's directory and departure file.
+func (s *Service) measureKeptLogs() (totalBytes int64, _ error) {
+	logs, err := s.listKeptLogs()
+	for _, log := range logs {
+		files, listError := s.listFiles(log)
+		totalBytes, err = totalBytes+2*vfs.BlockSize, errors.Join(err, listError)
+		for _, file := range files {
+			totalBytes += vfs.RoundUp(file.Size)
+		}
+	}
+	return totalBytes, err
 }
 
 func (s *Service) createLog(log api.KeptLog, age time.Duration) error {

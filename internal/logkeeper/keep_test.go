@@ -20,7 +20,7 @@ func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := Start(Config{Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetUptime: scheduler.Now, Retention: 10 * day})
+	s := Start(Config{Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetUptime: scheduler.Now, Retention: 10 * day, CapacityBytes: 1 << 30})
 	pruner, other, emptyBytes := placement.Position{1}, placement.Position{2}, account.GetUsedBytes()
 	for _, step := range []struct {
 		sender         placement.Position
@@ -45,5 +45,23 @@ func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
 		if logs, err := s.listKeptLogs(); len(logs) != expectedCount || (account.GetUsedBytes() == emptyBytes) != (expectedCount == 0) {
 			t.Errorf("after %v, %d logs take %d bytes (error %v), expected %d logs", scheduler.Now(), len(logs), account.GetUsedBytes()-emptyBytes, err, expectedCount)
 		}
+	}
+}
+
+func TestKeptLogsTakeAFiftiethOfTheCapacity(t *testing.T) {
+	const capacityBytes = 100 << 20
+	scheduler, fs := simsched.New(1), memfs.New(1)
+	defer scheduler.Close()
+	account, err := quota.Open(fs, capacityBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := Start(Config{Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetUptime: scheduler.Now, CapacityBytes: capacityBytes})
+	emptyBytes := account.GetUsedBytes()
+	for index := range byte(100) {
+		s.HandleKeep(placement.Position{1}, &wire.KeepLog{Pruner: placement.Position{index}, Name: "0000000000-0000000000000007.log"}, make([]byte, 100<<10))
+	}
+	if keptBytes := account.GetUsedBytes() - emptyBytes; keptBytes > capacityBytes/50 || keptBytes < capacityBytes/60 {
+		t.Errorf("kept logs take %d bytes, expected just under %d", keptBytes, capacityBytes/50)
 	}
 }

@@ -42,8 +42,9 @@ type Config struct {
 	Logger  *slog.Logger
 	GetView func() *membership.View
 	// GetUptime is the clock of the node's prune log, on which a kept log expires after Retention.
-	GetUptime func() time.Duration
-	Retention time.Duration
+	GetUptime     func() time.Duration
+	Retention     time.Duration
+	CapacityBytes int64
 	// MissingCount is the number of deletions that the node's own log has lost.
 	MissingCount int64
 }

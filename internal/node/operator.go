@@ -29,7 +29,7 @@ func (n *Node) addOperatorServices(fs vfs.FS) {
 	n.logKeeper = logkeeper.Start(logkeeper.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger,
 		GetView:   func() *membership.View { return n.membership.GetStanding().View },
-		GetUptime: n.log.GetUptime, Retention: retention, MissingCount: n.monitor.GetMissingDeletionCount(),
+		GetUptime: n.log.GetUptime, Retention: retention, CapacityBytes: n.config.CapacityBytes, MissingCount: n.monitor.GetMissingDeletionCount(),
 	})
 }
 
