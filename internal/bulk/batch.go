@@ -140,7 +140,8 @@ func (d *Downloader) expireParts(now sched.Instant) {
 	for _, pending := range slices.Clone(d.parts) {
 		target := pending.holder.source
 		hasStalled := d.hasStalled(target, pending.batch.share.job, pending.sentAt, now)
-		if !hasStalled && now < pending.deadline {
+		// A queue that has grown since the request delays the part, and looks like a stall.
+		if now < pending.deadline.Add(target.path.latestRoundTrip) {
 			if pending.batch.isReplaced(pending.holder, now) {
 				d.withdrawPart(pending)
 			}

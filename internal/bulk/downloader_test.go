@@ -46,6 +46,12 @@ func TestUnequalUplinksAreFilledWithShortQueues(t *testing.T) {
 	}
 }
 
+func TestQueueOnTheReceiversUplinkDoesNotSlowTheTransfer(t *testing.T) {
+	f := newFixture(t, 7, repeatSize(6000, 1000)...)
+	f.scheduler.After(time.Second, func() { f.requestDelay = testRoundTrip })
+	f.requireComplete(1, f.computeTransferTime(testLinkRate, 0.85))
+}
+
 func TestManySmallJobsFillTheLinkAtOnceWithinTheSourcesQueues(t *testing.T) {
 	f := newFixture(t, 7, slices.Concat(repeatSize(300, 100), repeatSize(4000, 300), repeatSize(50_000, 12), []int{0, 128 << 10})...)
 	maxPendingCount := 0

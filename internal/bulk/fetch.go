@@ -34,8 +34,8 @@ func (d *Downloader) sendFetch(sent *fetch, now sched.Instant) {
 	if sent.share.byteCount <= d.partSize {
 		sent.inlineBytes = sent.share.byteCount
 		d.addInFlight(sent.source, sent.inlineBytes)
-	} else if !sent.source.isPinging && sent.source.window.inFlightBytes == 0 {
-		d.sendPing(sent.source) // It measures the path before any part is queued there.
+	} else if !sent.source.isProbing && sent.source.window.inFlightBytes == 0 {
+		d.sendProbe(sent.source) // It measures the path before any part is queued there.
 	}
 	sent.sentAt, sent.deadline = now, now.Add(sent.source.getOverdueTimeout())
 	keys, _ := record.TakeBatch(sent.share.entries, sent.share.byteCount)

@@ -51,7 +51,7 @@ type testSource struct {
 	uplink  testLink
 	records map[record.Key][]byte
 	damaged map[record.Key]bool
-	// forge, if not nil, replaces each reply other than to a ping.
+	// forge, if not nil, replaces each reply to a fetch or to a request for a part.
 	forge     func(method wire.Method, reply transport.Message) transport.Message
 	readBytes int
 }
@@ -85,6 +85,8 @@ func (s *testSource) handleRequest(_ identity.PublicKey, _ transport.Class, requ
 		reply = wire.Handle(request, func(header *wire.FetchPart) transport.Message { return s.stage.HandlePart(peer, header) })
 	case wire.MethodReleaseBatch:
 		return wire.Handle(request, func(id *wire.BatchID) transport.Message { return s.stage.HandleRelease(peer, *id) })
+	case wire.MethodReadClock:
+		return s.stage.HandleReadClock()
 	default:
 		return wire.StatusOK.NewReply()
 	}
@@ -102,8 +104,10 @@ type fixture struct {
 	receiver   *simsched.Process
 	downloader *Downloader
 	downlink   testLink
-	sources    []*testSource
-	entries    []record.Entry
+	// requestDelay is the queueing delay on the receiver's uplink.
+	requestDelay time.Duration
+	sources      []*testSource
+	entries      []record.Entry
 
 	stored                         map[record.Key]bool
 	receivedBytes, foregroundBytes int
@@ -149,6 +153,8 @@ func (f *fixture) applyLinks(packet *simnet.Packet) {
 			link = &f.downlink
 		}
 		packet.Delay += link.transmit(f.scheduler.Now(), len(packet.Message.Body)) - f.scheduler.Now()
+	} else {
+		packet.Delay += f.requestDelay
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// minAdjustInterval is the least time between two pings of a source, and between two adjustments of the windows.
+	// minAdjustInterval is the least time between two probes of a source, and between two adjustments of the windows.
 	minAdjustInterval = 100 * time.Millisecond
 	// For the last drainLength of every drainPeriod adjustments, the windows shrink so that the queues drain. A standing queue would become part of the base round trip.
 	drainPeriod, drainLength = 200, 2
@@ -38,7 +38,7 @@ type source struct {
 	path   path
 	// latency is smoothed over the parts. shortestLatency is that of the fastest one since the last adjustment, or zero.
 	latency, shortestLatency time.Duration
-	isPinging                bool
+	isProbing                bool
 	lastSentAt               sched.Instant
 	// timeoutCount counts the timeouts since the last reply, of which the latest was at timedOutAt.
 	timeoutCount int
@@ -90,8 +90,8 @@ func (s *source) notePart(latency time.Duration) {
 
 // countConnections never lowers its result while the source has a backlog, so that the last parts also use warm connections.
 func (d *Downloader) countConnections(target *source) int {
-	roundTrip := target.path.getBase()
-	if target.path.sampleCount <= ignoredSampleCount {
+	roundTrip := target.path.roundTrip.getMinimum()
+	if target.path.sampleCount < delaySampleCount {
 		roundTrip = d.Client.GetBaseRoundTrip()
 	}
 	if roundTrip >= minBulkRoundTrip {
@@ -101,7 +101,7 @@ func (d *Downloader) countConnections(target *source) int {
 	return target.connectionCount
 }
 
-// adjustWindows applies the latest pings, and sends the next ones.
+// adjustWindows applies the latest probes, and sends the next ones.
 //
 // The delay that most paths share is on this node's link, and steers the node's window. A source's own window follows
 // the rest of its delay, which is on its link, and the time for which its parts wait in the send queues of its connections.
@@ -112,19 +112,19 @@ func (d *Downloader) adjustWindows(now sched.Instant) {
 	var sharedDelay time.Duration
 	if len(sampled) > 0 {
 		typical := sampled[len(sampled)/4].path
-		sharedDelay, d.adjustAt = typical.getQueueingDelay(), now.Add(max(minAdjustInterval, typical.getBase()+2*targetDelay))
-		d.window.adjust(sharedDelay, typical.latest)
+		sharedDelay, d.adjustAt = typical.getQueueingDelay(), now.Add(max(minAdjustInterval, typical.roundTrip.getMinimum()+2*targetDelay))
+		d.window.adjust(sharedDelay, typical.latestRoundTrip)
 	}
 	for _, current := range sampled {
-		sendDelay := current.shortestLatency - current.path.latest*5/4
-		current.window.adjust(max(current.path.getQueueingDelay()-sharedDelay, sendDelay), current.path.latest+max(sendDelay, 0))
+		sendDelay := current.shortestLatency - current.path.latestRoundTrip*5/4
+		current.window.adjust(max(current.path.getQueueingDelay()-sharedDelay, sendDelay), current.path.latestRoundTrip+max(sendDelay, 0))
 		current.path.isFresh, current.shortestLatency = false, 0
 	}
 	for _, current := range d.sources {
 		if current.window.inFlightBytes+current.load.backlogBytes == 0 {
 			current.connectionCount = 0
-		} else if !current.isPinging && current.window.inFlightBytes+current.load.backlogBytes > d.partSize {
-			d.sendPing(current)
+		} else if !current.isProbing && current.window.inFlightBytes+current.load.backlogBytes > d.partSize {
+			d.sendProbe(current)
 		}
 	}
 }
@@ -137,11 +137,13 @@ func (d *Downloader) getDrainedBytes() int {
 	return 0
 }
 
-func (d *Downloader) sendPing(target *source) {
-	target.isPinging = true
-	d.send(target, transport.ClassControl, wire.MethodPing.NewRequest(), func(reply rpc.Reply) {
-		if target.isPinging = false; reply.GetStatus() == wire.StatusOK {
-			target.path.observe(d.Runtime.Now(), reply.Elapsed)
+func (d *Downloader) sendProbe(target *source) {
+	target.isProbing = true
+	sentAt := d.Runtime.Now()
+	d.send(target, transport.ClassControl, wire.MethodReadClock.NewRequest(), func(reply rpc.Reply) {
+		target.isProbing = false
+		if remoteNow, _ := rpc.Decode[sched.Instant](reply); remoteNow != nil {
+			target.path.observe(sentAt.Add(reply.Elapsed), *remoteNow, reply.Elapsed)
 		}
 	})
 }

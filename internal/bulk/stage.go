@@ -199,3 +199,8 @@ func (s *Stage) HandleRelease(peer placement.Position, id wire.BatchID) transpor
 	s.removeBatchesLocked(func(staged *stagedBatch) bool { return staged.id == id && staged.peer == peer })
 	return wire.StatusOK.NewReply()
 }
+
+// HandleReadClock answers wire.MethodReadClock. It never blocks.
+func (s *Stage) HandleReadClock() transport.Message {
+	return wire.Encode(wire.StatusOK, new(s.runtime.Now()))
+}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -12,10 +13,10 @@ const (
 	// windowGain is the part of the error that one adjustment corrects. The effect shows two adjustments later, so 0.6 would oscillate.
 	windowGain                       = 0.3
 	minWindowFactor, maxWindowFactor = 0.7, 1.25
-	// A path's base round trip is the shortest of the last one or two baseIntervals.
-	baseInterval = time.Minute
-	// ignoredSampleCount pings of a path only set its base. The first may include a handshake.
-	ignoredSampleCount = 2
+	baseInterval                     = time.Minute
+	// Up to maxBurstDelay, only a delay that delaySampleCount samples in a row show counts, so that a burst of other traffic shrinks no window.
+	delaySampleCount = 3
+	maxBurstDelay    = 200 * time.Millisecond
 )
 
 // window bounds the bytes that are requested and have not arrived, in units of parts.
@@ -50,26 +51,45 @@ func (w *window) adjust(queueingDelay, roundTrip time.Duration) {
 	w.wasFull = false
 }
 
-// path estimates the queueing delay to and from one source, from pings.
+// baseline is the lowest sample of the last one or two baseIntervals.
+type baseline struct {
+	current, previous time.Duration
+	intervalStart     sched.Instant
+}
+
+// observe returns the excess of sample over the baseline.
+func (b *baseline) observe(now sched.Instant, sample time.Duration) time.Duration {
+	if b.intervalStart == 0 {
+		*b = baseline{sample, sample, now}
+	} else if now.Sub(b.intervalStart) >= baseInterval {
+		*b = baseline{sample, b.current, now}
+	}
+	b.current = min(b.current, sample)
+	return sample - b.getMinimum()
+}
+
+func (b *baseline) getMinimum() time.Duration { return min(b.current, b.previous) }
+
+// path estimates the queueing delay on the way from one source. Queues in the other direction have no bulk bytes, and do not count.
 type path struct {
-	latest, currentMinimum, previousMinimum time.Duration
-	intervalStart                           sched.Instant
-	sampleCount                             int
+	// The samples of oneWay include the unknown offset between the two clocks.
+	roundTrip, oneWay baseline
+	// delays has the latest samples.
+	delays          [delaySampleCount]time.Duration
+	sampleCount     int
+	latestRoundTrip time.Duration
 	// isFresh reports a usable sample since the last adjustment.
 	isFresh bool
 }
 
-func (p *path) observe(now sched.Instant, roundTrip time.Duration) {
-	if p.sampleCount == 0 {
-		p.currentMinimum = roundTrip
-	}
-	if p.sampleCount == 0 || now.Sub(p.intervalStart) >= baseInterval {
-		p.previousMinimum, p.currentMinimum, p.intervalStart = p.currentMinimum, roundTrip, now
-	}
+// observe takes a reply that has arrived at now, and that the source sent at remoteNow on its own clock.
+func (p *path) observe(now, remoteNow sched.Instant, roundTrip time.Duration) {
+	// The round trip bounds the error of a remote clock that drifts or restarts.
+	p.delays[p.sampleCount%delaySampleCount] = max(min(p.oneWay.observe(now, now.Sub(remoteNow)), p.roundTrip.observe(now, roundTrip)), 0)
 	p.sampleCount++
-	p.latest, p.currentMinimum, p.isFresh = roundTrip, min(p.currentMinimum, roundTrip), p.sampleCount > ignoredSampleCount
+	p.latestRoundTrip, p.isFresh = roundTrip, p.sampleCount > 1
 }
 
-func (p *path) getBase() time.Duration { return min(p.currentMinimum, p.previousMinimum) }
-
-func (p *path) getQueueingDelay() time.Duration { return p.latest - p.getBase() }
+func (p *path) getQueueingDelay() time.Duration {
+	return max(slices.Min(p.delays[:]), p.delays[(p.sampleCount-1)%delaySampleCount]-maxBurstDelay)
+}

@@ -49,6 +49,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(id *wire.BatchID) transport.Message {
 			return n.replication.Stage.HandleRelease(sender.Position(), *id)
 		})
+	case wire.MethodReadClock:
+		return n.replication.Stage.HandleReadClock()
 	case wire.MethodPush:
 		return wire.Handle(request, func(offered *wire.EntryList) transport.Message { return n.replication.HandlePush(sender, *offered) })
 	case wire.MethodQueryProver:

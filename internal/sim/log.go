@@ -41,7 +41,7 @@ func (l memberLog) Write(line []byte) (int, error) {
 }
 
 var methodNames = map[wire.Method]string{
-	wire.MethodFetchPart: "fetch-part", wire.MethodReleaseBatch: "release-batch",
+	wire.MethodFetchPart: "fetch-part", wire.MethodReleaseBatch: "release-batch", wire.MethodReadClock: "read-clock",
 	wire.MethodPing: "ping", wire.MethodHeartbeat: "heartbeat", wire.MethodGossip: "gossip", wire.MethodCompareMembers: "compare-members",
 	wire.MethodEvict: "evict", wire.MethodWrite: "write", wire.MethodRead: "read", wire.MethodSummarize: "summarize", wire.MethodList: "list",
 	wire.MethodFetch: "fetch", wire.MethodPush: "push", wire.MethodChallenge: "challenge", wire.MethodQueryProver: "query-prover", wire.MethodHintRepair: "hint-repair",

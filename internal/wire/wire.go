@@ -32,6 +32,7 @@ const (
 	MethodFetch                            // Fetch, a record batch or StagedBatch with StatusTooLarge
 	MethodFetchPart                        // FetchPart, a body
 	MethodReleaseBatch                     // BatchID, none
+	MethodReadClock                        // none, the nanoseconds on a monotonic clock
 	MethodPush                             // EntryList, none
 	MethodChallenge                        // Challenge, ChallengeReply
 	MethodQueryProver                      // QueryProver, ProverStatus
