@@ -97,7 +97,8 @@ func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.
 	if *idleLatency == 0 {
 		*idleLatency = latency
 	}
-	threshold := max(2**idleLatency+latencySlack, maxIdleFactor**idleLatency)
+	minThreshold := 2**idleLatency + latencySlack
+	threshold := max(minThreshold, maxIdleFactor**idleLatency)
 	if now.Sub(b.lastTurnAt) < foregroundTimeout {
 		threshold += min(b.turnTime, maxTurnSlack)
 	}
@@ -108,7 +109,7 @@ func (b *budget) observeRead(source ReadSource, now sched.Instant, latency time.
 	if now.Sub(b.lastSpentAt) < maxLatencyInterval && latency > *idleLatency {
 		smoothing = 512
 	}
-	*idleLatency += (min(latency, 2*threshold) - *idleLatency) / smoothing
+	*idleLatency += (min(latency, 2*minThreshold) - *idleLatency) / smoothing
 	b.adjustToLatency(now)
 }
 
