@@ -27,15 +27,14 @@ func addFullSizeFlags(flags *pflag.FlagSet, setup *bench.FullSize, baselineDurat
 	flags.DurationVar(&setup.RoundTrip, "round-trip", 80*time.Millisecond, "round-trip time between emulated machines")
 	flags.Float64Var(&setup.LossPercent, "loss", 0.1, "packet loss between emulated machines in percent, each way")
 	addDeploymentFlags(flags, &setup.Deployment)
-	flags.BoolVar(&setup.IsPreloaded, "preloaded", false, "\"bench preload\" has uploaded the records of the same --seed and --records")
+	flags.Uint64Var(&setup.PreloadSeed, "preloaded", 0, "`seed` with which \"bench preload\" has uploaded the --records already")
 	flags.Var(&setup.ReadBackBytes, "read-back", "most bytes to read back at the end, from a random sample of the records")
 }
 
 func addBenchReturnFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var benchmark bench.Return
 	addFullSizeFlags(flags, &benchmark.FullSize, 10*time.Second)
-	flags.IntVar(&benchmark.ReturnCount, "returns", 1, "nodes that are away together and return in turn")
-	flags.IntVar(&benchmark.ImpairedCount, "impaired", 0, "how many of the returns have one neighbour paused and one at a fifth of the disk speed")
+	flags.BoolVar(&benchmark.IsImpaired, "impaired", false, "pause one neighbour, and give another a fifth of the disk speed")
 	return func() bench.Benchmark { return benchmark }
 }
 

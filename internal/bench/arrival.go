@@ -58,7 +58,7 @@ func (t *testbed) measureArrival(ctx context.Context, event arrival) (*wave, err
 		measured.startNewcomers = func() ([]*node, time.Time, error) {
 			initialCounters = t.getDiskCounters()
 			startedAt, err = t.applyAction(ctx, actionStart, event.nodes...)
-			timeline.Go(func() { t.printTimeline(timelineContext, measured.oldNodes, event.nodes, startedAt) })
+			timeline.Go(func() { t.printTimeline(timelineContext, measured, event.nodes, startedAt) })
 			if event.observe != nil {
 				timeline.Go(func() { event.observe(timelineContext) })
 			}
@@ -110,12 +110,11 @@ func (t *testbed) impairPeers(ctx context.Context, event arrival, processAction,
 }
 
 // printTimeline prints the progress of an arrival until ctx is done. Nodes that do not answer count as zero.
-func (t *testbed) printTimeline(ctx context.Context, oldNodes, started []*node, startedAt time.Time) {
-	initialStatuses, _ := getStatuses(ctx, oldNodes)
+func (t *testbed) printTimeline(ctx context.Context, measured *wave, started []*node, startedAt time.Time) {
 	for sleep(ctx, timelineInterval) == nil {
-		oldStatuses, _ := getStatuses(ctx, oldNodes)
+		oldStatuses, _ := getStatuses(ctx, measured.oldNodes)
 		if newStatuses, _ := getStatuses(ctx, started); ctx.Err() == nil {
-			total := sumActivity(initialStatuses, oldStatuses)
+			total := sumActivity(measured.initialStatuses, oldStatuses)
 			t.printProgress("after %.1f s: %s, %.0f MB fetched, %.0f surplus records, %.0f MB proved, %.0f MB freed, %.0f of %.0f audits failed", time.Since(startedAt).Seconds(),
 				newStatuses[0].State, sumActivity(nil, newStatuses).movedBytes/1e6, total.surplusCount, total.provedBytes/1e6, total.prunedBytes/1e6, total.failedAuditCount, total.auditCount)
 		}

@@ -36,8 +36,8 @@ type FullSize struct {
 	// NodeBytes is the data on each node, unless RecordCount is set.
 	NodeBytes   datadir.Size
 	RecordCount int
-	// IsPreloaded reports that Preload has uploaded the records of the same seed.
-	IsPreloaded bool
+	// PreloadSeed, unless zero, is the seed with which Preload has uploaded the records already.
+	PreloadSeed uint64
 	// The limits of each machine. They give the roofline, and emulated machines have them.
 	SeeksPerSecond, DiskMegabytes, LinkMegabits, UplinkMegabits, LossPercent float64
 	RoundTrip                                                                time.Duration
@@ -133,9 +133,9 @@ func (t *testbed) changeMachines(ctx context.Context, action machineAction, node
 
 func (t *testbed) preloadRecords(ctx context.Context) error {
 	_, err := t.waitUntil(ctx, "every node votes", t.running, checkVoting)
-	if err == nil && t.setup.IsPreloaded {
+	if err == nil && t.setup.PreloadSeed != 0 {
 		t.printProgress("deriving the keys of %d records", t.setup.countRecords())
-		err = t.workload.AssumeUploaded(ctx, t.setup.countRecords(), load.DrawFullSize)
+		err = t.workload.AssumeUploaded(ctx, t.setup.PreloadSeed, t.setup.countRecords(), load.DrawFullSize)
 	} else if err == nil {
 		err = t.preloadFullSize(ctx, t.setup.countRecords())
 	}

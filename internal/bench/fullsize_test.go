@@ -4,6 +4,7 @@ package bench
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
@@ -58,14 +59,16 @@ func TestRequestsRunOnDeploymentThatWasPreloadedInParts(t *testing.T) {
 	defer func() { requireError(t, cluster.Down(), "") }()
 	nodes, err := cluster.ListNodes()
 	requireError(t, err, "")
-	setup := FullSize{RecordCount: 101, IsPreloaded: true, SeeksPerSecond: 150, DiskMegabytes: 150, LinkMegabits: 100, BaselineDuration: 100 * time.Millisecond}
+	setup := FullSize{RecordCount: 101, PreloadSeed: 2, SeeksPerSecond: 150, DiskMegabytes: 150, LinkMegabits: 100, BaselineDuration: 100 * time.Millisecond}
 	setup.NetworkPath = cluster.GetNetworkPath()
 	for _, member := range nodes {
 		setup.Gateways = append(setup.Gateways, member.Gateway)
 	}
 	for partIndex := range 3 {
-		_, err := runBenchmark(t, Preload{Gateways: setup.Gateways, RecordCount: setup.RecordCount, PartIndex: partIndex, PartCount: 3})
+		part := Preload{Gateways: setup.Gateways, RecordCount: setup.RecordCount, PartIndex: partIndex, PartCount: 3}
+		report, err := Run(t.Context(), "preload", part, Options{Directory: t.TempDir(), Seed: setup.PreloadSeed, Progress: t.Output()})
 		requireError(t, err, "")
+		requireError(t, errors.Join(report.Violations...), "")
 	}
 	report, err := runBenchmark(t, Requests{setup})
 	requireError(t, err, "")

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -16,60 +15,43 @@ const missedRecordDivisor = 100
 // Return measures the time from the start of a node, whose range was repaired while it was away, until the last surplus byte is freed.
 type Return struct {
 	FullSize
-	// The nodes of all returns are away together, and return in turn. The last ImpairedCount have a paused and a slow neighbour.
-	ReturnCount, ImpairedCount int
+	// IsImpaired pauses one neighbour of the returner, and gives another a fifth of the disk speed.
+	IsImpaired bool
 }
 
 // Validate implements Benchmark.
 func (r Return) Validate() error {
-	return errors.Join(r.FullSize.Validate(), checkAtLeast("impaired", r.ImpairedCount, 0), checkAtLeast("returns", r.ReturnCount, max(1, r.ImpairedCount)),
-		checkAtLeast("nodes", r.countNodes(), quorum.GroupSize+r.ReturnCount))
+	return errors.Join(r.FullSize.Validate(), checkAtLeast("nodes", r.countNodes(), quorum.GroupSize+1))
 }
 
 func (r Return) run(ctx context.Context, s *session) error {
 	return s.runOnTestbed(ctx, r.FullSize, nil, 0, func(t *testbed, _ []*node) error {
-		var returners []*node
-		for index := range r.ReturnCount {
-			returners = append(returners, t.running[index*len(t.running)/r.ReturnCount])
-		}
-		held := t.placed
-		if err := t.stopUntilRepaired(ctx, returners); err != nil {
+		event := arrival{nodes: []*node{t.running[0]}, held: t.placed}
+		if err := t.stopUntilRepaired(ctx); err != nil {
 			return err
 		}
 		if err := t.measureBaseline(ctx, "baseline_"); err != nil {
 			return err
 		}
-		for index, returner := range returners {
-			event, prefix := arrival{nodes: []*node{returner}, held: held}, ""
-			if index >= r.ReturnCount-r.ImpairedCount {
-				t.chooseImpairedPeers(&event)
-			}
-			if index > 0 {
-				prefix = fmt.Sprintf("return%d_", index+1)
-			}
-			if err := s.reportWithPrefix(prefix, func() error {
-				t.report.Add("missed_fraction", 1-float64(len(held.entries))/float64(len(t.workload.Ledger.ListEntries())))
-				_, err := t.measureArrival(ctx, event)
-				return err
-			}); err != nil {
-				return err
-			}
+		if r.IsImpaired {
+			t.chooseImpairedPeers(&event)
 		}
-		return nil
+		t.report.Add("missed_fraction", 1-float64(len(event.held.entries))/float64(len(t.placed.entries)))
+		_, err := t.measureArrival(ctx, event)
+		return err
 	})
 }
 
-// stopUntilRepaired kills nodes, waits for their eviction and the repair of their ranges, and uploads the records that they miss.
+// stopUntilRepaired kills the first node, waits for its eviction and the repair of its range, and uploads the records that it misses.
 // The uploads of the baseline count towards those.
-func (t *testbed) stopUntilRepaired(ctx context.Context, nodes []*node) error {
-	for _, stopped := range nodes {
-		t.workload.Entries.Remove(stopped.gateway)
-	}
-	t.running = slices.DeleteFunc(t.running, func(current *node) bool { return slices.Contains(nodes, current) })
-	if err := t.changeMachines(ctx, actionStop, nodes...); err != nil {
+func (t *testbed) stopUntilRepaired(ctx context.Context) error {
+	stopped := t.running[0]
+	t.workload.Entries.Remove(stopped.gateway)
+	t.running = t.running[1:]
+	if err := t.changeMachines(ctx, actionStop, stopped); err != nil {
 		return err
 	}
-	if _, err := t.waitUntil(ctx, "the stopped nodes are evicted", t.running, requireMemberCount(t.placed.ring.Len()-len(nodes))); err != nil {
+	if _, err := t.waitUntil(ctx, "the stopped node is evicted", t.running, requireMemberCount(t.placed.ring.Len()-1)); err != nil {
 		return err
 	}
 	baselineCount := int(t.setup.getRates().Uploads * (t.setup.getWarmUpDuration() + t.setup.BaselineDuration).Seconds())

@@ -145,10 +145,11 @@ func (w *Workload) Preload(ctx context.Context, driver Driver, clientCount, reco
 	})
 }
 
-// AssumeUploaded enters the next recordCount records into the ledger. Other processes with the same seed have uploaded them.
-func (w *Workload) AssumeUploaded(ctx context.Context, recordCount int, sizes SizeDistribution) error {
+// AssumeUploaded enters the first recordCount records of seed into the ledger. Other processes have uploaded them.
+func (w *Workload) AssumeUploaded(ctx context.Context, seed uint64, recordCount int, sizes SizeDistribution) error {
+	source := NewWorkload(seed)
 	_, err := RunUntilError(ctx, runtime.NumCPU(), recordCount, func() error {
-		return w.useRecord(w.Generator.serial.Add(1), sizes, func(item record.Record) error {
+		return source.useRecord(source.Generator.serial.Add(1), sizes, func(item record.Record) error {
 			w.Ledger.Add(item.Key, len(item.Data), nil)
 			return nil
 		})
