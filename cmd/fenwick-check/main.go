@@ -67,7 +67,8 @@ func addLoadFlags(command *cobra.Command, load *checker.Load) {
 
 func newRunCommand() *cobra.Command {
 	scenario := checker.NewScenario()
-	var binary, directory string
+	var binary, previousBinary, directory string
+	var isFullSize bool
 	command := &cobra.Command{
 		Use:   "run [SCENARIO_FILE]",
 		Short: "Check a local cluster under the faults of a scenario file, or under random faults drawn from --seed",
@@ -86,6 +87,11 @@ func newRunCommand() *cobra.Command {
 				scenario.RingCount = cmp.Or(ringCount, scenario.RingCount)
 				if command.Flags().Changed("seed") {
 					scenario.Seed = seed
+				}
+			}
+			if scenario.PreviousBinary = previousBinary; isFullSize {
+				if err := scenario.ScaleToFullSize(); err != nil {
+					return err
 				}
 			}
 			isTemporary := directory == ""
@@ -115,6 +121,8 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&binary, "fenwick", "", "the fenwick binary (default: built from the source tree around the working directory)")
+	flags.StringVar(&previousBinary, "previous", "", "the fenwick binary of an earlier release, for a scenario with an upgrade")
+	flags.BoolVar(&isFullSize, "full-size", false, "write a ninth as many records, with a mean of 195 kB instead of 4 kB")
 	flags.StringVar(&directory, "dir", "", "directory for the cluster and the evidence (default: a temporary one, kept only after a failure)")
 	flags.Uint64Var(&scenario.Seed, "seed", scenario.Seed, "seed of the records, the requests and the faults")
 	flags.IntVar(&scenario.NodeCount, "nodes", 20, "number of founders")

@@ -20,19 +20,24 @@ const (
 type corpus struct {
 	seed   uint64
 	marker []byte
+	// isFullSize selects the record sizes of the target network.
+	isFullSize bool
 }
 
-func newCorpus(seed uint64) corpus {
+func newCorpus(seed uint64, isFullSize bool) corpus {
 	hash := sha256.Sum256(fmt.Appendf(nil, "fenwick-check marker %d", seed))
-	return corpus{seed: seed, marker: hash[:markerSize]}
+	return corpus{seed: seed, marker: hash[:markerSize], isFullSize: isFullSize}
 }
 
 // generateRecord returns a record of lognormal size with a median of 2 KiB, or, once in 1,000, of 64 KiB to 4 MiB.
+// Full-size records have a median of 64 KiB and a mean of 195 kB.
 func (c corpus) generateRecord(index uint64) []byte {
 	source := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "fenwick-check record %d %d", c.seed, index)))
 	random := rand.New(source)
 	size := 2048 * math.Exp(random.NormFloat64())
-	if random.IntN(1000) == 0 {
+	if c.isFullSize {
+		size = (64 << 10) * math.Exp(1.5*random.NormFloat64())
+	} else if random.IntN(1000) == 0 {
 		size = (64 << 10) * math.Pow(64, random.Float64())
 	}
 	data := make([]byte, min(max(int(size), minRecordSize), maxRecordSize))

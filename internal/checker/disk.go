@@ -140,8 +140,8 @@ func invertByte(path string, offset int64) error {
 	return err
 }
 
-// removeSegments removes a random half, rounded up, of the store's files that hold records.
-func removeSegments(dataDirectory string, records corpus, random *rand.Rand) error {
+// destroySegments calls destroyFile for a random half, rounded up, of the store's files that hold records.
+func destroySegments(dataDirectory string, records corpus, random *rand.Rand, destroyFile func(path string) error) error {
 	copies, _, err := locateRecords(dataDirectory, records)
 	var paths []string
 	for _, stored := range copies {
@@ -150,7 +150,9 @@ func removeSegments(dataDirectory string, records corpus, random *rand.Rand) err
 		}
 	}
 	for _, index := range random.Perm(len(paths))[:(len(paths)+1)/2] {
-		err = errors.Join(err, os.Remove(paths[index]))
+		if fileErr := destroyFile(paths[index]); !errors.Is(fileErr, fs.ErrNotExist) {
+			err = errors.Join(err, fileErr)
+		}
 	}
 	return err
 }

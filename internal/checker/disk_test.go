@@ -11,10 +11,10 @@ import (
 )
 
 func TestScanAndDamageDisk(t *testing.T) {
-	directory, records, random := t.TempDir(), newCorpus(7), rand.New(rand.NewPCG(1, 1))
+	directory, records, random := t.TempDir(), newCorpus(7, false), rand.New(rand.NewPCG(1, 1))
 	first, second, third := records.generateRecord(0), records.generateRecord(1), records.generateRecord(2)
 	writeTestFile(t, filepath.Join(directory, storeDirectoryName, "a"), slices.Concat([]byte("header"), first, records.marker, second, third[:len(third)-1]))
-	writeTestFile(t, filepath.Join(directory, storeDirectoryName, "b"), slices.Concat(first, newCorpus(8).generateRecord(3)))
+	writeTestFile(t, filepath.Join(directory, storeDirectoryName, "b"), slices.Concat(first, newCorpus(8, false).generateRecord(3)))
 	expectKeys := func(expected ...Hash) {
 		t.Helper()
 		if scan, err := scanDisk(process{DataDirectory: directory}, newLayout(nil), records); err != nil || !slices.Equal(scan.Keys, expected) {
@@ -29,7 +29,7 @@ func TestScanAndDamageDisk(t *testing.T) {
 }
 
 func TestScanCountsSurplusBlocks(t *testing.T) {
-	node, records := process{DataDirectory: t.TempDir()}, newCorpus(7)
+	node, records := process{DataDirectory: t.TempDir()}, newCorpus(7, false)
 	content := []byte("header")
 	for index := range uint64(20) {
 		content = slices.Concat(content, make([]byte, 40), records.generateRecord(index))

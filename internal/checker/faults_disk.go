@@ -88,9 +88,33 @@ func (i *injection) injectHungDisk(ctx context.Context) error {
 // injectFailedDisk discards unsynced data and fails all I/O with EIO under the running nodes for spec.Duration.
 func (i *injection) injectFailedDisk(ctx context.Context) error {
 	return i.runOnVolumes(ctx, func(volumes volumeSet) error {
-		return i.applyFault(EffectDegraded, volumes.bindIoctl(ioctlShutdown, shutdownWithoutFlush), i.waitForDuration(ctx),
+		return i.applyFault(EffectDiskFailed, volumes.bindIoctl(ioctlShutdown, shutdownWithoutFlush), i.waitForDuration(ctx),
 			func() error { return i.rebootNodes(ctx, volumes, 0) })
 	})
+}
+
+// injectDeadDevice fails every operation of the block devices for spec.Duration. Their filesystems go on serving the page cache.
+func (i *injection) injectDeadDevice(ctx context.Context) error {
+	return i.runOnVolumes(ctx, func(volumes volumeSet) error {
+		failDevices := func() error { return volumes.applyToEach(func(v *volume) error { return v.failDevice(ctx) }) }
+		return i.applyFault(EffectDiskFailed, func() error { return i.pauseNodes(ctx, failDevices) }, i.waitForDuration(ctx),
+			func() error { return i.rebootNodes(ctx, volumes, 0) })
+	})
+}
+
+// injectFileLoss unlinks record files under the running nodes, or on every second node truncates them, and restarts the nodes after spec.Duration.
+func (i *injection) injectFileLoss(ctx context.Context) error {
+	methods := []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, blockSize) }}
+	destroyFiles := func() (err error) {
+		start := time.Now()
+		for index, node := range i.nodes {
+			err = errors.Join(err, destroySegments(node.DataDirectory, i.workload.corpus, i.random, methods[index%len(methods)]))
+		}
+		i.recordFault(Fault{Interval: Interval{start, time.Now()}, Effect: EffectDataLost})
+		return err
+	}
+	err := i.applyFault(EffectFilesLost, destroyFiles, i.waitForDuration(ctx), func() error { return i.killNodes(ctx, i.nodes) })
+	return errors.Join(err, i.restartNodes(ctx, 0, nil))
 }
 
 // injectPowerLoss stops the nodes and discards their unsynced data. It is not recorded as a loss of data,

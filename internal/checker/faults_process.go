@@ -115,7 +115,7 @@ func (i *injection) injectWipe(ctx context.Context) error {
 
 func (i *injection) injectSegmentRemoval(ctx context.Context) error {
 	return i.restartWithLoss(ctx, i.spec.Duration.Duration, func(node process) error {
-		return removeSegments(node.DataDirectory, i.workload.corpus, i.random)
+		return destroySegments(node.DataDirectory, i.workload.corpus, i.random, os.Remove)
 	})
 }
 

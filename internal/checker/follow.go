@@ -69,7 +69,7 @@ func Follow(ctx context.Context, timeline io.Reader, output io.Writer, seed uint
 		h.roster.addGateway(node.getGateway())
 	}
 	client := newGatewayClient("")
-	h.workload = newWorkload(client, h.roster, h.recorder, seed)
+	h.workload = newWorkload(client, h.roster, h.recorder, h.header)
 	h.observer = &observer{
 		client: client, roster: h.roster, recorder: h.recorder, isStaggered: true,
 		inventoryInterval: time.Duration(len(first.Nodes)) * time.Second / followedInventoryRate,

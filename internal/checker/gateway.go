@@ -130,7 +130,7 @@ func (c gatewayClient) fetchDocument(ctx context.Context, url string) ([]byte, e
 	return reply, err
 }
 
-// nodeStatus is the part of a node's status that the checker reads. It holds no counter.
+// nodeStatus is the part of a node's status that the checker reads. No verdict on a promise depends on a counter.
 type nodeStatus struct {
 	Position      Hash
 	RingPositions []*Hash `json:"ring_positions"`
@@ -140,6 +140,8 @@ type nodeStatus struct {
 	// A rewrite is running or due unless both are zero.
 	PendingRewriteBytes int64 `json:"pending_rewrite_bytes"`
 	UnreclaimedBytes    int64 `json:"unreclaimed_bytes"`
+
+	FetchedBytes int64 `json:"fetched_bytes"`
 }
 
 func (c gatewayClient) fetchStatus(ctx context.Context, url string) (status nodeStatus, err error) {

@@ -54,6 +54,8 @@ type Header struct {
 	Hour time.Duration `json:"hour_ns"`
 	// External is true if the checker did not inject the faults, so that only status samples tell which nodes were down.
 	External bool `json:"external,omitempty"`
+	// FullSize selects the corpus of full-size records.
+	FullSize bool `json:"full_size,omitempty"`
 }
 
 func (h Header) getDepartureTimeout() time.Duration { return h.Hour / 6 }
@@ -99,7 +101,9 @@ const (
 	EffectStopped     Effect = "stopped"
 	EffectPaused      Effect = "paused"
 	EffectPartitioned Effect = "partitioned" // no traffic in either direction between Nodes and the rest
-	EffectDegraded    Effect = "degraded"    // a hung or failed disk, or a one-way or pairwise cut
+	EffectDegraded    Effect = "degraded"    // a hung disk, a power loss, or a one-way or pairwise cut
+	EffectDiskFailed  Effect = "disk-failed" // every write to the device fails, so that any receipt or proof is false
+	EffectFilesLost   Effect = "files-lost"  // the running node may list records whose files are gone
 	EffectFull        Effect = "full"        // may be unable to store records, but does not count as down
 	EffectDataLost    Effect = "data-lost"   // Keys, or any records if Keys is empty, were destroyed
 	EffectDeparted    Effect = "departed"    // left or was destroyed, and never returns

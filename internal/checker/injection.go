@@ -42,6 +42,9 @@ var faultKinds = map[string]faultKind{
 	"fill-disk":       {inject: (*injection).injectFullDisk, weight: 2, needsVolume: true},
 	"hang-disk":       {inject: (*injection).injectHungDisk, weight: 1, needsVolume: true},
 	"fail-disk":       {inject: (*injection).injectFailedDisk, weight: 1, needsVolume: true},
+	"dead-device":     {inject: (*injection).injectDeadDevice, weight: 2, needsVolume: true},
+	"lose-files":      {inject: (*injection).injectFileLoss, weight: 2},
+	kindUpgrade:       {inject: (*injection).injectUpgrade},
 	"power-loss":      {inject: (*injection).injectPowerLoss, weight: 2, needsVolume: true},
 }
 

@@ -32,7 +32,7 @@ type replica struct{ node, key Hash }
 // Judge returns a verdict on each promise. clockSkew bounds the difference between the nodes' clocks and the recorder's.
 func Judge(history *History, logs []PruneLog, clockSkew time.Duration) *Report {
 	j := &judge{
-		timeline: newTimeline(history), history: history, report: newReport(history), corpus: newCorpus(history.Header.Seed), clockSkew: clockSkew,
+		timeline: newTimeline(history), history: history, report: newReport(history), corpus: newCorpus(history.Header.Seed, history.Header.FullSize), clockSkew: clockSkew,
 		savedAt: map[Hash]time.Time{}, indexes: map[Hash]uint64{}, holdings: map[Hash][]holding{}, deletions: map[replica][]*Audit{},
 		interruptions: map[replica][]Interval{},
 	}

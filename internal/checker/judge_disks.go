@@ -19,6 +19,9 @@ var evidenceNames = map[promise]string{promiseDurableWrite: "a receipt", promise
 // addInventoryHoldings adds the evidence of every inventory to holdings.
 func (j *judge) addInventoryHoldings() {
 	for _, inventory := range j.history.Inventories {
+		if inventory.Source == SourceGateway && j.hasFault(inventory.Node, inventory.Interval, EffectFilesLost) {
+			continue
+		}
 		for _, key := range inventory.Keys {
 			if !j.wasCorrupted(inventory.Node, key) {
 				j.holdings[inventory.Node] = append(j.holdings[inventory.Node], holding{inventory.Interval, key, promiseLoggedDeletion})
@@ -63,7 +66,7 @@ func (j *judge) isDeletionLogged(deleted replica, window Interval) bool {
 	window = window.widen(j.clockSkew, j.clockSkew)
 	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool { return audit.getInterval().overlaps(window) }) ||
 		slices.ContainsFunc(j.interruptions[deleted], func(commit Interval) bool {
-			return commit.overlaps(window) && (j.header.External || j.hasFault(deleted.node, Interval{commit.Start, window.End}, EffectDegraded, EffectFull))
+			return commit.overlaps(window) && (j.header.External || j.hasFault(deleted.node, Interval{commit.Start, window.End}, EffectDegraded, EffectDiskFailed, EffectFull))
 		})
 }
 

@@ -87,6 +87,9 @@ func (j *judge) findDeletionDefect(audit *Audit, index int, provers []Hash) stri
 		if j.isUnreachable(prover, audit.Pruner, window) {
 			return fmt.Sprintf("prover %s was unreachable throughout", j.getName(prover))
 		}
+		if j.hasCertainFault(prover, window, EffectDiskFailed) {
+			return fmt.Sprintf("prover %s had a failed disk throughout", j.getName(prover))
+		}
 	}
 	if outsider, found := j.findOutsider(key, audit.Group, window); found {
 		return fmt.Sprintf("%s is in the logged group %v but outside the current close group", j.getName(outsider), j.listNames(audit.Group))

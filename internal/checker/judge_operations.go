@@ -56,6 +56,9 @@ func (j *judge) findWriteDefect(write Operation, replicas []Hash) string {
 		if j.isUnreachable(node, write.Gateway, write.Interval) {
 			return j.getName(node) + " was unreachable throughout"
 		}
+		if j.hasCertainFault(node, write.Interval, EffectDiskFailed) {
+			return j.getName(node) + " had a failed disk throughout"
+		}
 	}
 	if outsider, found := j.findOutsider(write.Key, replicas, write.Interval); found {
 		return j.getName(outsider) + " is outside the close group"

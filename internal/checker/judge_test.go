@@ -46,8 +46,17 @@ func (r *testRun) failReadAfterJoins(downCount int) {
 	r.addFault(EffectStopped, 59, 62, r.nodes[5:5+downCount]...)
 }
 
+// loseFiles destroys the record under the running nodes[3] at second. The node lists it until it stops at second 50.
+func (r *testRun) loseFiles(second float64) {
+	r.addFault(EffectDataLost, second, second+1, r.nodes[3])
+	r.addFault(EffectFilesLost, second, 50, r.nodes[3])
+	r.Inventories = append(r.Inventories,
+		Inventory{Interval: getTestInterval(45, 46), Node: r.nodes[3], Source: SourceGateway, Keys: []Hash{r.key}},
+		Inventory{Interval: getTestInterval(50, 51), Node: r.nodes[3], Source: SourceDisk})
+}
+
 func newTestRun() *testRun {
-	data := newCorpus(1).generateRecord(0)
+	data := newCorpus(1, false).generateRecord(0)
 	r := &testRun{History: &History{Header: Header{Seed: 1, Hour: time.Minute}}, key: sha256.Sum256(data)}
 	for index := range byte(10) {
 		r.nodes = append(r.nodes, Hash{25 * index})
@@ -111,6 +120,7 @@ func TestJudge(t *testing.T) {
 			r.getWrite().Interval, r.getWrite().Replicas[0] = getTestInterval(35, 36), r.nodes[7]
 		}, "P1"},
 		{"receipt from a paused node", func(r *testRun) { r.addFault(EffectPaused, 4, 7, r.nodes[2]) }, "P1"},
+		{"receipt from a failed disk", func(r *testRun) { r.addFault(EffectDiskFailed, 4, 7, r.nodes[2]) }, "P1"},
 		{"receipt across a partition", func(r *testRun) { r.addFault(EffectPartitioned, 4, 7, r.nodes[9]) }, "P1"},
 		{"receipt that a crash loses", func(r *testRun) {
 			r.Inventories = append(r.Inventories, Inventory{Interval: getTestInterval(8, 9), Node: r.nodes[2], Source: SourceDisk})
@@ -159,6 +169,10 @@ func TestJudge(t *testing.T) {
 		{"pruner in its group", func(r *testRun) { r.getAudit().Group[6] = r.nodes[7] }, "P4"},
 		{"outdated group", func(r *testRun) { r.getAudit().Group[6] = r.nodes[8] }, "P4"},
 		{"proof from a stopped node", func(r *testRun) { r.addFault(EffectStopped, 39, 42, r.nodes[3]) }, "P4"},
+		{"proof from a failed disk", func(r *testRun) { r.addFault(EffectDiskFailed, 39, 42, r.nodes[3]) }, "P4"},
+		{"proof just before a disk fails", func(r *testRun) { r.addFault(EffectDiskFailed, 40.5, 42, r.nodes[3]) }, ""},
+		{"proof from a lost file", func(r *testRun) { r.loseFiles(38) }, "P4"},
+		{"proof before a file is lost", func(r *testRun) { r.loseFiles(42) }, ""},
 		{"reused nonce", func(r *testRun) {
 			second := *r.getAudit()
 			second.EntryHash[0]++

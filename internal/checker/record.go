@@ -36,7 +36,8 @@ func Record(ctx context.Context, deployment Deployment, seed uint64, load Load, 
 	if len(nodes) == 0 {
 		return errors.New("the list of gateways is empty")
 	}
-	recorder, err := createRecorder(historyPath, Header{Seed: seed, Hour: deployment.Hour, External: true})
+	header := Header{Seed: seed, Hour: deployment.Hour, External: true}
+	recorder, err := createRecorder(historyPath, header)
 	if err != nil {
 		return err
 	}
@@ -51,7 +52,7 @@ func Record(ctx context.Context, deployment Deployment, seed uint64, load Load, 
 	defer startTask(func(stop <-chan struct{}) { watcher.pollNodes(requestContext, stop) })()
 	defer startTask(func(stop <-chan struct{}) { watcher.pollMembers(requestContext, stop, nodes) })()
 
-	clients := newWorkload(client, gateways, recorder, seed)
+	clients := newWorkload(client, gateways, recorder, header)
 	if err := clients.preloadRecords(requestContext, load.PreloadCount); err != nil {
 		return err
 	}

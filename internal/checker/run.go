@@ -36,12 +36,14 @@ type harness struct {
 	header    Header
 	directory string
 	logger    *log.Logger
-	devnet    devnet
-	pool      *pool
-	roster    *roster
-	recorder  *recorder
-	workload  *workload
-	observer  *observer
+	// binary is the one under test. That of devnet differs until an upgrade.
+	binary   string
+	devnet   devnet
+	pool     *pool
+	roster   *roster
+	recorder *recorder
+	workload *workload
+	observer *observer
 
 	// networkMutex is held while a partition or cut is in effect, because a devnet has one at a time.
 	networkMutex sync.Mutex
@@ -68,8 +70,13 @@ func Run(ctx context.Context, scenario Scenario, binary, directory string, logge
 		return nil, err
 	}
 	h := &harness{
-		scenario: scenario, header: Header{Seed: scenario.Seed, Hour: scenario.Hour.Duration}, directory: directory, logger: logger,
-		devnet: devnet{binary, filepath.Join(directory, DevnetDirectoryName)}, roster: &roster{},
+		scenario: scenario, header: Header{Seed: scenario.Seed, Hour: scenario.Hour.Duration, FullSize: scenario.FullSize}, directory: directory, logger: logger,
+		binary: binary, devnet: devnet{binary, filepath.Join(directory, DevnetDirectoryName)}, roster: &roster{},
+	}
+	if slices.Contains(scenario.listKinds(), kindUpgrade) {
+		if err := h.prepareUpgrade(); err != nil {
+			return nil, err
+		}
 	}
 	var mountErr error
 	namesVolumes := slices.ContainsFunc(scenario.listKinds(), func(name string) bool { return faultKinds[name].needsVolume })
@@ -85,7 +92,7 @@ func Run(ctx context.Context, scenario Scenario, binary, directory string, logge
 		return nil, err
 	}
 	client := newGatewayClient("")
-	h.workload = newWorkload(client, h.roster, h.recorder, scenario.Seed)
+	h.workload = newWorkload(client, h.roster, h.recorder, h.header)
 	h.observer = &observer{client: client, roster: h.roster, recorder: h.recorder, allowsDeferral: h.scenario.RepairDelayBytes != ""}
 	err = h.executeScenario(ctx, scenario.drawFaults(mountErr == nil))
 	if err = errors.Join(err, h.stopCluster(context.WithoutCancel(ctx)), h.recorder.Close()); err != nil {

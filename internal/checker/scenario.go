@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
 )
 
@@ -69,6 +70,38 @@ type Scenario struct {
 	Random   RandomFaults `toml:"random"`
 	// RepairDelayBytes is a size that must make some node defer a repair.
 	RepairDelayBytes string `toml:"repair_delay_bytes"`
+	// FullSize selects records with a mean of 195 kB instead of 4 kB.
+	FullSize bool `toml:"full_size"`
+	// PreviousBinary is the fenwick binary that runs until the fault "upgrade", if the scenario has one.
+	PreviousBinary string `toml:"-"`
+}
+
+// A full-size record has 45 times the mean size, so one in fullSizeCountDivisor gives fullSizeByteFactor times the bytes.
+const (
+	fullSizeCountDivisor = 9
+	fullSizeByteFactor   = 5
+)
+
+// ScaleToFullSize switches a scenario of small records to fewer full-size ones. Its faults, timing and read rate stay.
+func (s *Scenario) ScaleToFullSize() error {
+	if s.FullSize {
+		return nil
+	}
+	s.FullSize = true
+	for _, count := range []*int{&s.Load.PreloadCount, &s.Load.WritesPerSecond} {
+		*count = (*count + fullSizeCountDivisor - 1) / fullSizeCountDivisor
+	}
+	for _, size := range []*string{&s.Capacity, &s.RepairDelayBytes} {
+		if *size == "" {
+			continue
+		}
+		byteCount, err := humanize.ParseBytes(*size)
+		if err != nil {
+			return fmt.Errorf("parse size %q: %w", *size, err)
+		}
+		*size = fmt.Sprintf("%dB", byteCount*fullSizeByteFactor)
+	}
+	return nil
 }
 
 // NewScenario returns the defaults: a small cluster under load, with no fault.
@@ -112,6 +145,9 @@ func (s Scenario) validateFields() error {
 		if spec.Near != nil && !(*spec.Near >= 0 && *spec.Near < 1) {
 			return fmt.Errorf("fault %d: near is %v, expected at least 0 and less than 1", index+1, *spec.Near)
 		}
+	}
+	if slices.Contains(s.Random.Kinds, kindUpgrade) {
+		return fmt.Errorf("random.kinds has %q, which can only be scheduled in faults", kindUpgrade)
 	}
 	for _, name := range s.listKinds() {
 		if _, isKnown := faultKinds[name]; !isKnown {

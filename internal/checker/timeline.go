@@ -104,11 +104,16 @@ func (t *timeline) isPossibleMember(node Hash, window Interval) bool {
 	return !t.nodes[node].JoinedAt.After(window.End) && !t.hasDeparted(node, window.Start.Add(-t.header.getReclaimTimeout()))
 }
 
+// hasCertainFault reports whether node had a fault with one of effects throughout window.
+func (t *timeline) hasCertainFault(node Hash, window Interval, effects ...Effect) bool {
+	return slices.ContainsFunc(t.faults[node], func(fault Fault) bool {
+		return slices.Contains(effects, fault.Effect) && fault.Certain.contains(window)
+	})
+}
+
 // isSilent reports whether node was stopped or paused throughout window.
 func (t *timeline) isSilent(node Hash, window Interval) bool {
-	return slices.ContainsFunc(t.faults[node], func(fault Fault) bool {
-		return (fault.Effect == EffectStopped || fault.Effect == EffectPaused) && fault.Certain.contains(window)
-	})
+	return t.hasCertainFault(node, window, EffectStopped, EffectPaused)
 }
 
 // isSeparated reports whether a partition that matches had exactly one of a and b on its named side.
@@ -134,7 +139,7 @@ func (t *timeline) isDown(node, viewer Hash, window Interval) bool {
 	if t.header.External {
 		return !slices.ContainsFunc(t.voting[node], func(span Interval) bool { return span.contains(window) })
 	}
-	return t.hasFault(node, window, EffectStopped, EffectPaused, EffectDegraded, EffectDataLost, EffectDeparted) ||
+	return t.hasFault(node, window, EffectStopped, EffectPaused, EffectDegraded, EffectDiskFailed, EffectFilesLost, EffectDataLost, EffectDeparted) ||
 		t.isSeparated(node, viewer, func(fault Fault) bool { return fault.overlaps(window) })
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -147,6 +148,32 @@ func (v *volume) sendIoctl(request uint, argument int) error {
 	}
 	defer directory.Close()
 	return os.NewSyscallError(fmt.Sprintf("ioctl %#x on %s", request, v.mountPoint), unix.IoctlSetPointerInt(int(directory.Fd()), request, argument))
+}
+
+// failDevice shrinks the loop device to zero bytes, and leaves a copy of its content for remountImage. No process may write meanwhile.
+func (v *volume) failDevice(ctx context.Context) error {
+	device, err := runCommand(ctx, "losetup", "--noheadings", "--output", "NAME", "--associated", v.getImagePath())
+	if err != nil {
+		return err
+	}
+	backingFile, err := os.OpenFile(v.getImagePath(), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer backingFile.Close()
+	if err := v.sendIoctl(ioctlFreeze, 0); err != nil {
+		return err
+	}
+	copyPath := v.getImagePath() + ".copy"
+	_, err = runCommand(ctx, "cp", "--sparse=always", v.getImagePath(), copyPath)
+	if err = errors.Join(err, v.sendIoctl(ioctlThaw, 0)); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(copyPath, v.getImagePath()), backingFile.Truncate(0)); err != nil {
+		return err
+	}
+	_, err = runCommand(ctx, "losetup", "--set-capacity", strings.TrimSpace(string(device)))
+	return err
 }
 
 // fillSpace allocates all free blocks to a file outside the data directory.

@@ -51,14 +51,21 @@ type workload struct {
 	hasFilledGroup atomic.Bool
 }
 
-func newWorkload(client gatewayClient, roster *roster, recorder *recorder, seed uint64) *workload {
-	return &workload{client: client, roster: roster, recorder: recorder, corpus: newCorpus(seed), random: rand.New(rand.NewPCG(seed, 1))}
+func newWorkload(client gatewayClient, roster *roster, recorder *recorder, header Header) *workload {
+	return &workload{client: client, roster: roster, recorder: recorder, corpus: newCorpus(header.Seed, header.FullSize), random: rand.New(rand.NewPCG(header.Seed, 1))}
 }
 
 func (w *workload) listSaved() []savedRecord {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return slices.Clone(w.saved)
+}
+
+// getWrittenCount returns the number of distinct records that writes have used, which have the indexes below it.
+func (w *workload) getWrittenCount() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.nextIndex
 }
 
 // drawWrite returns a write of a new record or, once in 10, of a saved one, which exercises the exclusion rule.

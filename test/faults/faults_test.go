@@ -12,11 +12,18 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fenwick-commons/fenwick/internal/checker"
 )
 
-var runAll = flag.Bool("all", false, "run every scenario, which takes about 25 minutes, and not only the short one")
-var ringCount = flag.Int("rings", 0, "ring count of every scenario; 0 selects that of its file, or else the default")
+var (
+	runAll         = flag.Bool("all", false, "run every scenario, which takes about 35 minutes with one job, and not only the short one")
+	jobCount       = flag.Int("jobs", 1, "number of scenarios to run at a time; each needs about 2 cores")
+	ringCount      = flag.Int("rings", 0, "ring count of every scenario; 0 selects that of its file, or else the default")
+	isFullSize     = flag.Bool("full-size", false, "write a ninth as many records, with a mean of 195 kB instead of 4 kB")
+	previousBinary = flag.String("previous", "", "absolute path of the first release's binary, without which the upgrade scenarios are skipped")
+)
 
 func TestScenarios(t *testing.T) {
 	paths, err := filepath.Glob("scenarios/*.toml")
@@ -27,24 +34,34 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	var jobs errgroup.Group
+	jobs.SetLimit(max(*jobCount, 1))
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".toml")
-		t.Run(name, func(t *testing.T) {
-			scenario, err := checker.ReadScenario(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if name != "short" && !*runAll {
-				t.Skip("needs -all")
-			}
-			scenario.RingCount = cmp.Or(*ringCount, scenario.RingCount)
-			report := runScenario(t, scenario, binary)
-			for _, verdict := range report.Verdicts {
-				if verdict.CheckCount == 0 && name == "short" {
-					t.Errorf("the scenario did not exercise %s", verdict.Promise)
-				}
-			}
+		jobs.Go(func() error {
+			t.Run(name, func(t *testing.T) { checkScenarioFile(t, path, name == "short", binary) })
+			return nil
 		})
+	}
+	_ = jobs.Wait() // The jobs return no error.
+}
+
+func checkScenarioFile(t *testing.T, path string, isShort bool, binary string) {
+	scenario, err := checker.ReadScenario(path)
+	if err == nil && *isFullSize {
+		err = scenario.ScaleToFullSize()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !isShort && !*runAll {
+		t.Skip("needs -all")
+	}
+	scenario.RingCount, scenario.PreviousBinary = cmp.Or(*ringCount, scenario.RingCount), *previousBinary
+	for _, verdict := range runScenario(t, scenario, binary).Verdicts {
+		if verdict.CheckCount == 0 && isShort {
+			t.Errorf("the scenario did not exercise %s", verdict.Promise)
+		}
 	}
 }
 
@@ -62,7 +79,7 @@ func runScenario(t *testing.T, scenario checker.Scenario, binary string) *checke
 		}
 	})
 	report, err := checker.Run(t.Context(), scenario, binary, directory, log.New(t.Output(), "", log.Ltime|log.Lmicroseconds|log.LUTC))
-	if errors.Is(err, checker.ErrVolumesUnavailable) {
+	if errors.Is(err, checker.ErrVolumesUnavailable) || errors.Is(err, checker.ErrUpgradeUnavailable) {
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)
