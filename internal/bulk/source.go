@@ -29,6 +29,7 @@ const (
 	// A bulk connection is worth its handshake for minConnectionPartCount parts, and carries about connectionWindowPartCount in a round trip.
 	minConnectionPartCount    = 8
 	connectionWindowPartCount = 2
+	connectionIdleTimeout     = 5 * time.Second
 )
 
 // source is what the downloader knows about one member.
@@ -43,8 +44,8 @@ type source struct {
 	// timeoutCount counts the timeouts since the last reply, of which the latest was at timedOutAt.
 	timeoutCount int
 	timedOutAt   sched.Instant
-	// connectionCount is the number of bulk connections to use.
-	connectionCount int
+	// connectionCount is the number of bulk connections to use. recentPartCount parts have arrived since the source was last unused for connectionIdleTimeout.
+	connectionCount, recentPartCount int
 	// load is from the last call of measureLoad.
 	load sourceLoad
 }
@@ -86,16 +87,18 @@ func (s *source) notePart(latency time.Duration) {
 		s.shortestLatency = latency
 	}
 	s.latency, s.timeoutCount = s.latency+(latency-s.latency)/8, 0
+	s.recentPartCount++
 }
 
-// countConnections never lowers its result while the source has a backlog, so that the last parts also use warm connections.
+// countConnections never lowers its result while the source is in use, so that the last parts also use warm connections.
 func (d *Downloader) countConnections(target *source) int {
 	roundTrip := target.path.roundTrip.getMinimum()
 	if target.path.sampleCount < delaySampleCount {
 		roundTrip = d.Client.GetBaseRoundTrip()
 	}
 	if roundTrip >= minBulkRoundTrip {
-		useful := min(int(target.window.partCount)/connectionWindowPartCount+1, target.load.backlogBytes/(minConnectionPartCount*d.partSize), transport.MaxBulkConnectionCount)
+		partCount := target.recentPartCount + target.load.backlogBytes/d.partSize
+		useful := min(int(target.window.partCount)/connectionWindowPartCount+1, partCount/minConnectionPartCount, transport.MaxBulkConnectionCount)
 		target.connectionCount = max(target.connectionCount, useful)
 	}
 	return target.connectionCount
@@ -121,9 +124,10 @@ func (d *Downloader) adjustWindows(now sched.Instant) {
 		current.path.isFresh, current.shortestLatency = false, 0
 	}
 	for _, current := range d.sources {
-		if current.window.inFlightBytes+current.load.backlogBytes == 0 {
-			current.connectionCount = 0
-		} else if !current.isProbing && current.window.inFlightBytes+current.load.backlogBytes > d.partSize {
+		if now.Sub(current.lastSentAt) > connectionIdleTimeout {
+			current.connectionCount, current.recentPartCount = 0, 0
+		}
+		if !current.isProbing && current.window.inFlightBytes+current.load.backlogBytes > d.partSize {
 			d.sendProbe(current)
 		}
 	}
