@@ -25,3 +25,8 @@ fenwick bench reclaim --records 60000 --baseline 1s --timeout 12s --tuning prune
 | `prune.fixed_order=true` | Not finished at the timeout: one node had 24,207 surplus records behind its blocked cell | |
 
 Both default runs of the first table were void by read p99 too. A wave this short consists mostly of the newcomers' start, where the slow reads concentrate.
+
+## From switches to overlays
+
+The two switches put benchmark code into the pruner; 5cea164 is the last commit that has them. They are now edits in `test/mutation/control_test.go`, built with `go build -overlay`.
+With 30,000 records on 8 cores, one run each, `reclaim` took 2.0 s and `starvation --hold-pruning` 2.9 s. The serial and the fixed-order build had not finished them after 15 s.
