@@ -11,14 +11,14 @@ Traces showed even less, 0.3 to 0.5 MB/s, presumably because these connections a
 ## Measurement
 
 `fenwick bench requests --records 2500 --baseline 90s --seed 1 --tuning replication.cache_bytes=-1`: 20 emulated machines with hard disks, 100 Mbit/s, 80 ms and 0.1% loss; 40 reads/s and 8 uploads/s.
-Early runs lasted 60 or 75 s, and the fan-out run had 1,000 records. Each figure is one run, in ms, and most ran on a shared, busy host.
+Early runs lasted 60 or 75 s, and the first of edc7aa7 had 1,000 records. Each figure is one run, in ms, and most ran on a shared, busy host.
 An upload p99 rests on 5 to 7 samples, so differences below 15% are noise.
 
 ## Reads
 
 | Design | p99, all sizes | p99 above 64 KiB | Peer bytes per byte |
 | --- | --- | --- | --- |
-| Whole record, hedged on elapsed time (edc7aa7) | 1,640; 1,419 with one failure | 5,016; 2,976 | 2.17; 1.00 |
+| Whole record, hedged on elapsed time (edc7aa7) | 1,640; 1,419 with one failure; 1,154 on a quiet host | 5,016; 2,976; 2,203 | 2.17; 1.00; 1.00 |
 | Parts from one holder (bca450f, with `others` left empty in `downloadRecord`) | 2,206 | 3,778 | 1.00 |
 | Stripes, at most a sixth of the parts hedged | 719, 673, 756, 686 | 851, 916, 1,132, 963 | 1.15, 1.10, 1.10, 1.11 |
 | **Stripes, at most a tenth hedged** | 667, 655 | 869, 926 | 1.06, 1.06 |
@@ -32,7 +32,7 @@ One transfer from one source is slower than the wasteful original, whose duplica
 
 | Design | p50 | p99 | p99 at 20 Mbit/s | Entry bytes per byte |
 | --- | --- | --- | --- | --- |
-| Fan-out (edc7aa7) | 278 | 2,450 | 12,150 | 6.25 |
+| Fan-out (edc7aa7) | 278 | 2,450, 3,699 | 12,150 | 6.25 to 6.75 |
 | Tree through one member, whole records (edc7aa7, `write_path = "forward"`) | 427 | 7,131 | | 2.25 |
 | Scatter to the group (7ed95f6) | 277 | 1,623, 1,710, 1,606 | 3,028, 2,837 | 1.05 to 1.09 |
 | The same, with a window of 4 and a relay's reply after 2 targets | 280 | 1,858 | | 1.08 |
