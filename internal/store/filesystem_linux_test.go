@@ -20,7 +20,7 @@ import (
 func fillVolume(t *testing.T, volume *vfstest.Volume) (*Store, []record.Record) {
 	directory := filepath.Join(volume.Path, "data")
 	requireNoError(t, os.Mkdir(directory, 0o700))
-	s := openRealStore(t, directory, Options{})
+	s := openRealStore(t, directory, Options{ArrivalOrder: true}) // The copies of a sort would hide freed space.
 	records := slices.Concat(makeEqualRecords(1, 2000, 2000), makeEqualRecords(2, 180, 200_000), makeEqualRecords(3, 2, record.MaxSize))
 	putConcurrently(t, s, records, 64)
 	return s, sortRecords(records)

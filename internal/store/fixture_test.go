@@ -106,12 +106,8 @@ func runWithStore(t *testing.T, options Options, capacityBytes int64, body func(
 	})
 }
 
-// check ends the test if err is not nil. A simulated task cannot call FailNow, so it panics.
-func (f *fixture) check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
+// check ends the test if err is not nil.
+func (f *fixture) check(err error) { panicOnError(err) }
 
 func (f *fixture) open() error {
 	f.process = f.scheduler.NewProcess("store")

@@ -11,11 +11,11 @@ import (
 
 func TestHandOffBatchesAreSequential(t *testing.T) {
 	const shareBytes, batchBytes = 256 << 20 / layoutScale, 8 << 20 / layoutScale
-	w := newScaledWorkload(6e9, 1, false)
+	w := newScaledWorkload(t, 6e9, 1, false)
 	w.run(func() {
 		w.upload(w.storeBytes, trickleInterval)
 		w.waitUntilSettled()
-		s := w.store.(*Store)
+		s := w.store
 		readInShares := func(shareBytes, batchBytes int) (result phaseResult) {
 			before := w.fs.diskCounts
 			for entries := s.AppendEntries(nil, record.FullRange, 10_000); len(entries) > 0; {

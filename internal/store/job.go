@@ -51,7 +51,7 @@ func (s *Store) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 	for _, source := range job.sources {
 		union.includeKey(source.bounds.First)
 		union.includeKey(source.bounds.Last)
-		source.isDraining = !job.isCompaction && s.getUnreclaimedBytes(source) == 0 && s.pendingDeadBytes == 0
+		source.isReordering, source.isDraining = !job.isCompaction, !job.isCompaction && s.getUnreclaimedBytes(source) == 0
 	}
 	s.mutex.Unlock()
 	if job.remaining = union.bounds; count == 1 && bytes > maxBytes {
@@ -62,7 +62,10 @@ func (s *Store) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 
 // endJob leaves the dead space of the sources to the reclaimer.
 func (s *Store) endJob(job *rewriteJob) {
-	s.updateInBatches(len(job.sources), func(index int) { job.sources[index].isDraining = false })
+	s.updateInBatches(len(job.sources), func(index int) {
+		source := job.sources[index]
+		source.isReordering, source.isDraining = false, source.isDraining && source.isDead()
+	})
 	s.reclaimSignal.Notify()
 }
 
@@ -98,6 +101,7 @@ func (s *Store) findTailOffset(job *rewriteJob, maxBytes int64) uint32 {
 
 // selectEntries returns the entries of the next output of job, and whether the job ends with them.
 // An output ends with its region, unless both are so small that another file would be a notable overhead.
+// A compaction of small records ignores regions, because pruning waits for the three fsyncs of each file.
 func (s *Store) selectEntries(job *rewriteJob) (entries []indexEntry, isFinished bool) {
 	var bytes int64
 	var current region
@@ -105,7 +109,7 @@ func (s *Store) selectEntries(job *rewriteJob) (entries []indexEntry, isFinished
 	s.scanJob(job, func(entry *indexEntry) bool {
 		isNewRegion := len(entries) == 0 || entry.key.Compare(current.keys.Last) > 0
 		isWorthFile := bytes >= s.options.getMinSortBytes()/2 || current.getBytes() >= s.options.getSeekBytes()
-		if bytes >= job.outputBytes || isNewRegion && isWorthFile {
+		if bytes >= job.outputBytes || isNewRegion && isWorthFile && !job.skipsLarge {
 			job.remaining.First, isFinished = entry.key, false
 			return false
 		}

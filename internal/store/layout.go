@@ -23,11 +23,14 @@ const (
 	// Unsorted records and sorted segments each get a share of a window's seeks.
 	unsortedSeekShare = 0.4
 	sortedSeekShare   = 0.6
-	// A rewrite that would exceed the write budget waits for this many seeks per window.
-	relaxedUnsortedSeekCount = 8
-	relaxedSortedSeekCount   = 14
+	// minUnsortedSeekCount is the fewest unsorted records per window that are worth one more sorted segment there.
+	minUnsortedSeekCount = 8
+	// A merge that would exceed the write budget waits for this many seeks per window.
+	relaxedSortedSeekCount = 14
 	// rewritesPerWrite is the write budget: the bytes that sorting and merging may write for each byte that Put writes.
 	rewritesPerWrite = 1.85
+	// A store with nothing left to reorder keeps an unused write budget of at most 1/savedCreditDivisor of its size.
+	savedCreditDivisor = 32
 )
 
 // region is a key range that is merged as a unit.

@@ -11,16 +11,13 @@ import (
 var benchmarkStoreGigabytes = flag.Float64("store-gb", 8, "size of the store for BenchmarkLayout, in GB")
 
 // BenchmarkLayout counts a hard disk's work for a store of full-size records.
-func BenchmarkLayout(b *testing.B) { runLayoutBenchmark(b, openSortedStore) }
-
-func runLayoutBenchmark(b *testing.B, openStore func(*workload) workloadStore) {
+func BenchmarkLayout(b *testing.B) {
 	for _, ringCount := range []int{1, 32} {
 		for _, interval := range []time.Duration{burstInterval, trickleInterval} {
 			for _, canPunchHoles := range []bool{true, false} {
 				b.Run(fmt.Sprintf("rings=%d/burst=%t/holes=%t", ringCount, interval == burstInterval, canPunchHoles), func(b *testing.B) {
 					for b.Loop() {
 						w := newWorkload(int64(*benchmarkStoreGigabytes*1e9), ringCount, canPunchHoles)
-						w.openStore = openStore
 						w.run(func() { reportLayout(b, w, interval) })
 					}
 				})

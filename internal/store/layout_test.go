@@ -16,9 +16,13 @@ import (
 // layoutScale divides every size in these tests, so that a store of 8 GB takes a second.
 const layoutScale = 16
 
-func newScaledWorkload(storeBytes int64, ringCount int, canPunchHoles bool) *workload {
+func newScaledWorkload(t *testing.T, storeBytes int64, ringCount int, canPunchHoles bool) *workload {
+	if testing.Short() {
+		t.Skip("a workload runs one task at a time, and takes minutes under the race detector")
+	}
 	w := newWorkload(storeBytes/layoutScale, ringCount, canPunchHoles)
 	w.fs.maxSkipBytes /= layoutScale
+	w.handOffBatchBytes /= layoutScale
 	w.options.SegmentBytes = defaultSegmentBytes / layoutScale
 	w.drawSize = func(random *rand.Rand) int { return drawFullSize(random) / layoutScale }
 	return w
@@ -39,7 +43,7 @@ func TestUploadsAndHandOffBecomeSequential(t *testing.T) {
 	}{{2e9, 8, burstInterval}, {6e9, 1, trickleInterval}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
-			w := newScaledWorkload(testCase.storeBytes, testCase.ringCount, false)
+			w := newScaledWorkload(t, testCase.storeBytes, testCase.ringCount, false)
 			w.run(func() {
 				w.upload(w.storeBytes, testCase.interval)
 				w.waitUntilSettled()
@@ -61,10 +65,13 @@ func TestUploadsAndHandOffBecomeSequential(t *testing.T) {
 }
 
 func TestSmallStoreKeepsItsWriteBudget(t *testing.T) {
-	w := newScaledWorkload(1e9, 4, false)
+	w := newScaledWorkload(t, 1e9, 4, false)
 	w.run(func() {
-		w.upload(w.storeBytes, trickleInterval)
-		if ratio := float64(w.fs.writtenBytes) / float64(w.storeBytes); ratio > 3 {
+		w.upload(w.storeBytes, burstInterval)
+		w.waitUntilSettled()
+		writtenBytes := w.fs.writtenBytes
+		w.upload(w.storeBytes/2, trickleInterval)
+		if ratio := float64(w.fs.writtenBytes-writtenBytes) / float64(w.storeBytes/2); ratio > 3 {
 			t.Errorf("wrote %.2f bytes per byte uploaded, expected at most 3", ratio)
 		}
 	})
@@ -77,7 +84,7 @@ func TestUnsortedStoreMigratesInPlace(t *testing.T) {
 	}{{4, true}, {1.02, true}, {1.02, false}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
-			w := newScaledWorkload(8e9, 1, testCase.canPunchHoles)
+			w := newScaledWorkload(t, 8e9, 1, testCase.canPunchHoles)
 			options := w.options
 			w.options = Options{ArrivalOrder: true, SegmentBytes: 256 << 20 / layoutScale}
 			w.run(func() {
@@ -97,7 +104,7 @@ func TestUnsortedStoreMigratesInPlace(t *testing.T) {
 }
 
 func TestOpenTakesFewSeeks(t *testing.T) {
-	w := newScaledWorkload(8e9, 32, true)
+	w := newScaledWorkload(t, 8e9, 32, true)
 	w.run(func() {
 		w.upload(w.storeBytes, burstInterval)
 		w.waitUntilSettled()
@@ -108,7 +115,7 @@ func TestOpenTakesFewSeeks(t *testing.T) {
 }
 
 func TestReorderingWaitsForProofsButNotForEver(t *testing.T) {
-	w := newScaledWorkload(2e8, 1, true)
+	w := newScaledWorkload(t, 2e8, 1, true)
 	w.run(func() {
 		w.upload(w.storeBytes, burstInterval)
 		var keys []record.Key
@@ -133,7 +140,7 @@ func TestFullStoreMigratesAcrossPowerLosses(t *testing.T) {
 			f.check(f.open())
 			uploads := slices.Concat(makeEqualRecords(2, 100, largeRecordSize), makeEqualRecords(3, 500, 2000))
 			f.putEach(uploads)
-			f.options = Options{SegmentBytes: 128 << 10}
+			f.options = Options{SegmentBytes: 768 << 10}
 			f.fs.SetLimit(f.fs.GetAllocatedBytes() + 1<<20)
 			f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
 				if f.sleep(time.Millisecond); operation == memfs.OperationPunchHole && !canPunchHoles {
@@ -168,6 +175,22 @@ func TestSortStartsWithinThePauseAfterTheLastWrite(t *testing.T) {
 		}
 		if f.sleep(idleTimeout); f.measureBacklog(kindArrival).bytes > 0 {
 			t.Errorf("two open segments are unsorted %v after the last write, expected a sort", idleTimeout)
+		}
+	})
+}
+
+func TestSortingReportsNothingUnreclaimed(t *testing.T) {
+	runWithStore(t, Options{SegmentBytes: 64 << 10}, testCapacityBytes, func(f *fixture) {
+		f.putEach(makeEqualRecords(1, 150, 10_000))
+		var maxUnreclaimedBytes, unlinkCount int64
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if maxUnreclaimedBytes = max(maxUnreclaimedBytes, f.GetStats().UnreclaimedBytes); operation == memfs.OperationRemove && f.GetStats().PendingRewriteBytes > 0 {
+				unlinkCount++
+			}
+			return nil
+		})
+		if f.sleep(settleTime); maxUnreclaimedBytes > 0 || unlinkCount == 0 {
+			t.Errorf("a sort reported up to %d unreclaimed bytes and unlinked %d files while pending, expected 0 and some", maxUnreclaimedBytes, unlinkCount)
 		}
 	})
 }

@@ -69,11 +69,13 @@ func (s *Store) measureBacklog(kind segmentKind) (b backlog) {
 
 // hasTooManyUnsorted reports whether the records of uploads, at one seek each, exceed their share of the seeks.
 func (s *Store) hasTooManyUnsorted(uploads backlog) bool {
-	limit := unsortedSeekShare * float64(s.index.bytes) / float64(s.options.getSeekBytes())
-	if uploads.bytes > s.rewriteCreditBytes {
-		limit = max(limit, relaxedUnsortedSeekCount*float64(s.index.bytes)/float64(s.getWindowBytes()))
-	}
-	return float64(uploads.recordCount) > limit
+	seeksPerByte := max(unsortedSeekShare/float64(s.options.getSeekBytes()), minUnsortedSeekCount/float64(s.getWindowBytes()))
+	return float64(uploads.recordCount) > seeksPerByte*float64(s.index.bytes)
+}
+
+// computeBacklogCredit returns the write budget that the unsorted records have earned.
+func (s *Store) computeBacklogCredit() int64 {
+	return int64(rewritesPerWrite * float64(s.measureBacklog(kindArrival).bytes+s.measureBacklog(kindBulk).bytes))
 }
 
 // sortPlan is the unsorted segments that are due.

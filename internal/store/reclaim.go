@@ -99,7 +99,9 @@ func (s *Store) unlinkSegment(dead *segment) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.segments = slices.DeleteFunc(s.segments, func(current *segment) bool { return current == dead })
-	s.unlinkedBytes += dead.chargedBytes
+	if !dead.isDraining {
+		s.unlinkedBytes += dead.chargedBytes
+	}
 	s.setCharge(dead, 0)
 	s.layoutVersion++
 	return nil

@@ -58,7 +58,7 @@ func (s *Store) reloadGap(owner *segment, gap extent) {
 	s.mutex.Lock()
 	owner.setUnreadable(owner.unreadable.subtract(extentSet{gap}))
 	owner.unloggedGaps = owner.unloggedGaps.add(owner.cataloged.selectTornData(dead)...)
-	s.pendingDeadBytes += dead.getLength()
+	owner.pendingDeadBytes += dead.getLength()
 	s.mutex.Unlock()
 	s.addDeadExtents(owner, dead)
 	s.notifyTasks()

@@ -22,9 +22,9 @@ func (s *Store) Remove(keys []record.Key) *Removal {
 			return
 		}
 		s.countCopy(entry, -1)
-		s.pendingDeadBytes += entry.getExtent().getLength()
 		removal.copies = append(removal.copies, entry.location)
 		owner := s.getSegment(entry.segment)
+		owner.pendingDeadBytes += entry.getExtent().getLength()
 		if now.Sub(owner.lastRemovalAt) > s.getRemovalPause(owner) {
 			owner.firstRemovalAt = now
 		}
@@ -61,6 +61,6 @@ func (s *Store) EndRemovals() {
 // The next Commit writes it at the latest, so the copy cannot outlive a committed removal of its key.
 func (s *Store) discardCopy(discarded location) {
 	s.queuedTombstones = append(s.queuedTombstones, discarded)
-	s.pendingDeadBytes += discarded.getExtent().getLength()
+	s.getSegment(discarded.segment).pendingDeadBytes += discarded.getExtent().getLength()
 	s.reclaimSignal.Notify()
 }

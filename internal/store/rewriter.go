@@ -166,6 +166,9 @@ func (r *rewriter) planReordering() (time.Duration, error) {
 	if now < r.diskBudgetEndsAt {
 		return r.diskBudgetEndsAt.Sub(now), nil
 	}
+	r.mutex.Lock()
+	r.rewriteCreditBytes = min(r.rewriteCreditBytes, r.computeBacklogCredit()+r.index.bytes/savedCreditDivisor)
+	r.mutex.Unlock()
 	err := r.cacheFooters(maxBytes)
 	r.caughtUpAt, r.caughtUpVersion = now, version
 	r.pendingRewriteBytes.Store(0)

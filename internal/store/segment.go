@@ -62,11 +62,14 @@ type segment struct {
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool
-	// isDraining marks a source of a sort or merge whose only unfreed entries are those moved. The end of the job frees them at once.
-	isDraining bool
+	// isReordering marks a source of a sort or merge, whose end frees it. isDraining marks
+	// one whose only unfreed entries are those moved, so that nothing waits for its space.
+	isReordering, isDraining bool
 	// cachedFooterBytes is the space of the segment in the footer cache.
 	cachedFooterBytes int64
 
+	// pendingDeadBytes is the data under queued tombstones and uncommitted removals.
+	pendingDeadBytes int64
 	// dead is the data under durable tombstones. Writing it also takes tombstoneLog.mutex.
 	dead deadSpace
 	// punched is the part of dead.holes that has been deallocated. Only the reclaimer writes it.
@@ -170,7 +173,7 @@ func (s *Store) getExcessWaste(g *segment) int64 {
 		return max(vfs.BlockSize, g.chargedBytes-(int64(g.dataEnd)-g.dead.bytes))
 	}
 	wasteBytes := g.dead.remainderBytes
-	if wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) {
+	if g.isReordering || wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) {
 		return 0
 	}
 	return wasteBytes
@@ -186,15 +189,15 @@ func (s *Store) needsHoles(g *segment) bool {
 
 func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 	switch {
-	case g.isDead():
-		return g.chargedBytes
 	case g.isDraining:
 		return 0
+	case g.isDead():
+		return g.chargedBytes
 	case s.isPunchUnsupported:
-		return s.getExcessWaste(g)
+		return g.pendingDeadBytes + s.getExcessWaste(g)
 	case g.dead.isTailPending:
-		return s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes + vfs.BlockSize
+		return g.pendingDeadBytes + s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes + vfs.BlockSize
 	default:
-		return s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes
+		return g.pendingDeadBytes + s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes
 	}
 }

@@ -49,6 +49,7 @@ type Stats struct {
 	// DamagedCount also counts each of ListLosses once, until AcknowledgeLosses.
 	RecordCount, RecordBytes, DamagedCount int64
 	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
+	// The copies that a sort or merge has moved count as PendingRewriteBytes instead.
 	UnreclaimedBytes int64
 	// PendingRewriteBytes is the data that is due to be sorted or merged, and has room for that. It may be on disk twice.
 	PendingRewriteBytes int64
@@ -83,9 +84,8 @@ type Store struct {
 	damagedKeys   map[record.Key]struct{}
 	segments      []*segment // ascending by id
 	lastSegmentID segmentID
-	// queuedTombstones are not yet durable. pendingDeadBytes counts them and the uncommitted removals.
+	// queuedTombstones are not yet durable.
 	queuedTombstones []location
-	pendingDeadBytes int64
 	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
 	unlinkedBytes int64
 	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
@@ -141,7 +141,7 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	if err := s.recoverDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", quota.WrapNoSpace(err)), s.closeFiles())
 	}
-	s.layoutVersion, s.rewriteCreditBytes = 1, s.index.bytes
+	s.layoutVersion, s.rewriteCreditBytes = 1, s.computeBacklogCredit()
 	s.activity.recordTransfer(runtime.Now()) // A node that returns is about to be challenged.
 	s.tasks.Go(s.runReclaimer)
 	s.tasks.Go(s.runRewriter)
@@ -262,7 +262,7 @@ func (s *Store) GetStats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
-	stats.UnreclaimedBytes = s.pendingDeadBytes + s.unlinkedBytes + s.getObsoleteLogBytes() + s.getObsoleteFooterBytes()
+	stats.UnreclaimedBytes = s.unlinkedBytes + s.getObsoleteLogBytes()
 	if s.isLossPending {
 		stats.DamagedCount += int64(len(s.losses))
 	}
@@ -273,6 +273,9 @@ func (s *Store) GetStats() Stats {
 		stats.UnreclaimedBytes += chargedBytes
 	}
 	stats.PendingRewriteBytes, stats.CompactedBytes = s.pendingRewriteBytes.Load(), s.compactedBytes
+	if stats.PendingRewriteBytes == 0 { // Otherwise the rewrites have made the cache obsolete.
+		stats.UnreclaimedBytes += s.getObsoleteFooterBytes()
+	}
 	return stats
 }
 

@@ -100,7 +100,7 @@ func (s *Store) addDeadExtents(owner *segment, extents extentSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	owner.dead = dead
-	s.pendingDeadBytes -= extents.getLength()
+	owner.pendingDeadBytes -= extents.getLength()
 }
 
 type segmentExtents struct {

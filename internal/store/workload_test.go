@@ -17,8 +17,7 @@ const (
 	trickleInterval = 357 * time.Millisecond
 	burstInterval   = 17 * time.Millisecond
 	// challengeBytes is the most that one challenge covers.
-	challengeBytes    = 256 << 20
-	handOffBatchBytes = 1 << 20
+	challengeBytes = 256 << 20
 	// slotsPerRing is the number of slots, each the size of a removed range, that a ring of the workload has.
 	slotsPerRing = 64
 )
@@ -30,34 +29,21 @@ func drawFullSize(random *rand.Rand) int {
 	return int(min(max(65536*math.Exp(1.5*random.NormFloat64()), 1024), record.MaxSize))
 }
 
-// workloadStore is what a workload needs of a store.
-type workloadStore interface {
-	Put(quota.Priority, []record.Record) error
-	ReadBatch(keys []record.Key, visit func(index int, data []byte))
-	AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry
-	SetRanges(retained record.RangeSet)
-	GetStats() Stats
-	removeKeys([]record.Key) error
-	EndRemovals()
-}
-
-func (s *Store) removeKeys(keys []record.Key) error { return s.Remove(keys).Commit() }
-
 // workload puts one node's store through uploads, returns and joins on a seekFS, in virtual time.
 // On each ring the node retains the slots from 1 to removalsPerRange.
 type workload struct {
-	ringCount     int
-	storeBytes    int64
-	capacityBytes int64
-	drawSize      func(*rand.Rand) int
-	options       Options
-	openStore     func(*workload) workloadStore
+	ringCount         int
+	storeBytes        int64
+	capacityBytes     int64
+	handOffBatchBytes int
+	drawSize          func(*rand.Rand) int
+	options           Options
 
 	fs        *seekFS
 	scheduler *simsched.Scheduler
 	process   *simsched.Process
 	random    *rand.Rand
-	store     workloadStore
+	store     *Store
 	retained  record.RangeSet
 }
 
@@ -84,17 +70,9 @@ func panicOnError(err error) {
 	}
 }
 
-func openSortedStore(w *workload) workloadStore {
-	account, err := quota.Open(w.fs, w.capacityBytes)
-	panicOnError(err)
-	opened, err := Open(w.process, w.fs, account, w.options)
-	panicOnError(err)
-	return opened
-}
-
 func newWorkload(storeBytes int64, ringCount int, canPunchHoles bool) *workload {
 	return &workload{
-		ringCount: ringCount, storeBytes: storeBytes, capacityBytes: 4 * storeBytes, drawSize: drawFullSize, openStore: openSortedStore,
+		ringCount: ringCount, storeBytes: storeBytes, capacityBytes: 4 * storeBytes, drawSize: drawFullSize, handOffBatchBytes: 1 << 20,
 		fs: newSeekFS(canPunchHoles), scheduler: simsched.New(1), random: rand.New(rand.NewPCG(1, 1)),
 	}
 }
@@ -135,7 +113,10 @@ func (w *workload) restart() diskCounts {
 	w.fs.forgetInodes()
 	before := w.fs.diskCounts
 	w.process = w.scheduler.NewProcess("store")
-	w.store = w.openStore(w)
+	account, err := quota.Open(w.fs, w.capacityBytes)
+	panicOnError(err)
+	w.store, err = Open(w.process, w.fs, account, w.options)
+	panicOnError(err)
 	w.retain(w.retained)
 	return w.fs.subtract(before)
 }
@@ -168,7 +149,7 @@ func (w *workload) receiveHandOff(keys record.RangeSet, bytes int64) {
 	}
 	batches, batchBytes := [][]record.Record{nil}, 0
 	for _, next := range sortRecords(records) {
-		if batchBytes >= handOffBatchBytes {
+		if last := batches[len(batches)-1]; batchBytes >= w.handOffBatchBytes || last != nil && !keys.Covers(record.Span(last[0].Key, next.Key)) {
 			batches, batchBytes = append(batches, nil), 0
 		}
 		batches[len(batches)-1], batchBytes = append(batches[len(batches)-1], next), batchBytes+len(next.Data)
@@ -232,7 +213,7 @@ func (w *workload) readKeys(keys record.RangeSet) phaseResult {
 func (w *workload) release(keys record.RangeSet) phaseResult {
 	return w.visitChallenges(keys, func(challenged []record.Key) {
 		w.retain(w.retained.Subtract(keys))
-		panicOnError(w.store.removeKeys(challenged))
+		panicOnError(w.store.Remove(challenged).Commit())
 		sched.Sleep(w.process, time.Second)
 	})
 }

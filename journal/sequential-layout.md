@@ -1,0 +1,73 @@
+# Sequential reads for records of every size
+
+## Problem
+
+Records of 64 KiB or more stayed in arrival order, so a proof took one seek per record: 0.18 MB per seek and 22 MB/s on a hard disk. Hand-off stayed in extents of 1 MiB.
+The goals are 4 MB per seek, at most 3 bytes written per byte uploaded and 0.1 per byte freed, without relying on holes, and a start that takes a small part of 13 s at 8 GB.
+
+## Measurement
+
+`BenchmarkLayout` runs the real store in virtual time on a filesystem that only counts: 150 seeks/s, 150 MB/s, no cache, one metadata seek per fsync, unlink and hole,
+and blocks assigned in the order of fsyncs. Records average 195 kB. A *burst* fills the store at 12 MB/s and is proved once it is at rest. A *trickle* fills it at 2.8 records a second,
+and is proved 25 times during its second half, rewrites running or not. A challenge is 1/14 of a range and at most 256 MiB. The counts are deterministic, for one seed.
+
+## Candidates
+
+- **Sorted.** Uploads go to shared logs, are sorted when they take 40% of the seek budget, and thin runs are merged per region.
+- **Partitioned.** Each write goes straight to the file of its key range, which is preallocated in steps of 8 MiB and split at 64 to 256 MiB. This is a prototype of the data's I/O only,
+  without checksums or recovery: `internal/store/partitioned_test.go` in commit 024deb6.
+
+| Store, ranges | Sorted, burst: MB per seek; written | Sorted, trickle: MB per seek (worst); written | Partitioned: MB per seek (worst); written; space |
+| --- | --- | --- | --- |
+| 0.5 GB, 1 | 26; 2.03 | 2.5 (1.7); 2.92 | 3.9 (3.1); 2.27; +9% |
+| 0.5 GB, 32 | 1.2; 2.03 | 0.39 (0.33); 2.83 | 0.37 (0.34); 1.00; +27% |
+| 8 GB, 1 | 264; 2.03 | 7.6 (4.4); 2.93 | 12 (11); 2.41; +8% |
+| 8 GB, 32 | 17; 2.03 | 1.3 (0.88); 2.81 | 1.9 (1.2); 2.15; +8% |
+| 1.1 TB, 1 | | 6.6 (4.8); 2.80 | |
+| 1.1 TB, 32 | | 7.8 (5.2); 2.85 | 4.8 (3.8); 1.45; +3% |
+
+The counting filesystem places consecutive outputs next to each other, which flatters the burst column. At 0.5 GB with 32 ranges a whole challenge is 1.1 MB.
+The rows for 1.1 TB have 5.6 million records and take 35 minutes each. They predate the last two changes under "Failures", which bind only windows under 80 MiB,
+and the prototype there had 14 initial files per range.
+
+## Choice
+
+Sorted, although **partitioned is better for a trickle of large records into one range**, and takes 2.1 seeks per upload against 3.3 to 5.2. It also writes less.
+
+- Partitioned files are sequential only if preallocated. Without that they gave 0.36 to 0.65 MB per seek at 8 GB, because every append is its own extent. With it they waste 8% or more of a small store, against a bound of 3%.
+- A challenge that covers part of a file passes over all of it. With 32 ranges at 8 GB it therefore reads 85 MB/s, where the sorted store reaches 142.
+- Small uploads would lose their group commit, and a start would have to scan every file. Both need a shared log, which is the sorted design's first half and costs the write that partitioning saves.
+
+## What each part gains
+
+At 8 GB with 32 ranges, with one part switched off at a time.
+
+| Without | Result | With |
+| --- | --- | --- |
+| Sorting (`arrival_order`) | 0.18 MB per seek, 22 MB/s, 1.03 written | 17 MB, 142 MB/s, 2.03 |
+| The footer cache | A start takes 6.0 s | 0.3 s |
+| File boundaries at gained ranges, no holes, just after a sort | A return copies 0.20 per byte freed | 0.00 |
+| Separate logs for gained ranges, no holes | It copies 0.58, in 13 s | 0.02, in 0.5 s |
+| The write budget, trickle | 5.2 MB per seek, 125 MB/s, **19.6 written** | 1.3 MB, 84 MB/s, 2.81 |
+
+## Where the goals conflict
+
+**Seeks against writes.** With three writes per byte, a window of n records that has grown by a trickle takes up to about 3 × (2n)^(1/3) seeks: unsorted records, fresh runs and merged runs in equal parts.
+That is 41 seeks for 256 MiB, which is within the budget, and 17 for 18 MB, which is not. The write budget wins there, because 20 writes per byte would buy only 50% more speed.
+
+**Freeing without holes.** A return gives back what was handed off, so it unlinks. A join cuts a range anywhere, and every log holds a few of its records. Holes therefore stay, where they work:
+on ext4 and XFS both events write under 0.001 per byte freed. Without holes, a join at 8 GB copies 0.3 to 0.8 with one range and 1.9 to 9.9 with 32, and one at 1.1 TB with one range 0.4.
+A return copies at most 0.06, except at 0.5 GB with 32 ranges: 0.14 to 0.20.
+
+## Failures and wrong guesses
+
+- Six joins of seven move a range's end to the midpoint between the node and a present neighbor, so I also ended files at those 13 keys per range. That gave 824 to 3,320 files in place of 271 to 381,
+  and a join without holes still wrote 0.6 to 2 per byte freed, because of the logs. Removed.
+- Moving only the short extents of the worst range frees nothing without holes until a whole source file is empty. Jobs therefore take whole files.
+- Buffers of 8 MiB for every large batch cost `bench reclaim` 2, 21 and 17% more processor time in three pairs of runs. Batches of small records keep 1 MiB, so on a hard disk two of them at once rely on the kernel's readahead.
+- A forced sort at 256 MiB of small records split a burst of full-size records into three runs, whose merge raised its writes from 2.03 to 2.86. It now applies only if most of the backlog is small.
+- On XFS, `statvfs` lacked 4 MB after a compaction whose footer had extended a preallocated file. The footer is now preallocated too.
+- The first migration test passed although a full store had stopped after 2%: its sizes were scaled and the gap that counts as a seek was not. The planner had not waited for its holes.
+- **Unused write budget accumulated without limit,** and a start granted the size of the store. On 60 emulated nodes of 400 MB with 32 rings, a trickle after the load then wrote 4.7 bytes per byte.
+  A store now keeps at most 1/32 of its size. In the same run the clock ended 7 s after the last deletion. Routine sorts counted as unreclaimed space, and now do not.
+- **Sorting at 2 records per window** filled small stores with thin runs whose forced merges wrote 3.4 bytes per byte. A threshold that grew with the number of runs still wrote 3.27. A fixed minimum of 8 gives 2.8.
