@@ -50,13 +50,33 @@ At 8 GB with 32 ranges, with one part switched off at a time.
 | Separate logs for gained ranges, no holes | It copies 0.58, in 13 s | 0.02, in 0.5 s |
 | The write budget, trickle | 5.2 MB per seek, 125 MB/s, **19.6 written** | 1.3 MB, 84 MB/s, 2.81 |
 
+## Cost for small records
+
+Alternating runs on an 8-core VM against the commit before this design, as medians. Every `reclaim` run of both builds was void there, by its read latency.
+
+| `fenwick bench` | Before | After |
+| --- | --- | --- |
+| `reclaim`, 16 + 8 nodes, 100,000 records, 3 runs | 3.79 s | 3.81 s |
+| The same with 32 rings, 2 runs | 31 s, 1.8 GB written | 30 s, 2.9 GB |
+| `prune`, 150,000 records, 3 runs | 270,000 deletions/s | 272,000 |
+| `upload`, 4 KiB, 3 runs | 10,600/s | 10,000 |
+| `deep`, 500,000 records, 8 runs | 0.64 s | **0.71 s**, cause not found |
+| `deep`, 2,000,000 records, 2 runs | 2.02 s | 1.75 s |
+
+A burst of 500,000 or 5,000,000 records of 1 KiB now writes 2.7 or 3.5 bytes per byte, against 2.2 or 3.2, and a batch of them takes 12 or 11 reads, against 23 or 16.
+
 ## Where the goals conflict
 
 **Seeks against writes.** With three writes per byte, a window of n records that has grown by a trickle takes up to about 3 × (2n)^(1/3) seeks: unsorted records, fresh runs and merged runs in equal parts.
 That is 41 seeks for 256 MiB, which is within the budget, and 17 for 18 MB, which is not. The write budget wins there, because 20 writes per byte would buy only 50% more speed.
 
+**Both figures oscillate.** For a scaled store with one range, at 12 sizes from 4 to 9.5 GB, the bytes written per byte ranged from 2.69 before a merge to 3.16 after it.
+Hand-off also takes a seek per batch of 8 MiB, and ranged from 3.6 to 6.2 MB per seek, with a mean of 4.8. Ending its batches with a segment, and no longer counting that seek twice, raised the worst size from 3.1.
+Shares of 35 and 50% in place of 40 and 60% kept hand-off above 4.1, but wrote 2.96 to 3.23. So both goals hold on average, and neither at every moment.
+
 **Freeing without holes.** A return gives back what was handed off, so it unlinks. A join cuts a range anywhere, and every log holds a few of its records. Holes therefore stay, where they work:
-on ext4 and XFS both events write under 0.001 per byte freed. Without holes, a join at 8 GB copies 0.3 to 0.8 with one range and 1.9 to 9.9 with 32, and one at 1.1 TB with one range 0.4.
+on ext4 and XFS both events write under 0.001 per byte freed. Without holes, a join at 8 GB copies 0.3 to 0.8 with one range and 1.9 to 9.9 with 32, and one at 1.1 TB writes 0.4 with one range and 18 with 32.
+There it frees 2.5 GB on each of 6 rings, and the figure includes the merges that ran meanwhile.
 A return copies at most 0.06, except at 0.5 GB with 32 ranges: 0.14 to 0.20.
 
 ## Failures and wrong guesses

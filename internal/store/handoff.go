@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -10,14 +11,20 @@ import (
 
 // SelectAdjacent returns the stored ones of the ascending keys that come first in disk order, up to maxBytes, in key order.
 // hasMore reports that others would fit into another call. It never blocks.
+// A batch that is half full ends with a segment, because a batch that starts within one takes a seek more.
 func (s *Store) SelectAdjacent(keys []record.Key, maxBytes int) (entries []record.Entry, hasMore bool) {
-	byteCount := 0
+	var owner *segment
+	byteCount, alignedCount := 0, 0
 	for _, item := range s.newBatchReader(keys).unread {
 		size := int(item.getSize())
 		if size > maxBytes {
 			continue
 		}
-		if hasMore = byteCount+size > maxBytes; hasMore {
+		if item.owner != owner && byteCount >= maxBytes/2 {
+			alignedCount = len(entries)
+		}
+		if owner, hasMore = item.owner, byteCount+size > maxBytes; hasMore {
+			entries = entries[:cmp.Or(alignedCount, len(entries))]
 			break
 		}
 		entries, byteCount = append(entries, record.Entry{Key: keys[item.keyIndex], Size: item.getSize()}), byteCount+size

@@ -13,8 +13,7 @@ func TestHandOffBatchesAreSequential(t *testing.T) {
 	const shareBytes, batchBytes = 256 << 20 / layoutScale, 8 << 20 / layoutScale
 	w := newScaledWorkload(t, 6e9, 1, false)
 	w.run(func() {
-		w.upload(w.storeBytes, trickleInterval)
-		w.waitUntilSettled()
+		w.upload(w.storeBytes/2, trickleInterval)
 		s := w.store
 		readInShares := func(shareBytes, batchBytes int) (result phaseResult) {
 			before := w.fs.diskCounts
@@ -29,13 +28,22 @@ func TestHandOffBatchesAreSequential(t *testing.T) {
 						return result
 					}
 					s.ReadBatch(batch, func(int, []byte) {})
-					before.seekCount-- // Other reads move the head between two batches.
+					w.fs.moveHeadAway() // Other reads move the head between two batches.
 				}
 			}
 			result.diskCounts = w.fs.subtract(before)
 			return result
 		}
-		inDiskOrder, inKeyOrder := readInShares(shareBytes, batchBytes), readInShares(batchBytes, batchBytes)
+		// The seeks rise between two merges, so the samples cover a doubling of the store, which includes a whole cycle.
+		const sampleCount = 6
+		var inDiskOrder phaseResult
+		for range sampleCount {
+			w.upload(w.storeBytes/2/sampleCount, trickleInterval)
+			w.waitUntilSettled()
+			sample := readInShares(shareBytes, batchBytes)
+			inDiskOrder.seekCount, inDiskOrder.recordBytes = inDiskOrder.seekCount+sample.seekCount, inDiskOrder.recordBytes+sample.recordBytes
+		}
+		inKeyOrder := readInShares(batchBytes, batchBytes)
 		t.Logf("%.1f MB per seek in disk order, and %.1f in key order", inDiskOrder.getBytesPerSeek()*layoutScale/1e6, inKeyOrder.getBytesPerSeek()*layoutScale/1e6)
 		checkSequential(t, "hand-off", inDiskOrder)
 	})

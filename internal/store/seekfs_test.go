@@ -70,7 +70,13 @@ func newSeekFS(canPunchHoles bool) *seekFS {
 	return &seekFS{FS: memfs.New(1), maxSkipBytes: 1e6, canPunchHoles: canPunchHoles, files: map[string]*seekFile{}}
 }
 
-func (s *seekFS) seekToMetadata() { s.seekCount, s.head = s.seekCount+1, -2*s.maxSkipBytes }
+// moveHeadAway makes the next access to a file take a seek.
+func (s *seekFS) moveHeadAway() { s.head = -2 * s.maxSkipBytes }
+
+func (s *seekFS) seekToMetadata() {
+	s.seekCount++
+	s.moveHeadAway()
+}
 
 // forgetInodes makes the next use of each file read its inode.
 func (s *seekFS) forgetInodes() {
