@@ -9,7 +9,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/qos"
-	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -92,7 +91,7 @@ func (s *Service) checkCatchUp(progress *catchUpProgress) {
 		progress.fetchingTime += maintenanceInterval
 	}
 	progress.fetchedBytes = fetchedBytes
-	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.ActiveCount > quorum.GroupSize {
+	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.Ring.HasFullGroups(standing.Self.Position()) {
 		s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack)
 	}
 }

@@ -75,6 +75,9 @@ func (s *simulation) evictInBothDirections(shouldRestart bool) {
 }
 
 func TestEvictionsInBothDirectionsGiveNoAbsentVote(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 48 members")
+	}
 	runPlan(t, "no restart", 1, (*simulation).evictInBothDirections, false)
 	runPlan(t, "restart", 1, (*simulation).evictInBothDirections, true)
 }

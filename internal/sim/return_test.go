@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -85,5 +87,38 @@ func TestReturnerAnnouncesItsCellsAfterFewRoundTrips(t *testing.T) {
 		elapsed := f.scheduler.Now() - startedAt
 		f.logEvent("the return took %v", elapsed)
 		f.require(elapsed <= maxRoundTripCount*roundTrip, "the return took %v, expected at most %d round trips of %v", elapsed, maxRoundTripCount, roundTrip)
+	})
+}
+
+func TestEveryRingKeepsAFullGroup(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startRound()
+		s.drawSettings()
+		s.networkFile.Hour, s.networkFile.RingCount = identity.Duration(time.Minute), 2
+		admitOnRings := func(prefixes ...uint32) *member {
+			m := s.impair(s.admitMember(s.drawBytes()))[0]
+			m.certificate = m.certificate.AssignRings(s.authority, placement.NewRingPrefixes(prefixes))
+			m.ringPositions = m.certificate.GetRingPositions()
+			return m
+		}
+		for index := range uint32(groupSize) {
+			admitOnRings(index<<29+1, index<<29+1)
+		}
+		small := []*member{admitOnRings(1<<28, 0), admitOnRings(5<<28, 0)}
+		s.startFounders()
+		s.checkConvergence()
+		for range 20 {
+			s.callThrough(small[0], s.writeRecord, s.createRecord())
+		}
+		if err := s.members[0].run.node.StartLeave(); !errors.Is(err, api.ErrRefused) {
+			s.fail(checkScript, "the leave of the seventh member of a ring returned %v, expected %v", err, api.ErrRefused)
+		}
+		s.stopNode(s.members[0], false)
+		s.sleep(2 * s.networkFile.DepartureTimeout())
+		s.waitForActiveCount(small, groupSize+len(small))
+		s.startNode(s.members[0])
+		s.startNode(admitOnRings(0, 1<<28))
+		s.askToLeave([]*member{s.members[0], small[0]})
+		s.checkConvergence()
 	})
 }
