@@ -115,11 +115,13 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 	s, pending := c.service, c.listUnasked(members)
 	results := sched.NewQueue[summaryResult](s.Runtime)
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.cell.Group.ComputeID(), PartCount: 1}
+	probeGroup := s.newGroupProbe()
 	for _, member := range pending {
 		s.summaries.request(member, query, func(result summaryResult) {
 			if result.answer != nil && !result.answer.IsDeferred {
 				c.fetcher.observeReply(result.reply)
 			}
+			probeGroup(result.answer)
 			results.Push(result)
 		})
 	}

@@ -54,13 +54,14 @@ type comparisonResult struct {
 	isMissedWrite bool
 }
 
-// repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so no cell delays another. One task owns it.
+// repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so only its ringWindow lets one cell delay another. One task owns it.
 type repairScheduler struct {
 	service *Service
 	// previous is the standing of the last pass.
 	previous *membership.Standing
 	results  *sched.Queue[comparisonResult]
 	running  record.RangeSet
+	window   ringWindow
 
 	// requested has the complete keys to compare again, from requestedAt on.
 	requested   record.RangeSet
@@ -125,6 +126,11 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	}
 	r.incompleteRetries.takeDueKeys(now)
 	due = due.Subtract(r.incompleteRetries.keys)
+	if !standing.Ledger.IsCatchingUp() {
+		r.window = ringWindow{}
+	} else if ringCount := standing.Ring.GetRingCount(); !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
+		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, r.incompleteRetries.keys)
+	}
 	r.collectRequests(standing, now)
 	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
 	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt {
@@ -210,6 +216,9 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	}
 	if len(r.requested.Subtract(r.running)) > 0 {
 		next = min(next, r.requestedAt)
+	}
+	if r.window.isWithholding {
+		next = min(next, now.Add(minSlotDuration/2))
 	}
 	if r.resolveAt != 0 {
 		next = min(next, r.resolveAt)

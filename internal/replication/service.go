@@ -74,6 +74,8 @@ type Service struct {
 	slots                              transferSlots
 	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
 	repairSignal, missedWriteSignal sched.Signal
+	// hasFoundRunningGroup is set by newGroupProbe, and cleared by the repairScheduler during a catch-up.
+	hasFoundRunningGroup atomic.Bool
 
 	fetchedBytes, reconciliationBytes atomic.Int64
 

@@ -195,7 +195,7 @@ type ReadPart struct {
 // Limits of the messages that compare cells.
 const (
 	// MaxQueryCount bounds the queries in a Summarize.
-	MaxQueryCount = 64
+	MaxQueryCount = 128
 	// MaxRangeCount bounds the ranges in a request for keys, and in a hint.
 	MaxRangeCount = 256
 	// MaxTenureCount bounds the former holders in a report.
