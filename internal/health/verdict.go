@@ -198,9 +198,10 @@ func (l *problemList) addStorage(o Observation) {
 // FormatShare returns a fraction as a percentage. Only 0 gives "0%", and only 1 gives "100%".
 func FormatShare(share float64) string {
 	const maxDecimalCount = 8
+	const roundingError = 1e-12 // of a sum over the cells of many rings
 	for decimalCount := 0; ; decimalCount++ {
 		text := strconv.FormatFloat(100*share, 'f', decimalCount, 64)
-		if rounded, _ := strconv.ParseFloat(text, 64); share == 0 || share == 1 || rounded != 0 && rounded != 100 || decimalCount == maxDecimalCount {
+		if rounded, _ := strconv.ParseFloat(text, 64); share == 0 || share >= 1-roundingError || rounded != 0 && rounded != 100 || decimalCount == maxDecimalCount {
 			return text + "%"
 		}
 	}
