@@ -113,7 +113,7 @@ func TestBlockedRangeHasFiveProversAndSurplus(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if blocked.firstRange.First != (record.Key{}) || !blocked.keys.Covers(blocked.firstRange) {
+		if !blocked.firstRange.Contains(minFirstCellEnd) || sizes[2] == 1 && blocked.firstRange.First != (record.Key{}) || !blocked.keys.Covers(blocked.firstRange) {
 			t.Errorf("%v: first range %v must start at key zero and lie within the blocked keys %v", sizes, blocked.firstRange, blocked.keys)
 		}
 		oldRing := buildRing(listHolders(nodes))
@@ -124,7 +124,7 @@ func TestBlockedRangeHasFiveProversAndSurplus(t *testing.T) {
 				}
 			}
 		}
-		if slices.Equal(oldRing.FindGroup(record.Key{}), blocked.finalRing.FindGroup(record.Key{})) {
+		if slices.Equal(oldRing.FindGroup(minFirstCellEnd), blocked.finalRing.FindGroup(minFirstCellEnd)) {
 			t.Errorf("%v: the wave displaces no holder of key zero", sizes)
 		}
 	}

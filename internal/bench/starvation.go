@@ -15,6 +15,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
+// minFirstCellEnd skips the tiny cell that the rounding of ring prefixes can leave at key zero. No record could be generated for it.
+var minFirstCellEnd = record.Key{2: 1}
+
 // Starvation is Reclaim with additional records that are the oldest, come first in key order, and cannot be proved
 // because two members of their group are paused.
 type Starvation struct {
@@ -71,7 +74,7 @@ func (c *cluster) measureUnblocking(ctx context.Context, measured *localWave, bl
 type blockedRange struct {
 	paused []*node
 	keys   record.RangeSet
-	// firstRange, for Starvation, is the cell that starts at key zero. The wave displaces at least one of its holders.
+	// firstRange, for Starvation, is the first cell. The wave displaces at least one of its holders.
 	firstRange record.Range
 	finalRing  *placement.Ring
 }
@@ -87,10 +90,15 @@ func newBlockedRange(finalRing *placement.Ring, paused []*node) *blockedRange {
 	return blocked
 }
 
-// planBlockedRange chooses the two old members of key zero's final group that share the fewest cells.
+// planBlockedRange chooses the two old members of the first cell's final group that share the fewest cells.
 func planBlockedRange(oldNodes []*node, newcomerCount int) (*blockedRange, error) {
 	ring := buildRing(listHolders(oldNodes), planNewcomers(listHolders(oldNodes), newcomerCount))
-	cell := ring.FindCell(record.FullRange)
+	var cell placement.Cell
+	for cell = range ring.SplitCells(record.RangeSet{record.FullRange}) {
+		if cell.Range.Last.Compare(minFirstCellEnd) >= 0 {
+			break
+		}
+	}
 	members := slices.DeleteFunc(slices.Clone(oldNodes), func(old *node) bool { return !cell.Group.Contains(old.position) })
 	if len(members) < 2 || len(members) == quorum.GroupSize {
 		return nil, fmt.Errorf("with --nodes %d and --newcomers %d the first cell has %d old members, expected 2 to %d",

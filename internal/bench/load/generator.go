@@ -7,6 +7,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -78,11 +79,15 @@ func (g *Generator) deriveRecord(serial uint64, sizes SizeDistribution, buffer [
 
 // GenerateRecordIn returns the next record whose key is in keys. The cost is inversely proportional to the width of keys.
 func (g *Generator) GenerateRecordIn(keys record.RangeSet, sizes SizeDistribution, buffer []byte) record.Record {
-	for {
-		item := g.GenerateRecord(sizes, buffer)
-		if keys.Contains(item.Key) {
-			return item
-		}
-		buffer = item.Data
+	// A cell on one of many rings takes thousands of attempts, so each one changes and hashes only the last 8 bytes.
+	item, prefixHash := g.GenerateRecord(sizes, buffer), sha256.New().(hash.Cloner)
+	prefix, counter := item.Data[:len(item.Data)-8], item.Data[len(item.Data)-8:]
+	prefixHash.Write(prefix)
+	for !keys.Contains(item.Key) {
+		binary.BigEndian.PutUint64(counter, binary.BigEndian.Uint64(counter)+1)
+		attempt, _ := prefixHash.Clone() // SHA-256 can always be cloned.
+		attempt.Write(counter)
+		attempt.Sum(item.Key[:0])
 	}
+	return item
 }
