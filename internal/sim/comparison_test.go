@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/replication"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -36,6 +37,7 @@ func TestCatchUpOnManyRingsTakesFewRoundTrips(t *testing.T) {
 			}
 			return getMethod(packet) == wire.MethodWrite
 		})
+		s.tuning.Replication = replication.Options{} // With a drawn part size of 48 bytes, one record takes many round trips.
 		s.startNode(returner)
 		s.waitUntil(time.Minute, 10*time.Millisecond, returner.isVoting)
 		roundTripCount, status := int((s.scheduler.Now()-startedAt)/(2*s.network.Conditions.Delay)), returner.run.node.GetStatus()
