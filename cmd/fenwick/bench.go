@@ -131,7 +131,7 @@ func addWaveFlags(flags *pflag.FlagSet, sizes *bench.WaveSizes) {
 func addBenchReclaimFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var reclaim bench.Reclaim
 	addWaveFlags(flags, &reclaim.WaveSizes)
-	flags.IntVar(&reclaim.PausedCount, "paused", 2, "old nodes, sharing no group, that are paused throughout")
+	flags.IntVar(&reclaim.PausedCount, "paused", 2, "old nodes that are paused throughout; the clock leaves out groups with two of them")
 	return func() bench.Benchmark { return reclaim }
 }
 
