@@ -100,7 +100,7 @@ group members, not by copies, so its gain lies somewhere between none and this.
 - On 32 real nodes the volumes of an eviction, a return and a wave of 16 joins agreed with the model within 0.5% (docs/capacity.md).
 - In that run the provers read 9.0 bytes per byte pruned, where the model has 7, because audits were repeated when a group changed under them.
 - `fenwick bench churn` with 100 nodes made 51,313 deletions for 26 departures, or 1,974 each; three seeds of the model gave 1,967, 2,017 and 2,172.
-- The full-size run (width.md) made 2,038,476 deletions for 251 arrivals, or 8,121 each, and moved 13,535 MB for 251 departures, or 53.9 MB each. Five seeds gave 8,307, 8,334, 8,195, 8,029 and 8,068 deletions
+- The full-size run (churn-read-latency.md) made 2,038,476 deletions for 251 arrivals, or 8,121 each, and moved 13,535 MB for 251 departures, or 53.9 MB each. Five seeds gave 8,307, 8,334, 8,195, 8,029 and 8,068 deletions
   per take-over, and 59.4, 56.2, 51.6, 46.0 and 48.6 MB per expected departure. The model's totals cover the second half of its run. Its `--churn` counts arrivals too, so 0.1 is the benchmark's 0.05.
   It replaces a node after an hour, not at once, so it needs 1,050 nodes to keep 1,000 online; with 1,000 the deletions were 6 to 7% too high. Its returning nodes are sometimes back before their eviction, and it has no pauses.
 - The model does not predict that run's backlog: its samples have no surplus, where the run had peaks of 6,000 to 11,000 records. It has no fixed delay per audit, which matters when a whole range is 36 MB.

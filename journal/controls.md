@@ -15,7 +15,7 @@ fenwick bench reclaim --records 60000 --baseline 1s --timeout 12s --tuning prune
 | `starvation` | `prune.fixed_order=true` | 4.90 | 7.2 | **No** |
 
 - **Serial audits** wait up to 30 s for a paused member. At the timeout `node-1` still had 2,842 surplus records.
-- **Unthrottled** work saves 30% of the time and multiplies read p99 by 4.8. At full size it gave 24 to 34 ms ([background-budget.md](background-budget.md)).
+- **Unthrottled** work saves 30% of the time and multiplies read p99 by 4.8. At full size it gave 24 to 34 ms ([background-rate.md](background-rate.md)).
 - **A fixed order alone did not starve anything**, also not with instant activation. The blocked cell has 20,000 extra records, so its newcomers finish last, and the other surplus is gone before that cell becomes surplus.
   So the plain benchmark is a weak test of starvation. `--hold-pruning` starts the audits only after the hand-off, and shows the failure (0aab9d8, shared machine, one run each):
 

@@ -30,9 +30,9 @@ least an eighth of the live heap. After 5 s with little allocation it returns sp
 that meets both memory targets: no fixed `GOGC` does.
 
 The first choice was half a second. Two cases raised it: nodes with hundreds of connections to mark ([peak.md](peak.md)), and reads that waited for collections
-during a join wave ([background-budget.md](background-budget.md)).
+during a join wave ([join-wave-cpu.md](join-wave-cpu.md)).
 
-It went from 4 s to 12 s for 1,000 nodes under churn, where the collector's workers took a tenth of the nodes' CPU time ([width.md](width.md)). The gain was not measured alone.
+It went from 4 s to 12 s for 1,000 nodes under churn, where the collector's workers took a tenth of the nodes' CPU time ([churn-read-latency.md](churn-read-latency.md)). The gain was not measured alone.
 The rate is taken over at least 100 ms: a forced collection directly after a sample had looked like a burst, and an idle node was seen with a heap goal of 71 MB.
 
 A wrong guess: I expected a visible CPU gain from fewer collections, and `GOGC=400` seemed to give 5%. The 2 s headroom collects

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`fenwick bench reclaim` took 3.4 times its roofline, and [background-budget.md](background-budget.md) blamed the processors alone. But with a load limit of 2.5, 3 or 4 runnable threads per core
+`fenwick bench reclaim` took 3.4 times its roofline, and [join-wave-cpu.md](join-wave-cpu.md) blamed the processors alone. But with a load limit of 2.5, 3 or 4 runnable threads per core
 the machine used the same 20 to 22 cores, and a replica write took 20 to 40 ms at the median. Something else was saturated.
 
 ## What the disk does

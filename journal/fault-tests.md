@@ -59,7 +59,7 @@ Wall-clock steps are not tested here: Go reads the clock through the vDSO, and t
 | `full-quota` did not fill its nodes. | 6 of 9,904 writes failed at 32 MiB. | 16 MiB (3,605 refusals), and an incident if no write gets 507. |
 | A volume stayed shut down after it was mounted again. | Seed 11 at b0746b2: EIO on a node's directory. Probably another mount namespace kept the filesystem alive. | A copy of the image is mounted. |
 | `fill-disk` gave up when 48 blocks were free after one allocation. | An incident in the first soak run. | Up to 10 attempts. |
-| The allocation bound was applied again at a kill before the deadline. | `rollback-majority` at e762fc8: one store had twice its size 2 s after the last fault, and a newly sorted file. | Before the deadline, the scan that precedes the kill decides. Reviewed in `final-check.md`. |
+| The allocation bound was applied again at a kill before the deadline. | `rollback-majority` at e762fc8: one store had twice its size 2 s after the last fault, and a newly sorted file. | Before the deadline, the scan that precedes the kill decides. Reviewed in `changed-tests.md`. |
 | Any vanished copy needed an outcome in the log. | None; the format changed so that an outcome is no longer synced before the removal. | An intent with 6 proofs is enough, but only after a disk fault. |
 
 ## Runs

@@ -89,4 +89,4 @@ fenwick bench churn --nodes 220 --records 4400 --read-rate 440 --upload-rate 110
 
 The last run with the hedge also had twice the p50, so other work probably disturbed it. A cost of the hedge under overload is not ruled out: 1,000 nodes had 2,545 uploads/s before it, and 2,116 and 1,709 with it and other changes.
 
-The failures are the same with and without. They are not caused by forwarding: their groups have 3 members down for longer than the 5 s of retries ([width.md](width.md#uploads-that-fail-under-churn)).
+The failures are the same with and without. They are not caused by forwarding: their groups have 3 members down for longer than the 5 s of retries ([failed-uploads.md](failed-uploads.md)).

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[wake-ups.md](wake-ups.md) and [background-budget.md](background-budget.md) added mechanisms that save thread wake-ups when 32 to 1,000 nodes share a machine. Two of them stopped real nodes:
+[wake-ups.md](wake-ups.md) and [run-queue-limit.md](run-queue-limit.md) added mechanisms that save thread wake-ups when 32 to 1,000 nodes share a machine. Two of them stopped real nodes:
 
 - The cached read path called `cachestat`, which systemd's `@system-service` does not allow. The shipped unit killed the node at its second read.
 - Its raw `preadv2` kept a Go processor. While a hung disk blocked it, the next garbage collection stopped every goroutine, heartbeats included. wake-ups.md had named this gap and left it untested.

@@ -92,7 +92,7 @@ That left a newcomer that the other side has never heard of. The next section bu
 
 ## From 48 failures to none
 
-With the cut at a take-over among the random faults, the final check (`final-check.md`) failed. Each row has the fixes of the rows above it.
+With the cut at a take-over among the random faults, the final check (`promise-checks.md`) failed. Each row has the fixes of the rows above it.
 
 | Code | Seeds | Failed | Change, or what failed |
 | --- | --- | --- | --- |

@@ -28,7 +28,7 @@ const (
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 10 * time.Second
 	// Go's monitor thread wakes every 20 µs plus the timer slack while another thread of its process runs or waits for a core,
-	// so a short shortage of cores prolongs itself. defaultTimerSlack is that of deploy/fenwick.service. See journal/width.md.
+	// so a short shortage of cores prolongs itself. defaultTimerSlack is that of deploy/fenwick.service. See journal/overload-collapse.md.
 	defaultTimerSlack = 250 * time.Microsecond
 	// minProcessorCount leaves a Go processor for reads while the kernel has preempted the threads of bulk transfers.
 	minProcessorCount = 5

@@ -20,7 +20,7 @@ const (
 	// gossipInterval is the time during which further records accumulate for the next message.
 	gossipInterval = 20 * time.Millisecond
 	// relayInterval is the same for the records of other nodes, whose origin has already told the members that need them at once.
-	// See journal/background-budget.md.
+	// See journal/join-wave-cpu.md.
 	relayInterval = 150 * time.Millisecond
 	// A record from outside the neighborhood is relayed after a random delay of up to relayDelayPerMember for each member, and at most
 	// maxRelayDelay. Records then share messages, and nodes that share a machine do not all verify one at the same moment.

@@ -47,7 +47,7 @@ const (
 
 // budget limits the byte rate of background work on a node that serves reads, by a multiplicative decrease and increase on their latency.
 //
-// That protects the disk and the link. journal/background-budget.md has the alternatives.
+// That protects the disk and the link. journal/background-rate.md has the alternatives.
 type budget struct {
 	lastReadAt, lastSpentAt sched.Instant
 

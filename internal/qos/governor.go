@@ -14,7 +14,7 @@ import (
 
 const (
 	defaultSlotCount = 1
-	// idleSlotFactor multiplies the slots of a node that serves no reads. See journal/background-budget.md.
+	// idleSlotFactor multiplies the slots of a node that serves no reads. See journal/join-wave-cpu.md.
 	idleSlotFactor = 2
 	// maxQueuedPerFlow bounds the waiting jobs of one peer in one class. An honest peer has up to 12 fetches in progress.
 	maxQueuedPerFlow = 12
@@ -42,10 +42,10 @@ type Options struct {
 	// SlotCount is the number of background jobs that use the disk and CPU at a time while the node serves reads.
 	SlotCount int `toml:"slot_count"`
 	// FixedBytesPerSecond replaces the adaptive budget. It gives a predictable load, but is off because one value is
-	// either too slow on an idle node or too fast on a busy one. Set it on a disk shared with other work. See journal/background-budget.md.
+	// either too slow on an idle node or too fast on a busy one. Set it on a disk shared with other work. See journal/background-rate.md.
 	FixedBytesPerSecond int64 `toml:"fixed_bytes_per_second"`
 	// Unthrottled admits every job at once. It is a control for benchmarks: it gains little time and slows reads,
-	// so never turn it on in production. See journal/background-budget.md.
+	// so never turn it on in production. See journal/background-rate.md.
 	Unthrottled bool `toml:"unthrottled"`
 }
 

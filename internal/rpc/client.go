@@ -269,7 +269,7 @@ func (c *Client) isTransferring(peer *identity.Member, interval time.Duration) b
 // startProbe reports whether the caller, which has waited for a reply of class since waitingSince, must call sendProbe.
 //
 // The silence before a ping grows with the usual latency of writes, and doubles with each ping that the peer answers while the
-// request stays pending. At a fixed rate, the pings for slow requests take the CPU that those need. See journal/width.md.
+// request stays pending. At a fixed rate, the pings for slow requests take the CPU that those need. See journal/overload-collapse.md.
 func (c *Client) startProbe(health *peerHealth, class transport.Class, now, waitingSince sched.Instant) bool {
 	delay := probeDelay
 	if waitingSince != 0 {

@@ -1,0 +1,103 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the wrong guesses and the choice.
+An entry describes the code of its time, and a later one may replace its decision. [docs/](../README.md#documentation) describes the product as it is.
+
+## Proofs and pruning
+
+- [Proofs and the prune log](proofs.md)
+- [Pruning at the limit of hard disks](prune-pipeline.md)
+- [Size of an audit, and how many members it challenges](audit-batches.md)
+- [Hashing 16 records at a time](batch-hashing.md)
+- [Controls: the three known failures](controls.md)
+
+## Placement and hand-off
+
+- [Placement](placement.md)
+- [Starting a whole network on many rings](ring-catch-up.md)
+- [Gradual take-over against activation at one instant, on capped disks](take-over.md)
+- [A join does not wait for stalled members](stalled-members.md)
+- [The join wave on home links and hard-disk operation rates](home-links.md)
+
+## Membership
+
+- [Membership](membership.md)
+- [A table of 40,000 members](member-table.md)
+- [A log in place of rewrites of the member table](member-log.md)
+- [Leases while half of a network is unreachable](lease-quorum.md)
+- [An eviction needs witnesses](eviction-witnesses.md)
+- [Recovering the authority's ledger](authority-recovery.md)
+
+## Voting, and wrong "not found" answers
+
+- [A partition during a take-over](take-over-cut.md)
+- [The list of absent holders is saved](absent-holders.md)
+- [A wrong "not found" after joins during a partition](join-confirmation.md)
+- [Recognizing a restored snapshot](progress-mark.md)
+- [Four or more lost disks at one key](lost-disks.md)
+- [Losses that a restart reported falsely](false-losses.md)
+- [When the possible-loss alarm is raised](loss-alarm.md)
+
+## Storage
+
+- [Segment format, index and recovery](storage-format.md)
+- [Segment layout: key order freed by range, against arrival order with compaction](storage-layout.md)
+- [Sequential reads for records of every size](sequential-layout.md)
+- [The disk's part in a join wave](disk-operations.md)
+- [Freeing space on real filesystems, whatever has run out](filesystems.md)
+- [Checking what a vote assumes about the disk](disk-checks.md)
+
+## Requests and transport
+
+- [Transport](transport.md)
+- [Write path: fan-out or forwarding](write-path.md)
+- [Large records on home links](large-records.md)
+- [Bounding the allocation of a message](message-allocation.md)
+- [Connections with a wrong wall clock](wall-clock.md)
+
+## Scheduling and CPU
+
+- [A fixed against an adaptive rate for background work](background-rate.md)
+- [Background jobs wait for a short run queue](run-queue-limit.md)
+- [Hand-off gets no priority over audits](hand-off-priority.md)
+- [Less work in a join wave](join-wave-cpu.md)
+- [Thread wake-ups per foreground request](wake-ups.md)
+- [Back to the plain Go runtime](plain-runtime.md)
+- [Garbage collector settings](daemon-memory.md)
+
+## Large networks
+
+- [Idle cost: partial heartbeat rounds and slower timers](idle-heartbeats.md)
+- [Idle cost: connections and the scrub](idle-memory.md)
+- [Idle cost: skipped comparisons and rounds of 6](idle-events.md)
+- [The collapse at 1,000 nodes](overload-collapse.md)
+- [Read latency under churn](churn-read-latency.md)
+- [Uploads that fail under churn](failed-uploads.md)
+- [Runs of the churn benchmark before the first release](churn-runs.md)
+- [15,000 uploads a second on 1,000 nodes](peak.md)
+- [The capacity model, and the 30-minute promise on hard disks](capacity.md)
+
+## Commands and operation
+
+- [Gateway, client and the archivist's commands](gateway.md)
+- [What the archive commands may leave out, rename or call saved](archive-commands.md)
+- [One health verdict, and the status of the whole archive](health.md)
+- [Devnet: ports, process identity and partitions](devnet.md)
+
+## Benchmarks
+
+- [The baseline](baseline.md)
+- [The load generator and the benchmark harness](load-generator.md)
+
+## Tests and checks
+
+- [Simulator](simulator.md)
+- [A page cache and failing devices in the simulator](simulated-devices.md)
+- [A direct test and a mutation for each guard](guard-tests.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Allowances that were added after a failure](allowances.md)
+- [Power loss on real machines](power-loss.md)
+- [Independent checks of the promises before the first release](promise-checks.md)
+- [Whether changed fault tests stayed as strict](changed-tests.md)
+- [Reviews of changed code, and the tests that cover it](code-reviews.md)
+- [Using the product from its docs alone](usage-checks.md)
