@@ -15,6 +15,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
+// waveDelay is how long a newcomer may take to hear of those that started with it, and that will take the outer parts of its range.
+const waveDelay = time.Second
+
 // pieceEvent is the end of a task of a join.
 type pieceEvent uint8
 
@@ -112,6 +115,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	missing := j.listMissingKeys(view, now).Subtract(j.stale)
 	cellBytes := j.estimateCellBytes()
 	j.plan.memberCount = view.ActiveCount
+	j.plan.isCenterOnly = now.Sub(standing.LeasedAt) < waveDelay && (len(j.measuring) > 0 || j.plan.hasCenterPiece())
 	for _, started := range j.plan.startPieces(func(keys record.Range) bool { return missing.Covers(keys) && view.Ring.FindCell(keys).Range == keys }) {
 		s.Runtime.Go(func() { j.copyPiece(view.Ring.FindCell(started.keys), started, cellBytes) })
 	}
@@ -148,7 +152,7 @@ func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
 	s, ring := j.service, view.GetFutureRing()
 	j.measuring = j.measuring.Add(keys...)
 	for future := range ring.SplitCells(keys) {
-		order := -1
+		order := centerOrder
 		if ownKey, _ := view.Self.Certificate.GetRingPositions().GetKey(placement.FindRingIndex(future.Range.First, ring.GetRingCount())); !future.Range.Contains(ownKey) {
 			order = ring.FindPhase(future.Range.First)
 		}

@@ -27,6 +27,8 @@ const (
 	minRunningCount = 12
 	maxRunningCount = 512
 
+	// centerOrder is the order of the pieces at the node's own positions.
+	centerOrder = -1
 	// maxCostClass is that of a piece of which the node has less than half.
 	maxCostClass = 10
 	// Pieces that lack more than maxRankedCount records differ too little in cost to be worth a fragmented reach.
@@ -69,6 +71,8 @@ type joinPlan struct {
 	// fixedStepBytes is Options.StepBytes.
 	fixedStepBytes int64
 	memberCount    int
+	// isCenterOnly holds back the outer pieces that need a full copy.
+	isCenterOnly bool
 
 	// queued is in the order of their start.
 	queued, running []piece
@@ -81,6 +85,11 @@ func (p *joinPlan) addPiece(added piece) {
 		return cmp.Or(cmp.Compare(a.costClass, b.costClass), cmp.Compare(a.order, b.order), a.keys.First.Compare(b.keys.First))
 	})
 	p.queued = slices.Insert(p.queued, index, added)
+}
+
+// hasCenterPiece reports whether a piece with centerOrder is queued or running.
+func (p *joinPlan) hasCenterPiece() bool {
+	return slices.ContainsFunc(slices.Concat(p.queued, p.running), func(planned piece) bool { return planned.order == centerOrder })
 }
 
 // listKeys returns the keys of the queued and the running pieces.
@@ -120,7 +129,8 @@ func (p *joinPlan) startPieces(isCurrent func(record.Range) bool) (started []pie
 	for _, windowBytes := sumPieces(p.running); len(p.queued) > 0 && len(p.running) < maxRunningCount; {
 		remainder := p.queued[0]
 		next, hasRemainder := remainder.cutPrefix(limitBytes)
-		if len(p.running) >= minRunningCount && next.lackingBytes > 0 && windowBytes+next.lackingBytes > copyWindowBytes {
+		isWindowFull := len(p.running) >= minRunningCount && next.lackingBytes > 0 && windowBytes+next.lackingBytes > copyWindowBytes
+		if isWindowFull || p.isCenterOnly && next.costClass == maxCostClass && next.order != centerOrder {
 			break
 		}
 		isStarted := isCurrent(next.keys)

@@ -56,3 +56,13 @@ func TestJoinStepCount(t *testing.T) {
 		}
 	}
 }
+
+func TestNewcomerStartsWithItsCenterButAReturnerDoesNot(t *testing.T) {
+	for lackingCount, expected := range map[int64]int{90: 1, 1: 14} {
+		plan := newTestPlan(80, 90, slices.Repeat([]int64{lackingCount}, 14))
+		plan.queued[0].order, plan.isCenterOnly = centerOrder, true
+		if actual := len(plan.startPieces(isAlwaysCurrent)); actual != expected {
+			t.Errorf("%d pieces that lack %d of 90 records started, expected %d", actual, lackingCount, expected)
+		}
+	}
+}
