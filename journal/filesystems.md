@@ -25,10 +25,13 @@ The ballast had the same defect: it was one extent that the node truncated. It a
 - **32 spare descriptors,** which only file operations may take. The first version failed its test, because the cache of segment files kept every one. The cache now adds nothing while a spare is in use.
 - **ZFS is refused at `init`.** A ballast of random bytes might work there, but no ZFS was available to test it.
 
-## Wrong guess
+## Wrong guesses
 
 I expected the existing retry to handle inodes. It answers `ENOSPC` with outputs of 128 KiB, each of which takes an inode, so the compaction used up the ballast and stopped.
 A compaction now takes the inode from the ballast first, and shrinks its output only if the data does not fit.
+
+I also expected XFS to need nothing. One migration of a full 200 MB node stopped there with 11 MB of unexplained overhead. XFS allocates spare blocks after a growing file,
+and a sealed segment of 5.0 MB kept 8.8 MB once a reader had closed it first. Sealing now ends with a truncation to the file's own size, and two further migrations finished.
 
 ## Not tested
 

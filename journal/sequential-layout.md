@@ -61,7 +61,7 @@ Alternating runs on an 8-core VM against the commit before this design, as media
 | `prune`, 150,000 records, 3 runs | 270,000 deletions/s | 272,000 |
 | `upload`, 4 KiB, 3 runs | 10,600/s | 10,000 |
 | `deep`, 500,000 records, 8 runs | 0.64 s | **0.71 s**, cause not found |
-| `deep`, 2,000,000 records, 2 runs | 2.02 s | 1.75 s |
+| `deep`, 2,000,000 records, 3 runs | 1.94 s | 1.75 s |
 
 A burst of 500,000 or 5,000,000 records of 1 KiB now writes 2.7 or 3.5 bytes per byte, against 2.2 or 3.2, and a batch of them takes 12 or 11 reads, against 23 or 16.
 

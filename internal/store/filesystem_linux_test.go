@@ -123,3 +123,16 @@ func TestPruningWithoutFreeDescriptors(t *testing.T) {
 	pruneRecords(t, s, records[:1000])
 	requireRecords(t, s, records[1000:])
 }
+
+// XFS allocates spare blocks after a file that grows, and frees them only at the first close of any descriptor.
+func TestSealedSegmentsKeepNoSpareBlocksOnXFS(t *testing.T) {
+	s := openRealStore(t, vfstest.Mount(t, "xfs", 400<<20).Path, Options{ArrivalOrder: true})
+	records := makeEqualRecords(1, 25, 200_000)
+	putConcurrently(t, s, records[:5], 1)
+	measureRealStore(t, s) // It opens and closes the segment.
+	putConcurrently(t, s, records[5:], 1)
+	s.lanes[laneClientLarge].seal()
+	if allocatedBytes, recordBytes := measureRealStore(t, s), s.GetStats().RecordBytes; allocatedBytes > recordBytes*101/100 {
+		t.Errorf("%d bytes allocated for %d record bytes, expected at most 1%% more", allocatedBytes, recordBytes)
+	}
+}

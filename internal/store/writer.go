@@ -122,13 +122,18 @@ func (w *segmentWriter) writeFooter(dead extentSet) ([]extent, error) {
 	dataEnd := w.getEnd()
 	w.entries = slices.DeleteFunc(w.entries, func(entry indexEntry) bool { return dead.overlaps(entry.getExtent()) })
 	footer, spans := w.segment.salt.encodeFooter(w.entries, dataEnd)
-	if w.prefilledEnd > vfs.RoundUp(int64(dataEnd))+int64(len(footer)) { // The footer must end the file.
+	fileBytes := vfs.RoundUp(int64(dataEnd)) + int64(len(footer))
+	if w.prefilledEnd > fileBytes { // The footer must end the file.
 		if err := w.disk.modify(func() error { return w.file.Truncate(int64(dataEnd)) }); err != nil {
 			return nil, err
 		}
 	}
 	if err := w.disk.write(w.file, footer, vfs.RoundUp(int64(dataEnd))); err != nil {
 		return nil, err
+	}
+	if len(footer) > 0 && w.prefilledEnd != fileBytes {
+		// XFS keeps spare blocks after a file that has grown. The footer is complete whether or not they are freed, and an I/O error is sticky.
+		_ = w.disk.modify(func() error { return w.file.Truncate(fileBytes) })
 	}
 	return spans, nil
 }
