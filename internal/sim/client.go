@@ -150,7 +150,8 @@ func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 func (s *simulation) reportNotFound(entry *member, tracked *trackedRecord) {
 	holders := s.listHolders(tracked.Key)
 	honestHolders := slices.DeleteFunc(slices.Clone(holders), func(m *member) bool { return m.forgedKeys.Contains(tracked.Key) })
-	if s.hasForgedClaim(tracked.Key) && len(honestHolders) < writeQuorum && !slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] }) {
+	if s.hasForgedClaim(tracked.Key) && len(honestHolders) > 0 && len(honestHolders) < writeQuorum &&
+		!slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] }) {
 		s.useExemption(exemptNotFound)
 		return
 	}
