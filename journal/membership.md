@@ -29,7 +29,7 @@ which is what an outage number would do, with one counter fewer.
 
 **Tombstones are outside the digest.** With them inside, a tombstone that one node expires is pulled back from the next, for ever, and each newcomer downloads
 30 days of them (about 1.3 million at the real churn, against 40,000 live records). They now travel only in reply to a record that they supersede.
-A node still keeps the tombstones that it saw, about 2 KB each with their votes, so the old ones move to disk (`width.md`).
+A node still keeps the tombstones that it saw, about 2 KB each with their votes, so the old ones move to disk ([member-table.md](member-table.md)).
 
 **Evictions that no longer verify.** A newcomer has founders from the network file that were evicted long ago by panels that no longer exist. Rank slack cannot cover that.
 A node without a lease therefore believes the tables that it pulls, and a node with a lease asks the present panel to vote again.
