@@ -79,3 +79,12 @@ With an upload limit of 2.5 MB/s, 32 concurrent reads of 4 MiB now all succeed w
 
 A 404 waited 2 s for a paused member. The replies that its earlier pause had held up all counted as round-trip samples, which raised the estimate to 7 s in a test. Now only the ping counts.
 Besides, one silent member gets only the time of a read after 5 absent votes. Two get longer, because three false votes could then hide the honest holders.
+
+## The chosen design at two uplink rates
+
+`fenwick bench requests --records 2500 --baseline 90s --tuning replication.cache_bytes=-1`, with 20 emulated home machines on a virtual machine with 8 cores. One run each; no request failed.
+
+| Uplink | Read p99 | Up to 64 KiB | Upload p99 | Peer bytes per byte read | Entry bytes per byte uploaded |
+| --- | --- | --- | --- | --- | --- |
+| 100 Mbit/s | 667 ms | 314 ms | 1.08 s | 1.06 | 1.11 |
+| 20 Mbit/s (`--uplink-mbit 20`) | 1,179 ms | 545 ms | 2.66 s | 1.05 | 1.11 |

@@ -156,3 +156,8 @@ The tests of bugs 18 to 22, 26 to 30 and 32 were also run with their fix removed
 
 Forcing faults into every round (`-sim.fault`) was weaker evidence than expected. Six mixes aimed at the last 10 failures gave 1 failure in 19,800 seeds on the old code, and one mix was not run on it.
 On the new code they gave 2 in 22,700, which found bug 30 and a gap in the fix of bug 27. Scripted tests reproduce these bugs far more often.
+
+## A campaign with failing devices
+
+With the node of commit f47ad83, the 6,400 seeds from 50,000,001 failed no check under `campaign.sh`. They drew every fault except read errors, took 6 minutes on 8 cores of a virtual machine, and cover
+194,520 acknowledged writes, 310,234 deletions and 488 rounds with more than 2 losses. 156 seeds needed a revocation, 68 had a forged receipt in a quorum, 12 converged late and 1 had an absent vote after a forged claim.

@@ -86,3 +86,21 @@ queue or goroutine, so a blocked peer holds nothing. A second clock per lane giv
 - The kernel had no netem, so the tests delay frames in a process of their own.
 - With the real binary, 7 founders and one node behind NAT: the node got two relays after 17 s, copied its 108 records and became active. With no member offering a relay,
   it stayed `joining`, with an alarm in its status, for the 50 s of the test.
+
+## Measurements at the first release
+
+AMD EPYC virtual machine with 32 vCPUs, Linux 7.3, Go 1.26.8, under other load: differences below 30% are noise.
+CPU time is that of both ends. The tests in `test/nat` need root, iproute2 and nftables. `go test -v ./test/nat` found a node reachable after 2 s with a public address, 12 s with a port mapping and 17 s with relays. Hole punching took 0.1 s more, and replacing both relays 0.2 to 22 s.
+
+| Workload | Result | Command |
+| --- | --- | --- |
+| 4 KiB reply on one core, one call at a time | 36 µs of CPU | `taskset -c 0 go test -run - -bench . ./internal/transport/p2p` |
+| The same, 32 calls in flight | 10 µs | |
+| 1 MiB replies | 0.63 GB per CPU second | |
+| Handshake and one call | 1.8 ms | |
+| 12 processes on 12 cores, 4 KiB requests; 1, 16 and 128 callers each | 30,000, 97,000 and 197,000 calls/s, at 300, 110 and 54 µs of CPU | `taskset -c 0-11 go test -run - -bench Mesh -benchtime 1x ./test/nat` |
+| The same with 1 MiB requests | 2.8 GB/s | |
+| Idle process with 45 connections | 6.9 MiB private, 0.003% of a core; with NAT traversal 8.4 MiB and 0.02% | `go test -run - -bench Idle -benchtime 1x ./test/nat` |
+| 4 KiB reads while 4 MiB uploads fill 100 Mbit/s with an 80 ms round trip and a 20 ms router queue | Median 110 ms, maximum 290 to 370 ms; uploads at 68 to 82 Mbit/s over 10 s | `go test -v -run SlowLink ./test/nat` |
+
+The throughput of 12 processes needs 12 free cores; on an overloaded machine only the CPU time per call reproduces.
