@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -156,13 +157,16 @@ func newAdmitCommand() *cobra.Command {
 			return err
 		}
 		admissions, err := issuer.Admit(applicants)
+		areAllFounders := true
 		for _, admission := range admissions {
+			areAllFounders = areAllFounders && slices.ContainsFunc(issuer.GetNetwork().Founders,
+				func(founder identity.Member) bool { return founder.Certificate.PublicKey == admission.PublicKey })
 			if capacityErr := issuer.GetNetwork().CheckCapacity(admission.Certificate, int64(capacity)); capacity > 0 && capacityErr != nil {
 				command.PrintErrf("The node with public key %s will enter no group: %v.\n", admission.PublicKey, capacityErr)
 			}
 			err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(admission))
 		}
-		if err == nil && members == nil {
+		if err == nil && members == nil && !areAllFounders {
 			command.PrintErrln("Without --gateway, the certificates list no current members. Pass it if the founders may have left.")
 		}
 		return err

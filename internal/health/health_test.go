@@ -24,6 +24,9 @@ func TestEvaluate(t *testing.T) {
 		{"ok []", func(*Observation, *api.Status) {}},
 		{"ok []", func(_ *Observation, s *api.Status) { s.LiveCopyShares = api.CopyShares{5: 0.05, 6: 0.95} }},
 		{"ok [joining]", func(_ *Observation, s *api.Status) { s.State, s.Voting = identity.StateJoining, false }},
+		{"warning [small_capacity]", func(_ *Observation, s *api.Status) {
+			s.State, s.Voting, s.Alarms = identity.StateJoining, false, []string{"capacity is too small for the node's certificate"}
+		}},
 		{"ok [leaving]", func(_ *Observation, s *api.Status) { s.State, s.Voting = identity.StateLeaving, false }},
 		{"ok [catching_up]", func(_ *Observation, s *api.Status) { s.Voting = false }},
 		{"ok [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.UnleasedDuration = false, leaseGracePeriod-1 }},

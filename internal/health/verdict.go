@@ -80,7 +80,7 @@ var alarmKinds = []struct {
 		Advice: "Check the disk, its cable and its mount, then restart the node. Other nodes have copies of its records."}},
 	{"possible data loss", api.Problem{Code: CodePossibleLoss, Health: api.HealthCritical,
 		Advice: "Keep this node running, and tell the network's authority, who can ask the absent members to return with their disks."}},
-	{"too small for the node's certificate", api.Problem{Code: CodeSmallCapacity, Health: api.HealthWarning, Advice: "Otherwise the node will be full long before the others."}},
+	{"too small for the node's certificate", api.Problem{Code: CodeSmallCapacity, Health: api.HealthWarning, Advice: "Until then a new node does not join, and an active one will be full long before the others."}},
 	{"has lost records", api.Problem{Code: CodeDamagedRecords, Health: api.HealthCritical,
 		Advice: "Keep the node running. Check the disk, and whether another program removes files from the data directory."}},
 	{"another process", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "Look for a running copy of this data directory. The alarm clears once that has stopped."}},
@@ -94,6 +94,10 @@ type problemList []api.Problem
 
 func (l *problemList) add(code api.ProblemCode, health api.Health, summary, advice string) {
 	*l = append(*l, api.Problem{Code: code, Health: health, Summary: summary, Advice: advice})
+}
+
+func (l *problemList) hasCode(code api.ProblemCode) bool {
+	return slices.ContainsFunc(*l, func(problem api.Problem) bool { return problem.Code == code })
 }
 
 // Evaluate returns the verdict on a node, and its problems in descending order of severity.
@@ -129,13 +133,15 @@ func (l *problemList) addMembership(o Observation) {
 		l.add(CodeLeaving, api.HealthOK, "This node has left the network.", noAction)
 	case o.IsIsolated:
 		l.add(CodeIsolated, api.HealthCritical, "This node reaches no other node, so nobody can use its copies.", "Check its internet connection and firewall. It recovers by itself.")
-	case slices.ContainsFunc(*l, func(problem api.Problem) bool { return problem.Code == CodeDiskFailed }):
+	case l.hasCode(CodeDiskFailed):
 		// The failure explains why the node does not vote.
 	case !o.HasLease && o.UnleasedDuration >= leaseGracePeriod:
 		l.add(CodeNoLease, api.HealthCritical, "The network does not count this node at present: "+status.NotVotingReason+".",
 			"Check its internet connection. If that works, tell the network's authority.")
 	case !o.HasLease:
 		l.add(CodeNoLease, api.HealthOK, "This node is connecting to the network.", noAction)
+	case status.State == identity.StateJoining && l.hasCode(CodeSmallCapacity):
+		// The node copies nothing until its capacity is raised.
 	case status.State == identity.StateJoining:
 		l.add(CodeJoining, api.HealthOK, "This node is joining: it copies the part of its share that it lacks.", "Leave it running. After a restart it continues.")
 	case status.State == identity.StateLeaving:

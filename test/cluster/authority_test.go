@@ -42,3 +42,22 @@ func TestRestoredAuthorityAdmitsAfterTheFoundersLeft(t *testing.T) {
 
 	runCommand(t, "revoke", "--authority-dir", backup, "--gateway", successors[0].Gateway, successors[1].Position.String())
 }
+
+func TestAdmitSuggestsGatewayOnlyForLaterMembers(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "authority")
+	createNode := func() string { return runCommand(t, "init", "--data-dir", t.TempDir(), "--capacity", "1 GiB") }
+	arguments, founderKey := []string{"network", "init", "--authority-dir", directory}, ""
+	for range groupSize {
+		founderKey = createNode()
+		arguments = append(arguments, founderKey+"@/ip4/127.0.0.1/tcp/7420")
+	}
+	runCommand(t, arguments...)
+	for publicKey, expected := range map[string]bool{founderKey: false, createNode(): true} {
+		_, stderr, err := executeCommand(t, "admit", "--authority-dir", directory, publicKey)
+		requireNoError(t, err)
+		if actual := strings.Contains(stderr, "--gateway"); actual != expected {
+			t.Errorf("admit suggests --gateway: %t, expected %t; stderr %q", actual, expected, stderr)
+		}
+	}
+}
