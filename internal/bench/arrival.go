@@ -50,14 +50,26 @@ func (t *testbed) measureArrival(ctx context.Context, event arrival) (*wave, err
 	if err := t.impairPeers(ctx, event, actionPause, actionSlowDisk); err != nil {
 		return nil, err
 	}
-	if err := t.measureRequests(ctx, "", func() (startedAt time.Time, err error) {
+	// An operator is asked before the load begins, or a returner would miss more records the longer the answer takes.
+	var startedAt time.Time
+	var err error
+	if measured.initialStatuses, err = getStatuses(ctx, measured.oldNodes); err == nil && !t.setup.IsEmulated() {
+		startedAt, err = t.applyAction(ctx, actionStart, event.nodes...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := t.measureRequests(ctx, "", func() (_ time.Time, err error) {
 		timelineContext, stopTimeline := context.WithCancel(ctx)
 		var timeline sync.WaitGroup
 		defer timeline.Wait()
 		defer stopTimeline()
 		measured.startNewcomers = func() ([]*node, time.Time, error) {
-			initialCounters = t.getDiskCounters()
-			startedAt, err = t.applyAction(ctx, actionStart, event.nodes...)
+			if initialCounters = t.getDiskCounters(); t.setup.IsEmulated() {
+				startedAt, err = t.applyAction(ctx, actionStart, event.nodes...)
+			} else {
+				err = sleep(ctx, time.Until(startedAt))
+			}
 			timeline.Go(func() { t.printTimeline(timelineContext, measured, event.nodes, startedAt) })
 			if event.observe != nil {
 				timeline.Go(func() { event.observe(timelineContext) })

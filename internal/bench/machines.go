@@ -31,7 +31,7 @@ const (
 
 // machines are the hosts of a deployment's nodes.
 type machines interface {
-	// applyAction returns when action took effect on nodes, or on all machines if nodes is empty.
+	// applyAction acts on nodes, or on all machines if nodes is empty, and returns the time of that. An operator may schedule a start.
 	applyAction(ctx context.Context, action machineAction, nodes ...*node) (time.Time, error)
 	// getDiskCounters returns nil if the disks cannot be observed.
 	getDiskCounters() []emulation.DiskCounters
@@ -78,8 +78,7 @@ func (m *operatedMachines) applyAction(ctx context.Context, action machineAction
 		if err != nil {
 			return time.Time{}, fmt.Errorf("the answer is %q, expected an empty line or a Unix time in seconds", answer)
 		}
-		appliedAt := time.UnixMicro(int64(seconds * 1e6))
-		return appliedAt, sleep(ctx, time.Until(appliedAt))
+		return time.UnixMicro(int64(seconds * 1e6)), nil
 	}
 }
 

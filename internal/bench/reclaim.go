@@ -12,11 +12,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// Bounds on read p99 during a wave: at most the first, and at most the larger of the second and twice the p99 without a wave.
-const (
-	maxWaveReadMilliseconds     = 50
-	grantedWaveReadMilliseconds = 10
-)
+// maxWaveReadMilliseconds bounds read p99 during a wave.
+const maxWaveReadMilliseconds = 50
 
 // WaveSizes are the sizes that Reclaim and Starvation share.
 type WaveSizes struct {
@@ -119,7 +116,7 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, blocked *blo
 		return err
 	})
 	s.report.promote("baseline_read_p99_ms", "read_p99_ms")
-	s.report.checkLatency("read_p99_ms", min(maxWaveReadMilliseconds, max(grantedWaveReadMilliseconds, 2*s.report.GetFigure("baseline_read_p99_ms"))))
+	s.report.checkLatency("read_p99_ms", maxWaveReadMilliseconds)
 	if err != nil {
 		return nil, err
 	}

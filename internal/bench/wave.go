@@ -24,7 +24,7 @@ type wave struct {
 	// The other fields are set by runWave.
 	newcomers, nodes             []*node
 	handoffSeconds, totalSeconds float64
-	initialStatuses              []api.Status // parallel to oldNodes
+	initialStatuses              []api.Status // parallel to oldNodes; the caller may set it
 	finalStatuses                []api.Status // parallel to nodes
 	activity                     activity
 }
@@ -39,8 +39,10 @@ func (c *cluster) newWaveStarter(ctx context.Context, holders []placement.Holder
 }
 
 func (s *session) runWave(ctx context.Context, w *wave) (err error) {
-	if w.initialStatuses, err = getStatuses(ctx, w.oldNodes); err != nil {
-		return err
+	if w.initialStatuses == nil {
+		if w.initialStatuses, err = getStatuses(ctx, w.oldNodes); err != nil {
+			return err
+		}
 	}
 	var heldNodes []*node
 	if w.isPruningHeld {
