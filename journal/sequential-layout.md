@@ -91,3 +91,40 @@ A return copies at most 0.06, except at 0.5 GB with 32 ranges: 0.14 to 0.20.
 - **Unused write budget accumulated without limit,** and a start granted the size of the store. On 60 emulated nodes of 400 MB with 32 rings, a trickle after the load then wrote 4.7 bytes per byte.
   A store now keeps at most 1/32 of its size. In the same run the clock ended 7 s after the last deletion. Routine sorts counted as unreclaimed space, and now do not.
 - **Sorting at 2 records per window** filled small stores with thin runs whose forced merges wrote 3.4 bytes per byte. A threshold that grew with the number of runs still wrote 3.27. A fixed minimum of 8 gives 2.8.
+
+## Measurements of the chosen layout
+
+These are counts on a modelled hard disk with 150 seeks/s, 150 MB/s and no cache, for records of 195 kB on average. A challenge is 1/14 of a range, and at most 256 MiB.
+
+```
+go test ./internal/store -run '^$' -bench Layout -benchtime 1x -store-gb 8    # 1100 takes 35 minutes per case
+```
+
+| Store, key ranges | 0.5 GB, 1 | 0.5 GB, 32 | 8 GB, 1 | 8 GB, 32 | 1.1 TB, 1 | 1.1 TB, 32 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Proofs after a fast load, which writes 2.03 bytes per byte: MB per seek | 26 | 1.2 | over 32 | 17 | | |
+| Proofs while 2.8 uploads a second fill the store: MB per seek | 2.5 | 0.4 | 7.6 | 1.3 | 6.6 | 7.8 |
+| Bytes written per byte of those uploads | 2.92 | 2.83 | 2.93 | 2.81 | 2.80 | 2.85 |
+| Without holes, most bytes copied per byte that a return frees | 0 | 0.20 | 0.03 | 0.02 | 0.06 | 0.04 |
+| The same for a join. With holes both are under 0.001 | 3.1 | 9.0 | 0.8 | 9.9 | 0.4 | 18 |
+| Disk time of a cold start, at most | 0.4 s | 0.4 s | 0.5 s | 0.9 s | 5.5 s | 22 s |
+
+A small store with many ranges cannot have both 4 MB per seek and 3 bytes written per byte, and keeps the latter. Both vary over the cycle of merges:
+hand-off falls to 3.6 MB per seek just before one, and the writes reach 3.2 just after it. The bytes copied at 1.1 TB include concurrent merges.
+
+The next figures are from an 8-core VM with a virtual ext4 disk.
+
+```
+go test ./internal/store -run '^$' -bench Deep -benchtime 1x -records 5000000
+```
+
+| Records of 1 KiB (one run each) | 500,000 | 5,000,000 |
+| --- | --- | --- |
+| Heap per record | 55 bytes | 55 bytes |
+| Open with a cold page cache | 0.18 s | 2.1 s |
+| Bytes written per byte uploaded, with 9% of headers | 2.7 | 3.5 |
+| Cold read of 8,192 consecutive keys | 12 ms, 12 reads | 10 ms, 11 reads |
+| Removing a fifth, until the space is back | 0.05 s | 0.60 s |
+
+On 32 cores, `-bench 'Put|Read'` gives about 500 MB/s of hand-off batches, 26,000 durable uploads of 4 KiB a second from 64 writers, and 4 GB/s of cached
+proof reads on one core. `go test ./internal/store -run Model -seeds 1000` runs the crash and fault model.
