@@ -159,10 +159,10 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	return voting.PresenceEvicted
 }
 
-// ApplyComparison records finished, and adds the former holders in adopted. It returns once those are durable:
-// the sources that named them may be gone after a restart.
-func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.NamedHolder) error {
+// ApplyComparison records finished, and adds the former holders in adopted.
+func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.NamedHolder) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	ledger := s.GetStanding().Ledger
 	isChanged := ledger.ApplyComparison(finished)
 	for _, named := range adopted {
@@ -174,10 +174,6 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.N
 	if isChanged {
 		s.changeLedger(func(current *voting.Ledger) { *current = ledger })
 	}
-	if s.mutex.Unlock(); len(adopted) == 0 {
-		return nil
-	}
-	return s.state.saveChanges()
 }
 
 // ReportLostRecords stops the node's votes in keys until it has compared them again. It must precede any answer from an index

@@ -155,7 +155,7 @@ func startTestNetwork(t *testing.T, seed uint64, nodeCount, ringCount int) *test
 
 func (n *testNode) finishCatchUp() {
 	finished := voting.Comparison{Keys: record.FullRange, Epoch: n.Membership.GetStanding().Ledger.GetEpoch(), Outcome: voting.OutcomeComplete}
-	requireValue(0, n.Membership.ApplyComparison(finished, nil))
+	n.Membership.ApplyComparison(finished, nil)
 }
 
 func (n *testNode) start(runtime sched.Runtime, link transport.Transport, network *identity.Network, key identity.PrivateKey, certificate identity.Certificate) {

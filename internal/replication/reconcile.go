@@ -207,10 +207,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	if isUndecided {
 		adopted = slices.DeleteFunc(verdict.FormerHolders, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
 	}
-	if err := s.Membership.ApplyComparison(finished, adopted); err != nil {
-		s.Logger.Warn("cannot save the former holders of a cell", "first_key", keys.First, "error", err)
-		return voting.OutcomeFailed
-	}
+	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)
 	return finished.Outcome
 }

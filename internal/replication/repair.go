@@ -40,6 +40,11 @@ func (q *retryQueue) add(runtime sched.Runtime, keys record.Range) {
 	q.keys = q.keys.Add(keys)
 }
 
+func (q *retryQueue) reset() {
+	q.keys = nil
+	q.backoff.Reset()
+}
+
 func (q *retryQueue) takeDueKeys(now sched.Instant) (keys record.RangeSet) {
 	if now >= q.retryAt {
 		keys, q.keys = q.keys, nil
@@ -66,8 +71,10 @@ type repairScheduler struct {
 	// requested has the complete keys to compare again, from requestedAt on.
 	requested   record.RangeSet
 	requestedAt sched.Instant
-	// incompleteRetries has the keys that are not complete after a comparison, and completeRetries those that were complete before a failed one.
-	incompleteRetries, completeRetries retryQueue
+	// firstRetries has the keys whose first comparison has failed, and completeRetries those that were complete before a failed one.
+	firstRetries, completeRetries retryQueue
+	// undecidedRetries has the keys that vote, and wait for other members to vote absent. Each attempt asks every nearby member.
+	undecidedRetries retryQueue
 	// missed has the hinted keys of deferred cells.
 	missed retryQueue
 	// periodicAt is the time of the next comparison of every cell, and resolveAt that of the cells with displaced members, or zero.
@@ -78,9 +85,10 @@ type repairScheduler struct {
 func (s *Service) runRepair() {
 	r := repairScheduler{
 		service: s, previous: s.Membership.GetStanding(), results: sched.NewQueue[comparisonResult](s.Runtime), periodicAt: s.drawPeriodicTime(),
-		incompleteRetries: retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
-		completeRetries:   retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
+		firstRetries:    retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
+		completeRetries: retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
 	}
+	r.undecidedRetries.backoff = sched.Backoff{First: 4 * firstSyncRetryDelay, Max: max(s.getMaxRetryDelay(), 2*minComparisonInterval)}
 	r.missed.backoff = r.completeRetries.backoff
 	for {
 		timeout := sched.Forever
@@ -109,8 +117,10 @@ func (r *repairScheduler) collectResults() {
 			r.missed.add(s.Runtime, result.keys)
 		case s.Membership.GetStanding().Ledger.GetState(result.keys) == voting.StateComplete:
 			r.completeRetries.add(s.Runtime, result.keys)
+		case s.Membership.GetStanding().Ledger.GetState(result.keys) == voting.StateIncomplete:
+			r.undecidedRetries.add(s.Runtime, result.keys)
 		default:
-			r.incompleteRetries.add(s.Runtime, result.keys)
+			r.firstRetries.add(s.Runtime, result.keys)
 		}
 	}
 }
@@ -119,17 +129,19 @@ func (r *repairScheduler) collectResults() {
 func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Instant) {
 	s, due := r.service, standing.Ledger.ListDueKeys(now)
 	if standing.View != r.previous.View || standing.LeasedAt != r.previous.LeasedAt {
-		r.incompleteRetries.keys = nil
-		r.incompleteRetries.backoff.Reset()
+		r.firstRetries.reset()
+		r.undecidedRetries.reset()
 		s.clearCellAlarm(alarmPossibleLoss, standing.Retained.Complement())
 		s.clearCellAlarm(alarmFull, standing.Retained.Complement())
 	}
-	r.incompleteRetries.takeDueKeys(now)
-	due = due.Subtract(r.incompleteRetries.keys)
+	r.firstRetries.takeDueKeys(now)
+	r.undecidedRetries.takeDueKeys(now)
+	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
+	due = due.Subtract(waiting)
 	if !standing.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
 	} else if ringCount := standing.Ring.GetRingCount(); !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
-		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, r.incompleteRetries.keys)
+		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, waiting)
 	}
 	r.collectRequests(standing, now)
 	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
@@ -209,7 +221,7 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	if deadline, found := r.previous.Ledger.FindNextDeadline(now); found {
 		next = min(next, deadline)
 	}
-	for _, queue := range []*retryQueue{&r.incompleteRetries, &r.completeRetries, &r.missed} {
+	for _, queue := range []*retryQueue{&r.firstRetries, &r.undecidedRetries, &r.completeRetries, &r.missed} {
 		if len(queue.keys) > 0 {
 			next = min(next, queue.retryAt)
 		}

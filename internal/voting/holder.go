@@ -78,14 +78,16 @@ func (l *Ledger) AddFormerHolder(tenure Tenure, keys record.RangeSet, expiresAt 
 	if len(keys) == 0 {
 		return
 	}
-	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
-		if holder.Position == tenure.Position && holder.Incarnation <= tenure.Incarnation {
-			return holder.Keys.Subtract(keys)
-		}
-		return holder.Keys
-	})
 	l.epoch++
-	l.formerHolders = append(slices.Clip(l.formerHolders), FormerHolder{Tenure: tenure, Keys: keys, since: l.epoch, expiresAt: expiresAt})
+	added := FormerHolder{Tenure: tenure, Keys: keys, since: l.epoch, expiresAt: expiresAt}
+	l.formerHolders = slices.Clone(l.formerHolders)
+	// One element per tenure keeps the list short on many rings. The earlier keys then wait for a later comparison too.
+	if index := slices.IndexFunc(l.formerHolders, func(holder FormerHolder) bool { return holder.Tenure == tenure }); index >= 0 {
+		added.Keys = keys.Add(l.formerHolders[index].Keys...)
+		l.formerHolders[index] = added
+	} else {
+		l.formerHolders = append(l.formerHolders, added)
+	}
 }
 
 // updateFormerHolders gives each former holder the keys that change returns, and drops those without any.
@@ -99,7 +101,7 @@ func (l *Ledger) updateFormerHolders(change func(FormerHolder) record.RangeSet) 
 	l.formerHolders = updated
 }
 
-// WalkFormerHolders yields every former holder. A member may occur several times.
+// WalkFormerHolders yields every former holder. A member occurs once for each incarnation.
 func (l *Ledger) WalkFormerHolders() iter.Seq[FormerHolder] { return slices.Values(l.formerHolders) }
 
 // ListFormerHolders returns the former holders of any of keys, each with its latest tenure.
