@@ -11,7 +11,7 @@ The "before" figures are by arithmetic, because the old code never ran on severa
 
 | Change | Before | After |
 | --- | --- | --- |
-| All cells start at once, and only one that differs takes a slot. 24 nodes, 32 rings, 80 ms, 238 cells, 58 records missing | Over 100 round trips | 5 |
+| All cells start at once, and only one that differs takes a slot. 24 nodes, 32 rings, 80 ms, 238 cells, 58 records missing | Over 100 round trips | 5; 3 with the bulk downloader |
 | Queries to one member wait 1 ms for each other, in the same run | 1,428 requests | 36 |
 | Sub-summaries of one range share a request, and so do lists. A cell of 22,000 records that lacks 100 | Over 100 requests in sequence | At most 3 |
 | A hint names its keys | 1,344 queries | 6 |
@@ -31,5 +31,8 @@ Instead each node caches a cell's summary until a record is stored under the sam
 
 The first version added former holders per cell, and waited for a save of all of them after each undecided comparison. On 32 rings, with every member replaced beside a destroyed one, the saves filled the reserve and joins retried without end: 2 of 400 seeds had not finished after 14 minutes.
 There is now one entry per member, and no wait. A restart before the save is a rollback, which the rules allow for anyway.
+
+Starting all cells at once overloaded the start of a whole network; see [ring-catch-up.md](ring-catch-up.md).
+The test of the round trips at first used a drawn tuning, and took 16 once that had parts of 48 bytes. It now uses the default, with the same limits.
 
 An undecided cell still asks about 14 members at each retry, every 5 s. That is cheap on a real node, but 8 seeds of that case take 150 s on 8 cores.

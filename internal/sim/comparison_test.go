@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/node"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/replication"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
@@ -16,7 +18,15 @@ import (
 // startWideNetwork starts 24 founders on 32 rings with 80 ms round trips.
 func (s *simulation) startWideNetwork() {
 	s.options.RingCount = 32
-	s.startNetworkAt(placement.SpreadPositions(24), time.Hour)
+	s.startRound()
+	s.drawSettings()
+	// A drawn tuning would send even the smallest records in many parts.
+	s.networkFile.Hour, s.tuning = identity.Duration(time.Hour), node.Tuning{}
+	for _, position := range placement.SpreadPositions(24) {
+		s.impair(s.admitMember(position))
+	}
+	s.startFounders()
+	s.checkConvergence()
 	s.network.Conditions = simnet.Conditions{Delay: 40 * time.Millisecond}
 }
 
