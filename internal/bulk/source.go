@@ -115,7 +115,7 @@ func (d *Downloader) adjustWindows(now sched.Instant) {
 	var sharedDelay time.Duration
 	if len(sampled) > 0 {
 		typical := sampled[len(sampled)/4].path
-		sharedDelay, d.adjustAt = typical.getQueueingDelay(), now.Add(max(minAdjustInterval, typical.roundTrip.getMinimum()+2*targetDelay))
+		sharedDelay, d.adjustAt = typical.getQueueingDelay(), now.Add(max(minAdjustInterval, min(typical.latestRoundTrip, typical.roundTrip.getMinimum()+maxBurstDelay)+2*targetDelay))
 		d.window.adjust(sharedDelay, typical.latestRoundTrip)
 	}
 	for _, current := range sampled {
