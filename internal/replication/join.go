@@ -15,8 +15,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// waveDelay is how long a newcomer may take to hear of those that started with it, and that will take the outer parts of its range.
-const waveDelay = time.Second
+const (
+	// waveDelay is how long a newcomer may take to hear of those that started with it, and that will take the outer parts of its range.
+	waveDelay = time.Second
+	// minCopyStepInterval spaces the steps of a copy on a fast link. Each step makes every neighbor build a view and split its audits.
+	minCopyStepInterval = 4 * time.Second
+)
 
 // pieceEvent is the end of a task of a join.
 type pieceEvent uint8
@@ -44,6 +48,7 @@ type join struct {
 	changed     sched.Signal
 	results     *sched.Queue[pieceResult]
 	plan        joinPlan
+	steppedAt   sched.Instant
 
 	// future is the node's range in view once every joining member is active.
 	view   *membership.View
@@ -120,7 +125,8 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 		s.Runtime.Go(func() { j.copyPiece(view.Ring.FindCell(started.keys), started, cellBytes) })
 	}
 	j.measureKeys(view, missing.Subtract(j.failed.Add(slices.Concat(j.plan.listKeys(), j.measuring)...)))
-	if j.plan.isStepFull() || len(j.plan.running) == 0 || j.pollCount == 0 && len(j.stale.Subtract(self.Reach)) > 0 {
+	isStepEarly := j.plan.isStepMostlyFetched() && s.Options.StepBytes == 0 && now.Sub(max(j.steppedAt, j.startedAt)) < minCopyStepInterval
+	if j.plan.isStepFull() && !isStepEarly || len(j.plan.running) == 0 || j.pollCount == 0 && len(j.stale.Subtract(self.Reach)) > 0 {
 		j.publishStep(self)
 	}
 	j.pollForShortcuts(view, now)
@@ -223,6 +229,7 @@ func (j *join) publishStep(self *identity.Member) {
 	} else {
 		j.service.Logger.Info("took keys over", "copied_bytes", j.plan.copiedBytes, "total_bytes", j.plan.computeTotalBytes(), "range_count", len(reach))
 		j.plan.finishStep()
+		j.steppedAt = j.service.Runtime.Now()
 	}
 	j.stale = j.stale.Intersect(reach)
 }

@@ -13,7 +13,7 @@ const (
 	// defaultStepBytes makes the data that one step has fetched provable in about 6 minutes of sequential reads on a hard disk.
 	defaultStepBytes = 32 << 30
 	// minStepBytes keeps a join with little data to few member records, and minPieceLimitBytes keeps its cells whole.
-	minStepBytes       = 16 << 20
+	minStepBytes       = 64 << 20
 	minPieceLimitBytes = 64 << 20
 	// Towards the end of a copy to an empty disk each step has half of what remains, down to lastStepBytes, so that little is left to prune.
 	lastStepBytes = 256 << 20
@@ -158,8 +158,11 @@ func (p *joinPlan) isStepFull() bool {
 	}
 	_, queuedBytes := sumPieces(p.queued)
 	_, runningBytes := sumPieces(p.running)
-	isNearEnd := 2*p.fetchedBytes > p.unpublishedBytes && p.fetchedBytes >= max(queuedBytes+runningBytes, lastStepBytes)
+	isNearEnd := p.isStepMostlyFetched() && p.fetchedBytes >= max(queuedBytes+runningBytes, lastStepBytes)
 	return isNearEnd || p.fetchedBytes >= defaultStepBytes || p.unpublishedBytes >= p.computeStepShare()
 }
+
+// isStepMostlyFetched reports whether the node lacked most of what it has copied since finishStep.
+func (p *joinPlan) isStepMostlyFetched() bool { return 2*p.fetchedBytes > p.unpublishedBytes }
 
 func (p *joinPlan) finishStep() { p.unpublishedBytes, p.fetchedBytes = 0, 0 }
