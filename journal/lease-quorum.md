@@ -47,3 +47,21 @@ With the group's 2 neighbours evicted too, and heartbeats allowed between the gr
 | Only the panel of the last lease can restart it | Chosen. It costs 16 saved positions, and nothing unless about 11 of them are evicted or silent during one lapse. |
 
 A node that cannot tell raises its incarnation, so its own grants stop counting as evidence for others. That keeps the induction intact.
+
+## On real processes
+
+100 processes on one 8-core machine, `hour` = 2m, split evenly for 60 s. One member was killed just before the heal. One run each.
+
+| Build | Voters on the two sides after 10, 30 and 60 s | All vote after the heal | Alarms |
+| --- | --- | --- | --- |
+| edc7aa7 | 44 + 45, 31 + 37, 6 + 4 | 3.2 s | None |
+| This rule | 44 + 45 throughout | 3.0 s, against a lease of 10 s | None |
+
+This run did not reproduce a slow heal with edc7aa7, so the cause given above is by reading.
+
+If the unreachable half lost power instead, every intact node also votes within a lease. But where 4 restarted members share a group with one that died, the possible-loss alarm is raised, in 5 of 6 simulator seeds.
+Those 4 could be snapshots and the dead member the last holder, so the test allows the alarm in exactly that case.
+
+## Partial rounds stay
+
+Idle CPU per node, for 100 empty nodes with one ring over 60 s: 0.34% of a core with rounds of 6 members, and 0.58% with all 16 in every round. The bound is 0.5%.
