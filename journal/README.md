@@ -15,8 +15,10 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 - [Placement](placement.md)
 - [Starting a whole network on many rings](ring-catch-up.md)
+- [Comparing 224 cells](comparison-batches.md)
 - [Gradual take-over against activation at one instant, on capped disks](take-over.md)
 - [A join does not wait for stalled members](stalled-members.md)
+- [Deferred repair](deferred-repair.md)
 - [The join wave on home links and hard-disk operation rates](home-links.md)
 
 ## Membership
@@ -30,6 +32,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 ## Voting, and wrong "not found" answers
 
+- [Voting rules per cell](voting-rules.md)
 - [A partition during a take-over](take-over-cut.md)
 - [The list of absent holders is saved](absent-holders.md)
 - [A wrong "not found" after joins during a partition](join-confirmation.md)
