@@ -13,7 +13,7 @@ import (
 
 const (
 	// DefaultRingCount is the ring count of a new network. See journal/rings.md.
-	DefaultRingCount = 1
+	DefaultRingCount = 32
 	// MaxRingCount bounds the size of a certificate and the number of a node's neighbors.
 	MaxRingCount = 64
 
