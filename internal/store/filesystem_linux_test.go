@@ -17,12 +17,19 @@ import (
 )
 
 // fillVolume opens a store on volume, and uploads 48 MB of mixed sizes, which it returns in key order.
-func fillVolume(t *testing.T, volume *vfstest.Volume) (*Store, []record.Record) {
+func fillVolume(t *testing.T, volume *vfstest.Volume, options Options) (*Store, []record.Record) {
 	directory := filepath.Join(volume.Path, "data")
 	requireNoError(t, os.Mkdir(directory, 0o700))
-	s := openRealStore(t, directory, Options{ArrivalOrder: true}) // The copies of a sort would hide freed space.
+	s := openRealStore(t, directory, options)
 	records := slices.Concat(makeEqualRecords(1, 2000, 2000), makeEqualRecords(2, 180, 200_000), makeEqualRecords(3, 2, record.MaxSize))
 	putConcurrently(t, s, records, 64)
+	if !options.ArrivalOrder { // The copies of a running sort would distort the free space.
+		waitUntil(t, func() bool {
+			s.mutex.RLock()
+			defer s.mutex.RUnlock()
+			return s.measureBacklog(kindArrival).bytes < s.index.bytes/2 && s.pendingRewriteBytes.Load() == 0
+		})
+	}
 	return s, sortRecords(records)
 }
 
@@ -62,6 +69,11 @@ func requireRecords(t *testing.T, s *Store, records []record.Record) {
 }
 
 func TestFreedSpaceReturnsToFilesystem(t *testing.T) {
+	t.Run("sorted", func(t *testing.T) { checkFreedSpace(t, Options{}) })
+	t.Run("unsorted", func(t *testing.T) { checkFreedSpace(t, Options{ArrivalOrder: true}) })
+}
+
+func checkFreedSpace(t *testing.T, options Options) {
 	for _, testCase := range []struct {
 		typeName, resource string
 		exhaust            func(*vfstest.Volume)
@@ -79,7 +91,7 @@ func TestFreedSpaceReturnsToFilesystem(t *testing.T) {
 		t.Run(testCase.typeName+" out of "+testCase.resource, func(t *testing.T) {
 			t.Parallel()
 			volume := vfstest.Mount(t, testCase.typeName, 400<<20, testCase.mkfsArguments...)
-			s, records := fillVolume(t, volume)
+			s, records := fillVolume(t, volume, options)
 			testCase.exhaust(volume)
 			requireNoError(t, s.disk.fs.SyncFreedSpace())
 			freeBytes, usedBytes := measureFreeBytes(t, volume), s.account.GetUsedBytes()

@@ -41,6 +41,9 @@ func TestHandOffBatchesAreSequential(t *testing.T) {
 			w.upload(w.storeBytes/2/sampleCount, trickleInterval)
 			w.waitUntilSettled()
 			sample := readInShares(shareBytes, batchBytes)
+			if actual := sample.getBytesPerSeek() * layoutScale; actual < 3.6e6 {
+				t.Errorf("hand-off of %d bytes read %.0f bytes per seek, expected at least 3.6 MB", sample.recordBytes, actual)
+			}
 			inDiskOrder.seekCount, inDiskOrder.recordBytes = inDiskOrder.seekCount+sample.seekCount, inDiskOrder.recordBytes+sample.recordBytes
 		}
 		inKeyOrder := readInShares(batchBytes, batchBytes)

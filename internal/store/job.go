@@ -51,7 +51,7 @@ func (s *Store) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 	for _, source := range job.sources {
 		union.includeKey(source.bounds.First)
 		union.includeKey(source.bounds.Last)
-		source.isReordering, source.isDraining = !job.isCompaction, !job.isCompaction && s.getUnreclaimedBytes(source) == 0
+		source.isDraining = !job.isCompaction && s.getUnreclaimedBytes(source) == 0
 	}
 	s.mutex.Unlock()
 	if job.remaining = union.bounds; count == 1 && bytes > maxBytes {
@@ -64,7 +64,7 @@ func (s *Store) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 func (s *Store) endJob(job *rewriteJob) {
 	s.updateInBatches(len(job.sources), func(index int) {
 		source := job.sources[index]
-		source.isReordering, source.isDraining = false, source.isDraining && source.isDead()
+		source.isDraining = source.isDraining && source.isDead()
 	})
 	s.reclaimSignal.Notify()
 }

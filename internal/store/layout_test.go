@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -65,6 +66,16 @@ func TestUploadsAndHandOffBecomeSequential(t *testing.T) {
 }
 
 func TestSmallStoreKeepsItsWriteBudget(t *testing.T) {
+	w := newScaledWorkload(t, 1e9, 4, false)
+	w.run(func() {
+		w.upload(w.storeBytes, trickleInterval)
+		if ratio := float64(w.fs.writtenBytes) / float64(w.storeBytes); ratio > 3 {
+			t.Errorf("wrote %.2f bytes per byte uploaded, expected at most 3", ratio)
+		}
+	})
+}
+
+func TestSmallStoreKeepsItsWriteBudgetAfterBurst(t *testing.T) {
 	w := newScaledWorkload(t, 1e9, 4, false)
 	w.run(func() {
 		w.upload(w.storeBytes, burstInterval)
@@ -191,6 +202,78 @@ func TestSortingReportsNothingUnreclaimed(t *testing.T) {
 		})
 		if f.sleep(settleTime); maxUnreclaimedBytes > 0 || unlinkCount == 0 {
 			t.Errorf("a sort reported up to %d unreclaimed bytes and unlinked %d files while pending, expected 0 and some", maxUnreclaimedBytes, unlinkCount)
+		}
+	})
+}
+
+func TestRemovalDuringSortIsReclaimed(t *testing.T) {
+	// The removal precedes the rename of the second output, and each output has about 490 records.
+	for name, firstIndex := range map[string]int{"moved": 0, "being moved": 550, "not moved": 1500} {
+		t.Run(name, func(t *testing.T) {
+			runWithStore(t, Options{SegmentBytes: 128 << 10}, testCapacityBytes, func(f *fixture) {
+				records := makeEqualRecords(1, 2000, 1000)
+				f.putEach(records)
+				records = sortRecords(records)
+				renameCount := 0
+				f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+					if operation == memfs.OperationRename {
+						renameCount++
+					} else if operation == memfs.OperationSync {
+						f.sleep(20 * time.Millisecond)
+					}
+					return nil
+				})
+				for renameCount == 0 {
+					f.sleep(time.Millisecond)
+				}
+				f.sleep(30 * time.Millisecond)
+				f.remove(records[firstIndex : firstIndex+400])
+				for deadline := f.process.Now().Add(idleTimeout / 2); f.GetStats().UnreclaimedBytes > 0 && f.process.Now() < deadline; {
+					f.sleep(time.Millisecond)
+				}
+				checkSpace(t, f.Store, f.fs, f.capacityBytes)
+				f.checkContent(slices.Delete(records, firstIndex, firstIndex+400))
+			})
+		})
+	}
+}
+
+func TestRemovedCopyInUnfinishedOutputIsUnreclaimed(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 20, 100_000)
+		f.putEach(records)
+		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+			if operation == memfs.OperationSync && strings.HasSuffix(name, temporarySuffix) {
+				f.sleep(time.Minute)
+			}
+			return nil
+		})
+		f.sleep(2 * idleTimeout)
+		f.remove(records[:1])
+		if f.sleep(time.Second); f.GetStats().UnreclaimedBytes < 100_000 {
+			t.Errorf("UnreclaimedBytes = %d while a temporary file holds a removed record, expected at least 100000", f.GetStats().UnreclaimedBytes)
+		}
+		f.sleep(time.Minute)
+		checkSpace(t, f.Store, f.fs, f.capacityBytes)
+	})
+}
+
+// A user's quota, or a lack of inodes, fails writes although the filesystem reports free space.
+func TestSortWithoutSpaceIsNotPending(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		f.putEach(makeEqualRecords(1, 20, 100_000))
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		if f.sleep(time.Hour); f.GetStats().PendingRewriteBytes > 0 {
+			t.Errorf("PendingRewriteBytes = %d while no file can be created, expected 0", f.GetStats().PendingRewriteBytes)
+		}
+		f.fs.SetInterceptor(nil)
+		if f.sleep(diskBudgetLifetime); f.measureBacklog(kindArrival).bytes > 0 {
+			t.Errorf("records are unsorted %v after space became available, expected a sort", diskBudgetLifetime)
 		}
 	})
 }

@@ -13,6 +13,25 @@ const moveSyncBytes = 4 << 20
 
 var errNothingMoved = errors.New("no selected record could be read")
 
+// unfinishedOutput is the temporary file that a rewrite is writing.
+type unfinishedOutput struct {
+	entries []indexEntry // ascending by key
+	// removedBytes is the space of those entries whose records have been removed meanwhile.
+	removedBytes int64
+}
+
+func (o *unfinishedOutput) countRemoval(removed indexEntry) {
+	if _, isFound := slices.BinarySearchFunc(o.entries, removed, func(a, b indexEntry) int { return a.key.Compare(b.key) }); isFound {
+		o.removedBytes += removed.getExtent().getLength()
+	}
+}
+
+func (s *Store) setUnfinishedOutput(entries []indexEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unfinishedOutput = unfinishedOutput{entries: entries}
+}
+
 // moveEntries copies entries, in their order, to a new segment, and points the index at the copies.
 func (s *Store) moveEntries(entries []indexEntry, job *rewriteJob) error {
 	output := s.drawSegment(kindSorted)
@@ -20,6 +39,8 @@ func (s *Store) moveEntries(entries []indexEntry, job *rewriteJob) error {
 	if err := s.account.Reserve(quota.PriorityReserve, output.chargedBytes); err != nil {
 		return err
 	}
+	s.setUnfinishedOutput(entries)
+	defer s.setUnfinishedOutput(nil)
 	writer := &segmentWriter{disk: s.disk, segment: output}
 	var originals []indexEntry
 	// A smaller output needs no fewer inodes, so a compaction takes one from the ballast at once.

@@ -78,6 +78,7 @@ func (r *rewriter) runCompaction() (time.Duration, error) {
 		r.endJob(r.reordering)
 		r.reordering = nil
 	}
+	r.pendingRewriteBytes.Store(0) // Nothing is sorted until the compaction succeeds.
 	return sched.Forever, err
 }
 
@@ -142,8 +143,8 @@ func (r *rewriter) planReordering() (time.Duration, error) {
 	case version == r.caughtUpVersion && r.pendingRewriteBytes.Load() == 0:
 		r.caughtUpAt = now
 		return sorting.timeout, nil
-	case awaitsReclaimer: // The next job can use that space.
-		return sched.Forever, nil
+	case awaitsReclaimer: // The next job can use that space. A write that makes a dead segment live again sends no notification.
+		return idleTimeout, nil
 	case untilPause > 0 && !isOverdue:
 		return untilPause, nil
 	}
@@ -164,6 +165,7 @@ func (r *rewriter) planReordering() (time.Duration, error) {
 		return 0, nil
 	}
 	if now < r.diskBudgetEndsAt {
+		r.pendingRewriteBytes.Store(0)
 		return r.diskBudgetEndsAt.Sub(now), nil
 	}
 	r.mutex.Lock()

@@ -62,9 +62,9 @@ type segment struct {
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool
-	// isReordering marks a source of a sort or merge, whose end frees it. isDraining marks
-	// one whose only unfreed entries are those moved, so that nothing waits for its space.
-	isReordering, isDraining bool
+	// isDraining marks a source of a sort or merge whose only unfreed entries are moved copies of live records.
+	// Nothing waits for that space, so it is freed when the job ends.
+	isDraining bool
 	// cachedFooterBytes is the space of the segment in the footer cache.
 	cachedFooterBytes int64
 
@@ -173,7 +173,7 @@ func (s *Store) getExcessWaste(g *segment) int64 {
 		return max(vfs.BlockSize, g.chargedBytes-(int64(g.dataEnd)-g.dead.bytes))
 	}
 	wasteBytes := g.dead.remainderBytes
-	if g.isReordering || wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) {
+	if wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) {
 		return 0
 	}
 	return wasteBytes

@@ -49,7 +49,7 @@ type Stats struct {
 	// DamagedCount also counts each of ListLosses once, until AcknowledgeLosses.
 	RecordCount, RecordBytes, DamagedCount int64
 	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
-	// The copies that a sort or merge has moved count as PendingRewriteBytes instead.
+	// The copies that a sort or merge has moved count as PendingRewriteBytes instead, until a removal may concern them.
 	UnreclaimedBytes int64
 	// PendingRewriteBytes is the data that is due to be sorted or merged, and has room for that. It may be on disk twice.
 	PendingRewriteBytes int64
@@ -87,7 +87,8 @@ type Store struct {
 	// queuedTombstones are not yet durable.
 	queuedTombstones []location
 	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
-	unlinkedBytes int64
+	unlinkedBytes    int64
+	unfinishedOutput unfinishedOutput
 	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
 	losses                         []string
 	isLossPending, isCheckpointDue bool
@@ -262,7 +263,7 @@ func (s *Store) GetStats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
-	stats.UnreclaimedBytes = s.unlinkedBytes + s.getObsoleteLogBytes()
+	stats.UnreclaimedBytes = s.unlinkedBytes + s.unfinishedOutput.removedBytes + s.getObsoleteLogBytes()
 	if s.isLossPending {
 		stats.DamagedCount += int64(len(s.losses))
 	}
