@@ -13,6 +13,9 @@ import (
 
 const shortageRetryDelay = 50 * time.Millisecond
 
+// ErrFileChanged reports that another program has unlinked, renamed, replaced or truncated an open file.
+var ErrFileChanged = errors.New("a restart would not find the open file")
+
 // link is the directory entry of a file that is open or being changed.
 type link struct {
 	expectation
@@ -109,7 +112,7 @@ func (m *Monitor) verifyLink(target *link, getInfo func(name string) (vfs.FileIn
 	if err == nil || isChangedByNode {
 		return nil
 	}
-	err = fmt.Errorf("a restart would not find the open file %s: %w", expected.name, err)
+	err = fmt.Errorf("%w %s: %w", ErrFileChanged, expected.name, err)
 	m.Fail(err)
 	return err
 }

@@ -133,3 +133,44 @@ func TestVerifyBatchFindsWrongHashBehindValidChecksum(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreOpensWhileAnotherProgramChangesAFile(t *testing.T) {
+	for changeName, change := range map[string]func(*memfs.FS, string){
+		"unlink":   func(fs *memfs.FS, name string) { fs.LoseFile(name) },
+		"truncate": func(fs *memfs.FS, name string) { fs.LoseTail(name, 0) },
+		"replace":  func(fs *memfs.FS, name string) { fs.ReplaceWithCopy(name) },
+	} {
+		for _, isLog := range []bool{true, false} {
+			for changeIndex, operationCount := 0, 1; changeIndex < operationCount && !t.Failed(); changeIndex++ {
+				runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+					records := makeEqualRecords(1, 10, 1000)
+					f.putEach(records)
+					f.sleep(2 * catalogInterval)
+					name := f.listSegments()[0]
+					if isLog {
+						name = tombstoneLogName
+					}
+					f.kill()
+					operationCount = 0
+					f.fs.SetInterceptor(func(memfs.Operation, string) error {
+						if operationCount++; operationCount == changeIndex+1 {
+							change(f.fs, name)
+						}
+						return nil
+					})
+					for _, start := range []string{"first", "second"} {
+						if err := f.open(); err != nil {
+							t.Errorf("%s %s at operation %d: the %s Open returned %v", changeName, name, changeIndex, start, err)
+							return
+						}
+						if f.countReadable(records) < len(records) && (isLog || f.GetFailure() == nil && f.GetStats().DamagedCount == 0) {
+							t.Errorf("%s %s at operation %d: the %s Open lacks records, expected them, a failure or reported damage", changeName, name, changeIndex, start)
+						}
+						f.fs.SetInterceptor(nil)
+						f.kill()
+					}
+				})
+			}
+		}
+	}
+}

@@ -3,11 +3,13 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
@@ -18,6 +20,8 @@ const (
 	loaderCount = 4
 	// loadBatchCount is the number of entries that a loader collects before it indexes them.
 	loadBatchCount = 128 << 10
+
+	maxRecoveryAttemptCount = 4
 )
 
 // listDirectory returns the paths in the store's directory, or an error if it is marked with another format version.
@@ -32,9 +36,26 @@ func listDirectory(fs vfs.FS) ([]string, error) {
 	return names, err
 }
 
+// recoverStore starts again if another program changes a file during the recovery. If that file was open, the
+// failure is sticky as at any other time, so the next attempt only reads and returns a failed store.
+func recoverStore(runtime sched.Runtime, filesystem vfs.FS, account *quota.Account, options Options) (*Store, error) {
+	monitor := diskhealth.Wrap(runtime, filesystem)
+	for attemptCount := 1; ; attemptCount++ {
+		s := newStore(runtime, monitor, account, options)
+		err := s.recoverDirectory()
+		if err == nil {
+			return s, nil
+		}
+		err = errors.Join(err, s.closeFiles())
+		if isFileChanged := errors.Is(err, diskhealth.ErrFileChanged) || errors.Is(err, os.ErrNotExist); !isFileChanged || attemptCount == maxRecoveryAttemptCount {
+			return nil, err
+		}
+	}
+}
+
 // recoverDirectory makes what the last process left durable, and then indexes it.
 func (s *Store) recoverDirectory() error {
-	fs := s.disk.fs
+	fs, isWritable := s.disk.fs, s.disk.getFailure() == nil
 	if err := s.account.RetryWithReserve(func() error { return fs.MakeDirectory(directoryName) }); err != nil {
 		return err
 	}
@@ -43,7 +64,7 @@ func (s *Store) recoverDirectory() error {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasSuffix(name, temporarySuffix) {
+		if isWritable && strings.HasSuffix(name, temporarySuffix) {
 			if err := s.removeLeftover(name); err != nil {
 				return err
 			}
@@ -72,12 +93,14 @@ func (s *Store) recoverDirectory() error {
 		s.footerCacheBytes = info.AllocatedBytes
 	}
 
-	loaders, err := s.loadSegments(s.addSegments(names), log)
+	loaders, err := s.loadSegments(s.addSegments(names), log, isWritable)
 	if err != nil {
 		return err
 	}
-	if err := s.recoverCatalog(log, names); err != nil {
-		return err
+	if isWritable {
+		if err := s.recoverCatalog(log, names); err != nil {
+			return err
+		}
 	}
 	for index := range loaders {
 		loaders[index].resolveDuplicates()
@@ -86,7 +109,7 @@ func (s *Store) recoverDirectory() error {
 }
 
 // loadSegments indexes segments, which ascend by salt, and returns the loaders with their duplicates.
-func (s *Store) loadSegments(segments []*segment, log logContent) ([]segmentLoader, error) {
+func (s *Store) loadSegments(segments []*segment, log logContent, isWritable bool) ([]segmentLoader, error) {
 	loaders, errs := make([]segmentLoader, loaderCount), make([]error, loaderCount)
 	s.readFooterCache(func(footers *footerReader) {
 		tasks, mutex := sched.NewTaskGroup(s.runtime, loaderCount), sched.NewMutex(s.runtime)
@@ -99,7 +122,7 @@ func (s *Store) loadSegments(segments []*segment, log logContent) ([]segmentLoad
 			return next, footer
 		}
 		for index := range loaders {
-			loaders[index] = segmentLoader{Store: s, logContent: log, isWritable: true}
+			loaders[index] = segmentLoader{Store: s, logContent: log, isWritable: isWritable}
 			tasks.Go(func() {
 				for next, footer := takeNext(); next != nil && errs[index] == nil; next, footer = takeNext() {
 					errs[index] = loaders[index].loadSegment(next, footer)

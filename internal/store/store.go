@@ -138,9 +138,9 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	if err != nil {
 		return nil, err
 	}
-	s := newStore(runtime, fs, account, options)
-	if err := s.recoverDirectory(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open store: %w", quota.WrapNoSpace(err)), s.closeFiles())
+	s, err := recoverStore(runtime, fs, account, options)
+	if err != nil {
+		return nil, fmt.Errorf("open store: %w", quota.WrapNoSpace(err))
 	}
 	s.layoutVersion, s.rewriteCreditBytes = 1, s.computeBacklogCredit()
 	s.activity.recordTransfer(runtime.Now()) // A node that returns is about to be challenged.
