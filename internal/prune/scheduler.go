@@ -51,6 +51,9 @@ type scheduler struct {
 	cells        []*cellState // ascending by range
 	nextIndex    int
 	runningCount int
+	// While audits run, the cells are listed only for a new view and once per idleScanInterval. A listing per audit would be quadratic.
+	scannedView *membership.View
+	scannedAt   sched.Instant
 	// hasDeleted reports a deletion since the node last had no surplus.
 	hasDeleted bool
 }
@@ -64,7 +67,10 @@ func (s *scheduler) run() {
 		timeout := stalledScanInterval
 		if !s.isHeld() {
 			view := s.service.Membership.GetStanding().View
-			s.findCells(view)
+			if now := s.service.Runtime.Now(); view != s.scannedView || s.runningCount == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
+				s.scannedView, s.scannedAt = view, now
+				s.findCells(view)
+			}
 			timeout = s.startAudits(view)
 			s.reportBlockedCells()
 			if len(s.cells) == 0 {
@@ -305,6 +311,9 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 func (s *scheduler) finishAudit(state *cellState, result auditResult) {
 	state.runningCount--
 	state.applyResult(s.service.Runtime, result)
+	if count, _ := s.service.Store.CountRange(state.cell.Range); count == 0 {
+		s.cells = slices.DeleteFunc(s.cells, func(other *cellState) bool { return other == state })
+	}
 	s.hasDeleted = s.hasDeleted || result.deletedCount > 0
 	if s.service.auditCount.Add(1); result.reason != "" {
 		s.service.failedAuditCount.Add(1)
