@@ -123,8 +123,9 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	receipts := make([]wire.Receipt, 0, quorum.Write)
 	for len(receipts) < quorum.Write {
 		reply, ok := fanout.ReceiveUnlessStalled(current.deadline.Sub(s.Runtime.Now()))
-		if !ok && current.tableSync == nil {
+		if !ok && current.tableSync == nil && len(receipts)+current.countStatus(wire.StatusNotVoting) < quorum.Write {
 			// A member may only look stalled, and a retry in the same view would queue the same bytes behind these.
+			// A newcomer, however, starts to give receipts a few round trips after its take-over.
 			reply, ok = fanout.Receive(min(time.Second, current.deadline.Sub(s.Runtime.Now())))
 		}
 		if !ok {
