@@ -61,6 +61,9 @@ func (n *Node) runLeave() {
 		}):
 			changed.Wait(leavePollInterval)
 		default:
+			if n.store.HasUnreadableData() {
+				n.config.Logger.Warn("left without handing over the unreadable data, which stays on the disk", "files", n.store.ListLosses())
+			}
 			n.saveLeaveState()
 			n.membership.AnnounceSelf()
 			n.departed.Notify()
@@ -71,7 +74,7 @@ func (n *Node) runLeave() {
 
 // isEmpty reports whether every record has been pruned, logged and reclaimed. A failed store may have records that are not in its index.
 func (n *Node) isEmpty() bool {
-	return n.getDiskFailure() == nil && !n.store.HasUnreadableData() &&
+	return n.getDiskFailure() == nil && !n.store.IsRecoveringData() &&
 		n.store.GetStats().RecordCount == 0 && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
 }
 

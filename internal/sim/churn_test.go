@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +59,25 @@ func TestLeaverWithFailedDiskDoesNotDepart(t *testing.T) {
 		}
 		s.restartMembers([]*member{leaver})
 		s.checkConvergence()
+	})
+}
+
+func TestLeaverWithUnreadableDataDepartsAfterAnHour(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startNetworkAt(placement.SpreadPositions(8), time.Hour)
+		leaver, isSegment := s.listHolders(s.saveLargeRecord().Key)[0], false
+		names := listFiles(leaver.disk.fs.CloneDurable(), storeDirectory)
+		leaver.disk.trigger = func(_ memfs.Operation, name string) {
+			isSegment = strings.HasSuffix(name, ".arrival") && slices.Contains(names, name)
+		}
+		leaver.disk.isFailing = func(operation memfs.Operation) bool { return isSegment && operation == memfs.OperationRead }
+		s.restartMembers([]*member{leaver})
+		s.askToLeave([]*member{leaver})
+		if s.sleep(59 * time.Minute); leaver.isRetired {
+			s.fail(checkScript, "%v has departed while its read errors may be transient", leaver)
+		} else if !s.waitUntil(time.Hour, time.Second, func() bool { return leaver.isRetired }) {
+			s.fail(checkScript, "%v has not departed after 2 hours of read errors", leaver)
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -173,4 +174,30 @@ func TestStoreOpensWhileAnotherProgramChangesAFile(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPermanentlyUnreadableDataLeavesNothingToWaitFor(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 4, 100_000)
+		f.putEach(records)
+		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+			if operation == memfs.OperationPunchHole {
+				return syscall.EOPNOTSUPP
+			} else if operation == memfs.OperationRead && !isTombstoneLog(name) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.remove(records[:2])
+		f.restart()
+		if f.sleep(transientErrorTimeout - time.Minute); !f.IsRecoveringData() {
+			t.Errorf("IsRecoveringData = false within %v, expected true", transientErrorTimeout)
+		}
+		if f.sleep(transientErrorTimeout); f.IsRecoveringData() || !f.HasUnreadableData() || f.GetStats().UnreclaimedBytes > 0 {
+			t.Errorf("IsRecoveringData = %t, HasUnreadableData = %t and stats = %+v, expected false, true and nothing unreclaimed", f.IsRecoveringData(), f.HasUnreadableData(), f.GetStats())
+		}
+		f.fs.SetInterceptor(nil)
+		f.sleep(maxReloadDelay)
+		f.checkContent(records[2:])
+	})
 }

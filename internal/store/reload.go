@@ -8,8 +8,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
-// maxReloadDelay is long, because each read of a bad sector can occupy the disk for seconds.
-const maxReloadDelay = 6 * time.Hour
+const (
+	// maxReloadDelay is long, because each read of a bad sector can occupy the disk for seconds.
+	maxReloadDelay = 6 * time.Hour
+	// A read error counts as permanent once it recurs transientErrorTimeout after Open.
+	transientErrorTimeout = time.Hour
+)
 
 // setUnreadable replaces g.unreadable, which no rewrite moves. The caller holds the mutex.
 func (g *segment) setUnreadable(gaps extentSet) {
@@ -21,6 +25,7 @@ func (s *Store) runReloader() {
 	s.mutex.RLock()
 	pending := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return len(current.unreadable) == 0 })
 	s.mutex.RUnlock()
+	startedAt := s.runtime.Now()
 	for backoff := (sched.Backoff{First: time.Second, Max: maxReloadDelay}); len(pending) > 0; {
 		if s.reloadSignal.Wait(backoff.NextDelay()); s.checkWritable() != nil {
 			return
@@ -31,6 +36,7 @@ func (s *Store) runReloader() {
 			}
 			return len(current.unreadable) == 0
 		})
+		s.areReadErrorsPermanent.Store(s.runtime.Now().Sub(startedAt) >= transientErrorTimeout)
 	}
 }
 
@@ -69,4 +75,9 @@ func (s *Store) HasUnreadableData() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return slices.ContainsFunc(s.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
+}
+
+// IsRecoveringData is HasUnreadableData without the data whose read errors have proved permanent. It never blocks.
+func (s *Store) IsRecoveringData() bool {
+	return !s.areReadErrorsPermanent.Load() && s.HasUnreadableData()
 }

@@ -193,6 +193,8 @@ func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 		return 0
 	case g.isDead():
 		return g.chargedBytes
+	case s.isPunchUnsupported && len(g.unreadable) > 0 && g.liveCount == 0: // The unreadable part keeps the whole file.
+		return g.pendingDeadBytes
 	case s.isPunchUnsupported:
 		return g.pendingDeadBytes + s.getExcessWaste(g)
 	case g.dead.isTailPending:

@@ -75,7 +75,7 @@ type Store struct {
 	streamMutex         sched.Mutex
 	pendingRewriteBytes atomic.Int64
 
-	isClosed                                                               atomic.Bool
+	isClosed, areReadErrorsPermanent                                       atomic.Bool
 	tasks                                                                  *sched.TaskGroup
 	reclaimSignal, rewriteSignal, catalogSignal, reloadSignal, closeSignal sched.Signal
 
