@@ -46,6 +46,8 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Segment format, index and recovery](storage-format.md)
 - [Segment layout: key order freed by range, against arrival order with compaction](storage-layout.md)
 - [Sequential reads for records of every size](sequential-layout.md)
+- [Space and failures during a sort](sort-accounting.md)
+- [Compaction during a join, without holes](join-without-holes.md)
 - [The disk's part in a join wave](disk-operations.md)
 - [Freeing space on real filesystems, whatever has run out](filesystems.md)
 - [Checking what a vote assumes about the disk](disk-checks.md)

@@ -3,17 +3,23 @@ package node
 import (
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
-// runRangeUpdates tells the store each change of the keys that the node retains.
+// runRangeUpdates tells the store each change of the keys that the node retains, now and after the running joins.
 func (n *Node) runRangeUpdates() {
-	var retained record.RangeSet
+	previous := &membership.View{}
 	for changed := n.membership.Subscribe(); ; changed.Wait(sched.Forever) {
-		if current := n.membership.GetStanding().Retained; !slices.Equal(current, retained) {
-			retained = current
-			n.store.SetRanges(retained)
+		view := n.membership.GetStanding().View
+		if view == previous {
+			continue
 		}
+		if !slices.Equal(view.Retained, previous.Retained) {
+			n.store.SetRanges(view.Retained)
+		}
+		n.store.SetFutureRanges(func() record.RangeSet { return view.GetFutureRing().FindResponsibility(view.Self.Position()) })
+		previous = view
 	}
 }

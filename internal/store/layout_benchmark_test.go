@@ -57,3 +57,23 @@ func reportLayout(b *testing.B, w *workload, interval time.Duration) {
 	w.waitUntilSettled()
 	b.ReportMetric(w.restart().getSeconds(), "open-s")
 }
+
+// BenchmarkSteppedJoin counts what a store without holes copies while a newcomer takes a range over in 8 steps.
+func BenchmarkSteppedJoin(b *testing.B) {
+	for _, ringCount := range []int{1, 32} {
+		for _, interval := range []time.Duration{burstInterval, trickleInterval} {
+			for _, isAnnounced := range []bool{false, true} {
+				b.Run(fmt.Sprintf("rings=%d/burst=%t/announced=%t", ringCount, interval == burstInterval, isAnnounced), func(b *testing.B) {
+					for b.Loop() {
+						w := newWorkload(int64(*benchmarkStoreGigabytes*1e9), ringCount, false)
+						w.run(func() {
+							w.upload(w.storeBytes, interval)
+							w.waitUntilSettled()
+							b.ReportMetric(w.releaseInSteps(8, isAnnounced).getCompactedRatio(), "join-copied/B")
+						})
+					}
+				})
+			}
+		}
+	}
+}

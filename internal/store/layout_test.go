@@ -216,9 +216,10 @@ func TestRemovalDuringSortIsReclaimed(t *testing.T) {
 				records = sortRecords(records)
 				renameCount := 0
 				f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
-					if operation == memfs.OperationRename {
+					switch operation {
+					case memfs.OperationRename:
 						renameCount++
-					} else if operation == memfs.OperationSync {
+					case memfs.OperationSync:
 						f.sleep(20 * time.Millisecond)
 					}
 					return nil
@@ -276,4 +277,41 @@ func TestSortWithoutSpaceIsNotPending(t *testing.T) {
 			t.Errorf("records are unsorted %v after space became available, expected a sort", diskBudgetLifetime)
 		}
 	})
+}
+
+func TestCompactionWithoutHolesWaitsForTheLastStepOfAJoin(t *testing.T) {
+	for _, testCase := range []struct {
+		name   string
+		finish func(f *fixture, lastStep []record.Record)
+	}{
+		{"last step", (*fixture).remove},
+		{"timeout", func(f *fixture, _ []record.Record) { f.sleep(maxJoinWait - 4*time.Minute) }},
+		{"canceled join", func(f *fixture, _ []record.Record) {
+			f.SetFutureRanges(func() record.RangeSet { return record.RangeSet{record.FullRange} })
+		}},
+		{"lack of space", func(f *fixture, lastStep []record.Record) {
+			f.fs.SetLimit(f.fs.GetAllocatedBytes() + 1<<20)
+			f.remove(lastStep[:1])
+		}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+				records := sortRecords(makeEqualRecords(1, 30, 100_000))
+				f.isPunchUnsupported = true
+				f.putEach(records)
+				f.sleep(settleTime)
+				f.SetFutureRanges(func() record.RangeSet { return record.RangeSet{record.Span(getKeys(records[10:])...)} })
+				for step := range slices.Chunk(records[:8], 2) {
+					f.remove(step)
+					f.sleep(time.Minute)
+				}
+				if stats := f.GetStats(); stats.CompactedBytes > 0 || stats.UnreclaimedBytes < 800_000 {
+					t.Errorf("stats before the last step = %+v, expected no compaction and 800000 unreclaimed bytes", stats)
+				}
+				testCase.finish(f, records[8:10])
+				f.sleep(time.Second)
+				checkSpace(t, f.Store, f.fs, f.capacityBytes)
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -12,6 +13,8 @@ const (
 	// A segment is compacted once its removals pause, or have gone on for maxPauseCount times that pause.
 	removalPause  = 200 * time.Millisecond
 	maxPauseCount = 25
+	// maxJoinWait is the longest that a compaction waits for the further removals of a join.
+	maxJoinWait = 10 * time.Minute
 	// maxTinySegmentCount is the number of sealed unsorted segments, each too small to sort, that are sorted together.
 	maxTinySegmentCount = 8
 )
@@ -22,9 +25,20 @@ func (s *Store) getRemovalPause(g *segment) time.Duration {
 	return max(removalPause, time.Duration((s.getMovableBytes(g)-g.smallBytes)/s.options.SegmentBytes)*time.Second)
 }
 
-// planCompaction returns segments whose removals have paused, or else the time until there may be some.
+// mayHoldRecords reports whether any of keys is indexed and within the bounds of g.
+func (s *Store) mayHoldRecords(g *segment, keys record.RangeSet) bool {
+	return slices.ContainsFunc(keys.Intersect(record.RangeSet{g.bounds}), func(shared record.Range) (isFound bool) {
+		s.index.visitRange(shared, func(*indexEntry) bool {
+			isFound = true
+			return false
+		})
+		return isFound
+	})
+}
+
+// planCompaction returns segments whose removals have paused and that hold none of awaitedKeys, or else the time until there may be some.
 // Arrival segments are compacted together, because that also sorts them.
-func (s *Store) planCompaction(now sched.Instant) (sources []*segment, timeout time.Duration) {
+func (s *Store) planCompaction(now sched.Instant, awaitedKeys record.RangeSet) (sources []*segment, timeout time.Duration) {
 	timeout = sched.Forever
 	for _, current := range s.segments {
 		if !s.needsCompaction(current) {
@@ -32,7 +46,13 @@ func (s *Store) planCompaction(now sched.Instant) (sources []*segment, timeout t
 		}
 		pause := s.getRemovalPause(current)
 		remaining := min(current.lastRemovalAt.Add(pause), current.firstRemovalAt.Add(maxPauseCount*pause)).Sub(now)
-		if hasEnded := pause == removalPause && current.lastRemovalAt <= s.removalsEndedAt; remaining > 0 && !hasEnded {
+		if pause == removalPause && current.lastRemovalAt <= s.removalsEndedAt {
+			remaining = 0
+		}
+		if s.mayHoldRecords(current, awaitedKeys) {
+			remaining = max(remaining, current.firstHoleAt.Add(maxJoinWait).Sub(now))
+		}
+		if remaining > 0 {
 			timeout = min(timeout, remaining)
 		} else {
 			sources = append(sources, current)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -38,6 +39,17 @@ func (s *Store) SetRanges(retained record.RangeSet) {
 		if gain.keys = gain.keys.Intersect(retained); len(gain.keys) > 0 && now.Sub(gain.gainedAt) < gainLifetime {
 			s.ranges.gains = append(s.ranges.gains, gain)
 		}
+	}
+}
+
+// SetFutureRanges tells the store which keys the node will retain once the running joins have ended. Only a store
+// without holes calls getRetained, which must not block. SetFutureRanges never blocks.
+func (s *Store) SetFutureRanges(getRetained func() record.RangeSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.getOutgoingKeys = sync.OnceValue(func() record.RangeSet { return getRetained().Complement() })
+	if s.isPunchUnsupported {
+		s.rewriteSignal.Notify()
 	}
 }
 

@@ -29,6 +29,9 @@ func (s *Store) Remove(keys []record.Key) *Removal {
 		if now.Sub(owner.lastRemovalAt) > s.getRemovalPause(owner) {
 			owner.firstRemovalAt = now
 		}
+		if owner.dead.holeBytes == 0 {
+			owner.firstHoleAt = now
+		}
 		owner.lastRemovalAt, owner.isDraining = now, false
 		s.activity.recordTransfer(now)
 		s.unfinishedOutput.countRemoval(entry)

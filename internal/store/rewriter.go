@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -56,9 +57,9 @@ func (r *rewriter) runPass() (time.Duration, error) {
 func (r *rewriter) runCompaction() (time.Duration, error) {
 	var err error
 	if r.compaction == nil {
-		now := r.runtime.Now()
+		awaitedKeys, now := r.listAwaitedKeys(), r.runtime.Now()
 		r.mutex.RLock()
-		sources, timeout := r.planCompaction(now)
+		sources, timeout := r.planCompaction(now, awaitedKeys)
 		r.mutex.RUnlock()
 		if len(sources) == 0 {
 			return timeout, nil
@@ -80,6 +81,21 @@ func (r *rewriter) runCompaction() (time.Duration, error) {
 	}
 	r.pendingRewriteBytes.Store(0) // Nothing is sorted until the compaction succeeds.
 	return sched.Forever, err
+}
+
+// listAwaitedKeys returns the keys whose removal compactions wait for. Without holes, each step of a join would otherwise
+// copy the same segments again. Nothing waits once the unreclaimed bytes reach half of the space that uploads have left.
+func (r *rewriter) listAwaitedKeys() record.RangeSet {
+	r.mutex.RLock()
+	getOutgoingKeys, isPunchUnsupported := r.getOutgoingKeys, r.isPunchUnsupported
+	r.mutex.RUnlock()
+	if !isPunchUnsupported || getOutgoingKeys == nil {
+		return nil
+	}
+	if bytes := r.GetStats().UnreclaimedBytes; bytes == 0 || bytes >= r.measureSpareBytes(r.account.GetAvailableBytes(quota.PriorityClient)) {
+		return nil
+	}
+	return getOutgoingKeys()
 }
 
 func (r *rewriter) startCompaction(sources []*segment) (*rewriteJob, error) {

@@ -79,6 +79,8 @@ type segment struct {
 	lastWriteAt sched.Instant
 	// Removals have followed each other without a pause from firstRemovalAt to lastRemovalAt.
 	firstRemovalAt, lastRemovalAt sched.Instant
+	// firstHoleAt is the removal that first left a whole block dead.
+	firstHoleAt sched.Instant
 }
 
 // deadSpace is a segment's dead extents with the values derived from them. It is immutable.

@@ -96,6 +96,8 @@ type Store struct {
 	removalsEndedAt sched.Instant
 	activity        activity
 	ranges          keyRanges
+	// getOutgoingKeys returns the keys that are surplus or about to be. It is nil before SetFutureRanges.
+	getOutgoingKeys func() record.RangeSet
 	// layoutVersion changes whenever a rewrite adds a segment or the reclaimer frees space.
 	layoutVersion uint64
 	// rewriteCreditBytes is what sorting and merging have left of their write budget.

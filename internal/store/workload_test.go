@@ -102,6 +102,7 @@ func (w *workload) selectSlots(ringCount int, startSlot, endSlot float64) (keys 
 func (w *workload) retain(keys record.RangeSet) {
 	w.retained = keys
 	w.store.SetRanges(keys)
+	w.store.SetFutureRanges(func() record.RangeSet { return keys })
 }
 
 // restart kills the process, if any, and returns the work of opening the quota and the store with a cold cache.
@@ -230,4 +231,21 @@ func (w *workload) gainSlot() record.RangeSet {
 	w.upload(w.storeBytes/100, trickleInterval)
 	w.waitUntilSettled()
 	return gained
+}
+
+// releaseInSteps gives the first slot of each shared ring to a newcomer, which takes one of stepCount parts on each ring in turn.
+func (w *workload) releaseInSteps(stepCount int, isAnnounced bool) phaseResult {
+	const stepInterval = 10 * time.Second
+	var steps []record.Range
+	for step := range stepCount {
+		steps = append(steps, w.selectSlots(sharedRingCount, 1+float64(step)/float64(stepCount), 1+float64(step+1)/float64(stepCount))...)
+	}
+	if future := w.retained.Subtract(w.selectSlots(sharedRingCount, 1, 2)); isAnnounced {
+		w.store.SetFutureRanges(func() record.RangeSet { return future })
+	}
+	return w.visitChallenges(steps, func(challenged []record.Key) {
+		sched.Sleep(w.process, stepInterval)
+		panicOnError(w.store.Remove(challenged).Commit())
+		w.store.EndRemovals()
+	})
 }
