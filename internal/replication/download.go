@@ -26,6 +26,9 @@ const (
 	// A holder is worth its seek for minStripePartCount parts, and a handshake as well for minDialPartCount.
 	minStripePartCount = 3
 	minDialPartCount   = 6
+	// A read of minBulkPartCount parts outlasts a handshake, so it opens readConnectionCount further connections to each holder.
+	minBulkPartCount    = 52
+	readConnectionCount = 4
 	// minDownlinkBytes takes 13 s at 20 Mbit/s.
 	minDownlinkBytes = 32 << 20
 	// admissionTimeout is the time within which a transfer must be expected to end. It leaves a margin to requestTimeout.
@@ -115,6 +118,9 @@ func (r *readAttempt) downloadParts(result download, peers []*identity.Member, w
 			return stripe.PeerFailed
 		},
 		IsPartDone: func(partIndex int) bool { return result.sources[partIndex] != nil },
+	}
+	if _, scaledSize := s.choosePartSize(); layout.Size >= minBulkPartCount*scaledSize {
+		transfer.BulkConnectionCount = readConnectionCount
 	}
 	return transfer.Run()
 }

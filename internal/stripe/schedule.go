@@ -18,6 +18,10 @@ const (
 	maxQueueDelay = 8 * time.Second
 	// At most one part in hedgeDivisor is repeated while its first peer makes progress, and one more before that peer is late.
 	hedgeDivisor = 10
+	// A repeated part of a read crosses one link and not a whole group's, so reads repeat more parts, and sooner.
+	readHedgeDivisor = 6
+	// A part is overdue after this share of the mean latency.
+	hedgeDelayPercent, readHedgeDelayPercent = 125, 75
 	// Shorter delays come from busy processors, on which a hedge only adds work.
 	minHedgeDelay = 200 * time.Millisecond
 )
@@ -54,8 +58,9 @@ type peerState struct {
 type schedule struct {
 	parts []partState
 	// peers are in order of preference. Each has at most window pending requests.
-	peers  []peerState
-	window int
+	peers             []peerState
+	window            int
+	hedgeDelayPercent time.Duration
 
 	remainingCount, remainingHedgeCount int
 	totalLatency                        time.Duration
@@ -65,13 +70,17 @@ type schedule struct {
 // newSchedule starts the stripes of the first width peers at equal distances.
 func newSchedule(partCount, peerCount, width, window int) *schedule {
 	s := &schedule{
-		parts: make([]partState, partCount), peers: make([]peerState, peerCount), window: window,
+		parts: make([]partState, partCount), peers: make([]peerState, peerCount), window: window, hedgeDelayPercent: hedgeDelayPercent,
 		remainingCount: partCount, remainingHedgeCount: 1 + partCount/hedgeDivisor,
 	}
 	for index := range s.peers {
 		s.peers[index].nextPartIndex = index * partCount / min(width, peerCount, partCount)
 	}
 	return s
+}
+
+func (s *schedule) useReadHedging() {
+	s.remainingHedgeCount, s.hedgeDelayPercent = 1+len(s.parts)/readHedgeDivisor, readHedgeDelayPercent
 }
 
 func (s *schedule) getMeanLatency() time.Duration {
@@ -156,7 +165,7 @@ func (s *schedule) findOpenPart(peerIndex int, owners peerSet) (partIndex int, f
 
 // findOverduePart returns the part that is furthest back in the queue of a peer whose oldest request has taken longer than usual.
 func (s *schedule) findOverduePart(now sched.Instant, peerIndex int, responsive peerSet) (partIndex int, found bool) {
-	maxDepth, hedgeDelay := -1, max(minHedgeDelay, s.getMeanLatency()*5/4)
+	maxDepth, hedgeDelay := -1, max(minHedgeDelay, s.getMeanLatency()*s.hedgeDelayPercent/100)
 	for otherIndex, other := range s.peers {
 		if len(other.requests) == 0 || now.Sub(other.requests[0].sentAt) < hedgeDelay || s.remainingHedgeCount == 1 && now.Sub(other.progressAt) < hedgeDelay {
 			continue

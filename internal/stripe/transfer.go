@@ -21,6 +21,8 @@ const (
 	// A transfer uses one more peer after each minWidenInterval, or widenRoundTripCount round trips if that is longer.
 	minWidenInterval    = 100 * time.Millisecond
 	widenRoundTripCount = 4
+	// bulkWindow is what each further connection adds to a peer's window after the first of those intervals, which its handshake takes.
+	bulkWindow = 2
 )
 
 // Outcome is the meaning of a reply to a Transfer.
@@ -46,6 +48,8 @@ type Transfer struct {
 	PartCount int
 	// Width is the number of peers in use at the start, and Window the most pending requests of each. Both are positive.
 	Width, Window int
+	// BulkConnectionCount is the number of further connections to open to each peer.
+	BulkConnectionCount int
 
 	// Run's task calls the functions below.
 	BuildRequest func(partIndex int) transport.Message
@@ -62,14 +66,22 @@ func (t *Transfer) Run() bool {
 		reply rpc.Reply
 	}
 	plan, results := newSchedule(t.PartCount, len(t.Peers), t.Width, t.Window), sched.NewQueue[result](t.Runtime)
+	if t.Class == transport.ClassRead {
+		plan.useReadHedging()
+	}
 	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
 	for {
 		now := t.Runtime.Now()
 		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline {
 			return plan.remainingCount == 0
 		}
+		if now.Sub(startedAt) > widenInterval {
+			plan.window = t.Window + bulkWindow*t.BulkConnectionCount
+		}
 		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
-			t.Client.Send(t.Peers[next.peerIndex], t.Class, t.BuildRequest(next.partIndex), t.Deadline.Sub(now), func(reply rpc.Reply) { results.Push(result{next, reply}) })
+			message := t.BuildRequest(next.partIndex)
+			message.BulkConnectionCount = t.BulkConnectionCount
+			t.Client.Send(t.Peers[next.peerIndex], t.Class, message, t.Deadline.Sub(now), func(reply rpc.Reply) { results.Push(result{next, reply}) })
 		}
 		next, ok := results.Pop(0)
 		if !ok && !plan.canProgress() {

@@ -22,15 +22,15 @@ const (
 )
 
 // chooseConnectionLocked returns the bulk connection with the fewest calls, or r.current if there is none or bulkCount is zero.
-// It starts the dials that bring the bulk connections to bulkCount.
-func (t *Transport) chooseConnectionLocked(r *remote, bulkCount int, now instant) *connection {
+// A read may use r.current as well. It starts the dials that bring the bulk connections to bulkCount.
+func (t *Transport) chooseConnectionLocked(r *remote, bulkCount int, class transport.Class, now instant) *connection {
 	chosen, count := r.current, r.bulkDialCount
 	if bulkCount <= 0 {
 		return chosen
 	}
 	for _, c := range r.connections {
 		if c.isOutboundBulk() && !c.isRetired.Load() {
-			if count++; !chosen.isBulk || c.callCount < chosen.callCount {
+			if count++; !chosen.isBulk && class != transport.ClassRead || c.callCount < chosen.callCount {
 				chosen = c
 			}
 		}

@@ -205,7 +205,7 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 		r.addCallLocked(call, now)
 	case r.current != nil:
 		r.addCallLocked(call, now)
-		t.chooseConnectionLocked(r, request.BulkConnectionCount, now).assignCallLocked(call, now)
+		t.chooseConnectionLocked(r, request.BulkConnectionCount, class, now).assignCallLocked(call, now)
 	case now < r.redialAt:
 		return r.dialError
 	default:

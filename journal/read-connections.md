@@ -1,0 +1,39 @@
+# Large reads among 80 machines
+
+## Problem
+
+Striped reads had a p99 of 667 ms among 20 emulated machines. Among 80 real ones with 32 rings it was 986 ms without churn, and 1,205 ms during a return, which made that run void.
+There the client's bytes also cross the gateway's 100 Mbit/s link, which adds 170 ms for the p99 record of 2.1 MB.
+
+## Method
+
+A temporary build drew its variant at random for each read, and logged when each part arrived. One run of `bench requests` then compares all variants under the same load.
+Times are for the transfer of the parts, in ms, as median and 90th percentile. The request for the size adds 82.
+
+The traces showed most connections delivering one part of 32 KiB per round trip, whatever had been requested: their congestion windows stayed near 23 segments.
+Each pair of 80 nodes is rarely busy, so a window seldom gets the chance to grow.
+
+## Options
+
+| First run, 1,016 reads | 0.5 to 1 MB | 1 to 2 MB | Over 2 MB (16 to 26 reads each) |
+| --- | --- | --- | --- |
+| Window of 4 parts, as before | 454, 610 | 591, 749 | 837, 1,182 |
+| Window of 8 | 426, 649 | 652, 1,111 | 841, 1,249 |
+| Window of 16 | 419, 694 | 617, 1,028 | 1,396, 2,040 |
+| Window of 4; repeat up to a quarter of the parts after 200 ms | 413, 501 | 532, 618 | 972, 1,231 |
+
+My first guess, a larger window, was wrong. It only leaves more parts behind a slow connection.
+
+| Second run, 698 reads, all with the earlier repeats | 1 to 2 MB | Over 2 MB (22 to 34 reads each) |
+| --- | --- | --- |
+| One connection per holder | 514, 667 | 801, 1,140 |
+| 2 more, dialled when the read starts | 533, 648 | 737, 864 |
+| 4 more | 531, 651 | 677, 796 |
+
+A handshake takes about 4 round trips, so further connections help only the largest reads.
+Repeating a quarter of the parts cost 1.23 peer bytes per byte read, above the limit of 1.2.
+
+## Choice
+
+Reads repeat up to a sixth of their parts, after 75% of the mean latency. From 1.7 MB on they open 4 more connections per distant holder, which is 28 handshakes for about 1.5% of reads.
+Not built: asking all holders for a first part together with the size, which would save one round trip and cost 6 more messages on every read.
