@@ -128,7 +128,7 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 		if j.report.countCheck(promiseReclaimed, len(surplus) > 0) {
 			j.report.addViolation(promiseReclaimed, "%s still stores %d surplus records, such as %s", j.getName(node), len(surplus), surplus[0].Hex())
 		} else if disk.Scan != nil {
-			if defect := disk.Scan.findUnreclaimed(); j.report.countCheck(promiseReclaimed, defect != "") {
+			if defect := j.addCorruptedCopies(disk, members).findUnreclaimed(); j.report.countCheck(promiseReclaimed, defect != "") {
 				j.report.addViolation(promiseReclaimed, "%s: %s", j.getName(node), defect)
 			}
 		}
@@ -155,6 +155,19 @@ func (j *judge) checkSettlement(settlement *Settlement, disks map[Hash]Inventory
 			}
 		}
 	}
+}
+
+// addCorruptedCopies returns the scan of disk with the corrupted copies in the node's range that it has yet to replace.
+// A scan finds only intact copies, but those are no surplus either.
+func (j *judge) addCorruptedCopies(disk Inventory, members layout) *DiskScan {
+	scan, intact := *disk.Scan, makeSet(disk.Scan.Keys)
+	for key, index := range j.indexes {
+		if !intact[key] && j.wasCorrupted(disk.Node, key) && members.isInGroup(disk.Node, key) {
+			scan.HeldCount++
+			scan.HeldBytes += int64(len(j.corpus.generateRecord(index)))
+		}
+	}
+	return &scan
 }
 
 // listSurplus returns those of keys whose close group among members does not include node.

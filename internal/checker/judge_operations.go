@@ -85,7 +85,7 @@ func (j *judge) checkReads() {
 			if !read.isSuccess() {
 				excusedCount++
 			}
-		case !read.isSuccess() && j.mayAllHoldersBeDown(read.Key, read.Gateway, read.Interval):
+		case !read.isSuccess() && (j.mayAllHoldersBeDown(read.Key, read.Gateway, read.Interval) || j.mayAllCopiesBeLostOrDown(read)):
 			j.report.countUnjudged(promiseReadable)
 		default:
 			if j.report.countCheck(promiseReadable, !read.isSuccess()) {
@@ -102,6 +102,20 @@ func (j *judge) mayAllHoldersBeDown(key, viewer Hash, window Interval) bool {
 	group := j.layout.findNearest(key, groupSize, func(node Hash) bool { return j.isCertainMember(node, window) })
 	return j.countDownInGroup(key, viewer, Interval{j.savedAt[key], j.savedAt[key]}, window) >= writeQuorum &&
 		!slices.ContainsFunc(group, func(node Hash) bool { return !j.isDown(node, viewer, window) && j.isKnownHolder(node, key, window) })
+}
+
+// mayAllCopiesBeLostOrDown reports whether each member of the group that saved the record of read was down or may have lost its copy
+// to an injected fault, and no node that was up is known to hold it.
+func (j *judge) mayAllCopiesBeLostOrDown(read Operation) bool {
+	savedAt := j.savedAt[read.Key]
+	group := j.layout.findNearest(read.Key, groupSize, func(node Hash) bool { return j.isPossibleMember(node, Interval{savedAt, savedAt}) })
+	for node := range j.nodes {
+		isIntact := slices.Contains(group, node) && !j.mayHaveLost(node, read.Key, Interval{savedAt, read.End})
+		if !j.isDown(node, read.Gateway, read.Interval) && (isIntact || j.isKnownHolder(node, read.Key, read.Interval)) {
+			return false
+		}
+	}
+	return len(group) == groupSize
 }
 
 // isKnownHolder reports whether node held key before window, and neither deleted nor lost it until the end of window.

@@ -46,6 +46,20 @@ func (r *testRun) failReadAfterJoins(downCount int) {
 	r.addFault(EffectStopped, 59, 62, r.nodes[5:5+downCount]...)
 }
 
+// failReadAfterLosses saves the record after the join, destroys lostCount copies, and fails the read while 2 other holders are stopped.
+func (r *testRun) failReadAfterLosses(lostCount int) {
+	r.Operations = append(r.Operations, Operation{Interval: getTestInterval(42, 43), Method: "GET", Gateway: r.nodes[9], Key: r.key, Status: 200, BodyHash: r.key})
+	r.getWrite().Interval, r.getRead().Status = getTestInterval(35, 36), 503
+	r.addFault(EffectDataLost, 45, 46, r.nodes[:lostCount]...)
+	r.addFault(EffectStopped, 44, 62, r.nodes[5:7]...)
+}
+
+// keepCorruptedCopy leaves the node at rank with a corrupted copy, and with more blocks than an empty store may have.
+func (r *testRun) keepCorruptedCopy(rank int) {
+	r.Faults = append(r.Faults, Fault{Interval: getTestInterval(90, 91), Effect: EffectDataLost, Nodes: r.nodes[rank : rank+1], Keys: []Hash{r.key}})
+	r.getFinalDisk(rank).Keys, r.getFinalDisk(rank).Scan = nil, &DiskScan{AllocatedBytes: storeOverheadBytes + minRecordSize}
+}
+
 // loseFiles destroys the record under the running nodes[3] at second. The node lists it until it stops at second 50.
 func (r *testRun) loseFiles(second float64) {
 	r.addFault(EffectDataLost, second, second+1, r.nodes[3])
@@ -151,6 +165,12 @@ func TestJudge(t *testing.T) {
 			r.addFault(EffectDataLost, 95, 96, r.nodes[8:]...)
 			r.Operations = append(r.Operations, Operation{Interval: getTestInterval(50, 51), Method: "GET", Gateway: r.nodes[9], Key: r.key, Status: 200, BodyHash: r.key})
 		}, ""},
+		{"unavailable with 2 down and 4 copies destroyed", func(r *testRun) { r.failReadAfterLosses(4) }, "P2"},
+		{"unavailable with 2 down and 5 copies destroyed", func(r *testRun) { r.failReadAfterLosses(5) }, ""},
+		{"unavailable although a destroyed copy was replaced", func(r *testRun) {
+			r.failReadAfterLosses(5)
+			r.Inventories = append(r.Inventories, Inventory{Interval: getTestInterval(50, 51), Node: r.nodes[2], Source: SourceGateway, Keys: []Hash{r.key}})
+		}, "P2"},
 		{"unavailable with 3 full", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectFull, 50, 62, r.nodes[2:5]...) }, "P2"},
 		{"unavailable at a gateway that is cut off", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectPartitioned, 59, 62, r.nodes[9]) }, ""},
 		{"no reply from a killed gateway", func(r *testRun) { r.getRead().Status = 0; r.addFault(EffectStopped, 60.5, 62, r.nodes[9]) }, ""},
@@ -202,6 +222,9 @@ func TestJudge(t *testing.T) {
 		{"surplus remains", func(r *testRun) { r.getFinalDisk(7).Keys, r.getFinalDisk(7).Scan.Keys = []Hash{r.key}, []Hash{r.key} }, "P6"},
 		{"block of deleted bytes remains", func(r *testRun) { r.getFinalDisk(7).Scan.SurplusBlockCount = 1 }, "P6"},
 		{"blocks remain allocated", func(r *testRun) { r.getFinalDisk(7).Scan.AllocatedBytes = storeOverheadBytes + 1 }, "P6"},
+
+		{"corrupted copy in the range keeps its blocks", func(r *testRun) { r.keepCorruptedCopy(2) }, ""},
+		{"corrupted surplus keeps its blocks", func(r *testRun) { r.keepCorruptedCopy(7) }, "P6"},
 
 		{"vote before catch-up", func(r *testRun) { r.getReturn().Keys = nil }, "P7"},
 		{"vote without an unfetchable record", func(r *testRun) { r.getReturn().Keys = nil; r.addFault(EffectPaused, 76, 80, r.nodes[2:5]...) }, ""},
