@@ -103,6 +103,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Allowances that were added after a failure](allowances.md)
 - [Power loss on real machines](power-loss.md)
 - [Independent checks of the promises before the first release](promise-checks.md)
+- [An independent check of the rewritten safety rules](independent-check.md)
 - [Whether changed fault tests stayed as strict](changed-tests.md)
 - [Reviews of changed code, and the tests that cover it](code-reviews.md)
 - [Using the product from its docs alone](usage-checks.md)

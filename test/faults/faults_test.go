@@ -18,8 +18,8 @@ import (
 )
 
 var (
-	runAll         = flag.Bool("all", false, "run every scenario, which takes about 35 minutes with one job, and not only the short one")
-	jobCount       = flag.Int("jobs", 1, "number of scenarios to run at a time; each needs about 2 cores")
+	runAll         = flag.Bool("all", false, "run every scenario, each of which takes 1 to 3 minutes, and not only the short one")
+	jobCount       = flag.Int("jobs", 1, "number of scenarios to run at a time; each needs about 4 cores")
 	ringCount      = flag.Int("rings", 0, "ring count of every scenario; 0 selects that of its file, or else the default")
 	isFullSize     = flag.Bool("full-size", false, "write a ninth as many records, with a mean of 195 kB instead of 4 kB")
 	previousBinary = flag.String("previous", "", "absolute path of the first release's binary, without which the upgrade scenarios are skipped")
