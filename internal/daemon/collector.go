@@ -14,8 +14,11 @@ import (
 // So it follows the allocation rate instead. journal/daemon-memory.md has the measurements.
 const (
 	collectionInterval = 30 * time.Second
-	minHeadroomBytes   = 2 << 20
-	maxHeadroomBytes   = 64 << 20
+	// burstDivisor bounds the growth of the headroom by a part of the bytes allocated since the last sample. Objects that outlive a burst,
+	// such as hundreds of new connections, keep every span of the heap that it has used.
+	burstDivisor     = 4
+	minHeadroomBytes = 2 << 20
+	maxHeadroomBytes = 64 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
 	liveHeapDivisor = 8
 	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
@@ -51,9 +54,9 @@ func getMinHeadroom(current heapSample) float64 {
 }
 
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
-func computeHeadroom(previous, current heapSample) (headroom float64, percent int) {
+func computeHeadroom(previous, current heapSample, previousHeadroom float64) (headroom float64, percent int) {
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), minRateInterval).Seconds()
-	headroom = bytesPerSecond * collectionInterval.Seconds()
+	headroom = min(bytesPerSecond*collectionInterval.Seconds(), previousHeadroom+(current.allocated-previous.allocated)/burstDivisor)
 	headroom = max(min(headroom, maxHeadroomBytes), getMinHeadroom(current))
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
 }
@@ -66,7 +69,7 @@ func startCollectorTuning() {
 	collected := make(chan struct{}, 1)
 	notifyAfterCollections(collected)
 	go func() {
-		previous, appliedPercent := readHeapSample(), 100
+		previous, headroom, appliedPercent := readHeapSample(), float64(minHeadroomBytes), 100
 		// Pooled buffers count as live, so spare memory is measured from the lowest live heap since it was last returned.
 		for checkInterval, lowestLive := idleCheckInterval, math.Inf(1); ; {
 			isIdle := false
@@ -76,7 +79,8 @@ func startCollectorTuning() {
 				isIdle = true
 			}
 			current := readHeapSample()
-			headroom, percent := computeHeadroom(previous, current)
+			var percent int
+			headroom, percent = computeHeadroom(previous, current, headroom)
 			previous, lowestLive = current, min(lowestLive, current.live)
 			// SetGCPercent stops the world, so small changes are not applied.
 			if 4*percent > 5*appliedPercent || 5*percent < 4*appliedPercent {

@@ -21,9 +21,16 @@ func TestComputeHeadroom(t *testing.T) {
 		{"busy with a large index", 256 * mebibyte, 1000 * mebibyte, 64 * mebibyte, 25},
 	} {
 		current := heapSample{time: time.Time{}.Add(time.Second), allocated: testCase.bytesPerSecond, live: testCase.live}
-		if headroom, percent := computeHeadroom(heapSample{}, current); headroom != testCase.expectedHeadroom || percent != testCase.expectedPercent {
+		if headroom, percent := computeHeadroom(heapSample{}, current, maxHeadroomBytes); headroom != testCase.expectedHeadroom || percent != testCase.expectedPercent {
 			t.Errorf("%s: headroom %.0f and GOGC %d, expected %.0f and %d", testCase.name, headroom, percent, testCase.expectedHeadroom, testCase.expectedPercent)
 		}
+	}
+}
+
+func TestHeadroomGrowsWithTheBytesOfABurst(t *testing.T) {
+	burst := heapSample{time: time.Time{}.Add(time.Millisecond), allocated: 8 << 20, live: 8 << 20}
+	if headroom, _ := computeHeadroom(heapSample{}, burst, minHeadroomBytes); headroom != 4<<20 {
+		t.Errorf("headroom is %.0f bytes after a burst of 8 MiB, expected 4 MiB", headroom)
 	}
 }
 
