@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/shirou/gopsutil/v4/process"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -36,6 +37,8 @@ const (
 	maxNodesPerCore       = 8
 	crowdedTimerSlack     = time.Millisecond
 	crowdedProcessorCount = 2
+	// Crowded nodes share half of the memory, because each would take over 100 MiB under load. Below minMemoryLimitBytes they would only collect garbage.
+	minMemoryLimitBytes = 48 << 20
 )
 
 func (c *Cluster) getLogPath(name string) string { return c.getPath("logs", name+".log") }
@@ -67,11 +70,17 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 	// Every scheduler thread costs memory and idle spinning, and the nodes share the cores.
 	nodeCount := max(1, len(state.listLocalEntries(false)))
 	threadCount, timerSlack := min(runtime.NumCPU(), max(minProcessorCount, 2*runtime.NumCPU()/nodeCount)), defaultTimerSlack
+	memoryLimit := "off"
 	if nodeCount > maxNodesPerCore*runtime.NumCPU() {
+		memory, err := mem.VirtualMemory()
+		if err != nil {
+			return err
+		}
 		threadCount, timerSlack = crowdedProcessorCount, crowdedTimerSlack
+		memoryLimit = strconv.FormatUint(max(memory.Total/2/uint64(nodeCount), minMemoryLimitBytes), 10)
 	}
 	// Heap sampling costs memory, and a node without a profiler has none. Another GODEBUG in the environment turns it on.
-	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GODEBUG=memprofilerate=0"}, os.Environ()...)
+	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GOMEMLIMIT=" + memoryLimit, "GODEBUG=memprofilerate=0"}, os.Environ()...)
 	return runParallel(entries, func(node *entry) error {
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
