@@ -256,11 +256,14 @@ func (r *receiver) deliverMessage(assembled *assembly) {
 
 func (c *connection) handleRequest(header frameHeader, request transport.Message, deadline instant) {
 	reply := (*c.transport.handler.Load())(c.remote.key, header.lane.getClass(), request)
-	c.queueReply(header, reply, deadline)
+	if isWriter, isBusy := c.queueReply(header, reply, deadline); isWriter {
+		c.runWriter(isBusy)
+	}
 }
 
 // queueReply ends the request that header started. Its reply is dropped if it is still queued at deadline.
-func (c *connection) queueReply(header frameHeader, reply transport.Message, deadline instant) {
+// If isWriter, the caller must run the connection's writer, which saves a goroutine and the wake-up of a thread.
+func (c *connection) queueReply(header frameHeader, reply transport.Message, deadline instant) (isWriter, isBusy bool) {
 	_, isDropped := c.transport.applyFilter(c.remote.key)
 	if err := checkMessageSize(reply); err != nil {
 		c.transport.logger.Error("reply dropped", "request_kind", header.kind, "error", err)
@@ -270,6 +273,7 @@ func (c *connection) queueReply(header frameHeader, reply transport.Message, dea
 	c.remote.mutex.Lock()
 	defer c.remote.mutex.Unlock()
 	c.releaseRequestLocked(header)
+	isWriter = c.claimWriterLocked()
 	switch {
 	case isDropped || c.closeCause != nil:
 	case !c.reserveLocked(class, 0, size):
@@ -278,4 +282,5 @@ func (c *connection) queueReply(header frameHeader, reply transport.Message, dea
 		c.replyCount++
 		c.queueLocked(&outgoing{frameType: frameReply, lane: selectLane(class, size), callID: header.callID, deadline: deadline, message: reply}, now)
 	}
+	return isWriter, c.isBusyLocked()
 }

@@ -133,10 +133,18 @@ func (c *connection) isBusyLocked() bool {
 
 // startWriterLocked makes sure that a writer runs. An idle connection has none.
 func (c *connection) startWriterLocked() {
-	if !c.isWriting && c.closeCause == nil {
-		c.isWriting = true
+	if c.claimWriterLocked() {
 		go c.runWriter(c.isBusyLocked())
 	}
+}
+
+// claimWriterLocked reports whether the caller must call runWriter.
+func (c *connection) claimWriterLocked() bool {
+	if c.isWriting || c.closeCause != nil {
+		return false
+	}
+	c.isWriting = true
+	return true
 }
 
 // runWriter writes batches until nothing is ready to send. With shouldYield, it first lets other runnable goroutines add messages.
