@@ -41,6 +41,9 @@ type trackedCell struct {
 // Probing each of 450 neighbors twice a minute would cost 30 times the heartbeats, so it samples them, and follows up on every cell that looks degraded.
 // The zero value is ready.
 type Tracker struct {
+	// IsCatchingUp suspends the follow-ups of a node with many neighbors. When a whole network starts, most neighbors fail at first, and the follow-ups would delay the catch-up.
+	IsCatchingUp bool
+
 	round     int
 	cells     []trackedCell
 	neighbors map[placement.Position]*neighbor
@@ -90,11 +93,12 @@ func (c *trackedCell) countMembers(held Spans) (workingCount, copyCount int) {
 // StartRound returns the neighbors to probe now. isStalled reports whether other requests to a member are going unanswered.
 func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool) (probed []placement.Position) {
 	t.round++
+	mayFollowUp := !t.IsCatchingUp || len(t.order) <= maxProbeCount/2
 	isSuspect := map[*neighbor]bool{}
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
 		_, copyCount := cell.countMembers(held)
-		if copyCount <= quorum.Write || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount > 0 || member.isDiskFailed }) {
+		if copyCount <= quorum.Write || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount >= downFailureCount || member.isDiskFailed }) {
 			for _, member := range cell.others {
 				isSuspect[member] = true
 			}
@@ -102,14 +106,14 @@ func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool
 	}
 	sampleCount := routineProbeCount // Each failure makes others likelier, so it enlarges the sample.
 	for _, member := range t.order {
-		if member.failureCount > 0 {
+		if member.failureCount >= downFailureCount && mayFollowUp {
 			sampleCount = min(sampleCount+routineProbeCount, maxProbeCount/2)
 		}
 	}
 	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
 	for index, member := range t.order {
 		isUndecided := member.failureCount > 0 && member.failureCount < downFailureCount
-		isDue := isSuspect[member] && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position)
+		isDue := mayFollowUp && (isSuspect[member] && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position))
 		if index < sampleCount || isUndecided || isDue && len(probed) < maxProbeCount {
 			member.probedRound, probed = t.round, append(probed, member.position)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
@@ -65,6 +66,8 @@ type Service struct {
 	totals *totals
 	// relayCount is the number of surveys that the node is relaying.
 	relayCount atomic.Int32
+	// cachedReport, unless nil, answers the probes of neighbors.
+	cachedReport atomic.Pointer[transport.Message]
 
 	mutex    sync.Mutex // protects the fields below
 	tracker  health.Tracker

@@ -28,12 +28,13 @@ func (s *Service) runProbes() {
 	var view *membership.View
 	var logged []api.Problem
 	for intervals := (sched.Backoff{First: firstProbeInterval, Max: probeInterval}); ; {
-		snapshot, nextRoundAt := s.TakeSnapshot(), s.Runtime.Now().Add(intervals.NextDelay())
+		snapshot, nextRoundAt := s.assessNode(), s.Runtime.Now().Add(intervals.NextDelay())
+		s.cacheReport(&snapshot)
 		if snapshot.View != view {
 			view = snapshot.View
 			s.trackCells(view)
 		}
-		s.probeNeighbors(view, health.NewSpans(snapshot.Held))
+		s.probeNeighbors(view, health.NewSpans(snapshot.Held), snapshot.IsCatchingUp)
 		logged = s.logChanges(s.GetStatus(), logged)
 		sched.Sleep(s.Runtime, nextRoundAt.Sub(s.Runtime.Now()))
 	}
@@ -51,13 +52,15 @@ func (s *Service) trackCells(view *membership.View) {
 }
 
 // probeNeighbors runs one round, and updates the coverage and the estimate of the archive's size.
-func (s *Service) probeNeighbors(view *membership.View, held health.Spans) {
+func (s *Service) probeNeighbors(view *membership.View, held health.Spans, isCatchingUp bool) {
 	s.mutex.Lock()
+	s.tracker.IsCatchingUp = isCatchingUp
 	positions := s.tracker.StartRound(held, func(position placement.Position) bool { return s.Client.GetHealth(view.GetMember(position)).IsStalled })
 	s.mutex.Unlock()
-	fanout := s.Client.NewFanout(transport.ClassControl, probeTimeout)
-	for _, member := range view.GetMembers(positions) {
-		fanout.Send(member, wire.MethodGetReport.NewRequest())
+	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout), view.GetMembers(positions)
+	fanout.Quorum = len(members)
+	for _, member := range members {
+		fanout.Send(member, wire.MethodProbe.NewRequest())
 	}
 	var replies []rpc.Reply
 	for reply, ok := fanout.Receive(sched.Forever); ok; reply, ok = fanout.Receive(sched.Forever) {
@@ -78,8 +81,25 @@ func (s *Service) probeNeighbors(view *membership.View, held health.Spans) {
 }
 
 // HandleGetReport answers wire.MethodGetReport.
-func (s *Service) HandleGetReport() transport.Message {
-	snapshot := s.assessNode()
+func (s *Service) HandleGetReport() transport.Message { return s.buildReport(new(s.assessNode())) }
+
+// HandleProbe answers wire.MethodProbe. A synchronized node builds one report per round, however many neighbors ask.
+func (s *Service) HandleProbe() transport.Message {
+	if report := s.cachedReport.Load(); report != nil {
+		return *report
+	}
+	return s.HandleGetReport()
+}
+
+func (s *Service) cacheReport(snapshot *Snapshot) {
+	if snapshot.Status.Synchronized && len(snapshot.Pending) == 0 {
+		s.cachedReport.Store(new(s.buildReport(snapshot)))
+	} else {
+		s.cachedReport.Store(nil)
+	}
+}
+
+func (s *Service) buildReport(snapshot *Snapshot) transport.Message {
 	status := &snapshot.Status
 	report := wire.Report{
 		Position: status.Position, Health: status.Health, Version: status.Version,

@@ -81,6 +81,8 @@ func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.
 	switch wire.Method(request.Kind) {
 	case wire.MethodGetReport:
 		return n.monitor.HandleGetReport()
+	case wire.MethodProbe:
+		return n.monitor.HandleProbe()
 	case wire.MethodSurvey:
 		return wire.Handle(request, n.monitor.HandleSurvey)
 	case wire.MethodListLog:

@@ -14,6 +14,7 @@ const (
 	MethodListLog                      // api.KeptLog, api.PruneLogListing
 	MethodReadLog                      // LogChunk, a body
 	MethodKeepLog                      // KeepLog with a body, the new size of the file as an int64
+	MethodProbe                        // none, a Report that may be a few seconds old
 )
 
 // Report is a member's description of itself.
