@@ -107,7 +107,8 @@ func (s *Service) storeMembers(members []*identity.Member, from origin) {
 	if !isChanged {
 		return
 	}
-	if s.gossip.relay(relayed, isUrgent); isUrgent {
+	// With several rings, the targets of a relay are no nearer to a record's member than any others.
+	if s.gossip.relay(relayed, isUrgent && s.network.GetRingCount() == 1); isUrgent {
 		s.publishView()
 	} else {
 		s.deferView()

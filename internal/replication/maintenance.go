@@ -12,7 +12,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
-	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 const (
@@ -44,7 +43,7 @@ func (s *Service) runMaintenance() {
 			timeout += maintenanceInterval
 		}
 		if s.Runtime.Now().Sub(sleptAt) > timeout+maintenanceInterval {
-			s.requestComparison(s.Membership.GetStanding().Ledger.ListKeys(voting.StateComplete)) // The process was paused, so it has missed writes.
+			s.pauseSignal.Notify() // The process was paused, so it has missed writes.
 		}
 		s.sendRepairHints()
 		s.checkCatchUp(&catchUp)

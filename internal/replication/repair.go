@@ -16,9 +16,10 @@ const (
 	firstSyncRetryDelay = 20 * time.Millisecond
 	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
 	minComparisonInterval = time.Second
-	// comparisonTimeoutCount is the period of the comparison of every cell, in departure timeouts. It finds only missed writes whose hint was lost,
-	// and must do so within 3 departure timeouts, jitter included.
-	comparisonTimeoutCount = 2
+	// After a departure, a node waits for up to departureDelayPerMember for each member, and at most maxDepartureDelay,
+	// so that the requests of hundreds of neighbors do not arrive together with those of the successors.
+	departureDelayPerMember = 2 * time.Millisecond
+	maxDepartureDelay       = 2 * time.Second
 )
 
 // getMaxRetryDelay bounds the backoff of background work that waits for peers or for space.
@@ -66,7 +67,8 @@ type repairScheduler struct {
 	previous *membership.Standing
 	results  *sched.Queue[comparisonResult]
 	running  record.RangeSet
-	window   ringWindow
+	// window limits a catch-up, and incompleteWindow the repeated comparisons of incomplete cells.
+	window, incompleteWindow ringWindow
 
 	// requested has the complete keys to compare again, from requestedAt on.
 	requested   record.RangeSet
@@ -77,14 +79,14 @@ type repairScheduler struct {
 	undecidedRetries retryQueue
 	// missed has the hinted keys of deferred cells.
 	missed retryQueue
-	// periodicAt is the time of the next comparison of every cell, and resolveAt that of the cells with displaced members, or zero.
-	periodicAt, resolveAt sched.Instant
+	// resolveAt is the time of the next comparison of the cells with displaced members, or zero.
+	resolveAt sched.Instant
 }
 
-// runRepair completes the keys that the node has gained, and compares the others periodically, on hints and after departures.
+// runRepair completes the keys that the node has gained, and compares the others on hints and after departures.
 func (s *Service) runRepair() {
 	r := repairScheduler{
-		service: s, previous: s.Membership.GetStanding(), results: sched.NewQueue[comparisonResult](s.Runtime), periodicAt: s.drawPeriodicTime(),
+		service: s, previous: s.Membership.GetStanding(), results: sched.NewQueue[comparisonResult](s.Runtime),
 		firstRetries:    retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
 		completeRetries: retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
 	}
@@ -99,10 +101,6 @@ func (s *Service) runRepair() {
 		}
 		s.repairSignal.Wait(timeout)
 	}
-}
-
-func (s *Service) drawPeriodicTime() sched.Instant {
-	return s.Runtime.Now().Add(sched.AddJitter(s.Runtime, comparisonTimeoutCount*s.Network.DepartureTimeout()))
 }
 
 func (r *repairScheduler) collectResults() {
@@ -138,11 +136,15 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	r.undecidedRetries.takeDueKeys(now)
 	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
 	due = due.Subtract(waiting)
+	r.window.roundTrip, r.incompleteWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
 	if !standing.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
 	} else if ringCount := standing.Ring.GetRingCount(); !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
 		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, waiting)
 	}
+	incomplete := standing.Ledger.ListKeys(voting.StateIncomplete)
+	due = due.Subtract(incomplete).Add(r.incompleteWindow.selectKeys(now, standing.Ring.GetRingCount(),
+		due.Intersect(incomplete).Subtract(r.running), r.running.Intersect(incomplete), waiting)...)
 	r.collectRequests(standing, now)
 	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
 	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt {
@@ -165,9 +167,6 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 // collectRequests adds the cells that have a reason for another comparison to requested.
 func (r *repairScheduler) collectRequests(standing *membership.Standing, now sched.Instant) {
 	s, requested := r.service, r.completeRetries.takeDueKeys(now)
-	if now >= r.periodicAt {
-		requested, r.periodicAt = append(requested, standing.Responsibility...), s.drawPeriodicTime()
-	}
 	hinted := s.takeHintedKeys()
 	if len(hinted) > 0 {
 		r.missed.backoff.Reset()
@@ -186,6 +185,10 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 		// A displaced member hands its records over itself. After a departure, the successors on those rings may hold records that no other member has.
 		if hasFormerHolder = true; isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(standing.GetMember(holder.Position)) {
 			requested = append(requested, expandToRings(holder.Keys.Intersect(standing.Responsibility), standing.Ring.GetRingCount())...)
+			if r.requestedAt < now && len(r.requested) == 0 {
+				maxDelay := min(time.Duration(standing.ActiveCount+1)*departureDelayPerMember, maxDepartureDelay)
+				r.requestedAt = now.Add(time.Duration(sched.DrawInt(s.Runtime, int(maxDelay))))
+			}
 		} else if isResolveDue {
 			requested = append(requested, holder.Keys...)
 		}
@@ -193,7 +196,7 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 	if isResolveDue || !hasFormerHolder {
 		r.resolveAt = 0
 	} else if r.resolveAt == 0 {
-		r.resolveAt = now.Add(s.Network.LeaseDuration())
+		r.resolveAt = now.Add(sched.AddJitter(s.Runtime, s.Network.LeaseDuration()))
 	}
 	r.requested = r.requested.Add(requested...)
 }
@@ -217,7 +220,7 @@ func isInGroups(member *identity.Member) bool {
 }
 
 func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
-	next := r.periodicAt
+	next := now.Add(r.service.Network.DepartureTimeout())
 	if deadline, found := r.previous.Ledger.FindNextDeadline(now); found {
 		next = min(next, deadline)
 	}
@@ -229,7 +232,7 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	if len(r.requested.Subtract(r.running)) > 0 {
 		next = min(next, r.requestedAt)
 	}
-	if r.window.isWithholding {
+	if r.window.isWithholding || r.incompleteWindow.isWithholding {
 		next = min(next, now.Add(minSlotDuration/2))
 	}
 	if r.resolveAt != 0 {

@@ -18,6 +18,11 @@ const (
 	// A ring with a failed comparison keeps its slot for minSlotDuration. One whose comparisons go on loses it after maxSlotDuration.
 	minSlotDuration = time.Second
 	maxSlotDuration = 4 * time.Second
+	// A round trip above overloadRoundTrip shows that the node or its peers are overloaded. Every ring then keeps its slot for
+	// overloadFactor times the excess, and at most maxOverloadDuration.
+	overloadRoundTrip   = 150 * time.Millisecond
+	overloadFactor      = 10
+	maxOverloadDuration = 15 * time.Second
 )
 
 // ringWindow limits the rings on which a node catches up at a time.
@@ -31,6 +36,8 @@ type ringWindow struct {
 	selectedCount int
 	// isWithholding reports that the last call of selectKeys left some keys out.
 	isWithholding bool
+	// roundTrip is the current time for a control request. The owner sets it.
+	roundTrip time.Duration
 }
 
 type ringSlot struct {
@@ -52,6 +59,9 @@ func (w *ringWindow) trySelectAll(ringCount int) bool {
 func (w *ringWindow) selectKeys(now sched.Instant, ringCount int, due, running, failed record.RangeSet) record.RangeSet {
 	w.slots = slices.DeleteFunc(w.slots, func(slot ringSlot) bool {
 		elapsed := now.Sub(slot.openedAt)
+		if elapsed < min(overloadFactor*(w.roundTrip-overloadRoundTrip), maxOverloadDuration) {
+			return false
+		}
 		isUnfinished := failed.Overlaps(slot.keys) || due.Overlaps(slot.keys)
 		return elapsed >= maxSlotDuration || !running.Overlaps(slot.keys) && (!isUnfinished || elapsed >= minSlotDuration)
 	})

@@ -10,6 +10,19 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
+func TestRingWindowSlowsDownUnderOverload(t *testing.T) {
+	const ringCount = 8
+	window := ringWindow{roundTrip: overloadRoundTrip + time.Second}
+	first := window.selectKeys(0, ringCount, record.RangeSet{record.FullRange}, nil, nil)
+	releaseAt := sched.Instant(0).Add(overloadFactor * time.Second)
+	if early := window.selectKeys(releaseAt-1, ringCount, first.Complement(), nil, nil); len(early) > 0 {
+		t.Errorf("selected %v before the slots were released, expected no keys", early)
+	}
+	if len(window.selectKeys(releaseAt, ringCount, first.Complement(), nil, nil)) == 0 {
+		t.Error("selected no keys after the slots were released")
+	}
+}
+
 func TestRingWindow(t *testing.T) {
 	const ringCount = 8
 	getRings := func(ringIndexes ...int) (keys record.RangeSet) {

@@ -72,8 +72,8 @@ type Service struct {
 	recordReads, partReads, wholeReads *sched.Semaphore
 	summaries                          *summaryBatcher
 	slots                              transferSlots
-	// repairSignal wakes the repair task, and missedWriteSignal the maintenance task.
-	repairSignal, missedWriteSignal sched.Signal
+	// repairSignal wakes the repair task, missedWriteSignal the maintenance task, and pauseSignal the periodic check.
+	repairSignal, missedWriteSignal, pauseSignal sched.Signal
 	// hasFoundRunningGroup is set by newGroupProbe, and cleared by the repairScheduler during a catch-up.
 	hasFoundRunningGroup atomic.Bool
 
@@ -100,6 +100,7 @@ func New(config Config) *Service {
 		recordReads: sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
+		pauseSignal: config.Runtime.NewSignal(),
 	}
 	s.Stage = bulk.NewStage(config.Runtime, config.Store)
 	s.downloader = bulk.NewDownloader(bulk.Config{
@@ -120,6 +121,7 @@ func New(config Config) *Service {
 func (s *Service) Start() {
 	s.Runtime.Go(s.runRepair)
 	s.Runtime.Go(s.runDeferralPolls)
+	s.Runtime.Go(s.runPeriodicChecks)
 	s.Runtime.Go(s.runJoin)
 	s.Runtime.Go(s.runMaintenance)
 	s.Runtime.Go(s.runScrub)

@@ -136,6 +136,9 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	}
 	// Before its first lease, the node's table may lack former holders.
 	answer.Agrees = isSameGroup && standing.LeasedAt != 0 && !s.Membership.GetStanding().Ledger.IsDistrustedSince(standing.Ledger.GetEpoch())
+	if query.HasFoundDifference && answer.Agrees && report.Disk == voting.DiskComplete {
+		s.requestComparison(record.RangeSet{query.Range})
+	}
 	return answer
 }
 

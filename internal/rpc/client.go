@@ -126,6 +126,13 @@ func (c *Client) GetWriteLatency() time.Duration {
 	return c.writeLatency
 }
 
+// GetRoundTrip returns the smoothed time to the reply of a control or read request, over all peers.
+func (c *Client) GetRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.roundTrip
+}
+
 // GetBaseRoundTrip returns the round-trip time to a typical peer, without the time in queues and on disks.
 func (c *Client) GetBaseRoundTrip() time.Duration {
 	c.mutex.Lock()

@@ -216,6 +216,8 @@ type SummaryQuery struct {
 	// Group, unless zero, asks for a report as well.
 	Group     placement.GroupID
 	PartCount int
+	// HasFoundDifference reports that two members of Group differ in Range. A replier that is complete there compares with the group.
+	HasFoundDifference bool
 }
 
 // IsReportRequested reports whether the answer has more than IsDeferred and Parts.

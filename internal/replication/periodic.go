@@ -1,0 +1,92 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/voting"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// The periodic check finds missed writes whose hint was lost. The members of a group form a cycle, in the order of their positions.
+// Each asks only the next complete one, and only about cells that have changed since the two last agreed. If any member lacks a record,
+// some holder is followed by one that lacks it, and that holder has the whole group compare. See journal/periodic-check.md.
+
+// checkTimeoutCount is the period in departure timeouts. A missed write must be repaired within 3, jitter included.
+const checkTimeoutCount = 2
+
+// cellVersion identifies the group of a cell and this node's keys in it.
+type cellVersion struct {
+	group       placement.GroupID
+	fingerprint wire.Fingerprint
+}
+
+// cellCheck is the check of one cell. followers are the other members of its cycle, of which the one at index is being asked.
+type cellCheck struct {
+	version   cellVersion
+	followers []*identity.Member
+	index     int
+}
+
+// runPeriodicChecks checks the changed cells once per period, and every cell after a pause of the process.
+func (s *Service) runPeriodicChecks() {
+	var agreed map[record.Range]cellVersion
+	for {
+		wasPaused := s.pauseSignal.Wait(sched.AddJitter(s.Runtime, checkTimeoutCount*s.Network.DepartureTimeout()) - maintenanceInterval)
+		sched.Sleep(s.Runtime, maintenanceInterval) // The writes that arrived during a pause are stored first.
+		if wasPaused = s.pauseSignal.Wait(0) || wasPaused; wasPaused {
+			agreed = nil
+		}
+		agreed = s.checkCells(agreed, wasPaused)
+	}
+}
+
+// checkCells checks the complete cells whose version is not in previous. It returns the versions that the next member is known to have.
+func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bool) map[record.Range]cellVersion {
+	standing, results := s.Membership.GetStanding(), sched.NewQueue[summaryResult](s.Runtime)
+	agreed, checks := map[record.Range]cellVersion{}, map[record.Range]*cellCheck{}
+	for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateComplete)) {
+		version := cellVersion{cell.Group.ComputeID(), s.summarizeCell(cell.Range).Fingerprint}
+		if version == previous[cell.Range] {
+			agreed[cell.Range] = version
+		} else if followers := standing.GetMembers(listFollowers(cell.Group, standing.Self.Position())); len(followers) > 0 {
+			checks[cell.Range] = &cellCheck{version: version, followers: followers}
+			s.summaries.request(followers[0], wire.SummaryQuery{Range: cell.Range, Group: version.group, PartCount: 1}, results.Push)
+		}
+	}
+	for len(checks) > 0 {
+		result, _ := results.Pop(sched.Forever)
+		check, answer := checks[result.keys], result.answer
+		query := wire.SummaryQuery{Range: result.keys, Group: check.version.group, PartCount: 1}
+		switch {
+		case answer == nil || !answer.Agrees || answer.Report.Disk != voting.DiskComplete:
+			if check.index++; check.index < len(check.followers) {
+				s.summaries.request(check.followers[check.index], query, results.Push)
+				continue
+			}
+		case answer.Parts[0].Fingerprint != check.version.fingerprint:
+			s.requestComparison(record.RangeSet{result.keys})
+			// A node that is behind after a pause has found only its own missed writes.
+			if ownCount, _ := s.Store.CountRange(result.keys); !wasPaused || ownCount >= answer.Parts[0].Count {
+				query.PartCount, query.HasFoundDifference = 0, true
+				for _, member := range check.followers {
+					s.summaries.request(member, query, func(summaryResult) {})
+				}
+			}
+		case check.index == 0:
+			agreed[result.keys] = check.version
+		}
+		delete(checks, result.keys)
+	}
+	return agreed
+}
+
+// listFollowers returns the other members of group in ascending order, from self on and around.
+func listFollowers(group placement.Group, self placement.Position) []placement.Position {
+	others := slices.DeleteFunc(slices.SortedFunc(slices.Values(group), placement.Position.Compare), func(position placement.Position) bool { return position == self })
+	index, _ := slices.BinarySearchFunc(others, self, placement.Position.Compare)
+	return slices.Concat(others[index:], others[:index])
+}
