@@ -33,3 +33,4 @@ The figures are bytes copied per byte freed. They are deterministic counts for o
 
 Only the first case meets the goal of 0.1. Every segment that holds a removed record is still copied once. In the last case the join frees 107 MB, and the unsorted logs alone may hold 750 MB.
 Steps that are over 10 minutes apart gain nothing. Surplus that cannot be proved now delays the space of its segments by up to 10 minutes.
+`BenchmarkLayout` removes the whole range within seconds, so at 100 GB with 32 ranges it gives 1.95 before and after. Its case of 18, at 1.1 TB, was not run again.

@@ -22,6 +22,12 @@ After the `full-disk` scenario, one node reported the same 7.7 MB of pending rew
 and the bytes stayed pending meanwhile: for good, if every retry failed. That fits the observation, and `TestSortWithoutSpaceIsNotPending` reproduces it; the scenario's own run was not reproduced.
 A sort without space is now not pending. The planner's wait for the reclaimer also has a timeout, because one notification could be missed.
 
+## Rewrites that freed nothing
+
+Seeds 1900 and 2481 of 3,000 failed the store's model, on space only. Without holes and under read errors, the store kept copying the intact records out of segments that one damaged entry kept alive.
+The copies used up the quota's reserve, and then no compaction could start, even after the errors had ended. Such a segment is now left alone until the entry is repaired or read.
+My first guess was that the smallest compaction step was too large. A trace of the jobs showed that the steps before it had freed nothing.
+
 ## A file that changes during the start
 
 Simulator seed 64003262 at e891c4d truncated the tombstone log during recovery, and the node did not start. An unlinked file had the same effect.

@@ -109,10 +109,10 @@ func (l *layout) countWindows(within region, startRank, endRank int64) float64 {
 }
 
 // listCosts returns, for each region, the sorted ones of segments that overlap it, with the fewest bytes per seek first.
-func (l *layout) listCosts(segments []*segment) [][]*segmentCost {
+func (l *layout) listCosts(segments []*segment, canRewrite func(*segment) bool) [][]*segmentCost {
 	costs := make([][]*segmentCost, len(l.regions))
 	for _, current := range segments {
-		if current.kind != kindSorted || current.liveCount == 0 {
+		if current.kind != kindSorted || current.liveCount == 0 || !canRewrite(current) {
 			continue
 		}
 		cost, seekCount := &segmentCost{segment: current}, 0.0

@@ -75,7 +75,7 @@ type backlog struct {
 
 func (s *Store) measureBacklog(kind segmentKind) (b backlog) {
 	for _, current := range s.segments {
-		if current.kind != kind || current.liveCount == 0 {
+		if current.kind != kind || current.liveCount == 0 || !s.canRewrite(current) {
 			continue
 		}
 		b.segments, b.lastWriteAt = append(b.segments, current), max(b.lastWriteAt, current.lastWriteAt)
@@ -129,7 +129,7 @@ func (s *Store) planSort(now sched.Instant) sortPlan {
 
 // planMerge returns the smallest merge that is due, of at most maxBytes, and the bytes of all that are.
 func (s *Store) planMerge(current *layout, maxBytes int64) (sources []*segment, dueBytes int64) {
-	for index, costs := range current.listCosts(s.segments) {
+	for index, costs := range current.listCosts(s.segments, s.canRewrite) {
 		if len(costs) < 2 {
 			continue
 		}

@@ -201,3 +201,22 @@ func TestPermanentlyUnreadableDataLeavesNothingToWaitFor(t *testing.T) {
 		f.checkContent(records[2:])
 	})
 }
+
+func TestDamagedCopyPostponesRewritesWithoutHoles(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 20, 100_000)
+		f.isPunchUnsupported = true
+		f.putEach(records)
+		f.flipByte(f.listSegments()[0], entryHeaderSize)
+		f.countReadable(records[:1])
+		f.remove(records[19:])
+		usedBytes := f.account.GetUsedBytes()
+		if f.sleep(settleTime); f.account.GetUsedBytes() > usedBytes {
+			t.Errorf("the used bytes rose from %d to %d, expected no copy of a segment that cannot be unlinked", usedBytes, f.account.GetUsedBytes())
+		}
+		f.check(f.Put(quota.PriorityRepair, records[:1]))
+		f.sleep(settleTime)
+		f.checkContent(records[:19])
+		checkSpace(t, f.Store, f.fs, f.capacityBytes)
+	})
+}

@@ -58,7 +58,8 @@ type segment struct {
 	// liveCount, smallBytes and largeBytes cover the intact indexed entries.
 	liveCount, smallBytes, largeBytes int64
 	// pinnedCount counts the entries that a compaction may leave in place: large or damaged.
-	pinnedCount int64
+	pinnedCount  int64
+	damagedCount int64
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool
@@ -181,8 +182,14 @@ func (s *Store) getExcessWaste(g *segment) int64 {
 	return wasteBytes
 }
 
+// canRewrite reports whether moving the intact records of g would free their space.
+// Without holes, one entry that cannot be moved keeps the whole file.
+func (s *Store) canRewrite(g *segment) bool {
+	return !s.isPunchUnsupported || g.damagedCount == 0 && len(g.unreadable) == 0
+}
+
 func (s *Store) needsCompaction(g *segment) bool {
-	return !g.isDraining && s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
+	return !g.isDraining && s.canRewrite(g) && s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
 }
 
 func (s *Store) needsHoles(g *segment) bool {
@@ -195,7 +202,7 @@ func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 		return 0
 	case g.isDead():
 		return g.chargedBytes
-	case s.isPunchUnsupported && len(g.unreadable) > 0 && g.liveCount == 0: // The unreadable part keeps the whole file.
+	case s.isPunchUnsupported && len(g.unreadable) > 0 && s.areReadErrorsPermanent.Load(): // The unreadable part keeps the whole file.
 		return g.pendingDeadBytes
 	case s.isPunchUnsupported:
 		return g.pendingDeadBytes + s.getExcessWaste(g)

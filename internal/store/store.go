@@ -312,9 +312,11 @@ func (s *Store) countCopy(entry indexEntry, sign int64) {
 	switch bytes := sign * entry.getExtent().getLength(); {
 	case entry.isDamaged() && sign > 0:
 		owner.pinnedCount++
+		owner.damagedCount++
 		s.damagedKeys[entry.key] = struct{}{}
 	case entry.isDamaged():
 		owner.pinnedCount--
+		owner.damagedCount--
 		delete(s.damagedKeys, entry.key)
 	case entry.isLarge():
 		owner.pinnedCount += sign
