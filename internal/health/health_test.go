@@ -178,3 +178,16 @@ func TestTrackerFindsFailuresAmongHundredsOfNeighbors(t *testing.T) {
 		t.Errorf("detection takes up to %d rounds, expected at most the 11 of a minute", slices.Max(massRounds))
 	}
 }
+
+// A departure merges cells, so that several members each lack a different part of one cell until they have repaired it.
+func TestTrackerCountsPartlyHeldCellsPerKey(t *testing.T) {
+	positions := placement.SpreadPositions(7)
+	var tracker Tracker
+	tracker.SetCells(positions[0], []placement.Cell{{Range: record.FullRange, Group: positions}}, func(int) int { return 0 })
+	tracker.RecordProbe(positions[1], true, &wire.Report{Held: Spans{{pointCount / 4, pointCount}}.Pack()})
+	tracker.RecordProbe(positions[2], true, &wire.Report{Held: Spans{{0, pointCount / 2}}.Pack()})
+	expected := api.CopyShares{6: 0.75, 7: 0.25}
+	if actual := tracker.ComputeCoverage(Spans{{0, pointCount}}).LiveCopyShares; actual != expected {
+		t.Errorf("LiveCopyShares = %v, expected %v", actual, expected)
+	}
+}

@@ -72,22 +72,22 @@ func (t *Tracker) SetCells(self placement.Position, cells []placement.Cell, draw
 	t.order = slices.DeleteFunc(t.order, func(member *neighbor) bool { return t.neighbors[member.position] == nil })
 }
 
-// countMembers returns how many members of the cell work, and how many of those have its records. The node itself has held.
-func (c *trackedCell) countMembers(held Spans) (workingCount, copyCount int) {
+// countMembers returns how many members of the cell work, and its keys by the number of those that hold them. The node itself has held.
+func (c *trackedCell) countMembers(held Spans) (workingCount int, shares api.CopyShares) {
+	holdings, wholeCell := make([]Spans, 0, quorum.GroupSize), Spans{c.span}
 	if c.includesSelf {
-		if workingCount++; held.Covers(c.span) {
-			copyCount++
-		}
+		holdings = append(holdings, held)
 	}
 	for _, member := range c.others {
-		if member.failureCount >= downFailureCount || member.isDiskFailed {
-			continue
-		}
-		if workingCount++; !member.hasReport || member.held.Covers(c.span) {
-			copyCount++
+		switch {
+		case member.failureCount >= downFailureCount || member.isDiskFailed:
+		case member.hasReport:
+			holdings = append(holdings, member.held)
+		default:
+			holdings = append(holdings, wholeCell)
 		}
 	}
-	return workingCount, copyCount
+	return len(holdings), countCopies(c.span, holdings)
 }
 
 // StartRound returns the neighbors to probe now. isStalled reports whether other requests to a member are going unanswered.
@@ -97,8 +97,8 @@ func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool
 	isSuspect := map[*neighbor]bool{}
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
-		_, copyCount := cell.countMembers(held)
-		if copyCount <= quorum.Write || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount >= downFailureCount || member.isDiskFailed }) {
+		_, shares := cell.countMembers(held)
+		if shares.SumBelow(quorum.Write+1) > 0 || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount >= downFailureCount || member.isDiskFailed }) {
 			for _, member := range cell.others {
 				isSuspect[member] = true
 			}
@@ -164,9 +164,11 @@ func (t *Tracker) ComputeCoverage(held Spans) Coverage {
 	slices.SortFunc(coverage.Down, placement.Position.Compare)
 	coverage.IsIsolated = len(coverage.Down) > 0 && !hasAnswer
 	for _, cell := range t.cells {
-		workingCount, copyCount := cell.countMembers(held)
-		totalShare += cell.span.GetShare()
-		if coverage.LiveCopyShares[copyCount] += cell.span.GetShare(); workingCount < quorum.Write {
+		workingCount, shares := cell.countMembers(held)
+		for copyCount, share := range shares {
+			coverage.LiveCopyShares[copyCount] += share
+		}
+		if totalShare += cell.span.GetShare(); workingCount < quorum.Write {
 			coverage.UnwritableShare += cell.span.GetShare()
 		}
 	}

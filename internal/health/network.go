@@ -55,7 +55,7 @@ func EvaluateNetwork(members []*identity.Member, reports []wire.Report) api.Netw
 		status.SurplusAgeSeconds = max(status.SurplusAgeSeconds, report.SurplusAgeSeconds)
 		status.BlockedCellCount += report.BlockedCellCount
 	}
-	status.LiveCopyShares = countCopies(holdings)
+	status.LiveCopyShares = countCopies(Span{End: pointCount}, holdings)
 	status.Health, status.Summary = judgeNetwork(&status)
 	return status
 }

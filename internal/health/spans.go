@@ -61,11 +61,6 @@ func UnpackSpans(packed []byte) (spans Spans) {
 	return spans
 }
 
-// Covers reports whether all of inner is in s.
-func (s Spans) Covers(inner Span) bool {
-	return slices.ContainsFunc(s, func(span Span) bool { return span.Start <= inner.Start && inner.End <= span.End })
-}
-
 // GetShare returns the fraction of all keys that is in s.
 func (s Spans) GetShare() (share float64) {
 	for _, span := range s {
@@ -74,17 +69,19 @@ func (s Spans) GetShare() (share float64) {
 	return share
 }
 
-// countCopies returns the fractions of all keys by the number of holdings that contain them.
-func countCopies(holdings []Spans) (shares api.CopyShares) {
+// countCopies groups the keys of within by the number of holdings that contain them, as fractions of all keys.
+func countCopies(within Span, holdings []Spans) (shares api.CopyShares) {
 	// An edge is a point shifted left by one bit. The lowest bit is set where a span starts.
-	edges := []uint64{pointCount << 1}
+	edges := append(make([]uint64, 0, 2*quorum.GroupSize+1), within.End<<1)
 	for _, spans := range holdings {
 		for _, span := range spans {
-			edges = append(edges, span.Start<<1|1, span.End<<1)
+			if start, end := max(span.Start, within.Start), min(span.End, within.End); start < end {
+				edges = append(edges, start<<1|1, end<<1)
+			}
 		}
 	}
 	slices.Sort(edges)
-	copyCount, previous := 0, uint64(0)
+	copyCount, previous := 0, within.Start
 	for _, edge := range edges {
 		shares[min(copyCount, quorum.GroupSize)] += Span{previous, edge >> 1}.GetShare()
 		copyCount, previous = copyCount+2*int(edge&1)-1, edge>>1
