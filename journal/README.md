@@ -17,13 +17,16 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Starting a whole network on many rings](ring-catch-up.md)
 - [Comparing 224 cells](comparison-batches.md)
 - [Gradual take-over against activation at one instant, on capped disks](take-over.md)
+- [Taking hundreds of cells over at once](fast-return.md)
 - [A join does not wait for stalled members](stalled-members.md)
 - [Deferred repair](deferred-repair.md)
+- [Bulk transfer over lossy home links](bulk-transfer.md)
 - [The join wave on home links and hard-disk operation rates](home-links.md)
 
 ## Membership
 
 - [Membership](membership.md)
+- [Gossip with 32 rings](gossip.md)
 - [A table of 40,000 members](member-table.md)
 - [A log in place of rewrites of the member table](member-log.md)
 - [Leases while half of a network is unreachable](lease-quorum.md)
@@ -57,6 +60,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Transport](transport.md)
 - [Write path: fan-out or forwarding](write-path.md)
 - [Large records on home links](large-records.md)
+- [Large reads among 80 machines](read-connections.md)
 - [Bounding the allocation of a message](message-allocation.md)
 - [Connections with a wrong wall clock](wall-clock.md)
 

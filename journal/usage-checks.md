@@ -49,3 +49,15 @@ From a fresh clone: the demo passed in 11.8 s on 2 cores, and `go install`, `dev
 | An existing file, directory, pipe or dangling link | Reported and kept |
 | A missing record; an MD5, binary or empty manifest; a bad line | The message names the cause, and the exit status is 1. Entries before a bad line are restored. |
 | A name that starts with a space | **Written without the space**, so `sha256sum -c` failed. Fixed in 73f4ba4. |
+
+## With rings and the health verdict
+
+The founder's, volunteer's, archivist's and auditor's procedures were followed on 8 to 11 processes, with 32 rings and unscaled timers. Systemd, rclone and NAT were not tried.
+
+| Found | Result |
+| --- | --- |
+| After a leave, a node showed 1 to 4 live copies for 55% of its keys. A departure merges cells, and a member that lacked any part of a cell counted as lacking all of it. | Copies are counted per key. |
+| A replaced disk showed "0 B in 65 deletions". | The procedure now restores `prune-totals`. |
+| A node that lost both its log and `prune-totals` passed a first `fetch --all`, although the docs said that auditors are told. | The docs state the limit. |
+| A joining node that is too small for its certificate was told that it is copying. `admit` asked a founder for a gateway. | Both hints are gone. |
+| With every uplink saturated at 2.5 MB/s, 8 nodes saved 166 and 172 records of 200 kB in 30 s, against 470 with edc7aa7. | With 9 s before a relay counts as late or is hedged, one run saved 352. A longer wait before gathering parts, my first guess, gained nothing. |

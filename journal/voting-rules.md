@@ -2,7 +2,7 @@
 
 ## Problem
 
-Four range sets, nine flags and lists, and a function with eight counters decided whether a node could vote absent. [not-found.md](not-found.md) shows the result: each new script with lost disks found another wrong 404, and each fix added a case.
+Four range sets, nine flags and lists, and a function with eight counters decided whether a node could vote absent. [lost-disks.md](lost-disks.md) shows the result: each new script with lost disks found another wrong 404, and each fix added a case.
 One case was documented as a limit: snapshots from the last minute of a run, with the other holders evicted. Four scripts of it gave a wrong absent vote on **12 of 12** seeds.
 Evictions, absent holders and the loss flag also settled only when a node's whole range was complete, which with 224 cells and deferred repair is never.
 
@@ -55,7 +55,7 @@ None needed a revocation. Random simulator seeds overlap up to 5 faults in a net
 
 | Rules | Seeds with a revocation |
 | --- | --- |
-| Old ([not-found.md](not-found.md)) | 13 of 19,800 |
+| Old ([join-confirmation.md](join-confirmation.md)) | 13 of 19,800 |
 | First version | 37 of 2,000 |
 | With own resolution only, and 6 more kinds of disk fault | 166 of 8,000 |
 | With leavers as lost copies, and another join | 150 of 6,000 |
