@@ -53,6 +53,8 @@ func (s *security) SecureOutbound(ctx context.Context, conn net.Conn, id peer.ID
 // runHandshake accepts only the peer expectedID, or any peer if that is empty.
 func (s *security) runHandshake(ctx context.Context, conn net.Conn, expectedID peer.ID, newSession func(net.Conn, *tls.Config) *tls.Conn) (sec.SecureConn, error) {
 	config, verifiedKeys := s.identity.ConfigForPeer(expectedID)
+	// Records are public, so recorded traffic needs no post-quantum secrecy. ML-KEM would add a quarter to a handshake's CPU time, and 2 kB.
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
 	config.NextProtos = append(protocol.ConvertToStrings(s.multiplexers), fallbackProtocol)
 	socket, startTime := newSocket(conn), time.Now()
 	secured := &securedConn{Conn: newSession(socket, config), security: s, socket: socket}
