@@ -28,7 +28,8 @@ const (
 	maxRelayDelay       = 2 * time.Second
 	// gossipPageSize keeps typical records far below the header limit.
 	gossipPageSize = 192
-	dialInterval   = time.Millisecond
+	maxBurstCount  = 64
+	sendInterval   = time.Millisecond
 	controlTimeout = 5 * time.Second
 )
 
@@ -161,18 +162,18 @@ func (s *Service) pushMembers(targets, members []*identity.Member) {
 	}
 }
 
-// sendToAll sends request to the other members among targets, and never blocks. It spaces the handshakes, which at once
-// would take every core for long enough to delay reads.
+// sendToAll sends request to the other members among targets, and never blocks. It spaces the handshakes, and the targets beyond
+// maxBurstCount, which at once would take every core or the uplink for long enough to delay reads.
 func (s *Service) sendToAll(fanout *rpc.Fanout, targets []*identity.Member, request transport.Message) {
-	var dialDelay time.Duration
-	for _, member := range targets {
+	var delay time.Duration
+	for index, member := range targets {
 		switch {
 		case member.Position() == s.position:
-		case s.client.IsConnected(member):
+		case index < maxBurstCount && s.client.IsConnected(member):
 			fanout.Send(member, request)
 		default:
-			fanout.SendAfter(dialDelay, member, request)
-			dialDelay += dialInterval
+			fanout.SendAfter(delay, member, request)
+			delay += sendInterval
 		}
 	}
 }

@@ -13,9 +13,9 @@ func TestFirstLeaseDoesNotWaitForTheLastDial(t *testing.T) {
 	const founderCount, panelSize = 60, 16
 	n := startTestNetwork(t, founderCount)
 	n.admitMember(placement.ChoosePosition(placement.SpreadPositions(founderCount)))
-	n.links.Conditions = simnet.Conditions{Delay: dialInterval / 8, Jitter: dialInterval / 4}
+	n.links.Conditions = simnet.Conditions{Delay: sendInterval / 8, Jitter: sendInterval / 4}
 	n.startMember(founderCount)
-	n.scheduler.RunFor(panelSize / 2 * dialInterval)
+	n.scheduler.RunFor(panelSize / 2 * sendInterval)
 	n.expectLeases("after half of the panel's dials", founderCount, founderCount+1, true)
 }
 
