@@ -86,9 +86,10 @@ func (b Churn) run(ctx context.Context, s *session) error {
 			return err
 		}
 		var lastFaultAt time.Time
-		_, _, err = s.runTraffic(ctx, "", foreground, func() error {
-			_, err := c.measureUsage(ctx, "", func() error {
-				err := s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c) })
+		var missingReads *load.Measurement
+		reads, _, err := s.runTraffic(ctx, "", foreground, func() error {
+			_, err := c.measureUsage(ctx, "", func() (err error) {
+				missingReads, err = s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c) })
 				lastFaultAt = time.Now()
 				return err
 			})
@@ -99,6 +100,8 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
+		s.report.AddHeadline("any_read_p99_ms", reads.Combine(missingReads).ComputeLatency(0.99))
+		s.report.checkLatency("any_read_p99_ms", MaxChurnReadMilliseconds)
 		full = slices.DeleteFunc(full, func(current *node) bool { return !slices.Contains(c.listRunning(), current) })
 		if err := c.setCapacities(ctx, full, func(int) int64 { return computeCapacityBytes(b.NodeCount) }); err != nil {
 			return err
@@ -114,7 +117,7 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
-		err = s.readMissingKeys(ctx, "final_", func() error { return sleep(ctx, b.Duration/20) })
+		_, err = s.readMissingKeys(ctx, "final_", func() error { return sleep(ctx, b.Duration/20) })
 		return errors.Join(err, c.checker.finishLoad())
 	})
 }

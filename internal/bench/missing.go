@@ -10,7 +10,7 @@ import (
 const missingReadsPerSecond = 50
 
 // readMissingKeys reads unwritten keys while phase runs, and reports their latency and the share that got no 404.
-func (s *session) readMissingKeys(ctx context.Context, prefix string, phase func() error) error {
+func (s *session) readMissingKeys(ctx context.Context, prefix string, phase func() error) (*load.Measurement, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var reads *load.Measurement
 	var loop sync.WaitGroup
@@ -23,5 +23,5 @@ func (s *session) readMissingKeys(ctx context.Context, prefix string, phase func
 	s.reportMeasurement(prefix+"missing_read", reads)
 	s.report.Add(prefix+"missing_read_count", float64(reads.GetRequestCount()))
 	s.report.Add(prefix+"missing_unavailable_percent", 100*float64(reads.ErrorCount)/float64(max(reads.GetRequestCount(), 1)))
-	return err
+	return reads, err
 }

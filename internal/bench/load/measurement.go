@@ -43,6 +43,14 @@ func (m *Measurement) addSample(scheduledAt, startDelay, latency time.Duration, 
 	m.samples = append(m.samples, added)
 }
 
+// Combine returns the requests of m and other, which ran at the same time.
+func (m *Measurement) Combine(other *Measurement) *Measurement {
+	combined := &Measurement{Elapsed: max(m.Elapsed, other.Elapsed)}
+	combined.merge(m)
+	combined.merge(other)
+	return combined
+}
+
 // merge adds the samples of part. Each worker of a loop has its own part, so that requests share no mutex.
 func (m *Measurement) merge(part *Measurement) {
 	m.mutex.Lock()
