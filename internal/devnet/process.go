@@ -37,6 +37,8 @@ const (
 	maxNodesPerCore       = 8
 	crowdedTimerSlack     = time.Millisecond
 	crowdedProcessorCount = 2
+	// crowdedNiceValue keeps clients on the same machine, such as a load generator, from queueing behind thousands of threads.
+	crowdedNiceValue = 10
 	// Crowded nodes share half of the memory, because each would take over 100 MiB under load. Below minMemoryLimitBytes they would only collect garbage.
 	minMemoryLimitBytes = 48 << 20
 )
@@ -70,8 +72,8 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 	// Every scheduler thread costs memory and idle spinning, and the nodes share the cores.
 	nodeCount := max(1, len(state.listLocalEntries(false)))
 	threadCount, timerSlack := min(runtime.NumCPU(), max(minProcessorCount, 2*runtime.NumCPU()/nodeCount)), defaultTimerSlack
-	memoryLimit := "off"
-	if nodeCount > maxNodesPerCore*runtime.NumCPU() {
+	memoryLimit, isCrowded := "off", nodeCount > maxNodesPerCore*runtime.NumCPU()
+	if isCrowded {
 		memory, err := mem.VirtualMemory()
 		if err != nil {
 			return err
@@ -85,14 +87,14 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
 		}
-		if err := c.spawnNode(node, environment, timerSlack); err != nil {
+		if err := c.spawnNode(node, environment, timerSlack, isCrowded); err != nil {
 			return fmt.Errorf("start %s: %w", node.Name, err)
 		}
 		return nil
 	})
 }
 
-func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.Duration) error {
+func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.Duration, isCrowded bool) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -113,9 +115,13 @@ func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.D
 	command := exec.Command(cmp.Or(node.Binary, executable), "node", "--data-dir", c.getPath(node.Name))
 	command.Env = slices.Concat(environment, node.Environment)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// Linux shares the cores equally among sessions, and applies nice values only within one.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: !isCrowded, Setpgid: isCrowded}
 	if err := startWithTimerSlack(command, timerSlack); err != nil {
 		return errors.Join(err, os.Remove(pidFile.Name()))
+	}
+	if isCrowded {
+		_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, crowdedNiceValue) // It fails if the value is higher already.
 	}
 	go func() { _ = command.Wait() }() // Reaps the child. Its log has the reason for its exit.
 	_, err = fmt.Fprintln(pidFile, command.Process.Pid)
