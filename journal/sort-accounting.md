@@ -28,6 +28,8 @@ Seeds 1900 and 2481 of 3,000 failed the store's model, on space only. Without ho
 The copies used up the quota's reserve, and then no compaction could start, even after the errors had ended. Such a segment is now left alone until the entry is repaired or read.
 My first guess was that the smallest compaction step was too large. A trace of the jobs showed that the steps before it had freed nothing.
 
+Of 6,000 seeds after that, 4185 failed through the model itself: a read error injected just before its final scrub flagged an intact copy 17 µs after the scrub had started. The model now waits 100 ms first.
+
 ## A file that changes during the start
 
 Simulator seed 64003262 at e891c4d truncated the tombstone log during recovery, and the node did not start. An unlinked file had the same effect.

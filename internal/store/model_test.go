@@ -369,6 +369,7 @@ func (m *model) stopAndCheckSpace() {
 	}
 	m.faultRate, m.readErrorRates = 0, nil
 	m.fs.SetLimit(math.MaxInt64)
+	m.scheduler.RunFor(100 * time.Millisecond) // A read that has just failed must flag its copy before the scrub starts.
 	m.process.Go(m.scrubStore)
 	m.scheduler.RunFor(2 * time.Minute)
 	writtenBytes := m.store.GetStats().WrittenBytes
