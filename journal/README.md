@@ -85,6 +85,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Runs of the churn benchmark before the first release](churn-runs.md)
 - [15,000 uploads a second on 1,000 nodes](peak.md)
 - [The capacity model, and the 30-minute promise on hard disks](capacity.md)
+- [Rings and deferred repair in the capacity model](model-rings.md)
 
 ## Commands and operation
 

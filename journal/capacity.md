@@ -1,6 +1,6 @@
 # The capacity model, and the 30-minute promise on hard disks
 
-All figures are simulated unless marked as measured. `internal/capacity/study.py` reproduces the tables of docs/capacity.md.
+All figures are simulated unless marked as measured. `internal/capacity/study.py` at edc7aa7 reproduces the tables and draws their plots.
 
 ## Problem
 
@@ -105,3 +105,139 @@ group members, not by copies, so its gain lies somewhere between none and this.
   It replaces a node after an hour, not at once, so it needs 1,050 nodes to keep 1,000 online; with 1,000 the deletions were 6 to 7% too high. Its returning nodes are sometimes back before their eviction, and it has no pauses.
 - The model does not predict that run's backlog: its samples have no surplus, where the run had peaks of 6,000 to 11,000 records. It has no fixed delay per audit, which matters when a whole range is 36 MB.
 - Not checked: any time, on real hard disks or capped links.
+
+## Tables of the first release
+
+These describe the model at edc7aa7: one ring, immediate repair, a paced take-over, and a clock that started at each take-over. [model-rings.md](model-rings.md) replaces it.
+### Highest sustainable churn
+
+Highest safe churn in % per hour, of the steps 0.1, 0.2, 0.5, 1, 2, 3, 5, 7 and 10. A second figure is for SSDs where they differ from hard disks.
+
+| Link, Mbit/s each way | None return | 50% return | 90% return | 99% return |
+| --- | --- | --- | --- | --- |
+| 20 | 0.2 | 0.5 | 1 | 3 |
+| 50 | 0.5 | 1 | 3 | 5 |
+| 100 | 1 | 2 | 5 | 7 |
+| 300 | 3 | 3 / 5 | 5 / 10 | 7 / 10 |
+| 1,000 | 3 / 10 | 3 / 10 | 5 / 10 | 5 / 10 |
+
+*Safe* means that, among 1,000 nodes, nothing is lost, under 0.1% of keys have fewer than 5 live copies, and under 0.1% of nodes are full.
+A network 40 times larger meets rarer coincidences, so **plan for one step less**. On an asymmetric line, use the upload speed.
+Well above the limit the network *collapses*: nodes depart before they have copied their ranges, and copies vanish faster than repair replaces them.
+
+On SSDs, at least 99% of the surplus is reclaimed within 30 minutes at every safe rate. On hard disks that holds only up to these rates, in % per hour:
+
+| Link, Mbit/s each way | None return | 50% return | 90% return | 99% return |
+| --- | --- | --- | --- | --- |
+| 20 | 0.2 | 0.5 | 1 | 0.5 |
+| 50 | 0.5 | 1 | 1 | 0.5 |
+| 100 | 1 | 1 | 1 | 0.5 |
+| 300 | 1 | 0.2 | 0.5 | 0.5 |
+| 1,000 | 0.2 | under 0.1 | 0.1 | 0.2 |
+
+### The target network
+
+Churn is 5% per hour for 10 days (`--duration 240h`) and 90% of departed nodes return, unless the column says otherwise. Means cover the second half of a run.
+
+| | HDD, 100 Mbit/s | SSD, 100 Mbit/s | SSD, 300 Mbit/s | HDD, 100 Mbit/s, 1% churn, 30 days |
+| --- | --- | --- | --- | --- |
+| Fewest live copies of any key, at any time | 2 | 2 | 2 | 3 |
+| Archive lost | 0 | 0 | 0 | 0 |
+| Keys under 5 live copies | 0.058% | 0.066% | 0.0073% | 0.00046% |
+| Nodes joining | 31% | 24% | 6.7% | 3.7% |
+| Disk fill: mean / fullest node | 57% / 99% | 56% / 98% | 56% / 91% | 54% / 79% |
+| Backlog per node: to prune / to repair, GB | 3.5 / 47 | 0.3 / 47 | 0.5 / 14 | 0.4 / 7 |
+| Time to reclaim: median / p99 | 8 min / 2.1 h | 1 min / 7 min | 1 min / 7 min | 6 min / 33 min |
+| Reclaimed after over 30 min | 12% | 0.094% | 0.023% | 1.2% |
+| The same once churn has stopped (slowest copy) | 6.5% (7.0 h) | 0.097% (6.4 h) | 0.003% (31 min) | 0.71% (3.1 h) |
+| Repair and hand-off per node, Mbit/s each way | 36 | 37 | 48 | 9 |
+| Gossip per node: member records/s, kbit/s | 12.6, 133 | 12.5, 133 | 12.8, 136 | 2.6, 27 |
+
+A longer run meets worse extremes. Over 30 days the first column has the same 12% late, but falls to **one live copy**, which is one failure from a loss.
+Do not run at 100 Mbit/s and 5% churn for long. With SSDs, 1 Gbit/s and no node returning, 10 days keep at least 3 live copies and use 114 Mbit/s.
+
+No disk reclaims *every* copy in 30 minutes right after heavy churn: a copy cannot be pruned until 6 members of its group hold it, and that repair runs at link speed.
+
+### Take-over and the 30-minute promise
+
+Each freed byte is read on 8 disks, and a joining node's nearest neighbours take part in 6/7 of its audits. So the time to reclaim follows the speed at which
+the node takes over its range. A new node is paced by its link, and copies for 27 hours. A returning node already has its data, so the daemon paces it:
+two steps of at most 16 GiB are in progress at a time, and one above 2 GiB stays in progress until the displaced member has pruned it, or for 15 minutes.
+
+This is the slowest copy after one event in a quiet network at 100 Mbit/s, and the share of late surplus among 2,000 nodes at 5% churn:
+
+| Take-over | `fenwick sim` flags | New node, HDD / SSD | Return after 8 h, HDD / SSD | Late under churn, HDD |
+| --- | --- | --- | --- | --- |
+| **Waits for pruning, as the daemon does** | | 3 min / 1 min | 6 min / 1 min | 11% |
+| The same with 8 GiB steps | `--step 8GiB` | 2 min / under 1 min | 3 min / 1 min | 3% |
+| Gradual, no waiting | `--step 32GiB --step-timeout 0` | 7 min / 1 min | 2.6 h / 20 min | 61% |
+| Instant | `--step 32GiB --activation instant` | 2.8 h / 40 min | 2.9 h / 42 min | Collapses |
+
+The plot is for 100 Mbit/s and 90% returning. Under churn, take-overs overlap on disks that also serve repair. The instant take-over collapses above 2%, where its line ends:
+joining nodes relieve nobody until they finish, so the active ones fill up.
+
+#### What the waiting costs
+
+| Hard disks; 100 Mbit/s and 5% churn unless stated | Waiting | No waiting |
+| --- | --- | --- |
+| From one return after 8 h until the node is active | 2.9 h | 26 min |
+| Median take-over under churn | 12.8 h | 6.3 h |
+| Nodes joining | 32% | 22% |
+| Gossip at 40,000 nodes, kbit/s (steps are half as large) | 133 | 72 |
+| Highest safe churn at 300 Mbit/s, by share returning | 3% to 7% | 3% to 10% |
+| Highest safe churn at 1 Gbit/s, by share returning | 3% to 5% | 7% to 10% |
+
+With fast links, take-overs slow down while repair does not, so some disks fill. Up to 100 Mbit/s, and on SSDs, the highest safe churn is the same.
+Transfers and the share of keys under 5 copies hardly change.
+
+In the daemon, 8 GiB steps are `step_bytes = 17179869184` under `[tuning.replication]`, which counts both steps. They double the gossip again, and at 1 Gbit/s
+make 5% churn unsafe for hard disks.
+
+### Departure timeout and repair order
+
+| Departure timeout | 2 min | **10 min** | 30 min | 1 h | 2 h | 8 h | 24 h |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Transfers, Mbit/s | 39 | 36 | 32 | 28 | 24 | 16 | 12 |
+| Keys under 5 live copies | 0.055% | 0.071% | 0.094% | 0.11% | 0.17% | 0.63% | 2.7% |
+| Keys that refuse writes (3 members offline) | 0% | 0% | 0.0016% | 0.0085% | 0.043% | 0.48% | 2.6% |
+| Reclaimed after over 30 min | 13% | 11% | 9.6% | 7.6% | 4.6% | 2.9% | 5.8% |
+
+These are 2,000 nodes with hard disks, 100 Mbit/s and 5% churn. The default of 10 minutes is close to the lowest risk. One hour saves over a fifth of the traffic, and leaves
+1.5 times as many keys under 5 copies. The timeout is a sixth of the network file's `hour`, which also scales every other policy timer.
+
+Repairing the ranges with the fewest copies first, rather than the oldest, leaves about a quarter fewer keys under 5 copies and costs no bandwidth.
+
+### Calibration
+
+| Measured input | Value | Source |
+| --- | --- | --- |
+| HMAC-SHA256 | 1.6 GB/s per core | Microbenchmark, AMD EPYC with SHA-NI |
+| Read of a cached record; signature check | 1.3 µs; 50 µs | The same |
+| Member record; the votes of an eviction | 314 bytes; 1,111 bytes | Wire encoding |
+| Disk bytes written per byte handed off | 1.01 | The join wave below |
+
+Real processes against the model. The first three rows have 32 nodes and 20,000 records of 10 kB. The last is `fenwick bench churn` with 100 nodes,
+30,000 records and 26 departures, half of them permanent, against three seeds of the model, whose downtimes are distributed differently.
+Steps this small never wait in the daemon, so the model ran without waiting (`--step-timeout 0`).
+
+| Event | Measured | Simulated |
+| --- | --- | --- |
+| One node is evicted: bytes repaired | 43.9 MB | 43.7 MB |
+| It returns with its disk: bytes pruned | 43.9 MB | 43.7 MB |
+| 16 nodes join at once: bytes moved, and bytes pruned | 479.2 MB | 478.2 MB |
+| Continuous churn: deletions per departure | 1,974 | 1,967 to 2,172 |
+
+The full-size `fenwick bench churn` has 1,000 processes, 1.0 to 1.3 million records and 251 departures in 5 scaled hours. One run against five seeds of the model:
+
+| | Measured | Simulated |
+| --- | --- | --- |
+| Deletions per node that joins, or returns after its eviction | 8,121 | 8,029 to 8,334 |
+| Bytes moved per departure | 53.9 MB | 46.0 to 59.4 MB |
+| From the end of churn until settled, in scaled minutes; mostly the departure timeout | 11.0 | 6.4 to 9.4 |
+
+```sh
+fenwick sim --nodes 1050 --records 1165000 --record-size 4500B --uploads 18.3 --capacity 100MB --step 1MB \
+  --duration 5h --churn 0.1 --returning 0.5 --step-timeout 0 --disk ssd --seed 1     # about 1,000 nodes stay online
+```
+
+This confirms the volumes. The times rest on the assumed disk and link speeds and have not been compared with real hard disks.

@@ -16,9 +16,9 @@ func newSimCommand() *cobra.Command {
 		Use:   "sim",
 		Short: "Model disk fill, bandwidth and time to reclaim in a large network under churn",
 		Long: "Model a network by key range, to find what churn given links and disks sustain. The results are simulated, not\n" +
-			"measured. The default of 40,000 nodes for 30 days takes several minutes on one core.",
+			"measured. The default of 40,000 nodes for 30 days takes about two hours on one core.",
 		Example: "  fenwick sim --nodes 2000 --duration 240h --link 50 --returning 0.5\n" +
-			"  fenwick sim --nodes 1000 --duration 0 --joins 1 --activation instant",
+			"  fenwick sim --nodes 1000 --duration 0 --outages 1 --downtime 12h",
 		Args: cobra.NoArgs,
 	}
 	config, flags := capacity.NewConfig(40_000), command.Flags()
@@ -40,9 +40,10 @@ func newSimCommand() *cobra.Command {
 	flags.DurationVar(&config.DepartureTimeout, "departure-timeout", config.DepartureTimeout, "silence after which a node is evicted")
 	flags.StringVar((*string)(&config.RepairOrder), "repair-order", string(config.RepairOrder), "fewest-copies or oldest")
 	flags.StringVar((*string)(&config.Activation), "activation", string(config.Activation), "gradual or instant")
-	flags.Var((*datadir.Size)(&config.StepBytes), "step", "size of one take-over step, which is also the model's resolution")
-	flags.DurationVar(&config.StepInterval, "step-interval", config.StepInterval, "least time per take-over step")
-	flags.DurationVar(&config.StepTimeout, "step-timeout", config.StepTimeout, "longest wait of a take-over step for the audits of the previous one")
+	flags.IntVar(&config.RingCount, "rings", config.RingCount, "number of rings")
+	flags.Var((*datadir.Size)(&config.RepairDelayBytes), "repair-delay-bytes", "a node's data for each hour of repair delay; 0 repairs at once")
+	flags.Var((*datadir.Size)(&config.BytesPerSeek), "bytes-per-seek", "what a hard disk reads between two seeks")
+	flags.Var((*datadir.Size)(&config.StepBytes), "step", "size of the model's key ranges (default: a 256th of a node's data)")
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "random seed")
 	isJSON := flags.Bool("json", false, "print the result as JSON, with hourly samples")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -181,22 +181,6 @@ func (s *session) reportTraffic(prefix string, reads, uploads *load.Measurement)
 	s.report.Add(prefix+"generator_delay_p99_ms", max(reads.ComputeStartDelay(0.99), uploads.ComputeStartDelay(0.99)))
 }
 
-// reportWithPrefix calls measure, and puts prefix before the names of the figures that it reports.
-func (s *session) reportWithPrefix(prefix string, measure func() error) error {
-	whole, part := s.report, &Report{}
-	s.report = part
-	err := measure()
-	s.report = whole
-	for _, figure := range part.Figures {
-		whole.Add(prefix+figure.Name, figure.Value)
-	}
-	for _, name := range part.headlines {
-		whole.promote(prefix + name)
-	}
-	whole.Violations = append(whole.Violations, part.Violations...)
-	return err
-}
-
 func (s *session) reportMeasurement(prefix string, measurement *load.Measurement) {
 	s.report.AddMeasurement(prefix, measurement)
 	if measurement.ErrorCount > 0 {

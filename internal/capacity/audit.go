@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/quorum"
@@ -8,48 +9,47 @@ import (
 
 func (k *keyRange) isProvable() bool { return k.proverCount >= quorum.Proof }
 
-// startAudit starts the audit of pruner's oldest provable surplus range. A node audits one range at a time.
-func (m *model) startAudit(pruner *node) {
-	if pruner.isAuditing {
-		return
-	}
-	index := slices.IndexFunc(pruner.surplus, (*keyRange).isProvable)
-	if index < 0 {
-		return
-	}
-	keys := pruner.surplus[index]
-	pruner.isAuditing = true
-	m.schedule(m.reserveDisks(keys, pruner), pruner, func() {
-		pruner.isAuditing = false
-		m.wake(pruner)
-		index := keys.findIndex(pruner)
-		if index < 0 || !keys.replicas[index].isSurplus || !keys.isProvable() {
+// startAudits starts audits of pruner's oldest provable surplus ranges.
+func (m *model) startAudits(pruner *node) {
+	for _, keys := range pruner.surplus {
+		if pruner.auditCount == maxAuditCount {
 			return
 		}
-		m.countDeletion(keys.replicas[index].surplusSince, keys.provableSince)
-		keys.replicas[index].isHeld = false
-		setMembership(&pruner.held, keys, false)
-		m.refreshRange(keys)
-	})
+		if audited := &keys.replicas[keys.findIndex(pruner)]; keys.isProvable() && int(audited.auditEpoch) != pruner.epoch+1 {
+			audited.auditEpoch, pruner.auditCount = int32(pruner.epoch+1), pruner.auditCount+1
+			m.schedule(m.reserveDisks(keys, pruner)+auditLatencySeconds, pruner, func() { m.finishAudit(keys, pruner) })
+		}
+	}
 }
 
-// reserveDisks queues a read of keys on pruner and on every prover, and returns when the pruner and six provers have finished.
-// A seventh prover that is slower stops at that time.
-func (m *model) reserveDisks(keys *keyRange, pruner *node) seconds {
+func (m *model) finishAudit(keys *keyRange, pruner *node) {
+	pruner.auditCount--
+	m.wake(pruner)
+	audited := &keys.replicas[keys.findIndex(pruner)]
+	if audited.auditEpoch = 0; !audited.isSurplus || !keys.isProvable() {
+		return
+	}
+	m.countDeletion(audited, keys.provableSince)
+	audited.isHeld = false
+	setMembership(&pruner.held, keys, false)
+	m.refreshRange(keys)
+}
+
+// reserveDisks queues a read of keys on pruner and on the six provers that finish soonest, and returns when all have finished.
+func (m *model) reserveDisks(keys *keyRange, pruner *node) (end seconds) {
 	computeEnd := func(reader *node) seconds {
 		return max(reader.diskFreeAt, m.now) + m.costs.rangeBytes/m.costs.computeProofRate(reader, m.now)
 	}
-	provers, ends := make([]*node, 0, quorum.GroupSize), make([]seconds, 0, quorum.GroupSize)
+	provers := make([]*node, 0, quorum.GroupSize)
 	for index := range keys.replicas {
 		if current := &keys.replicas[index]; current.isInGroup && current.isCurrent() && current.node.isOnline {
-			provers, ends = append(provers, current.node), append(ends, computeEnd(current.node))
+			provers = append(provers, current.node)
 		}
 	}
-	slices.Sort(ends)
-	pruner.diskFreeAt = computeEnd(pruner)
-	end := max(pruner.diskFreeAt, ends[quorum.Proof-1])
-	for _, prover := range provers {
-		prover.diskFreeAt = min(computeEnd(prover), max(end, prover.diskFreeAt))
+	slices.SortFunc(provers, func(a, b *node) int { return cmp.Compare(computeEnd(a), computeEnd(b)) })
+	for _, reader := range append(provers[:quorum.Proof], pruner) {
+		reader.diskFreeAt = computeEnd(reader)
+		end = max(end, reader.diskFreeAt)
 	}
 	return end
 }

@@ -12,6 +12,8 @@ const (
 	downtimeSigma = 2
 	// meanReplacementDelay is the time from a permanent departure to the join of a new node.
 	meanReplacementDelay = time.Hour
+	// gapRetention is how long the authority counts a node that has left as present.
+	gapRetention = 24 * time.Hour
 )
 
 func (m *model) scheduleChurn() {
@@ -55,48 +57,77 @@ func (m *model) departNode(downtime seconds) {
 	m.online[index] = m.online[len(m.online)-1]
 	m.online = m.online[:len(m.online)-1]
 	member.epoch++
-	member.isOnline, member.departedAt, member.fetching, member.isAuditing = false, m.now, nil, false
+	member.isOnline, member.departedAt, member.auditCount = false, m.now, 0
+	member.endFetch()
 
 	held := member.held
+	m.deferRepair(held, m.now+m.config.DepartureTimeout.Seconds())
 	if math.IsInf(downtime, 1) {
 		member.held = nil
 		for _, keys := range held {
 			keys.replicas[keys.findIndex(member)].isHeld = false
 		}
 	} else if m.churnEnd == 0 || m.now+downtime < m.churnEnd {
-		m.schedule(m.now+downtime, nil, func() { m.returnNode(member) })
+		m.schedule(m.now+downtime+m.costs.startSeconds, nil, func() { m.returnNode(member) })
 	}
 	for _, keys := range slices.Clone(member.surplus) {
 		m.refreshRange(keys)
 	}
 	m.refreshAround(member, false)
 	m.schedule(m.now+m.config.DepartureTimeout.Seconds(), member, func() { m.evictNode(member) })
+	m.schedule(m.now+(m.config.DepartureTimeout+gapRetention).Seconds(), member, func() { m.setOnRings(member, false) })
+}
+
+func (m *model) setOnRings(member *node, isOnRings bool) {
+	if member.isOnRings == isOnRings {
+		return
+	}
+	for ringIndex, point := range member.points {
+		if isOnRings {
+			m.rings[ringIndex].insert(member, point)
+		} else {
+			m.rings[ringIndex].remove(member, point)
+		}
+	}
+	member.isOnRings = isOnRings
 }
 
 func (m *model) evictNode(member *node) {
 	m.activeCount -= countIf(member.isActive)
-	member.isMember, member.isActive = false, false
+	member.isMember, member.isActive, member.hasTakenHeld = false, false, false
 	for _, keys := range member.held {
 		keys.replicas[keys.findIndex(member)].isStale = true
 	}
-	m.ring.remove(member)
-	m.countMemberRecord(memberRecordBytes + evictionBytes)
+	m.countMemberRecord(m.costs.memberRecordBytes + evictionBytes)
 	m.refreshAround(member, true)
 }
 
-func (m *model) admitNode() { m.returnNode(&node{point: m.ring.assignPoint(), departedAt: m.now}) }
+// admitNode varies the low bits of each point, because a node that has been away for longer than gapRetention may have the same.
+func (m *model) admitNode() {
+	member := &node{departedAt: m.now}
+	for ringIndex := range m.rings {
+		current := &m.rings[ringIndex]
+		member.points = append(member.points, current.choosePoint(m.random.IntN(len(current.points)))+m.random.Uint64N(1<<24))
+	}
+	m.returnNode(member)
+}
 
 // returnNode brings member online. Unless it is still a member, it starts a take-over with whatever its disk holds.
 func (m *model) returnNode(member *node) {
 	member.epoch++
-	member.isOnline, member.unprunedSteps, member.pausedUntil, member.resumeAt, member.uplinkFreeAt, member.diskFreeAt = true, nil, 0, 0, 0, 0
+	member.isOnline, member.resumeAt, member.uplinkFreeAt, member.diskFreeAt = true, 0, 0, 0
 	m.online = append(m.online, member)
 	wasEvicted := !member.isMember
 	if wasEvicted {
 		member.isMember, member.joinedAt = true, m.now
 		member.missedShare = min(1, m.config.UploadsPerSecond*(m.now-member.departedAt)/float64(m.config.RecordCount))
-		m.ring.insert(member)
-		m.countMemberRecord(memberRecordBytes)
+		member.lastReturn = &nodeReturn{startedAt: m.now - m.costs.startSeconds}
+		if m.isMeasuring() {
+			m.metrics.returns = append(m.metrics.returns, member.lastReturn)
+		}
+		m.schedule(m.now+m.config.DepartureTimeout.Seconds()/2, member, func() { m.takeOverHeld(member) })
+		m.setOnRings(member, true)
+		m.countMemberRecord(m.costs.memberRecordBytes)
 	}
 	m.refreshAround(member, wasEvicted)
 	for _, keys := range member.held {
@@ -107,10 +138,35 @@ func (m *model) returnNode(member *node) {
 	m.wake(member)
 }
 
+// takeOverHeld follows a return by one lease.
+func (m *model) takeOverHeld(member *node) {
+	if member.hasTakenHeld = true; m.isTakingSteps(member) && len(member.held) > 0 {
+		m.publishStep(member)
+		for _, keys := range member.held {
+			m.takeOverRange(keys, member)
+		}
+	}
+}
+
+// takeOverRange refreshes a range that member has returned with. The clock of the copy that it displaces starts at the return.
+func (m *model) takeOverRange(keys *keyRange, member *node) {
+	farthest := keys.findFarthestMember()
+	m.refreshRange(keys)
+	if index := keys.findIndex(farthest); index >= 0 && keys.replicas[index].isSurplus {
+		keys.replicas[index].surplusSince, keys.replicas[index].cause = member.lastReturn.startedAt, member.lastReturn
+	}
+}
+
+func (m *model) publishStep(member *node) {
+	member.stepFraction = 0
+	m.countMemberRecord(m.costs.memberRecordBytes + m.costs.reachBytes)
+}
+
 func (m *model) activateNode(member *node) {
-	member.isActive, member.unprunedSteps, member.pausedUntil = true, nil, 0
+	m.deferRepair(member.missing, m.now)
+	member.isActive = true
 	m.activeCount++
-	m.countMemberRecord(memberRecordBytes)
+	m.countMemberRecord(m.costs.memberRecordBytes)
 	if m.isMeasuring() {
 		m.metrics.takeOverTimes.add(m.now - member.joinedAt)
 	}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
@@ -33,7 +35,7 @@ const (
 // Disk is a class of storage device.
 type Disk string
 
-// The disk classes. diskBytesPerSecond has their speeds.
+// The disk classes. computeDiskRate has their speeds.
 const (
 	DiskHDD Disk = "hdd"
 	DiskSSD Disk = "ssd"
@@ -58,6 +60,8 @@ type Config struct {
 	// LinkMegabits is each node's link speed in each direction, in Mbit/s.
 	LinkMegabits float64 `json:"link_megabits"`
 	Disk         Disk    `json:"disk"`
+	// BytesPerSeek is what a hard disk reads for proofs and transfers between two seeks.
+	BytesPerSeek int64 `json:"bytes_per_seek"`
 	// ClientShare is the fraction of every link and disk that reads and writes use.
 	ClientShare float64 `json:"client_share"`
 
@@ -75,26 +79,23 @@ type Config struct {
 	DepartureTimeout time.Duration `json:"departure_timeout_ns"`
 	RepairOrder      RepairOrder   `json:"repair_order"`
 	Activation       Activation    `json:"activation"`
-	// StepBytes is the size of one take-over step, and of the model's key ranges.
+	// RingCount and RepairDelayBytes are those of the network file. A RepairDelayBytes of zero repairs at once.
+	RingCount        int   `json:"ring_count"`
+	RepairDelayBytes int64 `json:"repair_delay_bytes"`
+	// StepBytes is the size of the model's key ranges. Zero is a 256th of a node's data.
 	StepBytes int64 `json:"step_bytes"`
-	// StepInterval is the least time per step of a gradual take-over.
-	StepInterval time.Duration `json:"step_interval_ns"`
-	// StepTimeout is the longest time for which an unpruned step counts towards maxUnprunedStepCount.
-	// Zero disables the wait.
-	StepTimeout time.Duration `json:"step_timeout_ns"`
 
 	Seed uint64 `json:"seed"`
 }
 
 // NewConfig returns the target network of 40,000 nodes, with its records and uploads scaled to nodeCount nodes.
-// StepBytes and StepTimeout are the piece size and maxPruneWait of package replication.
 func NewConfig(nodeCount int) Config {
 	return Config{
 		NodeCount: nodeCount, CapacityBytes: 2e12, RecordCount: 750_000 * int64(nodeCount), MeanRecordBytes: 200e3, UploadsPerSecond: 0.375 * float64(nodeCount),
-		LinkMegabits: 100, Disk: DiskHDD, ClientShare: 0.2,
+		LinkMegabits: 100, Disk: DiskHDD, BytesPerSeek: measuredBytesPerSeek, ClientShare: 0.2,
 		ChurnDuration: 30 * 24 * time.Hour, ChurnPerHour: 0.05, ReturnShare: 0.9, MedianDowntime: 30 * time.Minute,
 		DepartureTimeout: 10 * time.Minute, RepairOrder: RepairFewestCopies, Activation: ActivationGradual,
-		StepBytes: 16 << 30, StepTimeout: 15 * time.Minute, Seed: 1,
+		RingCount: placement.DefaultRingCount, RepairDelayBytes: identity.DefaultRepairDelayBytes, Seed: 1,
 	}
 }
 
@@ -103,7 +104,12 @@ func (c Config) computeArchiveBytes() float64 {
 }
 
 func (c Config) computeRangeCount() float64 {
-	return math.Ceil(c.computeArchiveBytes() / float64(c.StepBytes))
+	const rangesPerNode = 256
+	rangeCount := float64(c.NodeCount) * rangesPerNode / quorum.GroupSize
+	if c.StepBytes > 0 {
+		rangeCount = c.computeArchiveBytes() / float64(c.StepBytes)
+	}
+	return math.Ceil(rangeCount/float64(c.RingCount)) * float64(c.RingCount)
 }
 
 func checkRange[T ~int | ~int64 | ~float64](name string, value, low, high T) error {
@@ -140,9 +146,10 @@ func (c Config) Validate() error {
 		checkRange("departure timeout", c.DepartureTimeout, time.Second, maxDuration),
 		checkChoice("repair order", c.RepairOrder, RepairFewestCopies, RepairOldest),
 		checkChoice("activation", c.Activation, ActivationGradual, ActivationInstant),
-		checkRange("step size in bytes", c.StepBytes, 1, math.MaxInt64),
-		checkRange("step timeout", c.StepTimeout, 0, maxDuration),
-		checkRange("step interval", c.StepInterval, 0, maxDuration),
+		checkRange("step size in bytes", c.StepBytes, 0, math.MaxInt64),
+		checkRange("repair delay in bytes", c.RepairDelayBytes, 0, math.MaxInt64),
+		checkRange("bytes per seek", c.BytesPerSeek, 1, math.MaxInt64),
+		placement.CheckRingCount(c.RingCount),
 	)
 	if err != nil {
 		return err

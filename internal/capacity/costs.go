@@ -1,16 +1,33 @@
 package capacity
 
-// diskBytesPerSecond is the assumed speed of bulk I/O. The hard disk streams 150 MB/s and seeks, at 150 per second, once per 4 MiB.
-var diskBytesPerSecond = map[Disk]float64{
-	DiskHDD: 1 / (1/150e6 + 1/(150.0*(4<<20))),
-	DiskSSD: 500e6,
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/voting"
+)
+
+// computeDiskRate returns the speed of bulk I/O in bytes per second. A hard disk streams 150 MB/s and seeks 150 times per second.
+func computeDiskRate(config Config) float64 {
+	if config.Disk == DiskSSD {
+		return 500e6
+	}
+	return 1 / (1/150e6 + 1/(150*float64(config.BytesPerSeek)))
 }
 
-// Measured costs. docs/capacity.md lists their sources.
+// Measured costs. journal/capacity.md and docs/benchmarks.md have their sources.
 const (
 	hashBytesPerSecond     = 1.6e9
 	proofSecondsPerRecord  = 1.3e-6
 	verifySecondsPerMember = 2 * 50e-6 // A member record has a certificate and a signature.
+	measuredBytesPerSeek   = 4.3e6
+	// linkEfficiency is the fraction of a link's spare capacity that transfers achieve.
+	linkEfficiency = 0.87
+	// startSeconds is from the start of a process to its first comparison, apart from reading the store's index.
+	startSeconds          = 2
+	indexSecondsPerRecord = 4e-6
+	// auditLatencySeconds is the part of an audit that occupies no disk for long: round trips and the commit.
+	auditLatencySeconds = 0.3
 )
 
 // Properties of the protocol.
@@ -19,11 +36,17 @@ const (
 	minAuditShare = 0.25
 	// maxQuotaFill is the fraction of the capacity at which repair and hand-off stop.
 	maxQuotaFill = 0.999
-	sourceCount  = 3
-	gossipFanout = 4
-	// The encoded sizes of a member record with one address and one reach range, and of the 11 votes of an eviction.
-	memberRecordBytes = 314
-	evictionBytes     = 1111
+	// maxAuditCount is the number of ranges that a node audits at a time.
+	maxAuditCount = 2
+	// A take-over step has at most maxFetchedStepBytes of new data. The steps of one join reach stepDeliveryCount members in all.
+	maxFetchedStepBytes        = 32 << 30
+	stepDeliveryCount          = 160_000
+	minStepCount, maxStepCount = 4, 32
+	// The encoded sizes of a member record, of what each ring adds to it and to a reach, of the 11 votes of an eviction,
+	// and of the offers that a node receives for one record.
+	memberRecordBytes, prefixBytesPerRing, reachBytesPerRing = 322, 4, 16
+	evictionBytes                                            = 1111
+	offerBytes                                               = 130
 )
 
 // costs are the rates of one node's background work, in bytes per second, and the size of a key range.
@@ -31,13 +54,27 @@ type costs struct {
 	rangeBytes             float64
 	diskRate, proofCPURate float64
 	// transferRate is for each direction. The store writes fetched ranges once, so a transfer costs each disk its size.
-	transferRate float64
+	transferRate              float64
+	startSeconds, repairDelay seconds
+	// stepBytes is the share of a node's range that one step takes over.
+	stepBytes float64
+	// reachBytes is what a joining member adds to its record.
+	memberRecordBytes, reachBytes float64
 }
 
 func newCosts(config Config) costs {
-	diskRate := diskBytesPerSecond[config.Disk] * (1 - config.ClientShare)
-	linkRate := config.LinkMegabits * 1e6 / 8 * (1 - config.ClientShare)
+	diskRate := computeDiskRate(config) * (1 - config.ClientShare)
+	linkRate := config.LinkMegabits * 1e6 / 8 * (1 - config.ClientShare) * linkEfficiency
+	nodeRecordCount := quorum.GroupSize * config.RecordCount / int64(config.NodeCount)
+	nodeBytes := nodeRecordCount * config.MeanRecordBytes
+	var repairDelay time.Duration
+	if config.RepairDelayBytes > 0 {
+		repairDelay = voting.ComputeRepairDelay(nodeBytes, config.RepairDelayBytes)
+	}
 	return costs{
+		startSeconds: startSeconds + indexSecondsPerRecord*float64(nodeRecordCount), repairDelay: repairDelay.Seconds(),
+		memberRecordBytes: float64(memberRecordBytes + offerBytes + prefixBytesPerRing*config.RingCount), reachBytes: float64(reachBytesPerRing * config.RingCount),
+		stepBytes:    float64(nodeBytes) / float64(min(max(stepDeliveryCount/config.NodeCount, minStepCount), maxStepCount)),
 		rangeBytes:   config.computeArchiveBytes() / config.computeRangeCount(),
 		diskRate:     diskRate,
 		proofCPURate: 1 / (1/hashBytesPerSecond + proofSecondsPerRecord/float64(config.MeanRecordBytes)),

@@ -19,6 +19,9 @@ type keyRange struct {
 	liveCount, voterCount, proverCount int
 	// provableSince is when proverCount last reached quorum.Proof.
 	provableSince seconds
+	// deferredUntil is the end of the repair delay, and fetcherCount the group members that are downloading the range.
+	deferredUntil seconds
+	fetcherCount  int
 	isLost        bool
 }
 
@@ -26,6 +29,10 @@ type keyRange struct {
 type replica struct {
 	node         *node
 	surplusSince seconds
+	// cause is the return that made the copy surplus, or nil.
+	cause *nodeReturn
+	// auditEpoch is the epoch of node plus 1 while it audits the copy.
+	auditEpoch int32
 	// A stale copy lacks the records that were uploaded while the node was evicted.
 	isHeld, isStale bool
 	// The remaining fields are derived by refreshRange. isMissing and isSurplus mirror node.missing and node.surplus.
@@ -68,7 +75,7 @@ func (k *keyRange) setRanking(ranking []*node) {
 	}
 	var pointSum uint64
 	for _, member := range ranking[:min(len(ranking), quorum.GroupSize)] {
-		pointSum += member.point
+		pointSum += member.points[0]
 	}
 	k.rankedCount, k.cellOrder = len(ranking), rand.NewPCG(pointSum, pointSum).Uint64()
 }
@@ -107,7 +114,7 @@ func (m *model) refreshRange(keys *keyRange) {
 		member := current.node
 		// A member keeps the keys for which it would be in the group if it were active.
 		isRetained := index < keys.rankedCount && groupCount < quorum.GroupSize
-		if current.isInGroup = isRetained && (member.isActive || isGradual && current.isCurrent()); current.isInGroup {
+		if current.isInGroup = isRetained && (member.isActive || isGradual && (current.isCurrent() || current.isHeld && member.hasTakenHeld)); current.isInGroup {
 			groupCount++
 		}
 		if member.isOnline {
@@ -123,7 +130,7 @@ func (m *model) refreshRange(keys *keyRange) {
 			m.wake(member) // Its rank or the range's sources may have changed.
 		}
 		if isSurplus := member.isOnline && !isRetained && current.isHeld; isSurplus != current.isSurplus {
-			current.isSurplus, current.surplusSince = isSurplus, m.now
+			current.isSurplus, current.surplusSince, current.cause = isSurplus, m.now, nil
 			setMembership(&member.surplus, keys, isSurplus)
 			m.wake(member)
 		} else if isSurplus && !wasProvable {
@@ -148,21 +155,23 @@ func countIf(condition bool) int {
 	return 0
 }
 
-// refreshAround refreshes the ranges for which member ranks or has ranked. They are contiguous around its point.
-// If hasTableChanged, it first ranks their members again.
+// refreshAround refreshes the ranges for which member ranks or has ranked. If hasTableChanged, it first ranks their members again.
 func (m *model) refreshAround(member *node, hasTableChanged bool) {
-	var nearby neighborhood
-	if hasTableChanged {
-		nearby = m.ring.findNeighborhood(member.point)
+	for ringIndex, point := range member.points {
+		m.refreshArc(&m.rings[ringIndex], point, member, hasTableChanged)
 	}
-	var ranking []*node
+}
+
+// refreshArc is refreshAround for one ring, on which those ranges are contiguous around point.
+func (m *model) refreshArc(r *ring, point uint64, member *node, hasTableChanged bool) {
+	ranking := make([]*node, 0, 4*quorum.GroupSize)
 	// The range before start has its point at or below that of member.
-	start, visitedCount := int((member.point+m.getRangeWidth()/2)/m.getRangeWidth()), 0
+	start, visitedCount := int((point+r.getRangeWidth()/2)/r.getRangeWidth()), 0
 	for _, direction := range []struct{ index, step int }{{start, 1}, {start - 1, -1}} {
-		for ; visitedCount < len(m.ranges); direction.index, visitedCount = direction.index+direction.step, visitedCount+1 {
-			keys := &m.ranges[wrapIndex(direction.index, len(m.ranges))]
+		for ; visitedCount < len(r.ranges); direction.index, visitedCount = direction.index+direction.step, visitedCount+1 {
+			keys := &r.ranges[wrapIndex(direction.index, len(r.ranges))]
 			if hasTableChanged {
-				ranking = nearby.appendRanking(ranking[:0], keys.point)
+				ranking = r.appendRanking(ranking[:0], keys.point)
 			}
 			if index := keys.findIndex(member); (index < 0 || index >= keys.rankedCount) && !slices.Contains(ranking, member) {
 				break

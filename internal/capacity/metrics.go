@@ -23,6 +23,13 @@ type metrics struct {
 	reclaimTimes, proofTimes, takeOverTimes        histogram
 	lastWorkAt                                     seconds
 	finalReclaimTimes                              histogram
+	returns                                        []*nodeReturn
+}
+
+// nodeReturn follows the surplus that the return of an evicted node causes.
+type nodeReturn struct {
+	startedAt, lastFreedAt seconds
+	freedRangeCount        int
 }
 
 func newMetrics() metrics { return metrics{fewestLiveCount: quorum.GroupSize} }
@@ -39,7 +46,11 @@ func (m *model) countMemberRecord(bytes float64) {
 	}
 }
 
-func (m *model) countDeletion(surplusSince, provableSince seconds) {
+func (m *model) countDeletion(deleted *replica, provableSince seconds) {
+	surplusSince := deleted.surplusSince
+	if cause := deleted.cause; cause != nil {
+		cause.lastFreedAt, cause.freedRangeCount = m.now, cause.freedRangeCount+1
+	}
 	if m.metrics.lastWorkAt = m.now; m.isMeasuring() {
 		m.metrics.reclaimTimes.add(m.now - surplusSince)
 		m.metrics.proofTimes.add(m.now - max(surplusSince, provableSince))
@@ -62,10 +73,12 @@ func (m *model) measureNetwork() Sample {
 			sample.RepairBytes += float64(len(member.missing)) * m.costs.rangeBytes / sample.OnlineCount
 		}
 	}
-	for index := range m.ranges {
-		keys := &m.ranges[index]
-		sample.UnderReplicatedShare += float64(countIf(keys.liveCount < quorum.Write)) / float64(len(m.ranges))
-		sample.UnwritableShare += float64(countIf(keys.voterCount < quorum.Write)) / float64(len(m.ranges))
+	for _, current := range m.rings {
+		for index := range current.ranges {
+			keys := &current.ranges[index]
+			sample.UnderReplicatedShare += float64(countIf(keys.liveCount < quorum.Write)) / float64(m.rangeCount)
+			sample.UnwritableShare += float64(countIf(keys.voterCount < quorum.Write)) / float64(m.rangeCount)
+		}
 	}
 	return sample
 }
@@ -92,17 +105,24 @@ func (m *model) buildResult() Result {
 	result := Result{
 		Config: m.config, HasCollapsed: m.hasCollapsed(), Samples: metrics.samples, Mean: m.averageSamples(), Final: m.measureNetwork(),
 		PeakFill:         float64(metrics.mostHeldCount) * m.costs.rangeBytes / float64(m.config.CapacityBytes),
-		FewestLiveCopies: metrics.fewestLiveCount, LostShare: float64(metrics.lostRangeCount) / float64(len(m.ranges)),
+		FewestLiveCopies: metrics.fewestLiveCount, LostShare: float64(metrics.lostRangeCount) / float64(m.rangeCount),
 		ReclaimTime: metrics.reclaimTimes.summarize(), TakeOverTime: metrics.takeOverTimes.summarize(),
 		ProofTime: metrics.proofTimes.summarize(), FinalReclaimTime: metrics.finalReclaimTimes.summarize(),
 		TransferredBytes: metrics.transferredBytes,
 		ReclaimedBytes:   float64(metrics.reclaimTimes.count) * m.costs.rangeBytes,
 		SettleSeconds:    max(0, metrics.lastWorkAt-m.churnEnd),
 	}
+	var returnTimes histogram
+	for _, finished := range metrics.returns {
+		if 2*finished.freedRangeCount*m.config.NodeCount >= quorum.GroupSize*m.rangeCount {
+			returnTimes.add(finished.lastFreedAt - finished.startedAt)
+		}
+	}
+	result.ReturnTime = returnTimes.summarize()
 	if measured := min(m.now, m.churnEnd) - m.churnEnd/2; measured > 0 {
 		result.TransferMegabits = metrics.transferredBytes * 8 / 1e6 / measured / result.Mean.OnlineCount
 		result.MemberRecordsPerSecond = metrics.memberRecordCount / measured
-		result.GossipKilobits = metrics.memberRecordBytes * gossipFanout * 8 / 1e3 / measured
+		result.GossipKilobits = metrics.memberRecordBytes * 8 / 1e3 / measured
 		result.GossipCoreShare = result.MemberRecordsPerSecond * verifySecondsPerMember
 	}
 	return result

@@ -1,18 +1,16 @@
 // Package capacity is a discrete-event model of a whole network under churn, for sizing links and disks.
 //
-// It tracks which nodes hold each key range of about one take-over step, and no individual records. Close groups come
-// from package placement. Transfers and audits queue first-in first-out for uplinks and disks. docs/capacity.md lists
+// It tracks which nodes hold each of many equal key ranges, and no individual records. A test compares its close groups
+// with package placement. Transfers and audits queue first-in first-out for uplinks and disks. docs/capacity.md lists
 // the assumptions.
 package capacity
 
 import (
 	"container/heap"
 	"context"
-	"math"
 	"math/rand/v2"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
@@ -28,7 +26,9 @@ const (
 
 // node is a machine with its disk.
 type node struct {
-	point uint64 // the first 8 bytes of its position
+	points []uint64 // the first 8 bytes of its position on each ring
+	// isOnRings is true until gapRetention after a departure.
+	isOnRings bool
 	// isMember is true from a join to the eviction, and isActive from the end of the take-over to the eviction.
 	isOnline, isMember, isActive bool
 	// epoch increases with each departure and return, which cancels the node's pending events.
@@ -40,14 +40,17 @@ type node struct {
 
 	held, missing, surplus []*keyRange // each in order of insertion
 
-	// unprunedSteps is the take-over steps whose surplus existed at the last check; pausedUntil is the time of the next check.
-	unprunedSteps []step
-	pausedUntil   seconds
+	// lastReturn is the latest return after an eviction, or nil.
+	lastReturn *nodeReturn
+	// hasTakenHeld is true once a returner has taken over the ranges on its disk without waiting for what it missed.
+	hasTakenHeld bool
+	// stepFraction is the part of its next take-over step that a joining node has copied.
+	stepFraction float64
 
 	fetching     *keyRange
 	fetchRate    float64
 	uplinkFreeAt seconds
-	isAuditing   bool
+	auditCount   int
 	diskFreeAt   seconds // the end of the queued proof reads
 	isWoken      bool
 }
@@ -84,8 +87,8 @@ type model struct {
 	// woken has the nodes that may be able to start work once the current event has finished.
 	woken []*node
 
-	ring        ring
-	ranges      []keyRange
+	rings       []ring
+	rangeCount  int
 	online      []*node
 	activeCount int
 	metrics     metrics
@@ -114,32 +117,32 @@ func Run(ctx context.Context, config Config, reportProgress func(elapsed time.Du
 func newModel(config Config) *model {
 	m := &model{
 		config: config, costs: newCosts(config), random: rand.New(rand.NewPCG(config.Seed, 0)),
-		churnEnd: config.ChurnDuration.Seconds(), ranges: make([]keyRange, int(config.computeRangeCount())),
+		churnEnd: config.ChurnDuration.Seconds(), rings: make([]ring, config.RingCount), rangeCount: int(config.computeRangeCount()),
 		activeCount: config.NodeCount, metrics: newMetrics(),
 	}
-	for _, position := range placement.SpreadPositions(config.NodeCount) {
-		m.online = append(m.online, &node{point: toPoint(position), isOnline: true, isMember: true, isActive: true})
+	for range config.NodeCount {
+		m.online = append(m.online, &node{isOnRings: true, isOnline: true, isMember: true, isActive: true})
 	}
-	m.ring = newRing(m.online)
-	founders := newNeighborhood(m.online)
-	for index := range m.ranges {
-		keys := &m.ranges[index]
-		keys.point = m.getRangeWidth()*uint64(index) + m.getRangeWidth()/2
-		keys.setRanking(founders.appendRanking(nil, keys.point))
-		for _, member := range keys.replicas {
-			m.storeCopy(keys, member.node)
+	m.placeFounders(m.online)
+	for ringIndex := range m.rings {
+		current := newRing(m.online, ringIndex, m.rangeCount/config.RingCount)
+		for index := range current.ranges {
+			keys := &current.ranges[index]
+			keys.setRanking(current.appendRanking(nil, keys.point))
+			for _, member := range keys.replicas {
+				m.storeCopy(keys, member.node)
+			}
+			m.refreshRange(keys)
 		}
-		m.refreshRange(keys)
+		m.rings[ringIndex] = current
 	}
 	m.scheduleChurn()
 	m.schedule(0, nil, m.takeSample)
 	return m
 }
 
-func (m *model) getRangeWidth() uint64 { return math.MaxUint64 / uint64(len(m.ranges)) }
-
 func (m *model) hasCollapsed() bool {
-	return float64(m.metrics.lostRangeCount) > maxLostShare*float64(len(m.ranges)) ||
+	return float64(m.metrics.lostRangeCount) > maxLostShare*float64(m.rangeCount) ||
 		float64(m.activeCount) < max(minActiveShare*float64(m.config.NodeCount), quorum.GroupSize+1)
 }
 
@@ -164,7 +167,7 @@ func (m *model) runNextEvent() {
 		current := m.woken[index]
 		if current.isWoken = false; current.isOnline {
 			m.startFetch(current)
-			m.startAudit(current)
+			m.startAudits(current)
 		}
 	}
 	m.woken = m.woken[:0]

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"reflect"
@@ -33,57 +34,48 @@ func requireNear(t *testing.T, name string, actual, expected, tolerance float64)
 	}
 }
 
-// requireProductionPlacement compares the model's groups and its next admission with package placement on the whole table.
-func requireProductionPlacement(t *testing.T, m *model) {
+// requireProductionPlacement compares the groups of one ring, and its best gap, with package placement.
+func requireProductionPlacement(t *testing.T, m *model, r *ring) {
 	t.Helper()
-	var holders []placement.Holder
 	var positions []placement.Position
-	for _, member := range m.ring.members {
-		holder := placement.Holder{Position: toPosition(member.point)}
-		positions = append(positions, holder.Position)
-		for _, keys := range member.held {
-			if key := record.Key(toPosition(keys.point)); !member.isActive && m.config.Activation == ActivationGradual && !keys.replicas[keys.findIndex(member)].isStale {
-				holder.Reach = holder.Reach.Add(record.Range{First: key, Last: key})
-			}
-		}
-		if member.isActive || holder.Reach != nil {
-			holders = append(holders, holder)
-		}
+	for _, point := range r.points {
+		positions = append(positions, toPosition(point))
 	}
-	whole := placement.NewRing(holders)
-	for index, keys := range m.ranges {
-		var group placement.Group
-		for _, current := range keys.replicas {
+	for index, keys := range r.ranges {
+		var group, eligible placement.Group
+		for rank, member := range r.members {
+			current := replica{}
+			if replicaIndex := keys.findIndex(member); replicaIndex >= 0 {
+				current = keys.replicas[replicaIndex]
+			}
 			if current.isInGroup {
-				group = append(group, toPosition(current.node.point))
+				group = append(group, positions[rank])
+			}
+			if member.isActive || member.isMember && m.config.Activation == ActivationGradual && (current.isCurrent() || current.isHeld && member.hasTakenHeld) {
+				eligible = append(eligible, positions[rank])
 			}
 		}
-		slices.SortFunc(group, placement.Position.Compare)
-		if expected := whole.FindGroup(record.Key(toPosition(keys.point))); !slices.Equal(group, expected) {
+		if expected := placement.NewRingOf(eligible).FindGroup(record.Key(toPosition(keys.point))); !slices.Equal(group, expected) {
 			t.Fatalf("at %.0f s range %d has group %v, expected %v", m.now, index, group, expected)
 		}
 	}
-	expected := toPoint(placement.ChoosePosition(positions))
-	for m.ring.isAssigned[expected] {
-		expected++
-	}
-	if actual := m.ring.assignPoint(); actual != expected {
+	if actual, expected := r.choosePoint(0), toPoint(placement.ChoosePosition(positions)); actual != expected {
 		t.Fatalf("at %.0f s the next admission is at %016x, expected %016x", m.now, actual, expected)
 	}
-	delete(m.ring.isAssigned, expected)
 }
 
 func TestChurnFollowsProductionPlacementAndSettles(t *testing.T) {
 	for _, activation := range []Activation{ActivationGradual, ActivationInstant} {
 		config := NewConfig(60)
 		config.Activation, config.ChurnDuration, config.ReturnShare, config.LinkMegabits, config.MeanRecordBytes = activation, 96*time.Hour, 0.7, 200, 100e3
+		config.RingCount, config.StepBytes = 4, 16<<30
 		m := newModel(config)
 		for eventCount := 0; len(m.events) > 0; eventCount++ {
-			if m.runNextEvent(); eventCount%50 == 0 {
-				requireProductionPlacement(t, m)
+			if m.runNextEvent(); eventCount%51 == 0 {
+				requireProductionPlacement(t, m, &m.rings[eventCount%len(m.rings)])
 			}
 		}
-		for index, keys := range m.ranges {
+		for index, keys := range slices.Concat(m.rings[0].ranges, m.rings[1].ranges, m.rings[2].ranges, m.rings[3].ranges) {
 			if keys.liveCount != quorum.GroupSize || keys.proverCount != quorum.GroupSize {
 				t.Fatalf("%s: range %d ends with %d live copies and %d provers, expected 7 and 7", activation, index, keys.liveCount, keys.proverCount)
 			}
@@ -97,18 +89,20 @@ func TestChurnFollowsProductionPlacementAndSettles(t *testing.T) {
 func TestOneJoinMatchesArithmetic(t *testing.T) {
 	results := map[Activation]Result{}
 	for _, activation := range []Activation{ActivationGradual, ActivationInstant} {
-		result := runConfig(t, 100, func(config *Config) { config.ChurnDuration, config.JoinCount, config.Activation = 0, 1, activation })
+		result := runConfig(t, 100, func(config *Config) {
+			config.ChurnDuration, config.JoinCount, config.Activation, config.RingCount, config.StepBytes = 0, 1, activation, 1, 16<<30
+		})
 		// The new node halves a gap, so its range is 6.5 of the original 7 cells.
 		requireNear(t, "transferred bytes", result.TransferredBytes, 6.5*750_000*200e3, 0.04)
 		requireNear(t, "reclaimed bytes", result.ReclaimedBytes, result.TransferredBytes, 1e-9)
-		requireNear(t, "take-over time", result.TakeOverTime.MaxSeconds, result.TransferredBytes/(0.8*100e6/8), 0.01)
+		requireNear(t, "take-over time", result.TakeOverTime.MaxSeconds, result.TransferredBytes/(linkEfficiency*0.8*100e6/8), 0.01)
 		results[activation] = result
 	}
-	diskRate := 0.8 * diskBytesPerSecond[DiskHDD]
-	// Each step costs one read of a range. After an instant activation the nearest neighbors read about 6/7 of everything.
+	diskRate := 0.8 * computeDiskRate(NewConfig(100))
+	// Each step costs one read of a range. After an instant activation the nearest neighbors are in 6/7 of the groups, and are spared some.
 	requireNear(t, "gradual reclaim time", results[ActivationGradual].ReclaimTime.MaxSeconds, 16<<30/diskRate, 0.25)
 	instant := results[ActivationInstant]
-	requireNear(t, "instant reclaim time", instant.ReclaimTime.MaxSeconds, 6.0/7*instant.ReclaimedBytes/diskRate, 0.2)
+	requireNear(t, "instant reclaim time", instant.ReclaimTime.MaxSeconds, 5.0/7*instant.ReclaimedBytes/diskRate, 0.2)
 }
 
 func TestReturnWithDisk(t *testing.T) {
@@ -121,38 +115,29 @@ func TestReturnWithDisk(t *testing.T) {
 	if short := runOutage(9*time.Minute, func(*Config) {}); short.TransferredBytes != 0 || short.FewestLiveCopies != 6 {
 		t.Errorf("an outage below the departure timeout moves %g bytes and leaves %d copies, expected 0 and 6", short.TransferredBytes, short.FewestLiveCopies)
 	}
-	unpaced := runOutage(8*time.Hour, func(config *Config) { config.StepTimeout = 0 })
-	missedShare := 8 * 3600 * 15_000 / 30e9
-	requireNear(t, "transferred bytes", unpaced.TransferredBytes, unpaced.ReclaimedBytes*(1+missedShare), 1e-6)
-	if unpaced.ReclaimTime.LateShare == 0 {
-		t.Errorf("reclaim times are %v without pacing, expected some above 30 min", unpaced.ReclaimTime)
+	missedShare := 3600 * 15_000 / 30e9
+	deferred := runOutage(time.Hour, func(*Config) {})
+	if requireNear(t, "transferred bytes within the repair delay", deferred.TransferredBytes, missedShare*7*750_000*200e3, 0.1); deferred.ReclaimedBytes != 0 {
+		t.Errorf("an outage within the repair delay leaves %g bytes of surplus, expected 0", deferred.ReclaimedBytes)
 	}
-	for name, alter := range map[string]func(*Config){
-		"default":       func(*Config) {},
-		"step interval": func(config *Config) { config.StepTimeout, config.StepInterval = 0, 4*time.Minute },
-	} {
-		paced := runOutage(8*time.Hour, alter)
-		requireNear(t, name+": reclaimed bytes", paced.ReclaimedBytes, unpaced.ReclaimedBytes, 1e-9)
-		if paced.ReclaimTime.LateShare > 0 {
-			t.Errorf("%s: reclaim times are %v, expected none above 30 min", name, paced.ReclaimTime)
-		}
+	spread, single := runOutage(12*time.Hour, func(*Config) {}), runOutage(12*time.Hour, func(config *Config) { config.RingCount = 1 })
+	requireNear(t, "transferred bytes", spread.TransferredBytes, spread.ReclaimedBytes*(1+12*missedShare), 1e-3)
+	if spread.ReturnTime.Count != 1 || spread.ReturnTime.LateShare != 0 || single.ReturnTime.MaxSeconds < 2*3600 {
+		t.Errorf("a return takes %v with 32 rings and %v with 1, expected under 30 min and over 2 h", spread.ReturnTime, single.ReturnTime)
 	}
 }
 
-func TestStepTimeoutBoundsTakeOverTime(t *testing.T) {
-	// An audit of 16 GiB takes 3 minutes, so every step times out, and a return without missed uploads fetches nothing.
-	const stepTimeout = 2 * time.Minute
-	result := runConfig(t, 100, func(config *Config) {
-		config.ChurnDuration, config.OutageCount, config.MedianDowntime = 0, 1, 8*time.Hour
-		config.UploadsPerSecond, config.StepTimeout = 0, stepTimeout
-	})
-	stepCount := result.ReclaimedBytes / float64(result.Config.StepBytes)
-	requireNear(t, "take-over time", result.TakeOverTime.MaxSeconds, stepCount/2*stepTimeout.Seconds(), 0.06)
+func TestJoinsFinishUnderChurnWithManyRings(t *testing.T) {
+	result := runConfig(t, 200, func(config *Config) { config.ChurnDuration = 120 * time.Hour })
+	if result.HasCollapsed || result.Mean.JoiningShare > 0.4 {
+		t.Errorf("collapsed %t with %.2f of the nodes joining, expected no collapse and at most 0.4", result.HasCollapsed, result.Mean.JoiningShare)
+	}
 }
 
 func TestPermanentChurnMovesTwoDisksPerDeparture(t *testing.T) {
 	result := runConfig(t, 300, func(config *Config) {
 		config.ChurnDuration, config.ChurnPerHour, config.ReturnShare, config.LinkMegabits, config.Disk = 400*time.Hour, 0.01, 0, 1000, DiskSSD
+		config.RingCount, config.RepairDelayBytes = 1, 0
 	})
 	// Each departure is repaired and then handed off to its replacement, which sometimes arrives before the repair has finished.
 	upperBound := 2 * 0.005 * 7 * 750_000 * 200e3 * 8 / 1e6 / 3600
@@ -220,4 +205,9 @@ func BenchmarkPlacement(b *testing.B) {
 			}
 		})
 	}
+}
+
+func toPosition(point uint64) (position placement.Position) {
+	binary.BigEndian.PutUint64(position[:], point)
+	return position
 }

@@ -55,12 +55,15 @@ type Result struct {
 	FewestLiveCopies int     `json:"fewest_live_copies"`
 	LostShare        float64 `json:"lost_share"`
 
-	// ReclaimTime is from a range becoming surplus to its deletion. ProofTime leaves out the wait for 6 group
+	// ReclaimTime is from a range becoming surplus, or from the return that causes that, to its deletion.
+	// ProofTime leaves out the wait for 6 group
 	// members to hold the range, so it depends on disks and not on links.
 	ReclaimTime Distribution `json:"reclaim_time"`
 	ProofTime   Distribution `json:"proof_time"`
 	// FinalReclaimTime is ReclaimTime for the deletions after the end of churn, counted from then at the earliest.
 	FinalReclaimTime Distribution `json:"final_reclaim_time"`
+	// ReturnTime is from a return to its last freed byte, for returns that free at least half of a mean node's data.
+	ReturnTime Distribution `json:"return_time"`
 	// TakeOverTime is from a join, or a return after an eviction, to the activation.
 	TakeOverTime Distribution `json:"take_over_time"`
 
@@ -107,8 +110,8 @@ func (r Result) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, label+"\t"+format+"\n", arguments...) // Flush returns any error.
 	}
 	config := r.Config
-	writeRow("Simulated", "%d nodes of %s, %s records of %s, %g Mbit/s, %s, %s activation", config.NodeCount, formatBytes(float64(config.CapacityBytes)),
-		humanize.Comma(config.RecordCount), formatBytes(float64(config.MeanRecordBytes)), config.LinkMegabits, config.Disk, config.Activation)
+	writeRow("Simulated", "%d nodes of %s, %s records of %s, %g Mbit/s, %s, %d rings", config.NodeCount, formatBytes(float64(config.CapacityBytes)),
+		humanize.Comma(config.RecordCount), formatBytes(float64(config.MeanRecordBytes)), config.LinkMegabits, config.Disk, config.RingCount)
 	writeRow("Fewest live copies", "%d; %.3g%% of the archive lost", r.FewestLiveCopies, 100*r.LostShare)
 	if r.HasCollapsed {
 		writeRow("Collapsed", "after %.0f h, with %.0f%% of the nodes joining: this hardware cannot sustain this churn", r.Final.Hours, 100*r.Final.JoiningShare)
@@ -120,6 +123,7 @@ func (r Result) WriteText(output io.Writer) error {
 	}
 	writeReclaimTime("Time to reclaim", r.ReclaimTime)
 	writeReclaimTime("  once provable", r.ProofTime)
+	writeReclaimTime("  per large return", r.ReturnTime)
 	writeRow("Take-over time", "%v", r.TakeOverTime)
 	writeRow("Totals", "%s transferred, %s reclaimed", formatBytes(r.TransferredBytes), formatBytes(r.ReclaimedBytes))
 	if config.ChurnDuration > 0 {

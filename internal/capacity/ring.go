@@ -3,40 +3,60 @@ package capacity
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
-	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 func toPoint(position placement.Position) uint64 { return binary.BigEndian.Uint64(position[:]) }
 
-func toPosition(point uint64) (position placement.Position) {
-	binary.BigEndian.PutUint64(position[:], point)
-	return position
-}
-
-// ring is the member table. It keeps the gap scores of placement.ChoosePosition up to date, because calling that for
-// each of several hundred thousand admissions would take hours. A test compares the two.
+// ring is one ring's key ranges, and the nodes that are members or have left within gapRetention. It keeps the gap scores of
+// placement.ChoosePosition up to date, because calling that for each admission would take hours. A test compares the two.
 type ring struct {
-	// The slices are parallel and ascend by point. gapScores is for the gap after each member.
+	ranges []keyRange
+	// The other slices are parallel and ascend by point. gapScores is for the gap after each node.
 	members   []*node
 	points    []uint64
 	gapScores []float64
-	// isAssigned has the point of every node that exists, evicted ones included.
-	isAssigned map[uint64]bool
 }
 
-// newRing returns the ring of founders, which ascend by point.
-func newRing(founders []*node) ring {
-	r := ring{members: slices.Clone(founders), gapScores: make([]float64, len(founders)), isAssigned: map[uint64]bool{}}
-	for _, founder := range founders {
-		r.points, r.isAssigned[founder.point] = append(r.points, founder.point), true
+// placeFounders spaces founders evenly on each ring. In a large network a random order keeps neighbors apart as well as the authority's search does.
+func (m *model) placeFounders(founders []*node) {
+	const maxSearchedCount = 500
+	positions := placement.SpreadPositions(len(founders))
+	if len(founders) <= maxSearchedCount {
+		for index, prefixes := range placement.SpreadPrefixes(len(founders), len(m.rings)) {
+			for ringIndex := range m.rings {
+				position, _ := placement.NewRingPositions(positions[index], prefixes).GetPosition(ringIndex)
+				founders[index].points = append(founders[index].points, toPoint(position))
+			}
+		}
+		return
+	}
+	for range m.rings {
+		for index, rank := range m.random.Perm(len(founders)) {
+			founders[index].points = append(founders[index].points, toPoint(positions[rank]))
+		}
+	}
+}
+
+// newRing returns the ring with ringIndex, whose ranges have no replicas yet.
+func newRing(founders []*node, ringIndex, rangeCount int) ring {
+	r := ring{ranges: make([]keyRange, rangeCount), gapScores: make([]float64, len(founders))}
+	r.members = slices.SortedFunc(slices.Values(founders), func(a, b *node) int { return cmp.Compare(a.points[ringIndex], b.points[ringIndex]) })
+	for _, founder := range r.members {
+		r.points = append(r.points, founder.points[ringIndex])
+	}
+	for index := range r.ranges {
+		r.ranges[index].point = r.getRangeWidth()*uint64(index) + r.getRangeWidth()/2
 	}
 	r.scoreGaps(0, len(founders)-1)
 	return r
 }
+
+func (r *ring) getRangeWidth() uint64 { return math.MaxUint64 / uint64(len(r.ranges)) }
 
 func wrapIndex(index, length int) int { return (index%length + length) % length }
 
@@ -54,76 +74,41 @@ func (r *ring) scoreGaps(first, last int) {
 	}
 }
 
-// assignPoint returns the point that the authority would give a new node.
-func (r *ring) assignPoint() uint64 {
-	best := 0
-	for index, score := range r.gapScores {
-		if score > r.gapScores[best] {
-			best = index
-		}
+// choosePoint returns the middle of the gap with the highest score. Of equal gaps it takes the first from firstIndex on.
+func (r *ring) choosePoint(firstIndex int) uint64 {
+	bestScore := slices.Max(r.gapScores)
+	best := firstIndex + slices.Index(r.gapScores[firstIndex:], bestScore)
+	if best < firstIndex {
+		best = slices.Index(r.gapScores, bestScore)
 	}
-	point := r.points[best] + r.getGapWidth(best)/2
-	for r.isAssigned[point] {
-		point++
-	}
-	r.isAssigned[point] = true
-	return point
+	return r.points[best] + r.getGapWidth(best)/2
 }
 
-func (r *ring) insert(member *node) {
-	index, _ := slices.BinarySearch(r.points, member.point)
-	r.members, r.points, r.gapScores = slices.Insert(r.members, index, member), slices.Insert(r.points, index, member.point), slices.Insert(r.gapScores, index, 0)
+func (r *ring) insert(member *node, point uint64) {
+	index, _ := slices.BinarySearch(r.points, point)
+	r.members, r.points, r.gapScores = slices.Insert(r.members, index, member), slices.Insert(r.points, index, point), slices.Insert(r.gapScores, index, 0)
 	r.scoreGaps(index-quorum.GroupSize, index+quorum.GroupSize)
 }
 
-func (r *ring) remove(member *node) {
-	index, _ := slices.BinarySearch(r.points, member.point)
+func (r *ring) remove(member *node, point uint64) {
+	index, _ := slices.BinarySearch(r.points, point)
+	index += slices.Index(r.members[index:], member)
 	r.members, r.points, r.gapScores = slices.Delete(r.members, index, index+1), slices.Delete(r.points, index, index+1), slices.Delete(r.gapScores, index, index+1)
 	r.scoreGaps(index-quorum.GroupSize, index+quorum.GroupSize)
 }
 
-// findNeighborhood returns the members that can rank for any key for which a member at point ranks.
-func (r *ring) findNeighborhood(point uint64) neighborhood {
-	start, _ := slices.BinarySearch(r.points, point)
-	var members []*node
-	for _, direction := range []struct{ index, step int }{{start, 1}, {start - 1, -1}} {
-		for activeCount := 0; activeCount <= quorum.GroupSize && len(members) < len(r.members); direction.index += direction.step {
-			member := r.members[wrapIndex(direction.index, len(r.members))]
-			if members = append(members, member); member.isActive {
-				activeCount++
-			}
-		}
-	}
-	slices.SortFunc(members, func(a, b *node) int { return cmp.Compare(a.point, b.point) })
-	return newNeighborhood(members)
-}
-
-// neighborhood is a placement.Ring of some members, with the way back from positions to nodes.
-type neighborhood struct {
-	ring    *placement.Ring
-	members []*node
-	points  []uint64
-}
-
-// newNeighborhood takes members in ascending order of point.
-func newNeighborhood(members []*node) neighborhood {
-	holders, points := make([]placement.Holder, len(members)), make([]uint64, len(members))
-	for index, member := range members {
-		holders[index].Position, points[index] = toPosition(member.point), member.point
-	}
-	return neighborhood{ring: placement.NewRing(holders), members: members, points: points}
-}
-
 // appendRanking appends the members nearest to point, nearest first, up to the seventh active one.
-func (n neighborhood) appendRanking(ranking []*node, point uint64) []*node {
-	activeCount := 0
-	for position := range n.ring.WalkNearest(record.Key(toPosition(point))) {
-		index, _ := slices.BinarySearch(n.points, toPoint(position))
-		if ranking = append(ranking, n.members[index]); n.members[index].isActive {
-			activeCount++
+func (r *ring) appendRanking(ranking []*node, point uint64) []*node {
+	after, _ := slices.BinarySearch(r.points, point)
+	for before, activeCount := after-1, 0; after-before <= len(r.points) && activeCount < quorum.GroupSize; {
+		index, indexBefore := wrapIndex(after, len(r.points)), wrapIndex(before, len(r.points))
+		if point-r.points[indexBefore] <= r.points[index]-point {
+			index, before = indexBefore, before-1
+		} else {
+			after++
 		}
-		if activeCount == quorum.GroupSize {
-			break
+		if member := r.members[index]; member.isMember {
+			ranking, activeCount = append(ranking, member), activeCount+countIf(member.isActive)
 		}
 	}
 	return ranking

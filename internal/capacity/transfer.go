@@ -8,30 +8,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
-const (
-	// maxUnprunedStepCount is the number of unpruned steps at which a take-over pauses, as in package replication.
-	maxUnprunedStepCount = 2
-	// prunePollSeconds is how often a paused take-over checks its steps.
-	prunePollSeconds = 60
-)
-
-// step is a range that a joining node took over from the group member displaced.
-type step struct {
-	keys      *keyRange
-	displaced *node
-	deadline  seconds
-}
-
 // startFetch starts the next download of member, or ends its take-over. A node downloads one range at a time.
 func (m *model) startFetch(member *node) {
 	if member.fetching != nil {
 		return
 	}
-	if len(member.missing) == 0 && !member.isActive {
+	if !member.isActive && !slices.ContainsFunc(member.missing, func(keys *keyRange) bool { return !m.isOptional(keys, member) }) {
 		m.activateNode(member)
-		return
-	}
-	if m.pauseTakeOver(member) {
 		return
 	}
 	keys := m.chooseMissingRange(member)
@@ -43,10 +26,8 @@ func (m *model) startFetch(member *node) {
 		bytes *= member.missedShare
 	}
 	end := max(m.now+bytes/m.costs.transferRate, m.reserveUplinks(keys, member, bytes))
-	if m.isTakingSteps(member) {
-		end = max(end, m.now+m.config.StepInterval.Seconds())
-	}
 	member.fetching, member.fetchRate = keys, bytes/max(end-m.now, 1e-9)
+	keys.fetcherCount++
 	m.schedule(end, member, func() {
 		if member.fetchRate = 0; m.isMeasuring() {
 			m.metrics.transferredBytes += bytes
@@ -59,39 +40,55 @@ func (m *model) isTakingSteps(member *node) bool {
 	return !member.isActive && m.config.Activation == ActivationGradual
 }
 
-// pauseTakeOver reports whether member has to wait for one of its steps to be pruned or to time out, and if so schedules the next check.
-func (m *model) pauseTakeOver(member *node) bool {
-	if m.now < member.pausedUntil {
-		return true
+func (n *node) endFetch() {
+	if n.fetching != nil {
+		n.fetching.fetcherCount--
+		n.fetching = nil
 	}
-	member.unprunedSteps = slices.DeleteFunc(member.unprunedSteps, func(taken step) bool {
-		index := taken.keys.findIndex(taken.displaced)
-		return m.now >= taken.deadline || index < 0 || !taken.keys.replicas[index].isHeld || !taken.displaced.isOnline
+}
+
+// deferRepair starts the repair delay of those of held that have all their copies.
+func (m *model) deferRepair(held []*keyRange, startsAt seconds) {
+	if m.costs.repairDelay == 0 {
+		return
+	}
+	deadline := startsAt + m.costs.repairDelay
+	deferred := slices.DeleteFunc(slices.Clone(held), func(keys *keyRange) bool { return keys.proverCount < quorum.GroupSize })
+	for _, keys := range deferred {
+		keys.deferredUntil = deadline
+	}
+	m.schedule(deadline, nil, func() {
+		for _, keys := range deferred {
+			if keys.proverCount < quorum.GroupSize {
+				m.refreshRange(keys)
+			}
+		}
 	})
-	if len(member.unprunedSteps) < maxUnprunedStepCount {
-		return false
-	}
-	member.pausedUntil = m.now + prunePollSeconds
-	m.schedule(member.pausedUntil, member, func() { m.wake(member) })
-	return true
+}
+
+func (m *model) isDeferred(keys *keyRange) bool {
+	return m.now < keys.deferredUntil && keys.proverCount+keys.fetcherCount >= quorum.Proof
 }
 
 // finishFetch stores the downloaded range, if member still needs it. For a joining node that is a take-over step.
 func (m *model) finishFetch(member *node) {
 	keys := member.fetching
-	member.fetching = nil
+	member.endFetch()
 	m.wake(member)
 	if index := keys.findIndex(member); index < 0 || !keys.replicas[index].isMissing || keys.liveCount == 0 {
+		m.refreshRange(keys)
 		return
 	}
-	farthest := keys.findFarthestMember()
-	m.storeCopy(keys, member)
-	m.refreshRange(keys)
-	if m.isTakingSteps(member) {
-		if farthest != nil && farthest != keys.findFarthestMember() {
-			member.unprunedSteps = append(member.unprunedSteps, step{keys: keys, displaced: farthest, deadline: m.now + m.config.StepTimeout.Seconds()})
-		}
-		m.countMemberRecord(memberRecordBytes)
+	isReturn := keys.replicas[keys.findIndex(member)].isHeld
+	if m.storeCopy(keys, member); isReturn {
+		m.takeOverRange(keys, member)
+		member.stepFraction += m.costs.rangeBytes / m.costs.stepBytes
+	} else {
+		m.refreshRange(keys)
+		member.stepFraction += m.costs.rangeBytes / min(m.costs.stepBytes, maxFetchedStepBytes)
+	}
+	if m.isTakingSteps(member) && member.stepFraction >= 1 {
+		m.publishStep(member)
 	}
 }
 
@@ -101,18 +98,18 @@ func (m *model) isFull(member *node) bool {
 
 // chooseMissingRange returns nil if member can fetch nothing now.
 //
-// A joining node takes cells in an order that all joining nodes share. It leaves the ranges that nearer joining nodes
+// A joining node takes the ranges on its disk first, and cells in an order that all joining nodes share. It leaves the ranges that nearer joining nodes
 // will take, until it has waited for them twice as long as its own take-over has lasted.
 func (m *model) chooseMissingRange(member *node) (chosen *keyRange) {
 	bestPriority, hasDeferred, isFull := uint64(math.MaxUint64), false, m.isFull(member)
 	for _, keys := range member.missing {
 		var priority uint64
 		if !member.isActive {
-			priority = keys.cellOrder
+			priority = keys.cellOrder>>2 | uint64(countIf(!keys.replicas[keys.findIndex(member)].isHeld))<<62
 		} else if m.config.RepairOrder == RepairFewestCopies {
 			priority = uint64(keys.liveCount)
 		}
-		if priority >= bestPriority || keys.liveCount == 0 {
+		if priority >= bestPriority || keys.liveCount == 0 || member.isActive && m.isDeferred(keys) && !keys.replicas[keys.findIndex(member)].isHeld || !member.isActive && m.isOptional(keys, member) {
 			continue
 		}
 		switch rank := keys.findIndex(member); {
@@ -132,7 +129,7 @@ func (m *model) chooseMissingRange(member *node) (chosen *keyRange) {
 	return chosen
 }
 
-// reserveUplinks spreads bytes over the least busy online holders of keys, and returns when the last has sent its part.
+// reserveUplinks spreads bytes over the online holders of keys so that they finish together, and returns that time.
 func (m *model) reserveUplinks(keys *keyRange, receiver *node, bytes float64) (end seconds) {
 	sources := make([]*node, 0, 32)
 	for index := range keys.replicas {
@@ -141,10 +138,19 @@ func (m *model) reserveUplinks(keys *keyRange, receiver *node, bytes float64) (e
 		}
 	}
 	slices.SortFunc(sources, func(a, b *node) int { return cmp.Compare(a.uplinkFreeAt, b.uplinkFreeAt) })
-	sources = sources[:min(len(sources), sourceCount)]
-	for _, source := range sources {
-		source.uplinkFreeAt = max(source.uplinkFreeAt, m.now) + bytes/float64(len(sources))/m.costs.transferRate
-		end = max(end, source.uplinkFreeAt)
+	totalSeconds, usedCount := bytes/m.costs.transferRate, 0
+	for ; usedCount < len(sources) && (usedCount == 0 || sources[usedCount].uplinkFreeAt < end); usedCount++ {
+		totalSeconds += max(sources[usedCount].uplinkFreeAt, m.now)
+		end = totalSeconds / float64(usedCount+1)
+	}
+	for _, source := range sources[:usedCount] {
+		source.uplinkFreeAt = end
 	}
 	return end
+}
+
+// isOptional reports whether member, which is joining, may become active without keys: they are deferred, or another joining node will take them.
+func (m *model) isOptional(keys *keyRange, member *node) bool {
+	rank := keys.findIndex(member)
+	return m.costs.repairDelay > 0 && !keys.replicas[rank].isHeld && (rank >= quorum.GroupSize || keys.proverCount < quorum.GroupSize && m.isDeferred(keys))
 }
