@@ -36,6 +36,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Voting, and wrong "not found" answers
 
 - [Voting rules per cell](voting-rules.md)
+- [Evictions that no ledger remembers](forgotten-evictions.md)
 - [A partition during a take-over](take-over-cut.md)
 - [The list of absent holders is saved](absent-holders.md)
 - [A wrong "not found" after joins during a partition](join-confirmation.md)

@@ -11,7 +11,7 @@ This check by a model that wrote none of them read the code against P1 to P7, te
 | P2 | After a wrong hash, each holder alone had a third of the remaining time. Only a successful read made the damaged holder verify its copy. | One altered copy failed a read of 4 MiB at 500 kB/s per holder, with all 7 up. It passed at 700 kB/s. | dad9c0c |
 | | Any member could store any amount of bytes on any other as a prune log. | 512 KiB of zeros were accepted for a position that no member has. | 5f671cf |
 | | A part of one byte allocated 4 MiB, and 64 of them filled the upload table. | A refused upload was expected. It succeeded, after 1.2 s. | e0a9bb0, in part: writes without a body can still hold the table. |
-| P3 | Nobody remembers an evicted last holder if its whole successor group is destroyed and revoked. | 404 in 1 of 80 seeds of random leaves, joins, wipes, restarts and revocations around one stopped holder | None |
+| P3 | Nobody remembers an evicted last holder if its whole successor group is destroyed and revoked. | 404 in 1 of 80 seeds of random leaves, joins, wipes, restarts and revocations around one stopped holder | Later: [forgotten-evictions.md](forgotten-evictions.md) |
 | P6 | Pruned records in the sources of a running sort were not reported as unreclaimed. | By reading | 8b2f7fc |
 | P6, P7 | On 32 rings, a network that is short of CPU stops voting and does not recover. | See the runs below. | Open |
 

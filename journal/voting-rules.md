@@ -28,7 +28,7 @@ I planned to move the old rules first and change them afterwards. The new ones s
 
 `internal/voting/model_test.go` runs real ledgers, and knows where each copy is. A verdict does not depend on the records, so one run follows all 21 write quorums at once.
 It enumerates 50,388 combinations of 13 fates, each with an intact, a silent and an empty entrant, in about 30 CPU-seconds. It requires that no complete verdict lacks a surviving record, that fewer than 5 faulty members never block, and that the cell completes once all are back.
-It has one cell and one view at a time, and skips the combinations in which no member remembers any former holder. 200,000 random histories passed on the first version.
+It has one cell and one view at a time. At first it skipped the combinations in which no member remembers any former holder. 200,000 random histories passed on the first version.
 
 **The model passed while three wrong answers remained**, because it lacked their fates. The simulator and a review found them:
 
@@ -38,8 +38,7 @@ It has one cell and one view at a time, and skips the combinations in which no m
 | One dishonest source claims to have the records of 7 evicted members | 1 of 4,000 seeds | Only the node's own ledger resolves an eviction. That removed two message fields. |
 | A holder loses its disk and then leaves. I had assumed that a leaver has handed everything over. | A review, and 2 simulator seeds | It counts as a lost copy, like a revoked member. |
 
-One wrong 404 is known and documented. If an evicted member has the last copy, and all 7 that remember it are destroyed over 3 departure timeouts later, nobody names it. 1 of 80 seeds of a script aimed at it did that.
-Closing it needs nodes outside a group to remember an eviction until they have seen the cell complete.
+One wrong 404 remained, which [forgotten-evictions.md](forgotten-evictions.md) closes. If an evicted member has the last copy, and all 7 that remember it are destroyed over 3 departure timeouts later, nobody names it. 1 of 80 seeds of a script aimed at it did that.
 
 ## Price
 

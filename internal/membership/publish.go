@@ -22,12 +22,24 @@ const (
 
 // buildView requires mutex.
 func (s *Service) buildView() *View {
-	present := slices.DeleteFunc(slices.Clone(s.table.members), func(member *identity.Member) bool { return !member.IsPresent() })
+	present := make([]*identity.Member, 0, len(s.table.members))
+	var evicted []*identity.Member
+	for _, member := range s.table.members {
+		if member.IsPresent() {
+			present = append(present, member)
+		}
+		isReturning := member.IsPresent() && member.State != identity.StateActive && member.Incarnation > 1
+		if isReturning || member.GetState() == identity.StateDeparted && !s.table.entries[member.Position()].hasLeft {
+			evicted = append(evicted, member)
+		}
+	}
 	base := placement.NewRings(s.network.GetRingCount(), nil)
 	if standing := s.GetStanding(); standing != nil {
 		base = standing.presentRing
 	}
-	return newView(s.table.entries[s.position].member, present, base)
+	view := newView(s.table.entries[s.position].member, present, base)
+	view.evicted = evicted
+	return view
 }
 
 // publishView publishes the table. The caller holds mutex.

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 const (
@@ -34,6 +35,8 @@ type View struct {
 	GetFutureRing func() *placement.Ring
 
 	members []*identity.Member // ascending by position
+	// evicted has the evicted members of the table that have neither left nor been revoked, and the returned ones that are not active.
+	evicted []*identity.Member
 	// presentRing has every member. The other rings of the view, and those of the next view, share its position index.
 	presentRing *placement.Ring
 	// getActiveRing returns the ring of the active members and the local node.
@@ -158,6 +161,43 @@ func (v *View) ListNearby(key record.Key, included []placement.Position) []*iden
 		}
 	}
 	return nearby
+}
+
+// ListNearbyEvictions returns at most limit evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
+func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.NearbyEvictions) {
+	if len(v.evicted) == 0 {
+		return nearby
+	}
+	isNearFirst, isNearLast := v.newNearbyFilter(keys.First), v.newNearbyFilter(keys.Last)
+	for _, member := range v.evicted {
+		switch positions := member.Certificate.GetRingPositions(); {
+		case len(nearby.Evicted)+len(nearby.Returned) == limit || !isNearFirst(positions) && !isNearLast(positions):
+		case member.IsPresent():
+			nearby.Returned = append(nearby.Returned, member.Position())
+		default:
+			nearby.Evicted = append(nearby.Evicted, getTenure(member))
+		}
+	}
+	return nearby
+}
+
+// newNearbyFilter returns a function that reports whether a member is on the ring of key, behind fewer than nearbyActiveCount active members.
+func (v *View) newNearbyFilter(key record.Key) func(placement.RingPositions) bool {
+	var bound placement.RingPositions
+	activeCount := 0
+	for position := range v.getActiveRing().WalkNearest(key) {
+		if activeCount++; activeCount == nearbyActiveCount {
+			bound = v.GetMember(position).Certificate.GetRingPositions()
+			break
+		}
+	}
+	return func(positions placement.RingPositions) bool {
+		if activeCount == nearbyActiveCount {
+			return positions.IsNearer(key, bound)
+		}
+		_, isOnRing := positions.GetPosition(placement.FindRingIndex(key, v.Ring.GetRingCount()))
+		return isOnRing
+	}
 }
 
 // listNeighbors returns the count present members on each side of position, in the order of identities.

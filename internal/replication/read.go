@@ -310,11 +310,13 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 		return wire.StatusListed.NewReply()
 	}
 	// The standing must hold before and after the lookup: a fetch may have completed the range, or a prune may have followed a view change.
+	// VerifyDirectory can block for longer than a lease, so it precedes the second check.
+	mayVote := standing.MayVoteAbsent(now, keys) && s.Store.VerifyDirectory() == nil
 	latest := s.Membership.GetStanding()
 	switch _, isSameGroup := standing.MatchGroup(keys, request.Group); {
 	case !isSameGroup || latest.View != standing.View:
 		return wire.StatusViewMismatch.NewReply()
-	case !standing.MayVoteAbsent(now, keys) || !latest.MayVoteAbsent(s.Runtime.Now(), keys) || s.Store.VerifyDirectory() != nil:
+	case !mayVote || latest.LeasedAt != standing.LeasedAt || !latest.MayVoteAbsent(s.Runtime.Now(), keys):
 		return wire.StatusNotHeld.NewReply()
 	}
 	return wire.StatusAbsent.NewReply()

@@ -39,6 +39,8 @@ type cellSync struct {
 	asked []*identity.Member
 	// hasAskedNearby reports that asked includes every member near the cell.
 	hasAskedNearby bool
+	// adoptable has the former holders that the possible holders have named. Other nearby members also name those that the group has resolved.
+	adoptable []voting.NamedHolder
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
 }
@@ -139,7 +141,11 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 			}
 		}
 	}
-	return c.evaluate()
+	verdict := c.evaluate()
+	if !c.hasAskedNearby {
+		c.adoptable = verdict.FormerHolders
+	}
+	return verdict
 }
 
 // getReplyTimeout returns how long the replies of pending are worth waiting for.
@@ -194,6 +200,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
 	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome}
 	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
+	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.standing.Self.Position())
 	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed {
 		return voting.OutcomeFailed
@@ -205,7 +212,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	// A node that is complete already goes on voting absent.
 	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && c.standing.Ledger.GetState(keys) != voting.StateComplete
 	if isUndecided {
-		adopted = slices.DeleteFunc(verdict.FormerHolders, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
+		adopted = slices.DeleteFunc(c.adoptable, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
 	}
 	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)

@@ -19,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/stripe"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 // Options are experiment switches. The zero value is the default.
@@ -148,7 +149,12 @@ func (s *Service) raiseCellAlarm(kind alarmKind, keys record.Range, text string)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// The view that took keys away may already have cleared their alarms.
-	if retained := s.Membership.GetStanding().Retained.Intersect(record.RangeSet{keys}); len(retained) > 0 {
+	standing := s.Membership.GetStanding()
+	retained := standing.Retained.Intersect(record.RangeSet{keys})
+	if kind == alarmPossibleLoss { // No comparison is due in the complete part of a cell, so none would clear the alarm after a split.
+		retained = retained.Subtract(standing.Ledger.ListKeys(voting.StateComplete))
+	}
+	if len(retained) > 0 {
 		s.alarmKeys[kind] = s.alarmKeys[kind].Add(retained...)
 		s.setAlarmLocked(kind, text)
 	}

@@ -147,6 +147,9 @@ func (s *Service) buildReport(keys record.Range) (*membership.Standing, voting.R
 	standing := s.Membership.GetStanding()
 	report := standing.Ledger.BuildReport(keys, standing.HasLease(s.Runtime.Now()))
 	report.HasUnreadableData = s.Store.HasUnreadableData()
+	if report.Disk != voting.DiskComplete {
+		report.Nearby = standing.ListNearbyEvictions(keys, wire.MaxTenureCount)
+	}
 	return standing, report
 }
 

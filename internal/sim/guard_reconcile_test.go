@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -79,6 +80,36 @@ func TestDisplacedMemberIsReportedAcrossARestart(t *testing.T) {
 		named = f.requestSummary(source, f.saved.Key).Report.FormerHolders
 		f.require(len(named) == 0, "the former holders are %v after a comparison, expected none", named)
 	})
+}
+
+// Members outside the group go on naming a former holder after the group has resolved it.
+func TestResolvedHolderIsNotAdoptedFromNearbyMembers(t *testing.T) {
+	runGuardTest(t, "leave", guardMemberCount, func(f *guardFixture) {
+		f.announceState(f.nearest[0], identity.StateLeaving, f.nearest...)
+		f.sleep(settleDuration)
+		voter, outsider := f.nearest[0], f.nearest[groupSize]
+		f.restartAndSettle(f.getGroup()...)
+		f.requireVote(voter, true, receiptVote)
+		f.requireVote(voter, false, absentVote)
+		f.require(len(f.requestSummary(outsider, f.saved.Key).Report.FormerHolders) == 1, "%v does not name the leaver", outsider)
+		named := f.requestSummary(voter, f.saved.Key).Report.FormerHolders
+		f.require(len(named) == 0, "the former holders of %v are %v, expected none", voter, named)
+	})
+}
+
+func TestAbsentVoteDoesNotOutlastItsLease(t *testing.T) {
+	for _, shouldLapse := range []bool{false, true} {
+		runGuardTest(t, fmt.Sprint("lapse ", shouldLapse), guardMemberCount, func(f *guardFixture) {
+			voter, request := f.nearest[0], f.buildRead(f.createRecordInGroup().Key)
+			var waitForReply func() transport.Message
+			release := f.blockDisk(voter, storeDirectory, func() { waitForReply = f.startRequest(f.getFarthest(), voter, request) }, memfs.OperationStat)
+			if shouldLapse {
+				f.expireLease(voter)()
+			}
+			release()
+			f.requireVoteInReply(waitForReply(), !shouldLapse, absentVote)
+		})
+	}
 }
 
 // The sources are complete although they lack a record, which only a member that does not answer voter lists.

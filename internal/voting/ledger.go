@@ -141,6 +141,8 @@ type Comparison struct {
 	Outcome Outcome
 	// IsActive reports that the node has all of its range.
 	IsActive bool
+	// IsFirstTenure is the result of Verdict.RulesOutFormerHolder for the node.
+	IsFirstTenure bool
 }
 
 // ApplyComparison records finished, and reports whether that changed the ledger.
@@ -171,6 +173,11 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 			l.suspect = nil
 		}
 	}
+	// If the node is named as a former holder from now on, that is for votes since its restart.
+	if finished.IsFirstTenure && !l.IsDistrustedSince(finished.Epoch) && l.unverified.Overlaps(finished.Keys) {
+		l.unverified = l.unverified.Subtract(keys.Subtract(l.suspect))
+		isChanged = isChanged || !slices.Equal(l.unverified, previous.unverified)
+	}
 	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
 		if finished.Epoch < holder.since || !holder.Keys.Overlaps(finished.Keys) || !isComplete {
 			return holder.Keys
@@ -183,7 +190,7 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 
 // BuildReport returns the node's report on keys. A node without a lease may have been evicted, so its disk is suspect.
 func (l *Ledger) BuildReport(keys record.Range, hasLease bool) Report {
-	report := Report{FormerHolders: l.ListFormerHolders(keys)}
+	report := Report{FormerHolders: l.ListFormerHolders(keys), HasHistory: l.previouslyComplete.Covers(keys)}
 	switch {
 	case !hasLease || l.suspect.Overlaps(keys):
 		report.Disk = DiskSuspect

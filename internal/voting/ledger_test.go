@@ -82,7 +82,7 @@ func TestCellsSettleSeparately(t *testing.T) {
 	completeKeys(&ledger, settled)
 	ledger.ApplyComparison(Comparison{Keys: blocked, Epoch: ledger.GetEpoch(), Outcome: OutcomeIncomplete})
 	for keys, expected := range map[record.Range]Report{
-		settled: {Disk: DiskComplete}, blocked: {Disk: DiskSuspect, FormerHolders: []NamedHolder{{Tenure: departed, Keys: blocked}}},
+		settled: {Disk: DiskComplete, HasHistory: true}, blocked: {Disk: DiskSuspect, FormerHolders: []NamedHolder{{Tenure: departed, Keys: blocked}}},
 	} {
 		if actual := ledger.BuildReport(keys, true); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the report from %s is %+v, expected %+v", keys.First, actual, expected)
@@ -118,6 +118,31 @@ func TestRestartedMemberIsSuspectOnlyWhereItWasAHolder(t *testing.T) {
 		survey.Sources = append(survey.Sources, Source{Report: asker.BuildReport(record.FullRange, true)})
 		if actual := survey.Evaluate().Outcome; actual != expected {
 			t.Errorf("with holders up to %s, the outcome is %d, expected %d", heldKeys.Last, actual, expected)
+		}
+	}
+}
+
+func TestFirstTenureSinceARestartIsNotSuspect(t *testing.T) {
+	self := placement.Position{2}
+	for _, testCase := range []struct {
+		name       string
+		wasInGroup bool
+		verdict    Verdict
+		expected   Disk
+	}{
+		{"named by nobody", false, Verdict{FormerHolders: []NamedHolder{{Tenure: departed}}}, DiskIntact},
+		{"named", false, Verdict{FormerHolders: []NamedHolder{{Tenure: Tenure{Position: self}}}}, DiskUnverified},
+		{"silent holder", false, Verdict{Silent: []placement.Position{departed.Position}}, DiskUnverified},
+		{"in the group at the restart", true, Verdict{}, DiskSuspect},
+	} {
+		ledger := RestoreLedger(Saved{}, nil, Clock{}, 0)
+		if !testCase.wasInGroup {
+			ledger.ExpireOutside(nil, 0)
+		}
+		ledger.SetResponsibility(wholeCell, nil, 0)
+		ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: ledger.GetEpoch(), Outcome: OutcomeIncomplete, IsFirstTenure: testCase.verdict.RulesOutFormerHolder(self)})
+		if actual := ledger.BuildReport(record.FullRange, true).Disk; actual != testCase.expected {
+			t.Errorf("%s: the disk is %d, expected %d", testCase.name, actual, testCase.expected)
 		}
 	}
 }

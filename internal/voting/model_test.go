@@ -186,13 +186,13 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 			break
 		}
 		report := source.ledger.BuildReport(record.FullRange, true)
-		report.HasUnreadableData = source.unreadable != 0
+		report.HasUnreadableData, report.Nearby.Evicted = source.unreadable != 0, source.table.evicted
 		survey.Sources = append(survey.Sources, Source{source.tenure.Position, report})
 		asker.records |= source.records
 	}
 	survey.IsNearbyCovered = !isStopped && !slices.ContainsFunc(m.members, func(member *modelMember) bool { return member.presence == PresenceMember && member.isSilent })
 	verdict := survey.Evaluate()
-	asker.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: asker.ledger.GetEpoch(), Outcome: verdict.Outcome})
+	asker.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: asker.ledger.GetEpoch(), Outcome: verdict.Outcome, IsFirstTenure: verdict.RulesOutFormerHolder(asker.tenure.Position)})
 	if verdict.Outcome == OutcomeComplete {
 		m.checkComplete(asker)
 	}
@@ -207,7 +207,7 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 // checkComplete requires that asker has every record that is on a disk which can still return.
 func (m *model) checkComplete(asker *modelMember) {
 	for _, member := range m.members {
-		if (member.records|member.unreadable)&^asker.records != 0 && member.presence != PresenceGone && !member.isReplaced && m.violation == "" {
+		if (member.records|member.unreadable)&^asker.records != 0 && member.presence != PresenceGone && m.violation == "" {
 			m.violation = fmt.Sprintf("member %d is complete without a record of member %d", asker.tenure.Position[0], member.tenure.Position[0])
 		}
 		member.isReplaced = member.presence == PresenceEvicted
@@ -318,13 +318,6 @@ func (m *model) applyFates(combination []fate, entrantFate func(*model, *modelMe
 	return faultyCount
 }
 
-// isForgotten reports that every member of the group has an empty disk, so that nothing is left of the cell's history.
-func (m *model) isForgotten() bool {
-	return len(m.members) > quorum.GroupSize && !slices.ContainsFunc(m.members, func(member *modelMember) bool {
-		return member.isSilent || len(member.ledger.formerHolders) > 0
-	})
-}
-
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(2000) // The live heap is under a megabyte.
 	m.Run()
@@ -341,9 +334,6 @@ func TestEveryCombinationOfFates(t *testing.T) {
 				}
 				m := initial.clone()
 				faultyCount := m.applyFates(combination, entrantFate)
-				if m.isForgotten() {
-					return
-				}
 				reachableCount := len(slices.DeleteFunc(slices.Clone(m.members), func(member *modelMember) bool { return !member.isReachable() }))
 				if m.compareGroup() > 0 {
 					if undecidedCount++; faultyCount < quorum.Write && reachableCount > quorum.Intersecting {

@@ -32,6 +32,10 @@ type Report struct {
 	FormerHolders  []NamedHolder
 	// HasUnreadableData reports that the disk may have records that the source cannot list yet. Ledger.BuildReport leaves it to the caller.
 	HasUnreadableData bool
+	// Nearby is empty with DiskComplete. Ledger.BuildReport leaves it to the caller.
+	Nearby NearbyEvictions
+	// HasHistory reports that the source has completed the cell with this disk, so FormerHolders has all of Nearby.Evicted whose records it may lack.
+	HasHistory bool
 }
 
 // Source is a member with the asker's group for the cell, all of whose keys there the asker has stored or marked as unfetchable.
@@ -104,8 +108,13 @@ type Verdict struct {
 	Silent []placement.Position
 	// Unreadable has the suspect sources with unreadable data.
 	Unreadable []placement.Position
-	// Evicted has those of FormerHolders that cannot be asked until they return.
+	// Evicted has the possible holders that cannot be asked until they return.
 	Evicted []Tenure
+}
+
+// RulesOutFormerHolder reports whether every present possible holder has answered, and none names the member at position.
+func (v *Verdict) RulesOutFormerHolder(position placement.Position) bool {
+	return len(v.Silent) == 0 && FindHolder(v.FormerHolders, position) < 0
 }
 
 // Evaluate returns the verdict on the sources so far.
@@ -143,7 +152,11 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		}
 	}
 	counts.silentCount, counts.evictedCount = len(verdict.Silent), len(verdict.Evicted)
-	counts.isEveryDiskListed = s.IsNearbyCovered && len(verdict.Unreadable) == 0
+	// Where the other rules fail, the group may have lost every ledger that named a former holder.
+	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
+		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)
+		counts.evictedCount, counts.isEveryDiskListed = len(verdict.Evicted), len(verdict.Silent) == 0
+	}
 	verdict.Outcome = counts.decide()
 	return verdict
 }

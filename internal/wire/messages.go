@@ -198,7 +198,7 @@ const (
 	MaxQueryCount = 128
 	// MaxRangeCount bounds the ranges in a request for keys, and in a hint.
 	MaxRangeCount = 256
-	// MaxTenureCount bounds the former holders in a report.
+	// MaxTenureCount bounds the former holders, and the evictions, in a report.
 	MaxTenureCount = 256
 )
 
@@ -258,7 +258,8 @@ type SummaryAnswer struct {
 
 // HasValidReport reports whether Report is within the limits, and is about keys.
 func (a *SummaryAnswer) HasValidReport(keys record.Range) bool {
-	return a.Report.Disk <= voting.DiskComplete && len(a.Report.FormerHolders) <= MaxTenureCount && a.Report.UnverifiedKeys.IsValid() &&
+	return a.Report.Disk <= voting.DiskComplete && a.Report.UnverifiedKeys.IsValid() &&
+		max(len(a.Report.FormerHolders), len(a.Report.Nearby.Evicted)+len(a.Report.Nearby.Returned)) <= MaxTenureCount &&
 		!slices.ContainsFunc(a.Report.FormerHolders, func(named voting.NamedHolder) bool {
 			return !named.Keys.IsValid() || !(record.RangeSet{keys}).Covers(named.Keys)
 		})

@@ -8,6 +8,18 @@ func init() {
 		{"4 faulty holders are too many", byEnumeration, []edit{{"voting/verdict.go", "t.suspectCount < quorum.Write", "t.suspectCount+1 < quorum.Write"}}},
 		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "uncoveredCount == 0", "uncoveredCount <= 1"}}},
 		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
+		{"forgotten eviction is ignored", detectByTest("voting", "TestEveryCombinationOfFates/empty entrant"), []edit{{"voting/verdict.go", "s.appendForgottenEvictions(verdict.Evicted)", "verdict.Evicted"}}},
+		{"source without history accounts for an eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
+		{"snapshot accounts for a later eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
+		{"unknown returner is ignored", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
+		{"report omits nearby evictions", detectByTest("sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/empty disks after a repair"), []edit{
+			{"membership/publish.go", "view.evicted = evicted", ""},
+		}},
+		{"silent holder confirms a first tenure", detectByTest("voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
+		{"absent vote outlasts its lease", detectByTest("sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"replication/read.go", " || latest.LeasedAt != standing.LeasedAt", ""}}},
+		{"nearby members revive a resolved holder", detectByTest("sim", "TestResolvedHolderIsNotAdoptedFromNearbyMembers"), []edit{
+			{"replication/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
+		}},
 		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "present = append(present, tenure.Position)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "source.isUnverifiedHolder(named)", "false"}}},

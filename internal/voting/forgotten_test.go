@@ -1,0 +1,42 @@
+package voting
+
+import (
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+)
+
+// The whole group is suspect and names no former holder, and one source is outside it.
+func TestNearbyEvictions(t *testing.T) {
+	position, outsider := placement.Position{8}, placement.Position{9}
+	earlier, later := NearbyEvictions{Evicted: []Tenure{{Position: position, Incarnation: 1}}}, NearbyEvictions{Evicted: []Tenure{{Position: position, Incarnation: 2}}}
+	for _, testCase := range []struct {
+		name            string
+		ownReport       Report
+		knownToOutsider NearbyEvictions
+		presence        Presence
+		expected        Outcome
+	}{
+		{"no eviction", Report{}, NearbyEvictions{}, PresenceEvicted, OutcomeComplete},
+		{"empty disks", Report{Nearby: later}, later, PresenceEvicted, OutcomeIncomplete},
+		{"revocation", Report{}, later, PresenceGone, OutcomeComplete},
+		{"restart after a comparison", Report{HasHistory: true, Nearby: later}, later, PresenceEvicted, OutcomeComplete},
+		{"complete source", Report{Disk: DiskComplete}, later, PresenceEvicted, OutcomeComplete},
+		{"snapshot from before the join", Report{HasHistory: true}, later, PresenceEvicted, OutcomeIncomplete},
+		{"snapshot from before the return", Report{HasHistory: true, Nearby: earlier}, later, PresenceEvicted, OutcomeIncomplete},
+		{"return during the comparison", Report{}, later, PresenceMember, OutcomeIncomplete},
+		{"return that the asker has missed", Report{}, NearbyEvictions{Returned: []placement.Position{position}}, PresenceEvicted, OutcomeIncomplete},
+		{"returned source", Report{}, NearbyEvictions{Returned: []placement.Position{outsider}}, PresenceMember, OutcomeComplete},
+	} {
+		survey := Survey{IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return testCase.presence }}
+		for index := range byte(quorum.GroupSize) {
+			survey.Group, survey.Sources = append(survey.Group, placement.Position{index}), append(survey.Sources, Source{Position: placement.Position{index}})
+		}
+		survey.Sources[0].Report = testCase.ownReport
+		survey.Sources = append(survey.Sources, Source{outsider, Report{Disk: DiskIntact, Nearby: testCase.knownToOutsider}})
+		if actual := survey.Evaluate().Outcome; actual != testCase.expected {
+			t.Errorf("%s: the outcome is %d, expected %d", testCase.name, actual, testCase.expected)
+		}
+	}
+}
