@@ -14,6 +14,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/manifest"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/tree"
 )
 
@@ -66,7 +67,7 @@ func classifyCheck(check client.CopyCheck, minCopies int) verdict {
 		return verdictMissing
 	case check.Error != "":
 		return verdictUnknown
-	case len(check.Provers) < minCopies:
+	case len(check.Provers) < minCopies || minCopies >= quorum.Write && !check.Saved:
 		return verdictLow
 	}
 	return verdictOK
