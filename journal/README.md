@@ -14,6 +14,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Placement and hand-off
 
 - [Placement](placement.md)
+- [Many rings per node](rings.md)
 - [Starting a whole network on many rings](ring-catch-up.md)
 - [Comparing 224 cells](comparison-batches.md)
 - [Gradual take-over against activation at one instant, on capped disks](take-over.md)
