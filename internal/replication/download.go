@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,18 +20,19 @@ import (
 // journal/large-records.md has the measurements behind these constants.
 const (
 	// A part has minPartSize at distantRoundTrip. A connection's rate is inversely proportional to its round trip, and so is the part size.
-	minPartSize      = 32 << 10
-	maxPartSize      = 256 << 10
-	distantRoundTrip = 60 * time.Millisecond
-	downloadWindow   = 4
+	minPartSize       = 32 << 10
+	maxPartSize       = 256 << 10
+	distantRoundTrip  = 60 * time.Millisecond
+	downloadWindow    = 4
+	minPartsPerSecond = 8
 	// A holder is worth its seek for minStripePartCount parts, and a handshake as well for minDialPartCount.
 	minStripePartCount = 3
 	minDialPartCount   = 6
 	// A read of minBulkPartCount parts outlasts a handshake, so it opens readConnectionCount further connections to each holder.
 	minBulkPartCount    = 52
 	readConnectionCount = 4
-	// minDownlinkBytes takes 13 s at 20 Mbit/s.
-	minDownlinkBytes = 32 << 20
+	// minDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
+	minDownlinkBytes = 6 << 20
 	// admissionTimeout is the time within which a transfer must be expected to end. It leaves a margin to requestTimeout.
 	admissionTimeout = 18 * time.Second
 )
@@ -43,6 +45,11 @@ func (s *Service) choosePartSize() (partSize, scaledSize int) {
 	factor := int(distantRoundTrip / max(s.Client.GetBaseRoundTrip(), 100*time.Microsecond))
 	scaledSize = minPartSize * max(factor, 1)
 	return min(scaledSize, maxPartSize), scaledSize
+}
+
+// limitPartSize reduces partSize until link carries minPartsPerSecond, so that slow peers show progress and share a record even at a short round trip.
+func limitPartSize(partSize int, link *stripe.LinkQueue) int {
+	return min(partSize, minPartSize<<bits.Len(uint(link.GetRate()/(2*minPartsPerSecond*minPartSize))))
 }
 
 // getWholeSizeLimit returns the size of the largest record that is transferred in one message.
@@ -80,7 +87,7 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	if r.refusal = r.admit(size); r.refusal != nil {
 		return true
 	}
-	link, err := s.downlink.Reserve(size, admissionTimeout-s.Runtime.Now().Sub(r.startedAt))
+	link, err := s.downlink.Reserve(size, 1, admissionTimeout-s.Runtime.Now().Sub(r.startedAt))
 	if err != nil {
 		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
 		return true
@@ -91,7 +98,7 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	}))
 	partSize, scaledSize := s.choosePartSize()
 	width := min(1+(size-1)/(minStripePartCount*scaledSize), max(1+connectedCount, size/(minDialPartCount*scaledSize)))
-	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: partSize})
+	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(partSize, s.downlink)})
 	return r.downloadParts(result, peers, width, r.startedAt.Add(requestTimeout), link) && (r.verifyDownload(result) || r.replaceWrongParts(result, peers, link))
 }
 
@@ -99,7 +106,7 @@ func (r *readAttempt) downloadParts(result download, peers []*identity.Member, w
 	s, layout := r.service, result.Layout
 	hasOtherSize := map[*identity.Member]bool{}
 	transfer := stripe.Transfer{
-		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline,
+		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline, Link: s.downlink, Congestion: &s.readCongestion,
 		Peers: peers, PartCount: layout.CountParts(), Width: width, Window: downloadWindow,
 		BuildRequest: func(partIndex int) transport.Message {
 			start, end := layout.GetBounds(partIndex)

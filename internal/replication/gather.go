@@ -20,6 +20,9 @@ const (
 	gatherDelayDivisor = 16
 	gatherPollInterval = 2 * time.Millisecond
 	gatherWindow       = 2
+	// A congested node expects a missing part to be in a relay's queue for queuedPartFactor times its own queueing delay, and at most maxQueuedPartDelay.
+	queuedPartFactor   = 4
+	maxQueuedPartDelay = 8 * time.Second
 )
 
 // handleScatteredWrite is HandleWrite for a record that was sent in parts.
@@ -46,7 +49,7 @@ func (s *Service) handleScatteredWrite(sender *identity.Member, header wire.Writ
 		if header.Mode == wire.WriteCopy {
 			gatherDelay = stragglerTimeout // Nobody waits for a joining member, and its downlink is full.
 		}
-		if !s.waitForParts(assembly, gatherDelay) && !s.gatherParts(id, assembly) {
+		if !s.completeAssembly(id, assembly, gatherDelay) {
 			return wire.StatusIncomplete.NewReply()
 		}
 		data = assembly.GetData()
@@ -57,6 +60,25 @@ func (s *Service) handleScatteredWrite(sender *identity.Member, header wire.Writ
 		return wire.StatusIncomplete.NewReply() // A relay has changed a part.
 	}
 	return reply
+}
+
+// getQueuedPartDelay returns how long a missing part is more likely queued than lost. It is zero without congestion.
+func (s *Service) getQueuedPartDelay() time.Duration {
+	return min(queuedPartFactor*s.writeCongestion.GetQueueDelay(s.Runtime.Now()), maxQueuedPartDelay)
+}
+
+// completeAssembly waits for the missing parts, and gathers them after gatherDelay without one. It repeats that while congested members defer it.
+func (s *Service) completeAssembly(id uploadID, assembly *stripe.Assembly, gatherDelay time.Duration) bool {
+	for startedAt := s.Runtime.Now(); !s.waitForParts(assembly, gatherDelay); {
+		elapsed := s.Runtime.Now().Sub(startedAt)
+		if elapsed >= s.getQueuedPartDelay() {
+			if isComplete, isDeferred := s.gatherParts(id, assembly, elapsed); isComplete || !isDeferred || elapsed >= maxQueuedPartDelay {
+				return isComplete
+			}
+		}
+		gatherDelay = max(gatherDelay, elapsed/4)
+	}
+	return true
 }
 
 // waitForParts returns true once assembly is complete, and false once no part has arrived for timeout.
@@ -74,15 +96,15 @@ func (s *Service) waitForParts(assembly *stripe.Assembly, timeout time.Duration)
 	return true
 }
 
-// gatherParts fetches the parts that assembly lacks from the other members of the group.
-func (s *Service) gatherParts(id uploadID, assembly *stripe.Assembly) bool {
+// gatherParts fetches the parts that assembly lacks from the other members of the group, after a wait of elapsed.
+func (s *Service) gatherParts(id uploadID, assembly *stripe.Assembly, elapsed time.Duration) (isComplete, isDeferred bool) {
 	view := s.Membership.GetStanding().View
 	peers, _ := s.rankMembers(listOtherMembers(view, view.Ring.FindGroup(id.key)))
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: s.Runtime.Now().Add(requestTimeout),
-		Peers: peers, PartCount: assembly.CountParts(), Width: quorum.GroupSize, Window: gatherWindow,
+		Peers: peers, PartCount: assembly.CountParts(), Width: quorum.GroupSize, Window: gatherWindow, Link: s.uplink, Congestion: &s.writeCongestion,
 		BuildRequest: func(partIndex int) transport.Message {
-			return wire.Encode(wire.MethodGatherPart, &wire.PartID{Key: id.key, Scatter: id.scatter, Index: uint32(partIndex)})
+			return wire.Encode(wire.MethodGatherPart, &wire.GatherPart{ID: wire.PartID{Key: id.key, Scatter: id.scatter, Index: uint32(partIndex)}, Elapsed: elapsed})
 		},
 		HandleReply: func(partIndex int, reply rpc.Reply) stripe.Outcome {
 			switch {
@@ -91,22 +113,27 @@ func (s *Service) gatherParts(id uploadID, assembly *stripe.Assembly) bool {
 			case reply.GetStatus() == wire.StatusNotHeld:
 				return stripe.PartRefused
 			}
+			isDeferred = isDeferred || reply.GetStatus() == wire.StatusBusy
 			return stripe.PeerFailed
 		},
 		IsPartDone: func(partIndex int) bool { return assembly.GetPart(partIndex) != nil },
 	}
-	return transfer.Run()
+	isComplete = transfer.Run()
+	return isComplete, isDeferred
 }
 
-// HandleGatherPart answers wire.MethodGatherPart.
-func (s *Service) HandleGatherPart(request *wire.PartID) transport.Message {
-	layout := getLayout(request.Scatter)
-	if !isValidScatter(request.Scatter) || int(request.Index) >= layout.CountParts() {
+// HandleGatherPart answers wire.MethodGatherPart. A congested node answers wire.StatusBusy while the part would probably be a duplicate.
+func (s *Service) HandleGatherPart(request *wire.GatherPart) transport.Message {
+	id, layout := request.ID, getLayout(request.ID.Scatter)
+	if !isValidScatter(id.Scatter) || int(id.Index) >= layout.CountParts() {
 		return wire.StatusMalformed.NewReply()
 	}
-	if part := s.uploads.getPart(*request); part != nil {
+	switch part := s.uploads.getPart(id); {
+	case request.Elapsed < s.getQueuedPartDelay() && (part != nil || s.Store.Has(id.Key)):
+		return wire.StatusBusy.NewReply()
+	case part != nil:
 		return transport.Message{Kind: uint8(wire.StatusOK), Body: part}
 	}
-	start, end := layout.GetBounds(int(request.Index))
-	return s.HandleReadPart(&wire.ReadPart{Key: request.Key, Size: request.Scatter.Size, Offset: uint32(start), Length: uint32(end - start), LastResort: true})
+	start, end := layout.GetBounds(int(id.Index))
+	return s.HandleReadPart(&wire.ReadPart{Key: id.Key, Size: id.Scatter.Size, Offset: uint32(start), Length: uint32(end - start), LastResort: true})
 }

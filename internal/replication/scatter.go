@@ -33,8 +33,9 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 	view := s.Membership.GetStanding().View
 	group := view.Ring.FindGroup(item.Key)
 	relays, _ := s.rankMembers(listOtherMembers(view, group))
-	// A short record is spread over more relays, down to parts that fit in a connection's initial congestion window.
 	partSize, scaledSize := s.choosePartSize()
+	partSize = limitPartSize(partSize, s.uplink)
+	// A short record is spread over more relays, down to parts that fit in a connection's initial congestion window.
 	layout := stripe.Layout{Size: len(item.Data), PartSize: min(partSize, max(scaledSize/3, len(item.Data)/max(len(relays), 1)+1))}
 	scatter = wire.Scatter{Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt)), Size: uint32(layout.Size), PartSize: uint32(layout.PartSize)}
 	header := wire.WritePart{ID: wire.PartID{Key: item.Key, Scatter: scatter}}
@@ -56,7 +57,7 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 	}
 	isDone := make([]bool, layout.CountParts())
 	transfer := stripe.Transfer{
-		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: deadline,
+		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: deadline, Link: s.uplink, Congestion: &s.writeCongestion, IsRelayed: true,
 		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize + maxExtraRelayCount, Window: scatterWindow,
 		BuildRequest: func(partIndex int) transport.Message {
 			header.ID.Index = uint32(partIndex)
@@ -98,6 +99,7 @@ func (s *Service) HandleWritePart(header *wire.WritePart, request transport.Mess
 }
 
 // relayPart sends the body of request to targets, and returns once header.AwaitedCount have it, or no more are expected to.
+// A congested node also waits for the others.
 func (s *Service) relayPart(header *wire.WritePart, request transport.Message, targets []*identity.Member) {
 	relayed := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
 	relayed.Body = request.Body
@@ -112,6 +114,11 @@ func (s *Service) relayPart(header *wire.WritePart, request transport.Message, t
 	}
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Quorum = min(int(header.AwaitedCount), len(targets))
+	fanout.Observe = func(reply rpc.Reply) {
+		if reply.GetStatus() == wire.StatusOK {
+			s.writeCongestion.AddSample(s.Runtime.Now(), reply.Elapsed, s.Client.GetBaseRoundTrip())
+		}
+	}
 	for _, target := range targets {
 		fanout.Send(target, relayed)
 	}
@@ -123,6 +130,12 @@ func (s *Service) relayPart(header *wire.WritePart, request transport.Message, t
 		}
 		if reply.GetStatus() == wire.StatusOK {
 			deliveredCount++
+		}
+	}
+	// On a congested uplink, nothing else bounds the queues to the remaining targets.
+	for deadline := s.Runtime.Now().Add(s.getQueuedPartDelay()); s.Runtime.Now() < deadline; {
+		if _, ok := fanout.ReceiveUnlessStalled(fanout.LimitOptionalWait(deadline.Sub(s.Runtime.Now()))); !ok {
+			return
 		}
 	}
 }

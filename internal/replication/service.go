@@ -69,6 +69,8 @@ type Service struct {
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
 	uplink, downlink *stripe.LinkQueue
+	// These observe the parts of uploads and of reads.
+	writeCongestion, readCongestion stripe.CongestionMonitor
 	// These bound the disk reads for clients.
 	recordReads, partReads, wholeReads *sched.Semaphore
 	summaries                          *summaryBatcher

@@ -43,11 +43,12 @@ const (
 
 // WriteRecord implements api.Node.
 func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
-	deadline, needsScatter, sentBytes := s.Runtime.Now().Add(requestTimeout), len(item.Data) > s.getWholeSizeLimit(), len(item.Data)
-	if !needsScatter {
-		sentBytes *= quorum.GroupSize
+	deadline, needsScatter := s.Runtime.Now().Add(requestTimeout), len(item.Data) > s.getWholeSizeLimit()
+	sentBytes, copyCount := len(item.Data)*quorum.GroupSize, 1
+	if needsScatter {
+		sentBytes, copyCount = len(item.Data), quorum.GroupSize
 	}
-	link, err := s.uplink.Reserve(sentBytes, admissionTimeout)
+	link, err := s.uplink.Reserve(sentBytes, copyCount, admissionTimeout)
 	if err != nil {
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %w", item.Key, api.ErrBusy, err)
 	}

@@ -17,6 +17,10 @@ const (
 	graceDivisor = 5
 	// recheckInterval is the time between two estimates of a waiting transfer's end.
 	recheckInterval = 250 * time.Millisecond
+	// The link is backlogged once a transfer waits, or minBacklogCount are in progress.
+	minBacklogCount = 4
+	// maxBacklogDelay is also the delay at an unknown rate.
+	maxBacklogDelay = 4 * time.Second
 )
 
 // LinkQueue admits transfers to one direction of a node's link, in order of arrival. Without it, a burst shares the link
@@ -33,12 +37,19 @@ type LinkQueue struct {
 	measuredSince  sched.Instant
 	measuredBytes  int
 	bytesPerSecond float64
+	// recentBytes is the progress since recentSince, which gives a lower bound of the rate while no transfer waits.
+	recentSince sched.Instant
+	recentBytes int
+	// activeCount counts the admitted transfers with remaining bytes. isBacklogged lasts until there is none.
+	activeCount  int
+	isBacklogged bool
 }
 
 // Reservation is the bytes that an admitted transfer has yet to move. Its methods never block.
 type Reservation struct {
 	queue          *LinkQueue
 	remainingBytes int
+	copyCount      int
 	admitted       sched.Signal
 	isAccepted     bool
 }
@@ -49,17 +60,18 @@ func NewLinkQueue(runtime sched.Runtime, minActiveBytes int) *LinkQueue {
 }
 
 // Reserve waits for the turn of a transfer of byteCount bytes. It fails as soon as the transfer is not expected to end within timeout.
-// The caller must call Release.
-func (q *LinkQueue) Reserve(byteCount int, timeout time.Duration) (*Reservation, error) {
-	reservation := &Reservation{queue: q, remainingBytes: byteCount}
+// Each byte crosses copyCount links, which may be as slow as this one, so copyCount divides minActiveBytes. The caller must call Release.
+func (q *LinkQueue) Reserve(byteCount, copyCount int, timeout time.Duration) (*Reservation, error) {
+	reservation := &Reservation{queue: q, remainingBytes: byteCount, copyCount: copyCount}
 	q.mutex.Lock()
-	if len(q.waiters) == 0 && q.hasRoomLocked() {
-		q.activeBytes, q.measuredSince = q.activeBytes+byteCount, 0
+	if len(q.waiters) == 0 && q.hasRoomLocked(reservation) {
+		q.admitLocked(reservation)
+		q.measuredSince = 0
 		q.mutex.Unlock()
 		return reservation, nil
 	}
 	reservation.admitted = q.runtime.NewSignal()
-	q.waiters = append(q.waiters, reservation)
+	q.waiters, q.isBacklogged = append(q.waiters, reservation), true
 	q.mutex.Unlock()
 	for deadline := q.runtime.Now().Add(timeout); ; {
 		if err := q.checkWaiter(reservation, deadline, timeout/graceDivisor); err != nil {
@@ -78,8 +90,33 @@ func (q *LinkQueue) GetActiveBytes() int {
 	return q.activeBytes
 }
 
-func (q *LinkQueue) hasRoomLocked() bool {
-	return q.activeBytes < max(q.minActiveBytes, int(q.bytesPerSecond))
+// GetRate returns the latest estimate of the bytes that transfers move in a second, or zero.
+func (q *LinkQueue) GetRate() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return int(q.bytesPerSecond)
+}
+
+// GetBacklogDelay returns the time that the bytes in progress need while the link is backlogged, and otherwise zero.
+// Unlike a measured latency, it is known before the first reply of a burst.
+func (q *LinkQueue) GetBacklogDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isBacklogged {
+		return 0
+	}
+	return time.Duration(min(float64(q.activeBytes)/max(q.bytesPerSecond, 1), maxBacklogDelay.Seconds()) * float64(time.Second))
+}
+
+func (q *LinkQueue) admitLocked(reservation *Reservation) {
+	if q.activeBytes += reservation.remainingBytes; reservation.remainingBytes > 0 {
+		q.activeCount++
+	}
+	q.isBacklogged = q.isBacklogged || q.activeCount >= minBacklogCount
+}
+
+func (q *LinkQueue) hasRoomLocked(next *Reservation) bool {
+	return q.activeBytes < max(q.minActiveBytes/next.copyCount, int(q.bytesPerSecond))
 }
 
 // checkWaiter removes waiter from the queue and returns an error if it would end after deadline.
@@ -140,6 +177,12 @@ func (r *Reservation) Complete() {
 
 func (r *Reservation) addProgressLocked(byteCount int) {
 	q := r.queue
+	if now := q.runtime.Now(); now.Sub(q.recentSince) > minRateInterval {
+		q.recentSince, q.recentBytes = now, 0
+	}
+	if q.recentBytes += byteCount; q.measuredSince == 0 {
+		q.bytesPerSecond = max(q.bytesPerSecond, float64(q.recentBytes)/minRateInterval.Seconds())
+	}
 	if q.measuredSince == 0 && len(q.waiters) > 0 {
 		q.measuredSince, q.measuredBytes = q.runtime.Now(), 0
 	}
@@ -159,9 +202,12 @@ func (r *Reservation) Release() {
 
 func (r *Reservation) releaseLocked(byteCount int) {
 	q := r.queue
-	r.remainingBytes -= byteCount
-	for q.activeBytes -= byteCount; len(q.waiters) > 0 && q.hasRoomLocked(); q.waiters = q.waiters[1:] {
-		q.activeBytes += q.waiters[0].remainingBytes
+	if r.remainingBytes -= byteCount; byteCount > 0 && r.remainingBytes == 0 {
+		q.activeCount--
+		q.isBacklogged = q.isBacklogged && q.activeCount+len(q.waiters) > 0
+	}
+	for q.activeBytes -= byteCount; len(q.waiters) > 0 && q.hasRoomLocked(q.waiters[0]); q.waiters = q.waiters[1:] {
+		q.admitLocked(q.waiters[0])
 		q.waiters[0].admitted.Notify()
 	}
 }

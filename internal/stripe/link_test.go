@@ -20,7 +20,7 @@ func TestBurstIsAdmittedByLinkRate(t *testing.T) {
 			startedAt := runtime.Now()
 			for range transferCount {
 				tasks.Go(func() {
-					reservation, err := queue.Reserve(transferBytes, timeout)
+					reservation, err := queue.Reserve(transferBytes, 1, timeout)
 					if err != nil {
 						lastRefusal = runtime.Now().Sub(startedAt)
 						return

@@ -24,6 +24,8 @@ const (
 	hedgeDelayPercent, readHedgeDelayPercent = 125, 75
 	// Shorter delays come from busy processors, on which a hedge only adds work.
 	minHedgeDelay = 200 * time.Millisecond
+	// On congested links, a part is overdue only after this multiple of the queueing delay.
+	congestedHedgeFactor = 3
 )
 
 // request is one part in transfer with one peer.
@@ -61,6 +63,10 @@ type schedule struct {
 	peers             []peerState
 	window            int
 	hedgeDelayPercent time.Duration
+	// hedgesOnlySilence exempts a peer that has replied within the hedge delay.
+	hedgesOnlySilence bool
+	// queueDelay is the usual latency of a request while the links are congested, and otherwise zero.
+	queueDelay time.Duration
 
 	remainingCount, remainingHedgeCount int
 	totalLatency                        time.Duration
@@ -92,7 +98,7 @@ func (s *schedule) observeHealth(now sched.Instant, peerIndex int, health rpc.He
 	peer := &s.peers[peerIndex]
 	peer.isLate, peer.isAbandoned = health.IsStalled, false
 	if len(peer.requests) > 0 {
-		timeout, silence := max(minLateTimeout, lateFactor*s.getMeanLatency()), now.Sub(max(peer.progressAt, health.LastTransferAt))
+		timeout, silence := max(minLateTimeout, lateFactor*max(s.getMeanLatency(), s.queueDelay)), now.Sub(max(peer.progressAt, health.LastTransferAt))
 		peer.isLate = health.IsStalled || silence > timeout || now.Sub(peer.progressAt) > timeout+maxQueueDelay
 		peer.isAbandoned = silence > timeout && (health.IsStalled || silence > abandonTimeout)
 	}
@@ -165,9 +171,10 @@ func (s *schedule) findOpenPart(peerIndex int, owners peerSet) (partIndex int, f
 
 // findOverduePart returns the part that is furthest back in the queue of a peer whose oldest request has taken longer than usual.
 func (s *schedule) findOverduePart(now sched.Instant, peerIndex int, responsive peerSet) (partIndex int, found bool) {
-	maxDepth, hedgeDelay := -1, max(minHedgeDelay, s.getMeanLatency()*s.hedgeDelayPercent/100)
+	maxDepth, hedgeDelay := -1, max(minHedgeDelay, s.getMeanLatency()*s.hedgeDelayPercent/100, congestedHedgeFactor*s.queueDelay)
+	requiresSilence := s.hedgesOnlySilence || s.remainingHedgeCount == 1
 	for otherIndex, other := range s.peers {
-		if len(other.requests) == 0 || now.Sub(other.requests[0].sentAt) < hedgeDelay || s.remainingHedgeCount == 1 && now.Sub(other.progressAt) < hedgeDelay {
+		if len(other.requests) == 0 || now.Sub(other.requests[0].sentAt) < hedgeDelay || requiresSilence && now.Sub(other.progressAt) < hedgeDelay {
 			continue
 		}
 		for depth, pending := range other.requests {

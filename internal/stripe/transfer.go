@@ -23,6 +23,8 @@ const (
 	widenRoundTripCount = 4
 	// bulkWindow is what each further connection adds to a peer's window after the first of those intervals, which its handshake takes.
 	bulkWindow = 2
+	// Up to maxShortRoundTrip, TCP repairs a loss faster than a hedge, so a peer that makes progress keeps its parts.
+	maxShortRoundTrip = 30 * time.Millisecond
 )
 
 // Outcome is the meaning of a reply to a Transfer.
@@ -50,6 +52,11 @@ type Transfer struct {
 	Width, Window int
 	// BulkConnectionCount is the number of further connections to open to each peer.
 	BulkConnectionCount int
+	// Link and Congestion delay repeated requests. Congestion gets the latency of each part.
+	Link       *LinkQueue
+	Congestion *CongestionMonitor
+	// IsRelayed states that a peer replies only after a second hop.
+	IsRelayed bool
 
 	// Run's task calls the functions below.
 	BuildRequest func(partIndex int) transport.Message
@@ -66,12 +73,18 @@ func (t *Transfer) Run() bool {
 		reply rpc.Reply
 	}
 	plan, results := newSchedule(t.PartCount, len(t.Peers), t.Width, t.Window), sched.NewQueue[result](t.Runtime)
-	if t.Class == transport.ClassRead {
+	plan.hedgesOnlySilence = t.Client.GetBaseRoundTrip() <= maxShortRoundTrip
+	if t.Class == transport.ClassRead && !plan.hedgesOnlySilence {
 		plan.useReadHedging()
+	}
+	hopCount := time.Duration(1)
+	if t.IsRelayed {
+		hopCount++
 	}
 	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
 	for {
 		now := t.Runtime.Now()
+		plan.queueDelay = max(t.Link.GetBacklogDelay(), hopCount*t.Congestion.GetQueueDelay(now))
 		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline {
 			return plan.remainingCount == 0
 		}
@@ -96,6 +109,9 @@ func (t *Transfer) Run() bool {
 			}
 			if outcome == TransferFailed {
 				return false
+			}
+			if outcome == PartDone {
+				t.Congestion.AddSample(t.Runtime.Now(), next.reply.Elapsed/hopCount, t.Client.GetBaseRoundTrip())
 			}
 			plan.finishRequest(t.Runtime.Now(), next.request, outcome)
 		}

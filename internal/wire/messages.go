@@ -140,6 +140,14 @@ type PartID struct {
 	Index   uint32
 }
 
+// GatherPart requests a part that no relay has delivered.
+type GatherPart struct {
+	_  struct{} `cbor:",toarray"`
+	ID PartID
+	// Elapsed is the time for which the sender has waited for the part.
+	Elapsed time.Duration
+}
+
 // WritePart has the receiver keep the body in memory for a Write, and pass it on to the other Targets.
 type WritePart struct {
 	_       struct{} `cbor:",toarray"`

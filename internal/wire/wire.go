@@ -23,7 +23,7 @@ const (
 	MethodEvict                            // Evict, EvictReply
 	MethodWrite                            // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
 	MethodWritePart                        // WritePart with a body, none
-	MethodGatherPart                       // PartID, a body
+	MethodGatherPart                       // GatherPart, a body
 	MethodRead                             // Read, a body or RecordSize with StatusTooLarge
 	MethodReadPart                         // ReadPart, a body
 	MethodDigestParts                      // DigestParts, a body with each part's SHA-256

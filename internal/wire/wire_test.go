@@ -36,7 +36,7 @@ func FuzzDecode(f *testing.F) {
 		message := transport.Message{Header: header, Body: body}
 		for _, check := range []func(*testing.T, transport.Message){
 			checkStable[Heartbeat], checkStable[HeartbeatReply], checkStable[Gossip], checkStable[CompareMembers], checkStable[CompareMembersReply],
-			checkStable[WritePart], checkStable[PartID], checkStable[ReadPart], checkStable[DigestParts], checkStable[RecordSize], checkStable[StagedBatch], checkStable[FetchPart],
+			checkStable[WritePart], checkStable[GatherPart], checkStable[ReadPart], checkStable[DigestParts], checkStable[RecordSize], checkStable[StagedBatch], checkStable[FetchPart],
 			checkStable[Evict], checkStable[Write], checkStable[ForwardReply], checkStable[Read], checkStable[Summarize], checkStable[SummarizeReply],
 			checkStable[EntryList], checkStable[Fetch], checkStable[Challenge], checkStable[ChallengeReply], checkStable[QueryProver], checkStable[ProverStatus],
 		} {
