@@ -22,6 +22,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [A join does not wait for stalled members](stalled-members.md)
 - [Deferred repair](deferred-repair.md)
 - [Bulk transfer over lossy home links](bulk-transfer.md)
+- [The small-record join wave with 32 rings](small-record-wave.md)
 - [The join wave on home links and hard-disk operation rates](home-links.md)
 
 ## Membership
