@@ -80,3 +80,12 @@ On the store's seek model with 6 GB, and one extra seek per batch:
 A join reads each freed byte 8 times: the source, the pruner and 6 provers. I expected that asking the displaced node, with small steps, would turn two of those into cache hits. **It showed no such gain.**
 Almost without clients, the emulated disks read 8.9 bytes per byte freed at 6.2 MB per seek, and 8.6 at 3.0 MB per seek with `step_bytes` of 8 MB.
 The emulation drops a node's whole cache after each 40 MB, so it may hide a gain. But steps that fit a real node's cache would mean over 1,000 member records per join, to spare disks that are 6% busy. The steps stay large.
+
+## Churn with full nodes
+
+`fenwick bench churn --rings 1 --nodes 60 --records 40000 --idle 0 --hour 1m --duration 60s --churn 0.1 --read-rate 100 --upload-rate 30`, one valid run each:
+
+| `--full` | Bytes moved per byte freed | Store bytes read per byte freed |
+| --- | --- | --- |
+| 0 | 2.00 | 18.8 |
+| 0.1 | 2.12 | 18.9 |
