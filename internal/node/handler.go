@@ -31,6 +31,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, n.replication.HandleGatherPart)
 	case wire.MethodRead:
 		return wire.Handle(request, n.replication.HandleRead)
+	case wire.MethodReadFirstPart:
+		return wire.Handle(request, n.replication.HandleReadFirstPart)
 	case wire.MethodReadPart:
 		return wire.Handle(request, n.replication.HandleReadPart)
 	case wire.MethodDigestParts:

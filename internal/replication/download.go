@@ -99,6 +99,9 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	partSize, scaledSize := s.choosePartSize()
 	width := min(1+(size-1)/(minStripePartCount*scaledSize), max(1+connectedCount, size/(minDialPartCount*scaledSize)))
 	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(partSize, s.downlink)})
+	if r.early != nil && r.early.peers[0] == holder {
+		peers = r.early.peers
+	}
 	return r.downloadParts(result, peers, width, r.startedAt.Add(requestTimeout), link) && (r.verifyDownload(result) || r.replaceWrongParts(result, peers, link))
 }
 
@@ -123,6 +126,9 @@ func (r *readAttempt) downloadParts(result download, peers []*identity.Member, w
 				}
 			}
 			return stripe.PeerFailed
+		},
+		TakeReplies: func(peer *identity.Member, partIndex int) *sched.Queue[rpc.Reply] {
+			return r.early.takeReplies(layout, peer, partIndex)
 		},
 		IsPartDone: func(partIndex int) bool { return result.sources[partIndex] != nil },
 	}

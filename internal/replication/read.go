@@ -136,7 +136,9 @@ type readAttempt struct {
 	// isBackground keeps the attempt's latency from the governor.
 	isBackground bool
 
-	data []byte
+	// early is nil unless the first parts were requested together with the size.
+	early *earlyParts
+	data  []byte
 	// refusal reports a lack of memory or of link capacity.
 	refusal error
 	// isLastResort is set once members that are catching up are asked for the record.
@@ -199,6 +201,9 @@ func (r *readAttempt) askGroup() bool {
 	s, startedAt := r.service, r.service.Runtime.Now()
 	r.group, r.fanout = r.view.Ring.FindGroup(r.key), s.Client.NewFanout(transport.ClassRead, requestTimeout)
 	unasked, _ := s.rankMembers(r.view.GetMembers(r.group))
+	if !r.isBackground {
+		r.early = s.requestEarlyParts(r.key, r.view.Self, unasked)
+	}
 	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(), 2*s.Client.GetBaseRoundTrip()), 1
 	for len(unasked) > 0 {
 		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {

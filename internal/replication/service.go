@@ -80,6 +80,7 @@ type Service struct {
 	// hasFoundRunningGroup is set by newGroupProbe, and cleared by the repairScheduler during a catch-up.
 	hasFoundRunningGroup atomic.Bool
 
+	earlyRequestCount                 atomic.Int32
 	fetchedBytes, reconciliationBytes atomic.Int64
 
 	mutex sync.Mutex // protects the fields below

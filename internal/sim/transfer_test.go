@@ -127,6 +127,22 @@ func TestLargeRead(t *testing.T) {
 		elapsed := f.requireDownload(tracked)
 		f.require(len(sentBytes) == groupSize && elapsed < 500*time.Millisecond, "%d holders took %v, and one alone takes 1.6 s", len(sentBytes), elapsed)
 	})
+	runGuardTest(t, "requests first parts with the size, and only once", guardMemberCount, func(f *guardFixture) {
+		tracked, partCounts := f.saveLargeRecord(), map[wire.Method]int{}
+		f.useDistantLinks()
+		for _, method := range []wire.Method{wire.MethodReadFirstPart, wire.MethodReadPart} {
+			f.addFilter(method, func(packet *simnet.Packet, _, _ *member) { partCounts[method] += len(packet.Message.Body) / (32 << 10) })
+		}
+		f.requireDownload(tracked)
+		f.require(partCounts[wire.MethodReadFirstPart] == 6 && partCounts[wire.MethodReadPart] == 26, "parts by method are %v, expected 6 first parts and 26 others", partCounts)
+	})
+	runGuardTest(t, "survives wrong first parts", guardMemberCount, func(f *guardFixture) {
+		tracked := f.saveLargeRecord()
+		f.useDistantLinks()
+		count := f.corruptBodies(wire.MethodReadFirstPart, f.nearest[:2]...)
+		f.requireDownload(tracked)
+		f.require(*count > 0, "no first part was altered")
+	})
 	runGuardTest(t, "is refused before its transfer", guardMemberCount, func(f *guardFixture) {
 		tracked := f.saveLargeRecord()
 		sentBytes := f.limitUplinks(500_000)

@@ -73,6 +73,11 @@ type schedule struct {
 	successCount                        int
 }
 
+// FindFirstPart returns the index of the part at which one of stripeCount stripes starts.
+func FindFirstPart(stripeIndex, stripeCount, partCount int) int {
+	return stripeIndex * partCount / stripeCount
+}
+
 // newSchedule starts the stripes of the first width peers at equal distances.
 func newSchedule(partCount, peerCount, width, window int) *schedule {
 	s := &schedule{
@@ -80,7 +85,7 @@ func newSchedule(partCount, peerCount, width, window int) *schedule {
 		remainingCount: partCount, remainingHedgeCount: 1 + partCount/hedgeDivisor,
 	}
 	for index := range s.peers {
-		s.peers[index].nextPartIndex = index * partCount / min(width, peerCount, partCount)
+		s.peers[index].nextPartIndex = FindFirstPart(index, min(width, peerCount, partCount), partCount)
 	}
 	return s
 }

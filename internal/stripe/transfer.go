@@ -62,6 +62,8 @@ type Transfer struct {
 	BuildRequest func(partIndex int) transport.Message
 	// HandleReply must not retain the slices of reply.
 	HandleReply func(partIndex int, reply rpc.Reply) Outcome
+	// TakeReplies, if not nil, returns the queue for the reply to a request that was sent before the transfer, or nil.
+	TakeReplies func(peer *identity.Member, partIndex int) *sched.Queue[rpc.Reply]
 	// IsPartDone, if not nil, reports the parts that have arrived in another way.
 	IsPartDone func(partIndex int) bool
 }
@@ -92,9 +94,7 @@ func (t *Transfer) Run() bool {
 			plan.window = t.Window + bulkWindow*t.BulkConnectionCount
 		}
 		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
-			message := t.BuildRequest(next.partIndex)
-			message.BulkConnectionCount = t.BulkConnectionCount
-			t.Client.Send(t.Peers[next.peerIndex], t.Class, message, t.Deadline.Sub(now), func(reply rpc.Reply) { results.Push(result{next, reply}) })
+			t.sendRequest(next, func(reply rpc.Reply) { results.Push(result{next, reply}) })
 		}
 		next, ok := results.Pop(0)
 		if !ok && !plan.canProgress() {
@@ -116,6 +116,22 @@ func (t *Transfer) Run() bool {
 			plan.finishRequest(t.Runtime.Now(), next.request, outcome)
 		}
 	}
+}
+
+func (t *Transfer) sendRequest(next request, done func(rpc.Reply)) {
+	peer := t.Peers[next.peerIndex]
+	if t.TakeReplies != nil {
+		if replies := t.TakeReplies(peer, next.partIndex); replies != nil {
+			t.Runtime.Go(func() {
+				reply, _ := replies.Pop(sched.Forever)
+				done(reply)
+			})
+			return
+		}
+	}
+	message := t.BuildRequest(next.partIndex)
+	message.BulkConnectionCount = t.BulkConnectionCount
+	t.Client.Send(peer, t.Class, message, t.Deadline.Sub(next.sentAt), done)
 }
 
 func (t *Transfer) observeProgress(plan *schedule, now sched.Instant) {

@@ -184,6 +184,14 @@ type Read struct {
 // RecordSize is the header of StatusTooLarge.
 type RecordSize uint32
 
+// ReadFirstPart asks for the first part of one of a group's stripes, before the sender knows the record's size. A small record gets StatusRefused.
+type ReadFirstPart struct {
+	_           struct{} `cbor:",toarray"`
+	Key         record.Key
+	PartSize    uint32
+	StripeIndex uint8
+}
+
 // DigestParts asks for the digests of the parts of PartSize bytes of a record of Size bytes.
 type DigestParts struct {
 	_              struct{} `cbor:",toarray"`

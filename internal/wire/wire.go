@@ -26,6 +26,7 @@ const (
 	MethodGatherPart                       // GatherPart, a body
 	MethodRead                             // Read, a body or RecordSize with StatusTooLarge
 	MethodReadPart                         // ReadPart, a body
+	MethodReadFirstPart                    // ReadFirstPart, a body
 	MethodDigestParts                      // DigestParts, a body with each part's SHA-256
 	MethodSummarize                        // Summarize, SummarizeReply
 	MethodList                             // record.RangeSet, EntryList
