@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +37,8 @@ const (
 	maxRetryDelay = 5 * time.Second
 	// maxRetryAfter is the longest Retry-After that the client waits for. A longer one ends the retries.
 	maxRetryAfter = 5 * time.Minute
+	// Within progressTimeout of a success, a 429 only means that the client has more requests in progress than the gateway's link carries.
+	progressTimeout = 30 * time.Second
 )
 
 // Client calls one gateway. It is safe for concurrent use and reuses its connections.
@@ -44,6 +47,7 @@ type Client struct {
 	httpClient    *http.Client
 	authorization string
 	retryCount    int
+	lastSuccessAt atomic.Pointer[time.Time]
 }
 
 // Option configures a Client.
@@ -60,6 +64,7 @@ func WithToken(token string) Option {
 
 // WithRetries repeats a request up to retryCount times after a network error, a corrupt transfer or a status of 408,
 // 429, 502, 503 or 504. It waits for the Retry-After time plus an exponential backoff. The default is no retries.
+// In a request's first 5 minutes, a 429 within 30 s of any successful request does not count towards a positive retryCount.
 func WithRetries(retryCount int) Option { return func(c *Client) { c.retryCount = retryCount } }
 
 // WithHTTPClient replaces the default HTTP client.
@@ -118,10 +123,17 @@ type request struct {
 
 // send performs call, with retries.
 func (c *Client) send(ctx context.Context, call request) error {
-	backoff := minRetryDelay
-	for attempt := 0; ; attempt++ {
+	backoff, startedAt := minRetryDelay, time.Now()
+	for failureCount := 0; ; {
 		isRetryable, err := c.sendOnce(ctx, call)
-		if err == nil || !isRetryable || attempt >= c.retryCount || errors.Is(err, ctx.Err()) {
+		if err == nil {
+			c.lastSuccessAt.Store(new(time.Now()))
+			return nil
+		}
+		if c.retryCount == 0 || !c.isBackpressure(err) || time.Since(startedAt) > maxRetryAfter {
+			failureCount++
+		}
+		if !isRetryable || failureCount > c.retryCount || errors.Is(err, ctx.Err()) {
 			return err
 		}
 		delay := backoff/2 + rand.N(backoff/2)
@@ -135,6 +147,12 @@ func (c *Client) send(ctx context.Context, call request) error {
 		}
 		backoff = min(2*backoff, maxRetryDelay)
 	}
+}
+
+func (c *Client) isBackpressure(err error) bool {
+	statusErr, ok := errors.AsType[*StatusError](err)
+	lastSuccessAt := c.lastSuccessAt.Load()
+	return ok && statusErr.StatusCode == http.StatusTooManyRequests && lastSuccessAt != nil && time.Since(*lastSuccessAt) < progressTimeout
 }
 
 func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, err error) {

@@ -164,6 +164,27 @@ func TestRetries(t *testing.T) {
 	}
 }
 
+func TestRefusalsAreNotCountedAfterRecentSuccess(t *testing.T) {
+	for busyDuration, expectsSuccess := range map[time.Duration]bool{20 * time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var busyUntil time.Time
+			transport := handlerTransport{http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if time.Now().Before(busyUntil) {
+					w.WriteHeader(http.StatusTooManyRequests)
+				}
+				fmt.Fprint(w, "data")
+			})}
+			c := must(client.New("127.0.0.1", client.WithRetries(1), client.WithHTTPClient(&http.Client{Transport: transport})))
+			key := client.ComputeKey([]byte("data"))
+			must(c.Get(t.Context(), key))
+			busyUntil = time.Now().Add(busyDuration)
+			if _, err := c.Get(t.Context(), key); (err == nil) != expectsSuccess {
+				t.Errorf("error is %v with a gateway that is busy for %v, expected success = %v", err, busyDuration, expectsSuccess)
+			}
+		})
+	}
+}
+
 func TestCancellationEndsRetries(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	c := startClient(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { cancel(); w.WriteHeader(503) }), client.WithRetries(1000))

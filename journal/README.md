@@ -63,6 +63,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Transport](transport.md)
 - [Write path: fan-out or forwarding](write-path.md)
 - [Large records on home links](large-records.md)
+- [Large records when every uplink is full](saturated-uplinks.md)
 - [Large reads among 80 machines](read-connections.md)
 - [Bounding the allocation of a message](message-allocation.md)
 - [Connections with a wrong wall clock](wall-clock.md)

@@ -33,12 +33,25 @@ and 32 clients per gateway that upload 200 kB for 50 s. It gives the saved uploa
 | Build | 2.5 MB/s | 500 kB/s |
 | --- | --- | --- |
 | Roofline for 7 copies | 816 | 163 |
-| edc7aa7 | 800 (0), 795 (0) | 106 (226), 113 (216) |
+| edc7aa7 | 800 (0), 795 (0), 806 (0) | 106 (226), 113 (216) |
 | Before | 291 (25) | 23 (181) |
 | The changes above | 706 (0) | 146 (0) |
-| **A congested relay also waits for all targets** | 747 (0) | 141 (0) |
+| **A congested relay also waits for all targets** | 747 (0), 744 (0) | 141 (0) |
 
 At 2.5 MB/s that is 6% below edc7aa7. That build handed 1,290 MB to links that carried 1,000, so it ran ahead of its last copies; this one handed them 976 MB.
+
+Quick refusals then exhausted the 5 retries of `fenwick put`, which stopped after 23 records on all 8 gateways together at 500 kB/s. The client no longer counts a 429 that follows a recent success.
+It now saves 80 in 30 s, and edc7aa7 77.
+
+## Cost on idle links
+
+`fenwick bench requests --records 2500 --seed 1 --tuning replication.cache_bytes=-1` on a virtual machine with 8 cores, for 75 s at 100 Mbit/s and 60 s at 20. One run each; no request failed.
+The figures in brackets are from [the earlier runs](large-records.md) of 90 s. The upload p99 rose by about the noise of one run, in both.
+
+| Uplink | Read p99 | Upload p99 | Peer bytes per byte read | Entry bytes per byte uploaded |
+| --- | --- | --- | --- | --- |
+| 100 Mbit/s | 731 ms (667) | 1.23 s (1.08) | 1.11 | 1.11 |
+| 20 Mbit/s | 1,038 ms (1,179) | 3.13 s (2.66) | 1.12 | 1.08 |
 
 ## Rejected
 
