@@ -46,7 +46,7 @@ It now saves 80 in 30 s, and edc7aa7 77.
 ## Cost on idle links
 
 `fenwick bench requests --records 2500 --seed 1 --tuning replication.cache_bytes=-1` on a virtual machine with 8 cores, for 75 s at 100 Mbit/s and 60 s at 20. One run each; no request failed.
-The figures in brackets are from [the earlier runs](large-records.md) of 90 s. The upload p99 rose by about the noise of one run, in both.
+The figures in brackets are from [the earlier runs](large-records.md) of 90 s. At 20 Mbit/s, the build before this change gave 1,175 ms and 3.66 s with the same command and machine.
 
 | Uplink | Read p99 | Upload p99 | Peer bytes per byte read | Entry bytes per byte uploaded |
 | --- | --- | --- | --- | --- |
