@@ -104,7 +104,8 @@ func (s *Service) applyViewToLedger(standing *Standing, next *View) {
 
 // listGroupExits returns the members that are in a group in previous but not in next, for the keys that the node retains in either.
 func listGroupExits(previous, next *View) (exits []voting.FormerHolder) {
-	for oldCell := range previous.Ring.SplitCells(previous.listTrackedKeys().Add(next.listTrackedKeys()...)) {
+	tracked := previous.listTrackedKeys().Add(next.listTrackedKeys()...)
+	for oldCell := range previous.Ring.SplitCells(tracked.Intersect(previous.Ring.FindChangedKeys(next.Ring))) {
 		for newCell := range next.Ring.SplitCells(record.RangeSet{oldCell.Range}) {
 			for _, position := range oldCell.Group {
 				if newCell.Group.Contains(position) {
