@@ -77,3 +77,17 @@ Ring assignments in each intent would add 1.6 KB to its 1.7 KB. They follow the 
 A network with one ring still writes version 1, and the first release verifies those logs.
 
 The Python verifier took minutes for the 4,000 small batches of one scenario. It now keeps a table of multiples for each public key.
+
+## Open: churn without enough CPU
+
+Three `stale-founder` scenarios at once (180 processes on 8 cores, leases of 5 s, 20 joins and 24 leaves each) do not converge at 32 rings. Leases lapse, the nodes are evicted or assume so,
+and each then joins again. One run of three networks per row; a network has 60 nodes, and the counts were read at different times.
+
+| Change | Converged | Lease acquisitions per network |
+| --- | --- | --- |
+| None | 0 of 3 | 312 to 422 |
+| A new view looks for group exits only where eligibility has changed | Not when stopped | 254 to 331 |
+| Also, a join runs one piece at a time after a slow failure or a lapse, and one more for each success | 0 of 3 | 324 to 374 |
+
+The first change is kept: the simulator's step counts are identical, and view builds fell from 15% of a profile to under 3%. The second was dropped.
+In the profile after the first change, the comparisons of joins took 24% and the answers to comparisons 24%. Most of both was the merging of long lists of former holders.
