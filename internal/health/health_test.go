@@ -191,3 +191,23 @@ func TestTrackerCountsPartlyHeldCellsPerKey(t *testing.T) {
 		t.Errorf("LiveCopyShares = %v, expected %v", actual, expected)
 	}
 }
+
+func TestTrackerLimitsFollowUps(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	ring, positions := newRing(random, 1000)
+	keys := ring.FindResponsibility(positions[0])
+	// No probe is answered. Outside a catch-up, that has consequences only from the third round on.
+	for isCatchingUp, roundCount := range map[bool]int{false: downFailureCount, true: 10} {
+		tracker := Tracker{IsCatchingUp: isCatchingUp}
+		tracker.SetCells(positions[0], slices.Collect(ring.SplitCells(keys)), random.IntN)
+		for round := range roundCount {
+			probed := tracker.StartRound(NewSpans(keys), func(placement.Position) bool { return false })
+			if len(probed) > downFailureCount*routineProbeCount {
+				t.Fatalf("IsCatchingUp is %v: round %d has %d probes, expected only the routine ones and their repetitions", isCatchingUp, round, len(probed))
+			}
+			for _, position := range probed {
+				tracker.RecordProbe(position, false, nil)
+			}
+		}
+	}
+}
