@@ -108,7 +108,7 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		}
 		_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
 			nodes := c.listRunning()
-			_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronized, checkVoting, requireMemberCount(len(nodes)), checkReclaimed))
+			_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronizedOrDeferred, checkVoting, requireMemberCount(len(nodes)), checkReclaimed))
 			if err == nil {
 				s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
 			}
@@ -120,6 +120,12 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		_, err = s.readMissingKeys(ctx, "final_", func() error { return sleep(ctx, b.Duration/20) })
 		return errors.Join(err, c.checker.finishLoad())
 	})
+}
+
+// checkSynchronizedOrDeferred accepts deferred cells, which are no surplus. The final verification waits for their copies.
+func checkSynchronizedOrDeferred(current *node, status api.Status) error {
+	status.Deferred = nil
+	return checkSynchronized(current, status)
 }
 
 // uploadRecords uploads most records in key order, through members of their groups, and the last ones as an overload.
