@@ -88,6 +88,9 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Uploads that fail under churn](failed-uploads.md)
 - [Runs of the churn benchmark before the first release](churn-runs.md)
 - [15,000 uploads a second on 1,000 nodes](peak.md)
+- [Finding lost hints without asking every neighbour](periodic-check.md)
+- [1,000 nodes with 370 neighbours each](many-neighbors.md)
+- [Where an upload's CPU time goes among many nodes](upload-cost.md)
 - [The capacity model, and the 30-minute promise on hard disks](capacity.md)
 - [Rings and deferred repair in the capacity model](model-rings.md)
 
