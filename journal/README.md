@@ -104,6 +104,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Benchmarks
 
 - [The baseline](baseline.md)
+- [Pruning, uploads and reads against the first release](release-comparison.md)
 - [The load generator and the benchmark harness](load-generator.md)
 
 ## Tests and checks

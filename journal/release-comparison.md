@@ -1,0 +1,60 @@
+# Pruning, uploads and reads against the first release
+
+No figure should be over 10% worse than at edc7aa7 unless it bought something. **Several are**, and some are unexplained.
+Each build ran its own load generator. 0f7a784 has 32 rings unless stated. A figure is the median of 3 alternating runs, with the worst in parentheses. Every finished run was valid.
+
+## 32 cores
+
+A VM with 32 AMD EPYC cores. Its host withheld them for 12, 1,043 and 3 s in the runs of edc7aa7, and for 281, 426 and 7 s in those of 0f7a784, so the worst runs show the host.
+
+```sh
+fenwick bench prune  --dir /var/tmp --probe-size 32MB --timeout 60s
+fenwick bench upload --dir /var/tmp --probe-size 32MB --timeout 60s --duration 1s --no-scenarios --records 20000 --max-bytes 500MB   # and read
+```
+
+| `prune` | edc7aa7 | 0f7a784 | Ratio |
+| --- | --- | --- | --- |
+| Deletions per second | 606,000 (306,000) | 582,000 (520,000) | 0.96 |
+| Deletions per CPU-second | 27,200 (21,500) | 23,500 (22,300) | **0.86** |
+| Audits | 478 | 1,022 | |
+
+| Uploads per second: edc7aa7; 0f7a784 | `http` | Its p99, ms | `client` | `cli` |
+| --- | --- | --- | --- | --- |
+| 1 KiB | 42,400 (8,650); **38,100** (36,300) | 29 (164); **42** (48) | 36,000 (6,140); 34,700 (31,700) | 20,000 (7,570); **17,100** (16,100) |
+| 4 KiB | 31,000 (8,510); 31,900 (27,900) | 33 (123); **43** (46) | 30,500 (9,370); 29,800 (26,900) | 18,600 (8,900); **15,800** (15,400) |
+| 256 KiB | 1,050 (770); 1,035 (1,015) | 589 (920); **702** (722) | 1,080 (812); 1,041 (1,030) | 1,010 (780); 994 (964) |
+| 4 MiB | 72.3 (55.5); 66.0 (65.6) | 552 (807); **698** (705) | 66.4 (55.2); 64.4 (63.3) | 61.6 (53.4); 57.0 (54.4) |
+
+**Reads have no usable median.** One run of 0f7a784 hit my limit of 170 s before its reads, and the host slowed another: 53,000 reads of 4 KiB a second, as it slowed edc7aa7 to 83,700.
+This is the third pair alone, in which both were undisturbed.
+
+| Reads per second: edc7aa7; 0f7a784 | `http` | Its p99, ms | `client` | `cli` |
+| --- | --- | --- | --- | --- |
+| 1 KiB | 238,000; **213,000** | 12.5; 13.7 | 124,000; **109,000** | 1,470; 1,350 |
+| 4 KiB | 230,000; **173,000** | 12.5; **16.5** | 126,000; **104,000** | 1,500; **1,300** |
+| 256 KiB | 33,400; 32,200 | 77; 74 | 19,400; **16,900** | 1,320; **1,180** |
+| 4 MiB | 1,480; 1,500 | 51; 53 | 1,150; 1,160 | 290; 346 |
+
+## 8 cores
+
+| `fenwick bench` | edc7aa7 | 1 ring | 32 rings |
+| --- | --- | --- | --- |
+| `prune --records 150000`: per second | 281,000 (276,000) | 331,000 (292,000) | **216,000** (205,000) |
+| The same per CPU-second | 48,000 (47,500) | 47,000 (42,600) | **29,300** (28,500) |
+| `read --duration 1s --records 10000`: 4 KiB, `http` | 76,400 (73,700) | | **55,800** (51,400) |
+| `deep --records 500000 --scale-factor 1` at 37b1784, both runs: seconds to reclaim | 0.63, 0.70 | 0.60, 0.52 | 0.65, 0.47 |
+| The same: peak MiB | 118, 129 | **144, 248** | **148, 153** |
+| The same: bytes to reconcile | 1,050 | 1,092 | **33,852** |
+| 3,000,000 records at e4da410, one run: seconds; peak MiB | 3.7; 251 | | **4.9; 309** |
+
+The 11% by which `deep` had seemed slower at 500,000 records did not recur: four more pairs, beside another job, gave medians of 0.74 s and 0.72 s. In one of them edc7aa7 peaked at 265 MiB.
+
+## What the losses bought
+
+| Loss | Cause |
+| --- | --- |
+| Pruning per CPU-second | An audit covers one cell, and 32 rings make 1,022 of 144. The profile is flat: signatures take 8%, and path checks, holes, the log, the cell search and probes 2 to 4% each. Only audits across cells would remove that. Rings spread a return over many disks. |
+| Bytes to reconcile | One comparison per ring. The limit is 65,536. |
+| Small reads | The [plain runtime](plain-runtime.md) explains 14%. At 4 KiB through `http` the loss is 25 to 27%, and the rest is **not explained**. |
+| Large uploads' p99 | Probably their [parts](large-records.md), which take 13 to 24% more processor time and spare the entry node's uplink. |
+| Small uploads' p99, `cli` uploads, reads of 256 KiB through `client` and `cli`, `deep`'s memory, and its time at 3,000,000 records | **Not explained** |
