@@ -62,8 +62,10 @@ func TestSpaceCheckCountsBlocksAndNotLengths(t *testing.T) {
 		writeError := errors.Join(os.WriteFile(path, bytes.Repeat([]byte{1}, testCase.writtenBytes), 0o600), os.Truncate(path, 64<<20))
 		allocatedBytes, err := measureAllocatedBytes(directory)
 		requireError(t, errors.Join(writeError, err), "")
-		requireError(t, checkAllocatedBytes(allocatedBytes, 256, 1<<20, testCase.largeDeletionCount), testCase.expected)
+		requireError(t, checkAllocatedBytes(allocatedBytes, 256, 1<<20, testCase.largeDeletionCount, 1), testCase.expected)
 	}
+	requireError(t, checkAllocatedBytes(3<<20, 256, 1<<20, 0, 32), "")
+	requireError(t, checkAllocatedBytes(4<<20, 256, 1<<20, 0, 32), "space not reclaimed")
 }
 
 func TestUnmeasuredLatencyVoidsRun(t *testing.T) {

@@ -62,7 +62,7 @@ func (s *session) checkSpaceReturned(ctx context.Context, nodes []*node) error {
 			return err
 		}
 		recordBytes := after.RecordBytes + max(sumRewriteBytes(before), sumRewriteBytes(after))
-		return checkAllocatedBytes(allocatedBytes, after.RecordCount, recordBytes, s.countLargeDeletions(after))
+		return checkAllocatedBytes(allocatedBytes, after.RecordCount, recordBytes, s.countLargeDeletions(after), after.RingPositions.GetPrefixes().GetRingCount())
 	})
 }
 
@@ -89,7 +89,7 @@ func (s *session) checkFinalSpace(ctx context.Context, nodes []*node, expected *
 			// The sizes of records whose upload failed are known only in total.
 			unacknowledgedCount := statuses[0].RecordCount - int64(len(expected.indexes[current.position]))
 			recordBytes := expected.sumBytes(current.position) + min(unacknowledgedCount*record.MaxSize, s.workload.GetFailedUploadBytes())
-			spaceError = errors.Join(err, checkAllocatedBytes(allocatedBytes, statuses[0].RecordCount, recordBytes, s.countLargeDeletions(statuses[0])))
+			spaceError = errors.Join(err, checkAllocatedBytes(allocatedBytes, statuses[0].RecordCount, recordBytes, s.countLargeDeletions(statuses[0]), statuses[0].RingPositions.GetPrefixes().GetRingCount()))
 			if spaceError == nil {
 				break
 			}
