@@ -15,9 +15,10 @@ A dedicated machine with 32 cores, three runs per row. Only the two middle rows 
 | 64c61d1 | 32 | 5.2 to 5.5 | 128 to 133 | 51 to 78 | 393 to 494 | **0** |
 | 82ba6f3, with each audit charged 8 MiB in the governor | 32 | 12.1 to 14.0 | 179 to 243 | 27 to 42 | 148 to 247 | 0 |
 
-**Both ring counts miss the targets for time and uploads, and 32 rings miss that for reads.** In 4 of the 6 runs with 32 rings, a store also exceeded the benchmark's bound on allocated space, by at most 0.2%. Emulated `home` runs exceeded it by up to 0.9 MB per store of 400 MB.
-The bound allowed 1 MiB per store, which dates from one range per node. By the store's format, a cut leaves up to 8 KiB in each sorted run, and 32 rings have 64 range ends.
-So the bound was **loosened** by 64 KiB per further ring, and is unchanged for one ring. That cause is derived from the format; the excess was not measured file by file.
+**Both ring counts miss the targets for time and uploads, and 32 rings miss that for reads.** In 4 of the 6 runs with 32 rings, a store also exceeded the benchmark's bound on allocated space, by at most 0.2%.
+The first guess was the blocks at the ends of 32 ranges, and 5fe8157 allowed 64 KiB for each further ring. Parsing a store that was 205 kB over the bound showed otherwise. It had 881 kB of footer cache,
+457 kB of partly used footer blocks, and only 221 kB of shared blocks and padding. So the bound now allows an existing footer cache, up to 80 bytes per record, and nothing per ring. Three runs on 8 cores kept it.
+Some emulated `home` runs exceeded the earlier bound by up to 0.9 MB per store of 400 MB. The footer cache is too small to explain that, and two runs with the present bound did not reproduce it.
 
 The charge for an audit's fixed cost protects reads, but the wave then has a tail of several seconds on mostly idle cores. It is not in the code; it was one call of `Governor.Pace` before each challenge.
 

@@ -15,8 +15,8 @@ import (
 const (
 	allowedBytesPerRecord = 96
 	allowedBytesPerStore  = 1 << 20
-	// Each further ring adds two ends of a range. A join cuts a segment of every sorted run there, which leaves up to two blocks. This allows four runs.
-	allowedBytesPerFurtherRing = 2 * 4 * 2 * vfs.BlockSize
+	// The footer cache has 40 bytes for a record, and may have as much again for removed ones.
+	allowedCacheBytesPerRecord = 80
 	// A deleted record of at least largeRecordSize is freed in place. Its first and last block stay if they also hold a live record.
 	largeRecordSize              = 64 << 10
 	allowedBytesPerLargeDeletion = 2 * vfs.BlockSize
@@ -80,12 +80,13 @@ func checkDeletionsLogged(storedKeys, heldKeys, loggedKeys []record.Key) error {
 }
 
 // checkAllocatedBytes requires a store's blocks to be explained by the records that it holds.
-func checkAllocatedBytes(allocatedBytes, recordCount, recordBytes, largeDeletionCount int64, ringCount int) error {
+func checkAllocatedBytes(usage storeUsage, recordCount, recordBytes, largeDeletionCount int64) error {
 	sharedBlockBytes := min(largeDeletionCount, recordCount) * allowedBytesPerLargeDeletion // A live record has at most two shared blocks too.
-	limit := recordBytes + recordCount*allowedBytesPerRecord + max(allowedBytesPerStore, sharedBlockBytes) + int64(max(0, ringCount-1))*allowedBytesPerFurtherRing
-	if allocatedBytes > limit {
+	limit := recordBytes + recordCount*allowedBytesPerRecord + max(allowedBytesPerStore, sharedBlockBytes)
+	limit += min(usage.footerCacheBytes, recordCount*allowedCacheBytesPerRecord)
+	if usage.allocatedBytes > limit {
 		return fmt.Errorf("space not reclaimed: the store occupies %d bytes for %d records of %d bytes, expected at most %d",
-			allocatedBytes, recordCount, recordBytes, limit)
+			usage.allocatedBytes, recordCount, recordBytes, limit)
 	}
 	return nil
 }

@@ -60,12 +60,23 @@ func TestSpaceCheckCountsBlocksAndNotLengths(t *testing.T) {
 		expected           string
 	}{{1 << 20, 0, ""}, {16 << 20, 0, "space not reclaimed"}, {3 << 20, 256, ""}, {3 << 20, 128, "space not reclaimed"}, {4 << 20, 256, "space not reclaimed"}, {4 << 20, 4096, "space not reclaimed"}} {
 		writeError := errors.Join(os.WriteFile(path, bytes.Repeat([]byte{1}, testCase.writtenBytes), 0o600), os.Truncate(path, 64<<20))
-		allocatedBytes, err := measureAllocatedBytes(directory)
+		usage, err := measureStore(directory)
 		requireError(t, errors.Join(writeError, err), "")
-		requireError(t, checkAllocatedBytes(allocatedBytes, 256, 1<<20, testCase.largeDeletionCount, 1), testCase.expected)
+		requireError(t, checkAllocatedBytes(usage, 256, 1<<20, testCase.largeDeletionCount), testCase.expected)
 	}
-	requireError(t, checkAllocatedBytes(3<<20, 256, 1<<20, 0, 32), "")
-	requireError(t, checkAllocatedBytes(4<<20, 256, 1<<20, 0, 32), "space not reclaimed")
+}
+
+func TestSpaceCheckAllowsOnlyAnExistingBoundedFooterCache(t *testing.T) {
+	const recordCount, recordBytes = 1000, 5 << 20
+	const limitWithoutCache = recordBytes + 96*recordCount + 1<<20
+	for usage, expected := range map[storeUsage]string{
+		{limitWithoutCache + 1, 0}:           "space not reclaimed",
+		{limitWithoutCache + 40_001, 40_000}: "space not reclaimed",
+		{limitWithoutCache + 80_000, 80_000}: "",
+		{limitWithoutCache + 80_001, 80_001}: "space not reclaimed",
+	} {
+		requireError(t, checkAllocatedBytes(usage, recordCount, recordBytes, 0), expected)
+	}
 }
 
 func TestUnmeasuredLatencyVoidsRun(t *testing.T) {

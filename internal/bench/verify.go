@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -51,18 +52,31 @@ func (s *session) waitUntilPlaced(ctx context.Context, nodes []*node, holders []
 	return expected, err
 }
 
+// storeUsage has the allocated bytes of a store, and the part of them that its footer cache occupies.
+type storeUsage struct{ allocatedBytes, footerCacheBytes int64 }
+
+func measureStore(directory string) (storeUsage, error) {
+	const footerCacheName = "footers-1"
+	allocatedBytes, storeError := measureAllocatedBytes(directory)
+	footerCacheBytes, cacheError := measureAllocatedBytes(filepath.Join(directory, footerCacheName))
+	if errors.Is(cacheError, fs.ErrNotExist) {
+		cacheError = nil
+	}
+	return storeUsage{allocatedBytes, footerCacheBytes}, errors.Join(storeError, cacheError)
+}
+
 // checkSpaceReturned checks the allocated blocks of running nodes at the moment that they claim to have freed everything.
 // Uploads may be in progress, so data that awaits a rewrite may be on disk twice.
 func (s *session) checkSpaceReturned(ctx context.Context, nodes []*node) error {
 	return visitNodes(nodes, maxParallelCalls, func(_ int, current *node) error {
 		before, beforeError := current.getStatus(ctx)
-		allocatedBytes, err := measureAllocatedBytes(filepath.Join(current.dataDirectory, storeDirectory))
+		usage, err := measureStore(filepath.Join(current.dataDirectory, storeDirectory))
 		after, afterError := current.getStatus(ctx)
 		if err := errors.Join(beforeError, err, afterError); err != nil {
 			return err
 		}
 		recordBytes := after.RecordBytes + max(sumRewriteBytes(before), sumRewriteBytes(after))
-		return checkAllocatedBytes(allocatedBytes, after.RecordCount, recordBytes, s.countLargeDeletions(after), after.RingPositions.GetPrefixes().GetRingCount())
+		return checkAllocatedBytes(usage, after.RecordCount, recordBytes, s.countLargeDeletions(after))
 	})
 }
 
@@ -85,11 +99,11 @@ func (s *session) checkFinalSpace(ctx context.Context, nodes []*node, expected *
 			if err != nil {
 				return err
 			}
-			allocatedBytes, err := measureAllocatedBytes(filepath.Join(current.dataDirectory, storeDirectory))
+			usage, err := measureStore(filepath.Join(current.dataDirectory, storeDirectory))
 			// The sizes of records whose upload failed are known only in total.
 			unacknowledgedCount := statuses[0].RecordCount - int64(len(expected.indexes[current.position]))
 			recordBytes := expected.sumBytes(current.position) + min(unacknowledgedCount*record.MaxSize, s.workload.GetFailedUploadBytes())
-			spaceError = errors.Join(err, checkAllocatedBytes(allocatedBytes, statuses[0].RecordCount, recordBytes, s.countLargeDeletions(statuses[0]), statuses[0].RingPositions.GetPrefixes().GetRingCount()))
+			spaceError = errors.Join(err, checkAllocatedBytes(usage, statuses[0].RecordCount, recordBytes, s.countLargeDeletions(statuses[0])))
 			if spaceError == nil {
 				break
 			}
