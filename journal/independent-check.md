@@ -84,3 +84,47 @@ The untested explanation is that each lapse restarts a catch-up and may raise an
 | Benchmarks | A missing latency voids a run; with several rings, `reclaim` times surplus that 2 paused nodes block separately | Stricter; accepted. The allowance for allocated bytes is unchanged. |
 
 One weakness remains: `kill-pruner` only logs a miss. In `crash-in-commit` on 32 rings, 1 of 3 missed in each of two runs.
+
+## The repeated check at 8a09f1b
+
+Another model, which had written neither the code nor the check above, repeated it after the last change to the daemon. Each machine had 8 cores and ran 5 scenarios at a time.
+
+| Run | Passed | Failed |
+| --- | --- | --- |
+| 1 ring, small records | 30 of 30 | |
+| 1 ring, full-size | 30 of 30 | |
+| 32 rings, small | 25 of 28 | `stale-founder`, and beside it `mixed` and `restart-all` |
+| 32 rings, full-size | 23 of 28 | The same, `lose-founders` and `deferred-repair` |
+| The five scenarios that collapsed before | 2 of 5 | `stale-founder`, `mixed` and `short` |
+| Reproductions of the first release's faults; `fenwick demo` | 10 scripts, 7 Go tests and the demo | |
+| [Power losses](power-loss.md#migration-and-32-rings) | 5 of 5 | |
+| Random churn around one stopped holder, at 50647e4 | 80 of 80 seeds | One failed before 010b5a0. |
+
+**The collapse remains, and needs no other load.** I expected the failed scenarios to pass with a machine each. `mixed`, `restart-all` and `lose-founders` did, in both sizes, and `stale-founder` in its one full-size run.
+With small records it did not converge in 5 of 10 runs, against 3 of 8 at c100874 and 1 of 9 at 012b0e9. So the defect is older than the last changes; the runs are too few, and on different machines, to show whether they made it likelier.
+
+In a profile of 9 nodes, 40 s after the restart of a collapsed network of 36, answers to comparisons took 55% of the CPU time: 19% for lists of former holders, 15% for nearby evictions and 14% for the encoding.
+The likely cause is that those lists shrink only when a comparison completes, and are saved, so a restart does not end the overload.
+
+The 11 failed histories of the table were judged again with every violation listed. All but at most 2 failed reads had no reply. Each P7 violation was a member that did not vote or had not finished a repair; none was a vote before a catch-up.
+
+**`check` called an unsaved record `ok`.** A reproduction that takes 5 provers for "saved" got a 404 behind a partition, in 3 of 3 variants. `put` already used the `saved` field, but `check` counted provers,
+as the first release's manual advised. e14f71d fixes that and adds the upgrade step. The reproduction in the table uses `saved`.
+
+**One failure is unexplained.** At 54a1e2e, on a host with a load average of several hundred, 93 of 1,000 concurrent reads of 4 MiB got neither 200 nor 429. Their statuses were not recorded.
+Five runs that would have recorded them had none, two of those on one core.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| P2 in the judge | A read is unjudged if all 7 are down or may have lost the copy | Accepted. It would also excuse 7 losses that are far apart, but a lost record still fails on the final disks. Only `lost-group` had unjudged reads, at most 269 against 11,054 judged ones. |
+| P6 in the judge | A corrupted copy in the node's range counts as held | Accepted: the allowance is that record's size. |
+| `findOutsider` | Skips unknown nodes | Accepted: only in external histories, where it no longer detects an invented node. |
+| `TestEveryCombinationOfFates` | Two exemptions removed | Stricter |
+| Store model | 100 ms before the final scrub | As strict: the assertions are unchanged. |
+| `TestSaturatedUplinksCarryFewDuplicates` | 2.8 uploads/s for over 15 s, in place of 53 uploads | Looser on the count, which is 50 and 55. Accepted: the rates are 2.96 and 3.04 of a possible 3.27. |
+| Capacity model | Tests of pacing deleted with the pacing | Accepted. The tolerance for a return's transferred bytes rose from 0.0001% to 0.1%. |
+| `bench churn` | The clock does not wait for deferred repairs | Accepted: they are no surplus, and the final verification waits for them. |
+
+Reading the daemon's changes since 31b5a11 found no risk to P1, P3, P4 or P5. `FindChangedKeys`, on which the former holders now depend, covered all 233,804 sampled keys whose group differed in 3,000 random pairs of views.
+
+The faults that wait for a pruner often miss: on 32 rings, one of the two in `frozen-pruner` in each size, and several in every `mixed`.

@@ -44,3 +44,19 @@ The first four had `--preload 8000 --duration 30s`, and the loss came near the e
   Networks that share a filesystem also commit its journal for each other; the controls show that this does not hide a missing fsync of data.
 - In run 4 most requests failed between the first loss and the end. The machine with the close group ran up to 12 nodes on one core at 93% load, and lost power
   three more times, 21 to 27 s apart. That run says nothing about the time to recover.
+
+## Migration and 32 rings
+
+Commit 8a09f1b, on one virtual machine with 8 cores and ext4. Two networks of 12 founders lost power together, 5 times. One had 32 rings; edc7aa7 had created the other.
+A migration takes milliseconds, so a script froze the nodes with SIGSTOP on inotify events, and the loss followed within 40 s. A control file, written without fsync after each freeze, was empty or missing each time.
+
+| Loss | Network of edc7aa7 | Stores in format 1 afterwards | Network with 32 rings |
+| --- | --- | --- | --- |
+| 1 | Pruning and uploads under edc7aa7 | 15 of 15 | Pruning and uploads, after 3 joins |
+| 2 | Each node after 1 to 10 file events of its first start | 11 | The same |
+| 3 | The same in its second start, which also hit the member table's migration | 3 | The same |
+| 4 | Each node after 1 to 10 events on segment files, some during the sort | 1 | The same |
+| 5 | Pruning and uploads, after 3 joins | 0 | The same |
+
+This time the disks were listed after every loss, before the restart. Every acknowledged or earlier listed copy was present or had a logged deletion, and all logs verified.
+No record had fewer than 6 copies. Of 53,868 logged deletions, 517 had no outcome. At the end all 13,862 records were readable and had 7 provers.
