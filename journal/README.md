@@ -104,12 +104,15 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Benchmarks
 
 - [The baseline](baseline.md)
+- [Results of the first release](first-release-results.md)
+- [Measuring returns and joins of full-size records](full-size-runs.md)
 - [Pruning, uploads and reads against the first release](release-comparison.md)
 - [The load generator and the benchmark harness](load-generator.md)
 
 ## Tests and checks
 
 - [Simulator](simulator.md)
+- [100,000 seeds on each ring count](seed-campaigns.md)
 - [A page cache and failing devices in the simulator](simulated-devices.md)
 - [A direct test and a mutation for each guard](guard-tests.md)
 - [Fault tests on real processes](fault-tests.md)

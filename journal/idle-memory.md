@@ -33,7 +33,7 @@ The two smaller networks ran side by side with `--idle 60s`, and 1,000 nodes wit
 | Empty | 0.179 / 8.8 / 9.2 / 714 | 0.190 / 10.1 / 11.2 / 722 | 0.188 / 11.0 / 13.0 / 690 |
 | With records | 0.169 / 15.3 / 16.7 / 658 | 0.229 / 17.1 / **20.3** / 701 | 0.209 / 16.1 / 19.5 / 642 |
 
-![CPU, memory and traffic per idle node](../docs/width.svg)
+![CPU, memory and traffic per idle node](width.svg)
 
 The largest node is now 1.4 to 3.4 MiB above the mean, against 4.4 to 5.5. The means at 200 and 1,000 nodes are about 1 MiB higher than before, for a reason that I did not look for, so one of 200 nodes is still over 20 MiB.
 The run of 200 is void by read p99 in its one second of load, 291 ms, which came after the idle windows and when other tests had begun.

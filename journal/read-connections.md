@@ -38,3 +38,4 @@ Repeating a quarter of the parts cost 1.23 peer bytes per byte read, above the l
 Reads repeat up to a sixth of their parts, after 75% of the mean latency. From 1.7 MB on they open 4 more connections per distant holder, which is 28 handshakes for about 1.5% of reads.
 That left the p99 of a return at 1,005 ms. So reads from a distant group now also ask 6 holders for a first part together with the size, which saves one round trip.
 It costs 6 more small messages on each such read, and is limited to 16 reads at a time.
+With that, the [returns](full-size-runs.md) on 80 machines were valid.

@@ -1,4 +1,4 @@
-// Package bench runs the benchmarks of docs/benchmarks.md on real node processes, and checks that each run is valid.
+// Package bench runs the benchmarks of docs/benchmark-method.md on real node processes, and checks that each run is valid.
 package bench
 
 import (

@@ -1,0 +1,57 @@
+# Measuring returns and joins of full-size records
+
+## Problem
+
+The benchmarks used small records in memory, so they could not show why a real node needed 6 hours to reclaim. The measurement had to run the first release unchanged, on one machine and on many.
+
+## Emulation
+
+A slow filesystem interface inside the daemon could not run edc7aa7, and would hide readahead, the journal and fragmentation. So each node gets real ext4 on a loop device, whose requests a FUSE server delays as a disk head would,
+and a network namespace, whose packets cross a switch that delays and drops them. The page cache is emptied whenever a disk has moved a tenth of its data.
+
+| edc7aa7, `return`, 20 nodes | MB/s freed | kB per seek or operation | Read p99, ms | Upload p99, ms |
+| --- | --- | --- | --- | --- |
+| Capped VMs, 7.6 GB each | 35 | 331 to 529 | 2,682 | 6,351; one failed |
+| Emulated, 1 GB each | 19.4, 23.3, 22.5 | 420, 390, 410 | 1,443, 1,388, 1,254 | 2,745, 3,868, 2,457 |
+
+The bytes per seek agree. The emulated rate is lower, probably because edc7aa7's paced start weighs more at 1 GB. For the new code the two agree within 8%.
+Emulated latencies are lower, because a client's bytes do not cross the node's link there.
+
+Alternating with those runs, c100874 freed 109.6, 114.5 and 113.5 MB/s at 4.33, 4.24 and 4.28 MB per seek, with read p99 of 651, 694 and 698 ms and upload p99 of 976, 1,650 and 1,154 ms.
+In `home` it used 83.5, 91.2 and 90.3% of the link against 35.7, 30.6 and 33.9%, with upload p99 of 1,578, 1,231 and 1,219 ms.
+
+## Separate machines
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the limits. One preload of 468,000 records served all runs on 80 machines, each with another returner, so the stores grew by 1% per run.
+For each run the nodes restarted with `hour` = 2m for the eviction and repair, and again with 1h for the measurement. The final check read back a sample of 1 GB.
+
+| Commit | Returner | Seconds | MB/s | Read p99, ms | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| dd3276b | | 13.0 | 625 | 1,205 | Void: [large reads](read-connections.md) |
+| 64c61d1 | 7 | 13.9 | 596 | 1,005 | Void. Starting the process from a cold disk took 2.5 s |
+| 64c61d1 | 33 | 13.2 | 644 | 948 | Void: my script restarted the nodes during the final check |
+| 8e3e887 | 60 | 13.1 | 648 | 929 | Valid |
+| 8a09f1b | 20 | 14.0 | 613 | 895 | Valid |
+| 8a09f1b | 47 | 14.0 | 634 | 971 | Valid |
+| 8a09f1b, `--impaired` | 73 | 53.8 | 164 | 975 | Valid |
+
+In the impaired run the proofs were 99% done after 13 s, and the last record was deleted after 25 s. One healthy node then reported 56 to 91 MB as unreclaimed.
+That fits the store's wait before it compacts large records, which I have not confirmed. Sorts also ran during that return, and wrote 0.64 bytes per byte freed.
+
+## Each change's share
+
+| Build | Machines | MB/s |
+| --- | --- | --- |
+| edc7aa7 | 20 | 35 |
+| [Sequential reads](sequential-layout.md), [the audit pipeline](prune-pipeline.md) and [no pacing](fast-return.md), one ring | 20 | 110, 122 |
+| Also [32 rings](rings.md) | 80 | 613 to 634 |
+
+With one ring a return involves 15 disks however many machines there are. Rings without sequential reads were not measured.
+[Deferred repair](deferred-repair.md) does not change this benchmark, which waits for the repair: it avoids the surplus of shorter outages.
+
+## Runs that I spoiled
+
+- I let several nodes return in one preparation, to save time. Their ranges overlap, so that does not measure one return.
+- I first measured with `hour` = 2m. Proofs then expire before a hard disk has finished them.
+- Twice my script was late: once for the prompt to start the returner, and once (returner 3 at 8a09f1b) for the start of the benchmark. Neither run has a result.
+- Returners 66 and 56 have no result either. My fixed schedule started the first before the stores had finished sorting, and was already in the past for the second.

@@ -1,0 +1,23 @@
+# 100,000 seeds on each ring count
+
+At 8a09f1b, with signatures replaced by a hash through a build overlay, which saves processor time. Seeds start at 91,000,000 for one ring and 92,000,000 for 32.
+Nine chunks of 100 seeds on 32 rings had not finished when I stopped the machines, and are not counted; 100 seeds from 92,200,000 are. No check was changed afterwards, so **these 7 seeds still fail**.
+
+| Rings | Seeds | Needed a revocation | Failed |
+| --- | --- | --- | --- |
+| 1 | 100,800 | 2,363 | 3 |
+| 32 | 100,000 | about 2,500 | 4 |
+
+## Three unlogged losses of a copy
+
+`logged-first` failed in 91029456, 92009845 and 92033657. In each, the store had a record twice, and a fault unlinked or truncated the newer copy within 15 ms of its fsync. The store then discarded the older one.
+In 92009845 the node was stopped meanwhile; the order of the writes suggests that its restart synced a tombstone from before the stop.
+
+So the pruner deleted nothing, and the result is that of the same fault a moment later. Each node detected the loss, and at least 5 other holders remained.
+With that assertion disabled, the two seeds on 32 rings pass. A path check just before a sort removes its inputs would narrow the window, but cannot close it.
+My first guess, a reused buffer after a short read, was wrong.
+
+## Four without convergence
+
+In 91070204, 91070687 and 92038924 a possible-loss alarm about evicted members remains, as in [a known case](loss-alarm.md); I did not confirm the same cause.
+In 92023209 a node counts 9 active members instead of 10 and stays unsynchronized. That is not diagnosed. None of the four gave a wrong answer.
