@@ -19,5 +19,5 @@ My first guess, a reused buffer after a short read, was wrong.
 
 ## Four without convergence
 
-In 91070204, 91070687 and 92038924 a possible-loss alarm about evicted members remains, as in [a known case](loss-alarm.md); I did not confirm the same cause.
+In 91070204, 91070687 and 92038924 a possible-loss alarm about evicted members remains, as in [a known case](forgotten-evictions.md); I did not confirm the same cause.
 In 92023209 a node counts 9 active members instead of 10 and stays unsynchronized. That is not diagnosed. None of the four gave a wrong answer.
