@@ -96,6 +96,7 @@ Another model, which had written neither the code nor the check above, repeated 
 | 32 rings, small | 25 of 28 | `stale-founder`, and beside it `mixed` and `restart-all` |
 | 32 rings, full-size | 23 of 28 | The same, `lose-founders` and `deferred-repair` |
 | The five scenarios that collapsed before | 2 of 5 | `stale-founder`, `mixed` and `short` |
+| The soak, on 32 rings and on 1, with a machine each | 2 of 2 | |
 | Reproductions of the first release's faults; `fenwick demo` | 10 scripts, 7 Go tests and the demo | |
 | [Power losses](power-loss.md#migration-and-32-rings) | 5 of 5 | |
 | Random churn around one stopped holder, at 50647e4 | 80 of 80 seeds | One failed before 010b5a0. |
@@ -124,7 +125,10 @@ Five runs that would have recorded them had none, two of those on one core.
 | `TestSaturatedUplinksCarryFewDuplicates` | 2.8 uploads/s for over 15 s, in place of 53 uploads | Looser on the count, which is 50 and 55. Accepted: the rates are 2.96 and 3.04 of a possible 3.27. |
 | Capacity model | Tests of pacing deleted with the pacing | Accepted. The tolerance for a return's transferred bytes rose from 0.0001% to 0.1%. |
 | `bench churn` | The clock does not wait for deferred repairs | Accepted: they are no surplus, and the final verification waits for them. |
+| `.ci/run` | Of the simulator, only `TestSeeds` runs under the race detector | Looser. Accepted: the scripts still run without it, and the simulator runs one task at a time. |
 
 Reading the daemon's changes since 31b5a11 found no risk to P1, P3, P4 or P5. `FindChangedKeys`, on which the former holders now depend, covered all 233,804 sampled keys whose group differed in 3,000 random pairs of views.
 
 The faults that wait for a pruner often miss: on 32 rings, one of the two in `frozen-pruner` in each size, and several in every `mixed`.
+
+The soaks settled 13 s and 11 s after their last faults, of an allowed 60. Of 46,787 writes each, 9 and 6 failed although at most 2 of the group were down, which no promise forbids.
