@@ -33,6 +33,7 @@ For each run the nodes restarted with `hour` = 2m for the eviction and repair, a
 | 8e3e887 | 60 | 13.1 | 648 | 929 | Valid |
 | 8a09f1b | 20 | 14.0 | 613 | 895 | Valid |
 | 8a09f1b | 47 | 14.0 | 634 | 971 | Valid |
+| 8a09f1b | 77 | 14.9 | 600 | 923 | Valid, but under 610. It wrote 0.21 bytes per byte freed, probably in sorts |
 | 8a09f1b, `--impaired` | 73 | 53.8 | 164 | 975 | Valid |
 
 In the impaired run the proofs were 99% done after 13 s, and the last record was deleted after 25 s. One healthy node then reported 56 to 91 MB as unreclaimed.
@@ -44,7 +45,7 @@ That fits the store's wait before it compacts large records, which I have not co
 | --- | --- | --- |
 | edc7aa7 | 20 | 35 |
 | [Sequential reads](sequential-layout.md), [the audit pipeline](prune-pipeline.md) and [no pacing](fast-return.md), one ring | 20 | 110, 122 |
-| Also [32 rings](rings.md) | 80 | 613 to 634 |
+| Also [32 rings](rings.md) | 80 | 600 to 634 |
 
 With one ring a return involves 15 disks however many machines there are. Rings without sequential reads were not measured.
 [Deferred repair](deferred-repair.md) does not change this benchmark, which waits for the repair: it avoids the surplus of shorter outages.
