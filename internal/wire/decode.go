@@ -1,16 +1,17 @@
 package wire
 
 import (
+	"bytes"
 	"encoding"
-	"errors"
 	"fmt"
 	"io"
+	"math"
 	"reflect"
-	"slices"
-	"sync"
+	"unicode/utf8"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
@@ -20,17 +21,10 @@ const (
 	minBudgetBytes     = 4096
 )
 
-// The parts of CBOR (RFC 8949, section 3) that frame a list.
-const (
-	cborByteStringType = 2
-	cborArrayType      = 4
-	cborNull           = 0xf6
-)
-
 // Decode parses the header of message. For every Header type it allocates in proportion to the input.
 //
-// The CBOR library alone does not: it allocates a whole element for each byte of a list, and an error for each invalid element.
-// So Decode reads the lists itself, within a budget and up to the first error, and passes only values without lists to the library.
+// cbor.Unmarshal does not: it allocates a whole element for each byte of a list, and an error for each invalid element.
+// Decode reads the lists within a budget, and stops at the first error.
 func Decode[Header any](message transport.Message) (*Header, error) {
 	var header Header
 	d := decoder{data: message.Header, budgetBytes: minBudgetBytes + maxExpansionFactor*uint64(len(message.Header))}
@@ -44,75 +38,6 @@ func Decode[Header any](message transport.Message) (*Header, error) {
 	return &header, nil
 }
 
-// layout describes a type that contains a list or a pointer. Any other type has a nil layout.
-type layout struct {
-	// element is set for a slice, an array or a pointer, and fields for a struct.
-	element *layout
-	fields  []fieldLayout
-	// isPacked marks a slice that is encoded as a byte string. The library would also accept an array for it.
-	isPacked bool
-}
-
-type fieldLayout struct {
-	index  int
-	layout *layout
-}
-
-// layouts caches the *layout of each reflect.Type.
-var layouts sync.Map
-
-func getLayout(headerType reflect.Type) *layout {
-	cached, ok := layouts.Load(headerType)
-	if !ok {
-		cached, _ = layouts.LoadOrStore(headerType, buildLayout(headerType))
-	}
-	return cached.(*layout)
-}
-
-// buildLayout panics for a type whose allocation Decode cannot bound, so that the first test of such a message fails.
-// A type with its own unmarshaling method bounds its own allocation.
-func buildLayout(valueType reflect.Type) *layout {
-	pointerType := reflect.PointerTo(valueType)
-	isBinary := pointerType.Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]())
-	if isBinary && valueType.Kind() == reflect.Slice {
-		return &layout{isPacked: true}
-	}
-	if isBinary || pointerType.Implements(reflect.TypeFor[cbor.Unmarshaler]()) {
-		return nil
-	}
-	switch valueType.Kind() {
-	case reflect.Pointer, reflect.Slice:
-		return &layout{element: buildLayout(valueType.Elem())}
-	case reflect.Array:
-		if valueType.Elem().Kind() != reflect.Uint8 {
-			return &layout{element: buildLayout(valueType.Elem())}
-		}
-	case reflect.Struct:
-		return buildStructLayout(valueType)
-	case reflect.Map, reflect.Interface:
-		panic(fmt.Sprintf("message type %v is a %v, expected a slice or a struct", valueType, valueType.Kind()))
-	}
-	return nil
-}
-
-func buildStructLayout(structType reflect.Type) *layout {
-	if marker, _ := structType.FieldByName("_"); marker.Tag.Get("cbor") != ",toarray" {
-		panic(fmt.Sprintf("message type %v is encoded as a map, expected the option toarray", structType))
-	}
-	var fields []fieldLayout
-	for index := range structType.NumField() {
-		if field := structType.Field(index); field.Anonymous || field.IsExported() && field.Tag.Get("cbor") != "" {
-			panic(fmt.Sprintf("field %s of message type %v is embedded or has a cbor tag, expected a plain field", field.Name, structType))
-		} else if field.IsExported() {
-			fields = append(fields, fieldLayout{index, buildLayout(field.Type)})
-		}
-	}
-	if !slices.ContainsFunc(fields, func(field fieldLayout) bool { return field.layout != nil }) {
-		return nil
-	}
-	return &layout{fields: fields}
-}
-
 // decoder has the remaining input and the remaining budget of one header.
 type decoder struct {
 	data        []byte
@@ -121,36 +46,98 @@ type decoder struct {
 
 // decodeValue fills the zero value target, whose type has targetLayout.
 func (d *decoder) decodeValue(target reflect.Value, targetLayout *layout) (err error) {
-	switch kind := target.Kind(); {
-	case len(d.data) == 0:
+	if len(d.data) == 0 {
 		return io.ErrUnexpectedEOF
-	case targetLayout == nil, d.data[0]>>5 == cborByteStringType:
-		d.data, err = cbor.UnmarshalFirst(d.data, target.Addr().Interface())
-		return err
-	case d.data[0] == cborNull && (kind == reflect.Slice || kind == reflect.Pointer):
+	}
+	if d.data[0] == cborNull && (target.Kind() == reflect.Slice || target.Kind() == reflect.Pointer) {
 		d.data = d.data[1:]
 		return nil
-	case targetLayout.isPacked:
-		return fmt.Errorf("%v is not a byte string", target.Type())
-	case kind == reflect.Pointer:
+	}
+	switch targetLayout.kind {
+	case layoutBool:
+		return d.decodeBool(target)
+	case layoutUnsigned:
+		return d.decodeUnsigned(target)
+	case layoutSigned:
+		return d.decodeSigned(target)
+	case layoutString:
+		return d.decodeText(target)
+	case layoutByteArray, layoutByteSlice, layoutBinary:
+		return d.decodeBytes(target, targetLayout.kind)
+	case layoutCustom:
+		d.data, err = cbor.UnmarshalFirst(d.data, target.Addr().Interface())
+		return err
+	case layoutPointer:
 		if err := d.chargeBudget(1, target.Type().Elem()); err != nil {
 			return err
 		}
 		target.Set(reflect.New(target.Type().Elem()))
 		return d.decodeValue(target.Elem(), targetLayout.element)
+	case layoutList:
+		return d.decodeElements(target, targetLayout.element)
+	default:
+		return d.decodeFields(target, targetLayout.fields)
 	}
-	count, err := d.readArrayHead()
-	if err != nil {
-		return err
-	}
-	if target.Kind() == reflect.Struct {
-		return d.decodeFields(target, targetLayout.fields, count)
-	}
-	return d.decodeElements(target, targetLayout.element, count)
 }
 
-func (d *decoder) decodeFields(target reflect.Value, fields []fieldLayout, count int) error {
-	if count != len(fields) {
+func (d *decoder) decodeBool(target reflect.Value) error {
+	if d.data[0] != cborFalse && d.data[0] != cborTrue {
+		return fmt.Errorf("item starts with %#x, expected a boolean", d.data[0])
+	}
+	target.SetBool(d.data[0] == cborTrue)
+	d.data = d.data[1:]
+	return nil
+}
+
+func (d *decoder) decodeUnsigned(target reflect.Value) error {
+	value, err := d.readHead(cborUnsignedType)
+	if target.OverflowUint(value) {
+		return fmt.Errorf("integer %d overflows %v", value, target.Type())
+	}
+	target.SetUint(value)
+	return err
+}
+
+func (d *decoder) decodeSigned(target reflect.Value) error {
+	itemType, sign := cborUnsignedType, int64(0)
+	if majorType(d.data[0]>>5) == cborNegativeType {
+		itemType, sign = cborNegativeType, -1
+	}
+	argument, err := d.readHead(itemType)
+	if argument > math.MaxInt64 || target.OverflowInt(int64(argument)) {
+		return fmt.Errorf("integer with argument %d overflows %v", argument, target.Type())
+	}
+	target.SetInt(int64(argument) ^ sign)
+	return err
+}
+
+func (d *decoder) decodeText(target reflect.Value) error {
+	content, err := d.readString(cborTextStringType)
+	if !utf8.Valid(content) {
+		return fmt.Errorf("text of %d bytes is not valid UTF-8", len(content))
+	}
+	target.SetString(string(content))
+	return err
+}
+
+func (d *decoder) decodeBytes(target reflect.Value, kind layoutKind) error {
+	switch content, err := d.readString(cborByteStringType); {
+	case err != nil:
+		return err
+	case kind == layoutBinary:
+		return target.Addr().Interface().(encoding.BinaryUnmarshaler).UnmarshalBinary(content)
+	case kind == layoutByteArray:
+		return record.DecodeBinary("byte array", target.Bytes(), content)
+	default:
+		target.SetBytes(bytes.Clone(content))
+		return nil
+	}
+}
+
+func (d *decoder) decodeFields(target reflect.Value, fields []fieldLayout) error {
+	if count, err := d.readLength(cborArrayType); err != nil {
+		return err
+	} else if count != len(fields) {
 		return fmt.Errorf("%v has %d fields, expected %d", target.Type(), count, len(fields))
 	}
 	for _, field := range fields {
@@ -161,7 +148,11 @@ func (d *decoder) decodeFields(target reflect.Value, fields []fieldLayout, count
 	return nil
 }
 
-func (d *decoder) decodeElements(target reflect.Value, element *layout, count int) error {
+func (d *decoder) decodeElements(target reflect.Value, element *layout) error {
+	count, err := d.readLength(cborArrayType)
+	if err != nil {
+		return err
+	}
 	if target.Kind() == reflect.Slice {
 		if err := d.chargeBudget(count, target.Type().Elem()); err != nil {
 			return err
@@ -188,25 +179,37 @@ func (d *decoder) chargeBudget(count int, elementType reflect.Type) error {
 	return nil
 }
 
-// readArrayHead returns the element count of the array of definite length that starts d.data, which is not empty.
-func (d *decoder) readArrayHead() (int, error) {
-	const oneByteCount, eightByteCount = 24, 27
-	count, remainder := uint64(d.data[0]&0x1f), d.data[1:]
-	if d.data[0]>>5 != cborArrayType || count > eightByteCount {
-		return 0, errors.New("expected an array of definite length")
+// readHead returns the argument of the item of expectedType that starts d.data, which is not empty.
+func (d *decoder) readHead(expectedType majorType) (uint64, error) {
+	argument, remainder := uint64(d.data[0]&0x1f), d.data[1:]
+	if majorType(d.data[0]>>5) != expectedType || argument > cborEightByteArgument {
+		return 0, fmt.Errorf("item starts with %#x, expected major type %d and a definite length", d.data[0], expectedType)
 	}
-	if count >= oneByteCount {
-		size := 1 << (count - oneByteCount)
+	if argument >= cborOneByteArgument {
+		size := 1 << (argument - cborOneByteArgument)
 		if len(remainder) < size {
 			return 0, io.ErrUnexpectedEOF
 		}
-		for count = 0; size > 0; size, remainder = size-1, remainder[1:] {
-			count = count<<8 | uint64(remainder[0])
+		for argument = 0; size > 0; size, remainder = size-1, remainder[1:] {
+			argument = argument<<8 | uint64(remainder[0])
 		}
 	}
-	if count > uint64(len(remainder)) {
-		return 0, fmt.Errorf("array has %d elements, but %d bytes remain", count, len(remainder))
-	}
 	d.data = remainder
-	return int(count), nil
+	return argument, nil
+}
+
+// readLength is readHead for an array or a string, whose length cannot exceed the remaining input.
+func (d *decoder) readLength(expectedType majorType) (int, error) {
+	length, err := d.readHead(expectedType)
+	if length > uint64(len(d.data)) {
+		return 0, fmt.Errorf("item has length %d, but %d bytes remain", length, len(d.data))
+	}
+	return int(length), err
+}
+
+// readString returns the content of a string of expectedType, without copying it.
+func (d *decoder) readString(expectedType majorType) (content []byte, err error) {
+	length, err := d.readLength(expectedType)
+	content, d.data = d.data[:length], d.data[length:]
+	return content, err
 }

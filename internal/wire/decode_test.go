@@ -44,7 +44,7 @@ func newEveryListKind() *everyListKind {
 func listSubstitutions(t *testing.T, item, replacement cbor.RawMessage) []cbor.RawMessage {
 	substitutions := []cbor.RawMessage{replacement}
 	var elements []cbor.RawMessage
-	if item[0]>>5 != cborArrayType || cbor.Unmarshal(item, &elements) != nil {
+	if majorType(item[0]>>5) != cborArrayType || cbor.Unmarshal(item, &elements) != nil {
 		return substitutions
 	}
 	for index, element := range elements {

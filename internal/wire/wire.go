@@ -5,8 +5,6 @@ package wire
 import (
 	"fmt"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
@@ -90,15 +88,6 @@ func (s Status) NewReply() transport.Message { return transport.Message{Kind: ui
 
 // NewRequest returns a request without a header.
 func (m Method) NewRequest() transport.Message { return transport.Message{Kind: uint8(m)} }
-
-// Encode returns the message of the given method or status with header.
-func Encode[Kind Method | Status, Header any](kind Kind, header *Header) transport.Message {
-	encoded, err := cbor.Marshal(header)
-	if err != nil {
-		panic(fmt.Errorf("encode %T: %w", header, err))
-	}
-	return transport.Message{Kind: uint8(kind), Header: encoded}
-}
 
 // Handle passes the header of request to handle, or returns StatusMalformed.
 func Handle[Header any](request transport.Message, handle func(*Header) transport.Message) transport.Message {

@@ -17,6 +17,7 @@ func checkStable[Header any](t *testing.T, message transport.Message) {
 	if err != nil {
 		return
 	}
+	checkAgainstLibrary(t, header)
 	encoded := Encode(StatusOK, header)
 	if again, err := Decode[Header](encoded); err != nil || !bytes.Equal(Encode(StatusOK, again).Header, encoded.Header) {
 		t.Errorf("%T changed from %v to %v when it was encoded again: %v", header, header, again, err)
