@@ -4,7 +4,6 @@
 package placement
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -43,7 +42,7 @@ func (p *Position) UnmarshalBinary(data []byte) error {
 }
 
 // Compare returns -1, 0 or 1 as p is less than, equal to or greater than other.
-func (p Position) Compare(other Position) int { return bytes.Compare(p[:], other[:]) }
+func (p Position) Compare(other Position) int { return record.Key(p).Compare(record.Key(other)) }
 
 // IsNearer reports whether a ranks before b for key on a single ring: by the shorter way around the ring, then by the lower position.
 func IsNearer(key record.Key, a, b Position) bool {

@@ -12,6 +12,7 @@ const minPackedKeySize = 4
 // MarshalBinary implements encoding.BinaryMarshaler. Each bound is a length byte and that many of its leading bytes.
 // The omitted bytes are 0x00 in First and 0xff in Last.
 func (s RangeSet) MarshalBinary() (packed []byte, _ error) {
+	packed = slices.Grow(packed, len(s)*(2+KeySize))
 	for _, current := range s {
 		packed = appendPackedKey(appendPackedKey(packed, current.First, 0x00), current.Last, 0xff)
 	}

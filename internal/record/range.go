@@ -18,20 +18,20 @@ type Range struct {
 var FullRange = Range{Last: Key(bytes.Repeat([]byte{0xff}, KeySize))}
 
 // IsValid reports whether First <= Last.
-func (r Range) IsValid() bool { return r.First.Compare(r.Last) <= 0 }
+func (r Range) IsValid() bool { return !isLess(&r.Last, &r.First) }
 
 // Contains reports whether key is in r.
-func (r Range) Contains(key Key) bool { return r.First.Compare(key) <= 0 && key.Compare(r.Last) <= 0 }
+func (r Range) Contains(key Key) bool { return !isLess(&key, &r.First) && !isLess(&r.Last, &key) }
 
 // Intersect returns the keys in both r and other, and false if there are none.
 func (r Range) Intersect(other Range) (Range, bool) {
-	if other.First.Compare(r.First) > 0 {
+	if isLess(&r.First, &other.First) {
 		r.First = other.First
 	}
-	if other.Last.Compare(r.Last) < 0 {
+	if isLess(&other.Last, &r.Last) {
 		r.Last = other.Last
 	}
-	return r, r.IsValid()
+	return r, !isLess(&r.Last, &r.First)
 }
 
 // After returns the keys of r that are greater than key, and false if there are none.
@@ -43,13 +43,14 @@ func (r Range) After(key Key) (Range, bool) {
 	return r.Intersect(Range{First: next, Last: r.Last})
 }
 
-// RangeSet is a set of keys as ascending ranges that neither overlap nor touch. Its methods never modify the receiver.
+// RangeSet is a set of keys as ascending ranges that neither overlap nor touch. Its methods never modify the receiver,
+// and may return it.
 type RangeSet []Range
 
 // IsValid reports whether s has the canonical form that its methods assume.
 func (s RangeSet) IsValid() bool {
 	for index, current := range s {
-		if !current.IsValid() || index > 0 && !isSeparated(s[index-1], current) {
+		if !current.IsValid() || index > 0 && !isSeparated(&s[index-1], &current) {
 			return false
 		}
 	}
@@ -57,9 +58,12 @@ func (s RangeSet) IsValid() bool {
 }
 
 // isSeparated reports whether at least one key lies between the end of lower and the start of upper.
-func isSeparated(lower, upper Range) bool {
-	next, ok := lower.Last.Next()
-	return ok && next.Compare(upper.First) < 0
+func isSeparated(lower, upper *Range) bool {
+	if !isLess(&lower.Last, &upper.First) {
+		return false
+	}
+	next, _ := lower.Last.Next()
+	return isLess(&next, &upper.First)
 }
 
 // Contains reports whether key is in s.
@@ -68,43 +72,57 @@ func (s RangeSet) Contains(key Key) bool { return s.Covers(Range{First: key, Las
 // Covers reports whether every key of r is in s.
 func (s RangeSet) Covers(r Range) bool {
 	index := s.Search(r.Last)
-	return index < len(s) && s[index].First.Compare(r.First) <= 0
+	return index < len(s) && !isLess(&r.First, &s[index].First)
 }
 
 // Overlaps reports whether any key of r is in s.
 func (s RangeSet) Overlaps(r Range) bool {
 	index := s.Search(r.First)
-	return index < len(s) && s[index].First.Compare(r.Last) <= 0
+	return index < len(s) && !isLess(&r.Last, &s[index].First)
 }
 
 // Search returns the index of the first range that ends at or after key, or len(s) if there is none.
 func (s RangeSet) Search(key Key) int {
-	return sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Last[:], key[:]) >= 0 })
+	return sort.Search(len(s), func(index int) bool { return !isLess(&s[index].Last, &key) })
 }
 
 // Add returns the union of s and ranges.
 func (s RangeSet) Add(ranges ...Range) RangeSet {
-	compareFirst := func(a, b Range) int { return a.First.Compare(b.First) }
-	if !slices.IsSortedFunc(ranges, compareFirst) {
-		ranges = slices.SortedFunc(slices.Values(ranges), compareFirst)
+	if len(s) > 0 && (len(ranges) == 0 || len(ranges) == 1 && s.Covers(ranges[0])) {
+		return slices.Clip(s)
 	}
-	union := slices.Grow(RangeSet(nil), len(s)+len(ranges))
-	for len(s)+len(ranges) > 0 {
-		if len(ranges) == 0 || len(s) > 0 && compareFirst(s[0], ranges[0]) < 0 {
-			union, s = AppendRange(union, s[0]), s[1:]
-		} else {
-			union, ranges = AppendRange(union, ranges[0]), ranges[1:]
+	for index := 1; index < len(ranges); index++ {
+		if isLess(&ranges[index].First, &ranges[index-1].First) {
+			ranges = slices.Clone(ranges)
+			slices.SortFunc(ranges, func(a, b Range) int { return compareKeys(&a.First, &b.First) })
+			break
 		}
 	}
-	return union
+	union := slices.Grow(RangeSet(nil), len(s)+len(ranges))
+	for index := range ranges {
+		count := 0
+		for count < len(s) && isLess(&s[count].First, &ranges[index].First) {
+			count++
+		}
+		union, s = AppendRange(appendSet(union, s[:count]), ranges[index]), s[count:]
+	}
+	return appendSet(union, s)
+}
+
+// appendSet is AppendRange for each range of next.
+func appendSet(set, next RangeSet) RangeSet {
+	for len(next) > 0 && len(set) > 0 && !isSeparated(&set[len(set)-1], &next[0]) {
+		set, next = AppendRange(set, next[0]), next[1:]
+	}
+	return append(set, next...)
 }
 
 // AppendRange adds next, which starts at or after every range of set, and modifies set as append does.
 func AppendRange(set RangeSet, next Range) RangeSet {
-	if len(set) == 0 || isSeparated(set[len(set)-1], next) {
+	if len(set) == 0 || isSeparated(&set[len(set)-1], &next) {
 		return append(set, next)
 	}
-	if last := &set[len(set)-1]; next.Last.Compare(last.Last) > 0 {
+	if last := &set[len(set)-1]; isLess(&last.Last, &next.Last) {
 		last.Last = next.Last
 	}
 	return set
@@ -115,20 +133,32 @@ func (s RangeSet) Complement() RangeSet { return RangeSet{FullRange}.Subtract(s)
 
 // Subtract returns the keys of s that are not in other.
 func (s RangeSet) Subtract(other RangeSet) (difference RangeSet) {
-	for index, remainder := range s {
-		hasRemainder := true
-		for other = other[other.Search(remainder.First):]; len(other) > 0 && other[0].First.Compare(remainder.Last) <= 0; other = other[1:] {
-			if other[0].First.Compare(remainder.First) > 0 {
+	if len(s) > 0 && (len(other) == 0 || len(other) == 1 && !s.Overlaps(other[0])) {
+		return slices.Clip(s)
+	}
+	for len(s) > 0 {
+		if other = other[other.Search(s[0].First):]; len(other) == 0 {
+			return append(difference, s...)
+		}
+		if count := s.Search(other[0].First); count > 0 {
+			difference, s = append(slices.Grow(difference, len(s)+1), s[:count]...), s[count:]
+			continue
+		}
+		remainder, hasRemainder := s[0], true
+		for ; len(other) > 0 && !isLess(&remainder.Last, &other[0].First); other = other[1:] {
+			if isLess(&remainder.First, &other[0].First) {
 				previous, _ := other[0].First.Previous()
-				difference = append(slices.Grow(difference, len(s)-index), Range{First: remainder.First, Last: previous})
+				difference = append(slices.Grow(difference, len(s)), Range{First: remainder.First, Last: previous})
 			}
-			if remainder, hasRemainder = remainder.After(other[0].Last); !hasRemainder {
+			if hasRemainder = isLess(&other[0].Last, &remainder.Last); !hasRemainder {
 				break
 			}
+			remainder.First, _ = other[0].Last.Next()
 		}
 		if hasRemainder {
-			difference = append(slices.Grow(difference, len(s)-index), remainder)
+			difference = append(slices.Grow(difference, len(s)), remainder)
 		}
+		s = s[1:]
 	}
 	return difference
 }

@@ -68,3 +68,16 @@ func TestParseKey(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyArithmeticCrossesWords(t *testing.T) {
+	for index := range KeySize {
+		var upper, lower Key
+		upper[index] = 1
+		copy(lower[index+1:], FullRange.Last[:])
+		next, _ := lower.Next()
+		previous, _ := upper.Previous()
+		if next != upper || previous != lower || lower.Compare(upper) != -1 || upper.Compare(lower) != 1 || upper.Compare(next) != 0 {
+			t.Errorf("%v has successor %v, and %v has predecessor %v and compares as %d with the first", lower, next, upper, previous, upper.Compare(lower))
+		}
+	}
+}

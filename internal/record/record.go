@@ -2,8 +2,9 @@
 package record
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -88,12 +89,29 @@ func (k Key) MarshalBinary() ([]byte, error) { return k[:], nil }
 func (k *Key) UnmarshalBinary(data []byte) error { return DecodeBinary("key", k[:], data) }
 
 // Compare returns -1, 0 or 1 as k is less than, equal to or greater than other.
-func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
+func (k Key) Compare(other Key) int { return compareKeys(&k, &other) }
+
+func compareKeys(a, b *Key) int { return cmp.Compare(findDifferingWords(a, b)) }
+
+// isLess reports whether *a < *b. Operations on ranges spend most of their time here, so it copies no key.
+func isLess(a, b *Key) bool {
+	wordA, wordB := findDifferingWords(a, b)
+	return wordA < wordB
+}
+
+// findDifferingWords returns the first 64-bit words in which a and b differ, or two equal words.
+func findDifferingWords(a, b *Key) (wordA, wordB uint64) {
+	for offset := 0; offset <= KeySize-8 && wordA == wordB; offset += 8 {
+		wordA, wordB = binary.BigEndian.Uint64(a[offset:]), binary.BigEndian.Uint64(b[offset:])
+	}
+	return wordA, wordB
+}
 
 // Next returns k+1, and false if that wraps around to zero.
 func (k Key) Next() (Key, bool) {
-	for index := KeySize - 1; index >= 0; index-- {
-		if k[index]++; k[index] != 0 {
+	for offset := KeySize - 8; offset >= 0; offset -= 8 {
+		word := binary.BigEndian.Uint64(k[offset:]) + 1
+		if binary.BigEndian.PutUint64(k[offset:], word); word != 0 {
 			return k, true
 		}
 	}
@@ -102,8 +120,9 @@ func (k Key) Next() (Key, bool) {
 
 // Previous returns k-1, and false if that wraps around to the largest key.
 func (k Key) Previous() (Key, bool) {
-	for index := KeySize - 1; index >= 0; index-- {
-		if k[index]--; k[index] != 0xff {
+	for offset := KeySize - 8; offset >= 0; offset -= 8 {
+		word := binary.BigEndian.Uint64(k[offset:])
+		if binary.BigEndian.PutUint64(k[offset:], word-1); word != 0 {
 			return k, true
 		}
 	}
