@@ -33,11 +33,13 @@ func (s *Service) buildView() *View {
 			evicted = append(evicted, member)
 		}
 	}
-	base := placement.NewRings(s.network.GetRingCount(), nil)
-	if standing := s.GetStanding(); standing != nil {
-		base = standing.presentRing
+	var view *View
+	if self, standing := s.table.entries[s.position].member, s.GetStanding(); standing == nil {
+		view = newView(self, present, placement.NewRings(s.network.GetRingCount(), nil))
+	} else {
+		view = newView(self, present, standing.presentRing)
+		view.inheritPanels(standing.View)
 	}
-	view := newView(s.table.entries[s.position].member, present, base)
 	view.evicted = evicted
 	return view
 }

@@ -41,11 +41,23 @@ type View struct {
 	presentRing *placement.Ring
 	// getActiveRing returns the ring of the active members and the local node.
 	getActiveRing func() *placement.Ring
+	// cells has the results of MatchGroup. A comparison checks the group of its cell for every request and reply.
+	cells memo[record.Range, matchedCell]
+	// panels has the panel of each subject. Consecutive views with the same candidates for panels share it.
+	panels *memo[placement.Position, []placement.Position]
+}
+
+// matchedCell is the close group of the first key of a range.
+type matchedCell struct {
+	group placement.Group
+	id    placement.GroupID
+	// isWholeRange reports that every key of the range has that group.
+	isWholeRange bool
 }
 
 // newView returns the view of members, which are present and ascending. base is any ring of the network, preferably a recent presentRing.
 func newView(self *identity.Member, members []*identity.Member, base *placement.Ring) *View {
-	view := &View{Self: self, members: members}
+	view := &View{Self: self, members: members, panels: new(memo[placement.Position, []placement.Position])}
 	holders := make([]placement.Holder, len(members))
 	for index, member := range members {
 		switch holders[index] = member.Certificate.ToHolder(); member.State {
@@ -132,13 +144,17 @@ func (v *View) GetMembers(positions []placement.Position) []*identity.Member {
 }
 
 // MatchGroup returns the close group of keys.First, and whether every key in keys has that group and it is the group id.
+// The caller must not modify the group.
 func (v *View) MatchGroup(keys record.Range, id placement.GroupID) (placement.Group, bool) {
 	if keys.First == keys.Last {
 		group := v.Ring.FindGroup(keys.First)
 		return group, group.ComputeID() == id
 	}
-	cell := v.Ring.FindCell(keys)
-	return cell.Group, cell.Range == keys && cell.Group.ComputeID() == id
+	matched := v.cells.getOrCompute(keys, func() matchedCell {
+		cell := v.Ring.FindCell(keys)
+		return matchedCell{group: cell.Group, id: cell.Group.ComputeID(), isWholeRange: cell.Range == keys}
+	})
+	return matched.group, matched.isWholeRange && matched.id == id
 }
 
 // ListNearby returns the other present members that may hold copies of key, nearest first: until nearbyActiveCount of them
@@ -243,9 +259,22 @@ func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.
 	if isShort {
 		ring = v.presentRing
 	}
-	return v.GetMembers(selectPanel(ring, subject, rankCount, func(position placement.Position) bool {
-		return isShort || v.GetMember(position).State == identity.StateActive
-	}))
+	selectPositions := func() []placement.Position {
+		return selectPanel(ring, subject, rankCount, func(position placement.Position) bool {
+			return isShort || v.GetMember(position).State == identity.StateActive
+		})
+	}
+	if rankCount > 1 {
+		return v.GetMembers(selectPositions())
+	}
+	return v.GetMembers(v.panels.getOrCompute(subject, selectPositions))
+}
+
+// inheritPanels shares the cached panels of previous, if both views have the same members in the same states.
+func (v *View) inheritPanels(previous *View) {
+	if slices.EqualFunc(v.members, previous.members, func(a, b *identity.Member) bool { return a == b || a.Position() == b.Position() && a.State == b.State }) {
+		v.panels = previous.panels
+	}
 }
 
 // isOnPanel reports whether the local node is on the panel of subject.
