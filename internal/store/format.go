@@ -102,10 +102,15 @@ func (s salt) appendEntryHeader(buffer []byte, offset uint32, stored record.Reco
 // parseEntryHeader returns the key and size in the header at the start of encoded, and false if it is not one.
 func (s salt) parseEntryHeader(encoded []byte, offset uint32) (record.Key, uint32, bool) {
 	size := byteOrder.Uint32(encoded[8:])
-	if size > record.MaxSize || byteOrder.Uint64(encoded) == 0 || !s.hasValidChecksum(encoded[:entryHeaderSize], offset) {
+	if !mayBeEntryHeader(encoded) || !s.hasValidChecksum(encoded[:entryHeaderSize], offset) {
 		return record.Key{}, 0, false
 	}
 	return record.Key(encoded[16:]), size, true
+}
+
+// mayBeEntryHeader is the part of parseEntryHeader that computes no checksum.
+func mayBeEntryHeader(encoded []byte) bool {
+	return byteOrder.Uint32(encoded[8:]) <= record.MaxSize && byteOrder.Uint64(encoded) != 0
 }
 
 // isIntactEntry reports whether encoded, which has the length of the expected entry, is that entry.

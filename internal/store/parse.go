@@ -123,7 +123,20 @@ func (p *segmentParser) scan(gap extent) {
 			if require(entryHeaderSize + int64(size)); p.salt.isIntactEntry(window[:entryHeaderSize+size], entry) {
 				p.entries, advance = append(p.entries, entry), entryHeaderSize+size
 			}
+		} else {
+			advance += skipToHeaderCandidate(window[1:])
 		}
 		window, gap.start = window[advance:], gap.start+advance
 	}
+}
+
+// skipToHeaderCandidate returns the first offset in window that passes mayBeEntryHeader, or after which no whole header remains.
+func skipToHeaderCandidate(window []byte) (offset uint32) {
+	for int(offset)+entryHeaderSize <= len(window) && !mayBeEntryHeader(window[offset:]) {
+		if byteOrder.Uint64(window[offset:])|byteOrder.Uint64(window[offset+8:]) == 0 {
+			offset += 8 // The headers at the next 8 offsets have a zero checksum too.
+		}
+		offset++
+	}
+	return offset
 }
