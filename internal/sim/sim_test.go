@@ -56,6 +56,7 @@ func TestSeeds(t *testing.T) {
 				for name, count := range result.Counts {
 					totals[name] += count
 				}
+				totals["sum of trace hashes"] += int(result.TraceHash >> 40)
 				for used := range maxExemptionRates {
 					if result.Counts[string(used)] > 0 {
 						exemptSeeds[used] = append(exemptSeeds[used], *firstSeed+index)

@@ -13,7 +13,6 @@
 package simsched
 
 import (
-	"container/heap"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
@@ -127,7 +126,9 @@ func (s *Scheduler) fireTimers() {
 		s.now, s.instantSteps = deadline, 0
 	}
 	for len(s.timers) > 0 && s.timers[0].deadline <= s.now {
-		heap.Pop(&s.timers).(*Timer).callback()
+		timer := s.timers[0].timer
+		timer.Stop()
+		timer.callback()
 	}
 }
 
