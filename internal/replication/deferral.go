@@ -166,7 +166,7 @@ func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 		return false
 	}
 	self := standing.Self.Position()
-	isReturner := voting.FindHolder(answer.Report.FormerHolders, self) >= 0
+	isReturner := answer.Report.FormerHolders.FindHolder(self) != nil
 	isCopyNeeded := !answer.IsDeferred && standing.GetFutureRing().FindGroup(cell.Range.First).Contains(self)
 	if isReturner || isCopyNeeded {
 		return false

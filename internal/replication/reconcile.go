@@ -40,7 +40,7 @@ type cellSync struct {
 	// hasAskedNearby reports that asked includes every member near the cell.
 	hasAskedNearby bool
 	// adoptable has the former holders that the possible holders have named. Other nearby members also name those that the group has resolved.
-	adoptable []voting.NamedHolder
+	adoptable voting.HolderList
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
 }
@@ -240,15 +240,16 @@ func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
 
 // isCredible reports whether tenure is of a real member. A position that a dishonest source has made up could never be revoked.
 func (c *cellSync) isCredible(tenure voting.Tenure) bool {
+	if known := c.service.Membership.FindMember(tenure.Position); known != nil && known.Incarnation >= tenure.Incarnation {
+		return true
+	}
 	reporterCount := 0
 	for _, result := range c.answers {
-		holders := result.answer.Report.FormerHolders
-		if index := voting.FindHolder(holders, tenure.Position); index >= 0 && holders[index].Tenure.Incarnation >= tenure.Incarnation {
+		if named := result.answer.Report.FormerHolders.FindHolder(tenure.Position); named != nil && named.Tenure.Incarnation >= tenure.Incarnation {
 			reporterCount++
 		}
 	}
-	known := c.service.Membership.FindMember(tenure.Position)
-	return reporterCount >= quorum.Intersecting || known != nil && known.Incarnation >= tenure.Incarnation
+	return reporterCount >= quorum.Intersecting
 }
 
 func describePossibleLoss(keys record.Range, evicted []voting.Tenure) string {

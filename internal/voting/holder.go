@@ -1,8 +1,10 @@
 package voting
 
 import (
+	"cmp"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -24,28 +26,59 @@ type NamedHolder struct {
 	Keys record.Range
 }
 
-// FindHolder returns the index of the member at position in holders, or -1.
-func FindHolder(holders []NamedHolder, position placement.Position) int {
-	for index := range holders {
-		if holders[index].Tenure.Position == position {
-			return index
+// HolderList has one element for each member, in ascending order of position.
+type HolderList []NamedHolder
+
+// IsValid reports whether l has the order that its methods assume, and names only valid parts of keys.
+func (l HolderList) IsValid(keys record.Range) bool {
+	for index := range l {
+		if overlap, overlaps := l[index].Keys.Intersect(keys); !overlaps || overlap != l[index].Keys || index > 0 && l[index-1].Tenure.Position.Compare(l[index].Tenure.Position) >= 0 {
+			return false
 		}
 	}
-	return -1
+	return true
 }
 
-// mergeHolders adds additions to holders, which has one element for each member.
-func mergeHolders(holders []NamedHolder, additions ...NamedHolder) []NamedHolder {
-	for _, added := range additions {
-		index := FindHolder(holders, added.Tenure.Position)
-		if index < 0 {
-			holders = append(holders, added)
-		} else if known := &holders[index]; *known != added {
-			known.Tenure.Incarnation = max(known.Tenure.Incarnation, added.Tenure.Incarnation)
-			known.Keys, _ = spanOverlap(record.RangeSet{known.Keys}.Add(added.Keys), record.FullRange)
+// FindHolder returns the member at position, or nil.
+func (l HolderList) FindHolder(position placement.Position) *NamedHolder {
+	if index, found := sort.Find(len(l), func(index int) int { return position.Compare(l[index].Tenure.Position) }); found {
+		return &l[index]
+	}
+	return nil
+}
+
+// appendHolder adds next, whose position is not below any in holders, and modifies holders as append does.
+func appendHolder(holders HolderList, next *NamedHolder) HolderList {
+	if len(holders) == 0 || holders[len(holders)-1].Tenure.Position != next.Tenure.Position {
+		return append(holders, *next)
+	}
+	if known := &holders[len(holders)-1]; *known != *next {
+		known.Tenure.Incarnation = max(known.Tenure.Incarnation, next.Tenure.Incarnation)
+		if next.Keys.First.Compare(known.Keys.First) < 0 {
+			known.Keys.First = next.Keys.First
+		}
+		if next.Keys.Last.Compare(known.Keys.Last) > 0 {
+			known.Keys.Last = next.Keys.Last
 		}
 	}
 	return holders
+}
+
+// mergeHolders returns the union of a and b, which may be one of them.
+func mergeHolders(a, b HolderList) HolderList {
+	if len(a) == 0 {
+		return b
+	} else if len(b) == 0 || slices.Equal(a, b) {
+		return a
+	}
+	union := make(HolderList, 0, max(len(a), len(b))+1)
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0].Tenure.Position.Compare(a[0].Tenure.Position) < 0 {
+			a, b = b, a
+		}
+		union, a = appendHolder(union, &a[0]), a[1:]
+	}
+	return union
 }
 
 // spanOverlap returns the smallest range with every key that is in both set and bounds, and false if there is none.
@@ -82,12 +115,35 @@ func (l *Ledger) AddFormerHolder(tenure Tenure, keys record.RangeSet, expiresAt 
 	added := FormerHolder{Tenure: tenure, Keys: keys, since: l.epoch, expiresAt: expiresAt}
 	l.formerHolders = slices.Clone(l.formerHolders)
 	// One element per tenure keeps the list short on many rings. The earlier keys then wait for a later comparison too.
-	if index := slices.IndexFunc(l.formerHolders, func(holder FormerHolder) bool { return holder.Tenure == tenure }); index >= 0 {
+	if index, found := l.searchFormerHolders(tenure); found {
 		added.Keys = keys.Add(l.formerHolders[index].Keys...)
 		l.formerHolders[index] = added
 	} else {
-		l.formerHolders = append(l.formerHolders, added)
+		l.formerHolders = slices.Insert(l.formerHolders, index, added)
 	}
+}
+
+// searchFormerHolders returns the index at which formerHolders has tenure, or would have it.
+func (l *Ledger) searchFormerHolders(tenure Tenure) (index int, found bool) {
+	return sort.Find(len(l.formerHolders), func(index int) int {
+		holder := &l.formerHolders[index]
+		return cmp.Or(tenure.Position.Compare(holder.Position), cmp.Compare(tenure.Incarnation, holder.Incarnation))
+	})
+}
+
+// listTenures returns the former holders that are tenure or a later incarnation of its member.
+func (l *Ledger) listTenures(tenure Tenure) []FormerHolder {
+	first, _ := l.searchFormerHolders(tenure)
+	end := first
+	for end < len(l.formerHolders) && l.formerHolders[end].Position == tenure.Position {
+		end++
+	}
+	return l.formerHolders[first:end]
+}
+
+// isFormerHolder reports whether the member at position is a former holder of any of keys.
+func (l *Ledger) isFormerHolder(position placement.Position, keys record.Range) bool {
+	return slices.ContainsFunc(l.listTenures(Tenure{Position: position}), func(holder FormerHolder) bool { return holder.Keys.Overlaps(keys) })
 }
 
 // updateFormerHolders gives each former holder the keys that change returns, and drops those without any.
@@ -105,10 +161,10 @@ func (l *Ledger) updateFormerHolders(change func(FormerHolder) record.RangeSet) 
 func (l *Ledger) WalkFormerHolders() iter.Seq[FormerHolder] { return slices.Values(l.formerHolders) }
 
 // ListFormerHolders returns the former holders of any of keys, each with its latest tenure.
-func (l *Ledger) ListFormerHolders(keys record.Range) (holders []NamedHolder) {
+func (l *Ledger) ListFormerHolders(keys record.Range) (holders HolderList) {
 	for index := range l.formerHolders {
 		if span, overlaps := spanOverlap(l.formerHolders[index].Keys, keys); overlaps {
-			holders = mergeHolders(holders, NamedHolder{Tenure: l.formerHolders[index].Tenure, Keys: span})
+			holders = appendHolder(holders, &NamedHolder{Tenure: l.formerHolders[index].Tenure, Keys: span})
 		}
 	}
 	return holders
@@ -117,10 +173,8 @@ func (l *Ledger) ListFormerHolders(keys record.Range) (holders []NamedHolder) {
 // HasFormerHolder reports whether the ledger has named, or a later tenure, for all of its keys.
 func (l *Ledger) HasFormerHolder(named NamedHolder) bool {
 	var keys record.RangeSet
-	for _, holder := range l.formerHolders {
-		if holder.Position == named.Tenure.Position && holder.Incarnation >= named.Tenure.Incarnation {
-			keys = keys.Add(holder.Keys...)
-		}
+	for _, holder := range l.listTenures(named.Tenure) {
+		keys = keys.Add(holder.Keys.Intersect(record.RangeSet{named.Keys})...)
 	}
 	return keys.Covers(named.Keys)
 }

@@ -18,7 +18,7 @@ type Ledger struct {
 	// isCatchingUp is true from an interruption of the whole node until FinishCatchUp. Keys that it gains meanwhile are interrupted too.
 	isCatchingUp bool
 
-	formerHolders []FormerHolder
+	formerHolders []FormerHolder // ascending by position, and then by incarnation
 	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
 	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
 	previouslyComplete record.RangeSet
@@ -118,7 +118,7 @@ func (l *Ledger) NoteEviction(evicted Tenure) {
 // HasResolved reports whether the node has completed keys since the departure of the member at position, which is in its table.
 // Only the node's own ledger counts, because one dishonest source could otherwise dismiss a whole group.
 func (l *Ledger) HasResolved(keys record.Range, position placement.Position) bool {
-	return l.previouslyComplete.Covers(keys) && FindHolder(l.ListFormerHolders(keys), position) < 0 && !slices.Contains(l.laterEvictions, position)
+	return l.previouslyComplete.Covers(keys) && !l.isFormerHolder(position, keys) && !slices.Contains(l.laterEvictions, position)
 }
 
 // ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
@@ -178,14 +178,27 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 		l.unverified = l.unverified.Subtract(keys.Subtract(l.suspect))
 		isChanged = isChanged || !slices.Equal(l.unverified, previous.unverified)
 	}
-	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
-		if finished.Epoch < holder.since || !holder.Keys.Overlaps(finished.Keys) || !isComplete {
-			return holder.Keys
-		}
+	if isComplete && l.resolveFormerHolders(finished) {
 		isChanged = true
-		return holder.Keys.Subtract(keys)
-	})
+	}
 	return isChanged || !slices.Equal(l.spans, previous.spans)
+}
+
+// resolveFormerHolders drops the former holders of a complete comparison's keys that had left before it began. It reports whether there were any.
+func (l *Ledger) resolveFormerHolders(finished Comparison) bool {
+	isResolved := func(holder FormerHolder) bool {
+		return holder.since <= finished.Epoch && holder.Keys.Overlaps(finished.Keys)
+	}
+	if !slices.ContainsFunc(l.formerHolders, isResolved) {
+		return false
+	}
+	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
+		if isResolved(holder) {
+			return holder.Keys.Subtract(record.RangeSet{finished.Keys})
+		}
+		return holder.Keys
+	})
+	return true
 }
 
 // BuildReport returns the node's report on keys. A node without a lease may have been evicted, so its disk is suspect.

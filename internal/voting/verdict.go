@@ -29,7 +29,7 @@ type Report struct {
 	Disk Disk
 	// UnverifiedKeys spans the keys to which DiskUnverified applies.
 	UnverifiedKeys record.RangeSet
-	FormerHolders  []NamedHolder
+	FormerHolders  HolderList
 	// HasUnreadableData reports that the disk may have records that the source cannot list yet. Ledger.BuildReport leaves it to the caller.
 	HasUnreadableData bool
 	// Nearby is empty with DiskComplete. Ledger.BuildReport leaves it to the caller.
@@ -44,12 +44,12 @@ type Source struct {
 	Report   Report
 }
 
-func (s *Source) isUnverifiedHolder(named []NamedHolder) bool {
+func (s *Source) isUnverifiedHolder(named HolderList) bool {
 	if s.Report.Disk != DiskUnverified {
 		return false
 	}
-	index := FindHolder(named, s.Position)
-	return index >= 0 && s.Report.UnverifiedKeys.Overlaps(named[index].Keys)
+	holder := named.FindHolder(s.Position)
+	return holder != nil && s.Report.UnverifiedKeys.Overlaps(holder.Keys)
 }
 
 // Presence is the state of a former holder in the asker's table.
@@ -103,7 +103,7 @@ const (
 type Verdict struct {
 	Outcome Outcome
 	// FormerHolders has the unresolved former holders.
-	FormerHolders []NamedHolder
+	FormerHolders HolderList
 	// Silent has the possible holders that are present but not sources.
 	Silent []placement.Position
 	// Unreadable has the suspect sources with unreadable data.
@@ -114,14 +114,14 @@ type Verdict struct {
 
 // RulesOutFormerHolder reports whether every present possible holder has answered, and none names the member at position.
 func (v *Verdict) RulesOutFormerHolder(position placement.Position) bool {
-	return len(v.Silent) == 0 && FindHolder(v.FormerHolders, position) < 0
+	return len(v.Silent) == 0 && v.FormerHolders.FindHolder(position) == nil
 }
 
 // Evaluate returns the verdict on the sources so far.
 func (s *Survey) Evaluate() (verdict Verdict) {
-	var named []NamedHolder
+	var named HolderList
 	for _, source := range s.Sources {
-		named = mergeHolders(named, source.Report.FormerHolders...)
+		named = mergeHolders(named, source.Report.FormerHolders)
 	}
 	counts, present := tally{peerCount: len(s.Sources) - 1}, slices.Clip(s.Group)
 	for _, holder := range named {

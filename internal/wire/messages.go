@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -276,9 +275,7 @@ type SummaryAnswer struct {
 func (a *SummaryAnswer) HasValidReport(keys record.Range) bool {
 	return a.Report.Disk <= voting.DiskComplete && a.Report.UnverifiedKeys.IsValid() &&
 		max(len(a.Report.FormerHolders), len(a.Report.Nearby.Evicted)+len(a.Report.Nearby.Returned)) <= MaxTenureCount &&
-		!slices.ContainsFunc(a.Report.FormerHolders, func(named voting.NamedHolder) bool {
-			return !named.Keys.IsValid() || !(record.RangeSet{keys}).Covers(named.Keys)
-		})
+		a.Report.FormerHolders.IsValid(keys)
 }
 
 // Fetch asks for those of Keys that come first on the receiver's disk, up to a total size of MaxBytes.

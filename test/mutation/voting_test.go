@@ -25,13 +25,13 @@ func init() {
 		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "source.isUnverifiedHolder(named)", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
 		{"incomplete node resolves an eviction", byEnumeration, []edit{{"voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
-		{"node resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && FindHolder(l.ListFormerHolders(keys), position) < 0", ""}}},
+		{"node resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && !l.isFormerHolder(position, keys)", ""}}},
 		{"incomplete comparison verifies the disk", byEnumeration, []edit{{"voting/ledger.go", "if isComplete && !l.", "if !l."}}},
-		{"incomplete comparison drops former holders", detectByTest("voting", "TestCellsSettleSeparately"), []edit{{"voting/ledger.go", " || !isComplete", ""}}},
+		{"incomplete comparison drops former holders", detectByTest("voting", "TestCellsSettleSeparately"), []edit{{"voting/ledger.go", "isComplete && l.resolveFormerHolders", "l.resolveFormerHolders"}}},
 		{"restart forgets former holders", detectByTest("voting", "TestRestartKeepsFormerHoldersAndDeadlines"), []edit{
 			{"voting/saved.go", "l.AddFormerHolder(holder.Tenure, holder.Keys, clock.Now)", "_ = holder"},
 		}},
-		{"comparison resolves a later departure", detectByTest("voting", "TestComparisonIgnoresLaterEvents"), []edit{{"voting/ledger.go", "finished.Epoch < holder.since || ", ""}}},
+		{"comparison resolves a later departure", detectByTest("voting", "TestComparisonIgnoresLaterEvents"), []edit{{"voting/ledger.go", "holder.since <= finished.Epoch && ", ""}}},
 		{"comparison verifies a later loss", detectByTest("voting", "TestComparisonIgnoresLaterEvents"), []edit{{"voting/ledger.go", "return epoch < l.distrustEpoch", "return false"}}},
 		{"node with lost records resolves an eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
 			{"voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Subtract(keys)", ""},
