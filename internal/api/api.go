@@ -122,6 +122,8 @@ type Status struct {
 	WantedCount  int64 `json:"wanted_count"`
 	// PendingRewriteBytes is the data that the store still has to sort or compact in the background.
 	PendingRewriteBytes int64 `json:"pending_rewrite_bytes"`
+	// PendingWriteBytes is the records that are being written, and do not count in RecordBytes yet.
+	PendingWriteBytes int64 `json:"pending_write_bytes"`
 
 	Counters     Counters      `json:"counters"`
 	BlockedCells []BlockedCell `json:"blocked_cells"`

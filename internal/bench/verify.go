@@ -66,7 +66,7 @@ func measureStore(directory string) (storeUsage, error) {
 }
 
 // checkSpaceReturned checks the allocated blocks of running nodes at the moment that they claim to have freed everything.
-// Uploads may be in progress, so data that awaits a rewrite may be on disk twice.
+// Uploads may be in progress: those have blocks before they count as records, and data that awaits a rewrite may be on disk twice.
 func (s *session) checkSpaceReturned(ctx context.Context, nodes []*node) error {
 	return visitNodes(nodes, maxParallelCalls, func(_ int, current *node) error {
 		before, beforeError := current.getStatus(ctx)
@@ -75,7 +75,7 @@ func (s *session) checkSpaceReturned(ctx context.Context, nodes []*node) error {
 		if err := errors.Join(beforeError, err, afterError); err != nil {
 			return err
 		}
-		recordBytes := after.RecordBytes + max(sumRewriteBytes(before), sumRewriteBytes(after))
+		recordBytes := after.RecordBytes + after.PendingWriteBytes + max(sumRewriteBytes(before), sumRewriteBytes(after))
 		return checkAllocatedBytes(usage, after.RecordCount, recordBytes, s.countLargeDeletions(after))
 	})
 }

@@ -29,6 +29,7 @@ func (n *Node) collectStatus() api.Status {
 	stored, replicated := n.store.GetStats(), n.replication.GetStats()
 	status.RecordCount, status.RecordBytes, status.DamagedCount = stored.RecordCount, stored.RecordBytes, stored.DamagedCount
 	status.UnreclaimedBytes, status.PendingRewriteBytes, status.WantedCount = stored.UnreclaimedBytes, stored.PendingRewriteBytes, replicated.WantedCount
+	status.PendingWriteBytes = stored.PendingWriteBytes
 	status.Counters = api.Counters{DiskReadBytes: stored.ReadBytes, DiskWrittenBytes: stored.WrittenBytes, CompactedBytes: stored.CompactedBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
 	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
 	n.prune.AddStatus(&status)

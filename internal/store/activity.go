@@ -1,8 +1,10 @@
 package store
 
 import (
+	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -11,6 +13,8 @@ const (
 	idleTimeout = 2 * time.Second
 	// maxBurstDuration is the longest that sorting and merging wait for such a pause.
 	maxBurstDuration = 30 * time.Minute
+	// outgoingTimeout is how long they wait for the next removal while the store has records that are surplus or about to be.
+	outgoingTimeout = 15 * time.Second
 )
 
 // activity tracks the bursts of work that sorting and merging give way to. Store.mutex protects it.
@@ -45,4 +49,46 @@ func (a *activity) recordUpload(now sched.Instant, bytes, burstBytes int64) {
 		a.uploadedBytes, a.intervalStartedAt = 0, now
 		a.extendBurst(now)
 	}
+}
+
+func (s *Store) recordRequest() {
+	if !s.hasServedRequest.Load() { // A write would make concurrent readers contend for the cache line.
+		s.hasServedRequest.Store(true)
+	}
+}
+
+// yieldDisk follows a step of a sort or merge that began at startedAt. If clients have used the disk meanwhile, it leaves the disk
+// to them for as long again. It returns true if a transfer is under way, for which the job must pause.
+func (s *Store) yieldDisk(startedAt sched.Instant) bool {
+	if s.hasServedRequest.Swap(false) && s.getTransferPause() <= 0 {
+		sched.Sleep(s.runtime, min(s.runtime.Now().Sub(startedAt), idleTimeout/2))
+	}
+	return s.getTransferPause() > 0
+}
+
+// getTransferPause returns the time until transfers have paused for idleTimeout.
+func (s *Store) getTransferPause() time.Duration {
+	now := s.runtime.Now()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.activity.lastTransferAt.Add(idleTimeout).Sub(now)
+}
+
+// outgoingWait delays sorting and merging while records are about to be removed, because their copies would be wasted.
+type outgoingWait struct {
+	keys        record.RangeSet
+	recordCount int64
+	// progressedAt is the latest change of keys or fall of recordCount.
+	progressedAt sched.Instant
+}
+
+// computeDelay returns how much longer to wait for the removal of the recordCount records in keys.
+func (w *outgoingWait) computeDelay(now sched.Instant, keys record.RangeSet, recordCount int64) time.Duration {
+	if recordCount < w.recordCount || !slices.Equal(keys, w.keys) {
+		w.progressedAt = now
+	}
+	if w.keys, w.recordCount = keys, recordCount; recordCount == 0 {
+		return 0
+	}
+	return w.progressedAt.Add(outgoingTimeout).Sub(now)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
 // rewriteJob moves the records of some segments, in key order, into sorted segments.
@@ -19,12 +20,16 @@ type rewriteJob struct {
 
 	layout      *layout
 	outputBytes int64
+	startedAt   sched.Instant
 
 	// isCompaction marks a job that frees space, and mayUseBallast one that has no other room for its output.
 	isCompaction, mayUseBallast bool
 	// isOverdue marks a sort or merge that does not wait for a pause in transfers.
 	isOverdue bool
 }
+
+// shouldYield reports whether job gives way to transfers and requests.
+func (job *rewriteJob) shouldYield() bool { return !job.isCompaction && !job.isOverdue }
 
 // startJob completes job for the first of its sources that fit maxBytes, or for the end of the first.
 // A job frees its sources only when it ends, so all of its output must fit.
@@ -46,14 +51,13 @@ func (s *Store) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 		}
 	}
 	job.sources = job.sources[:count]
-	s.mutex.Lock()
+	s.mutex.RLock()
 	var union segment
 	for _, source := range job.sources {
 		union.includeKey(source.bounds.First)
 		union.includeKey(source.bounds.Last)
-		source.isDraining = !job.isCompaction && s.getUnreclaimedBytes(source) == 0
 	}
-	s.mutex.Unlock()
+	s.mutex.RUnlock()
 	if job.remaining = union.bounds; count == 1 && bytes > maxBytes {
 		job.minOffset = s.findTailOffset(job, maxBytes)
 	}
@@ -63,8 +67,12 @@ func (s *Store) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 // endJob leaves the dead space of the sources to the reclaimer.
 func (s *Store) endJob(job *rewriteJob) {
 	s.updateInBatches(len(job.sources), func(index int) {
-		source := job.sources[index]
-		source.isDraining = source.isDraining && source.isDead()
+		if source := job.sources[index]; !source.isDead() {
+			source.drain = nil
+		}
+		if !job.isCompaction {
+			s.movedCopies = nil
+		}
 	})
 	s.reclaimSignal.Notify()
 }

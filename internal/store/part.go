@@ -12,6 +12,7 @@ const partBlockSize = 256 << 10
 // ReadPart fills part with the bytes of key from offset on. The checksum covers only a whole record,
 // so the caller must verify what it assembles. The errors are those of Get.
 func (s *Store) ReadPart(key record.Key, offset int, part []byte) error {
+	s.recordRequest()
 	s.mutex.RLock()
 	entry, owner := s.findCopy(key)
 	s.mutex.RUnlock()

@@ -46,7 +46,7 @@ func (s *Store) planCompaction(now sched.Instant, awaitedKeys record.RangeSet) (
 		}
 		pause := s.getRemovalPause(current)
 		remaining := min(current.lastRemovalAt.Add(pause), current.firstRemovalAt.Add(maxPauseCount*pause)).Sub(now)
-		if pause == removalPause && current.lastRemovalAt <= s.removalsEndedAt {
+		if current.lastRemovalAt <= s.removalsEndedAt {
 			remaining = 0
 		}
 		if s.mayHoldRecords(current, awaitedKeys) {

@@ -74,6 +74,11 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 	if err := s.account.Reserve(priority, storedBytes); err != nil {
 		return err
 	}
+	s.pendingWriteBytes.Add(storedBytes)
+	defer s.pendingWriteBytes.Add(-storedBytes)
+	if priority == quota.PriorityClient {
+		s.recordRequest()
+	}
 	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes})
 	if err != nil {
 		s.account.Release(storedBytes)

@@ -42,13 +42,13 @@ func (s *Store) SetRanges(retained record.RangeSet) {
 	}
 }
 
-// SetFutureRanges tells the store which keys the node will retain once the running joins have ended. Only a store
-// without holes calls getRetained, which must not block. SetFutureRanges never blocks.
+// SetFutureRanges tells the store which keys the node will retain once the running joins have ended. The store
+// calls getRetained, which must not block, only when a rewrite is due. SetFutureRanges never blocks.
 func (s *Store) SetFutureRanges(getRetained func() record.RangeSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.getOutgoingKeys = sync.OnceValue(func() record.RangeSet { return getRetained().Complement() })
-	if s.isPunchUnsupported {
+	if s.isPunchUnsupported || s.pendingRewriteBytes.Load() > 0 {
 		s.rewriteSignal.Notify()
 	}
 }

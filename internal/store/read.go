@@ -25,7 +25,10 @@ const (
 
 // Get returns the checksum-verified bytes of key, which the caller owns, or an error wrapping ErrNotFound or ErrDamaged.
 // It reads a copy that is flagged as damaged again, and clears the flag if its SHA-256 is right.
-func (s *Store) Get(key record.Key) ([]byte, error) { return s.readRecord(key, checkCRC) }
+func (s *Store) Get(key record.Key) ([]byte, error) {
+	s.recordRequest()
+	return s.readRecord(key, checkCRC)
+}
 
 func (s *Store) readRecord(key record.Key, level checkLevel) ([]byte, error) {
 	// Nothing pins a copy while it is read. If it is freed meanwhile, the read fails and the index tells what became of it.

@@ -99,7 +99,7 @@ func (s *Store) unlinkSegment(dead *segment) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.segments = slices.DeleteFunc(s.segments, func(current *segment) bool { return current == dead })
-	if !dead.isDraining {
+	if dead.drain == nil {
 		s.unlinkedBytes += dead.chargedBytes
 	}
 	s.setCharge(dead, 0)
@@ -155,11 +155,31 @@ func (s *Store) setCharge(g *segment, chargedBytes int64) {
 func (s *Store) punchHoles(target *segment) error {
 	s.mutex.RLock()
 	holes, isSealed := target.dead.holes, target.state == stateSealed
-	awaitsCompaction := s.needsCompaction(target) && !s.isCompactionBlocked
+	awaitsCompaction, draining := s.needsCompaction(target) && !s.isCompactionBlocked, target.drain
+	var removed extentSet
+	if draining != nil {
+		removed = removed.add(draining.holes...)
+	}
 	s.mutex.RUnlock()
-	holes = slices.DeleteFunc(holes.subtract(target.punched), func(hole extent) bool {
-		return awaitsCompaction && hole.getLength() < minUrgentHoleBytes
-	})
+	if draining == nil {
+		return s.punchExtents(target, isSealed, slices.DeleteFunc(holes.subtract(target.punched), func(hole extent) bool {
+			return awaitsCompaction && hole.getLength() < minUrgentHoleBytes
+		}))
+	}
+	removed = removed.subtract(removed.subtract(holes)) // The others have no durable tombstone yet.
+	if err := s.punchExtents(target, isSealed, removed.subtract(target.punched)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if draining.holes = slices.DeleteFunc(draining.holes, removed.covers); s.isPunchUnsupported {
+		target.drain = nil
+		s.rewriteSignal.Notify()
+	}
+	return nil
+}
+
+func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) error {
 	if len(holes) == 0 {
 		return nil
 	}

@@ -16,7 +16,6 @@ type Removal struct {
 // a restart, and keep their space, until Commit. A later Put of one of the keys is not affected by that Commit.
 func (s *Store) Remove(keys []record.Key) *Removal {
 	removal, now := &Removal{store: s, copies: make([]location, 0, len(keys))}, s.runtime.Now()
-	var removed segment
 	s.updateInBatches(len(keys), func(index int) {
 		entry, isFound := s.index.remove(keys[len(keys)-1-index]) // Ascending keys then leave each page from its end.
 		if !isFound {
@@ -32,24 +31,12 @@ func (s *Store) Remove(keys []record.Key) *Removal {
 		if owner.dead.holeBytes == 0 {
 			owner.firstHoleAt = now
 		}
-		owner.lastRemovalAt, owner.isDraining = now, false
+		owner.lastRemovalAt = now
 		s.activity.recordTransfer(now)
 		s.unfinishedOutput.countRemoval(entry)
-		removed.includeKey(entry.key)
+		s.reclaimFromDrains(entry, owner)
 	})
-	if removed.hasBounds {
-		s.stopDraining(removed.bounds)
-	}
 	return removal
-}
-
-// stopDraining has the moved copies reclaimed in each segment where some may belong to removedKeys.
-func (s *Store) stopDraining(removedKeys record.Range) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, current := range s.segments {
-		current.isDraining = current.isDraining && !record.RangeSet{removedKeys}.Overlaps(current.bounds)
-	}
 }
 
 // Commit makes the removal durable, with one fsync that concurrent commits share, and has its space freed in the

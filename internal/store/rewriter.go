@@ -22,11 +22,12 @@ const (
 // rewriter is the state of the task that compacts, sorts and merges segments, one output segment at a time.
 type rewriter struct {
 	*Store
-	// compaction runs to its end. reordering is a sort or merge, which yields to compactions and transfers between outputs.
+	// compaction runs to its end. reordering is a sort or merge, which yields to compactions between outputs, and ends an output early for a transfer.
 	compaction, reordering *rewriteJob
 	// caughtUpAt is when nothing was last left to reorder, and caughtUpVersion the layoutVersion at that time.
 	caughtUpAt      sched.Instant
 	caughtUpVersion uint64
+	outgoing        outgoingWait
 	// diskBudget is the most bytes that a job may write, until diskBudgetEndsAt.
 	diskBudget       int64
 	diskBudgetEndsAt sched.Instant
@@ -127,18 +128,40 @@ func (r *rewriter) runReordering() (timeout time.Duration, err error) {
 	if r.reordering == nil {
 		return r.planReordering()
 	}
-	now := r.runtime.Now()
 	r.mutex.RLock()
-	untilPause := r.activity.lastTransferAt.Add(idleTimeout).Sub(now)
 	r.reordering.isOverdue = r.reordering.isOverdue || r.isBurstTooLong()
+	awaitsHoles := slices.ContainsFunc(r.reordering.sources, func(source *segment) bool { return !source.isDead() && r.needsHoles(source) })
 	r.mutex.RUnlock()
-	if untilPause > 0 && !r.reordering.isOverdue {
-		return untilPause, nil
+	if r.reordering.shouldYield() {
+		if delay := max(r.getTransferPause(), r.computeOutgoingDelay()); delay > 0 {
+			return delay, nil
+		} else if awaitsHoles { // The source can then drain.
+			return idleTimeout, nil
+		}
 	}
+	r.mutex.Lock()
+	r.startDraining(r.reordering.sources)
+	r.mutex.Unlock()
 	if r.reordering, err = r.advanceJob(r.reordering); err != nil {
 		return sched.Forever, err
 	}
 	return 0, nil
+}
+
+// computeOutgoingDelay returns how long reordering waits for removals, which is at most maxBurstDuration in all.
+func (r *rewriter) computeOutgoingDelay() time.Duration {
+	r.mutex.RLock()
+	getOutgoingKeys := r.getOutgoingKeys
+	r.mutex.RUnlock()
+	if getOutgoingKeys == nil {
+		return 0
+	}
+	keys, recordCount, now := getOutgoingKeys(), int64(0), r.runtime.Now()
+	for _, bounds := range keys.Intersect(record.RangeSet{r.reordering.remaining}) {
+		count, _ := r.CountRange(bounds)
+		recordCount += count
+	}
+	return min(r.outgoing.computeDelay(now, keys, recordCount), r.reordering.startedAt.Add(maxBurstDuration).Sub(now))
 }
 
 // isBurstTooLong reports whether the latest burst has delayed reordering for maxBurstDuration. The caller holds the mutex.
@@ -167,7 +190,7 @@ func (r *rewriter) planReordering() (time.Duration, error) {
 
 	maxBytes := r.measureSpareBytes(r.account.GetScratchBytes())
 	hasRoom := maxBytes >= r.options.getSeekBytes()
-	job := &rewriteJob{sources: sorting.sources, isOverdue: isOverdue}
+	job := &rewriteJob{sources: sorting.sources, startedAt: now, isOverdue: isOverdue}
 	r.mutex.RLock()
 	dueBytes := sumLiveBytes(job.sources)
 	if job.layout = r.buildLayout(); hasRoom && dueBytes == 0 {
@@ -198,7 +221,10 @@ func (r *rewriter) advanceJob(job *rewriteJob) (*rewriteJob, error) {
 	var err error
 	entries, isFinished := r.selectEntries(job)
 	if len(entries) > 0 {
-		err = r.moveEntries(entries, job)
+		var unmoved []indexEntry
+		if unmoved, err = r.moveEntries(entries, job); len(unmoved) > 0 {
+			job.remaining.First, isFinished = unmoved[0].key, false
+		}
 	}
 	if err == nil && !isFinished {
 		return job, nil

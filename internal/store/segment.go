@@ -63,9 +63,8 @@ type segment struct {
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool
-	// isDraining marks a source of a sort or merge whose only unfreed entries are moved copies of live records.
-	// Nothing waits for that space, so it is freed when the job ends.
-	isDraining bool
+	// drain is set for a source of a sort or merge that has no other dead space to free.
+	drain *drain
 	// cachedFooterBytes is the space of the segment in the footer cache.
 	cachedFooterBytes int64
 
@@ -156,9 +155,12 @@ func (s *Store) addSegment(added *segment) {
 	s.segments = append(s.segments, added)
 }
 
-// getSegment returns the segment of an indexed copy, or of one that awaits its tombstone.
+// getSegment returns nil for an unlinked segment, which has no copy that is indexed or awaits its tombstone.
 func (s *Store) getSegment(id segmentID) *segment {
-	index, _ := slices.BinarySearchFunc(s.segments, id, func(g *segment, id segmentID) int { return cmp.Compare(g.id, id) })
+	index, isFound := slices.BinarySearchFunc(s.segments, id, func(g *segment, id segmentID) int { return cmp.Compare(g.id, id) })
+	if !isFound {
+		return nil
+	}
 	return s.segments[index]
 }
 
@@ -189,17 +191,20 @@ func (s *Store) canRewrite(g *segment) bool {
 }
 
 func (s *Store) needsCompaction(g *segment) bool {
-	return !g.isDraining && s.canRewrite(g) && s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
+	return g.drain == nil && s.canRewrite(g) && s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
 }
 
 func (s *Store) needsHoles(g *segment) bool {
-	return g.state != stateInstalling && g.dead.holeBytes > g.punchedBytes && !s.isPunchUnsupported && !g.isDraining
+	if g.drain != nil {
+		return len(g.drain.holes) > 0
+	}
+	return g.state != stateInstalling && g.dead.holeBytes > g.punchedBytes && !s.isPunchUnsupported
 }
 
 func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 	switch {
-	case g.isDraining:
-		return 0
+	case g.drain != nil:
+		return extentSet(g.drain.holes).getLength()
 	case g.isDead():
 		return g.chargedBytes
 	case s.isPunchUnsupported && len(g.unreadable) > 0 && s.areReadErrorsPermanent.Load(): // The unreadable part keeps the whole file.

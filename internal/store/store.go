@@ -49,10 +49,12 @@ type Stats struct {
 	// DamagedCount also counts each of ListLosses once, until AcknowledgeLosses.
 	RecordCount, RecordBytes, DamagedCount int64
 	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
-	// The copies that a sort or merge has moved count as PendingRewriteBytes instead, until a removal may concern them.
+	// The copies that a sort or merge has moved count as PendingRewriteBytes instead, until their records are removed.
 	UnreclaimedBytes int64
 	// PendingRewriteBytes is the data that is due to be sorted or merged, and has room for that. It may be on disk twice.
 	PendingRewriteBytes int64
+	// PendingWriteBytes is the space of the records that Put is writing, and has not indexed yet.
+	PendingWriteBytes int64
 	// WrittenBytes is every byte of segments and tombstones written since Open, and ReadBytes every byte read after it.
 	WrittenBytes, ReadBytes int64
 	// CompactedBytes is the part of WrittenBytes that was copied to free space.
@@ -70,10 +72,12 @@ type Store struct {
 	files    *fileCache
 	lanes    [laneCount]lane
 	log      tombstoneLog
-	throttle atomic.Pointer[func(bytes int)]
+	throttle atomic.Pointer[func(bytes int, isCompaction bool)]
 	// streamMutex is held while a large batch fills a buffer.
-	streamMutex         sched.Mutex
-	pendingRewriteBytes atomic.Int64
+	streamMutex                            sched.Mutex
+	pendingRewriteBytes, pendingWriteBytes atomic.Int64
+	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
+	hasServedRequest atomic.Bool
 
 	isClosed, areReadErrorsPermanent                                       atomic.Bool
 	tasks                                                                  *sched.TaskGroup
@@ -89,6 +93,7 @@ type Store struct {
 	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
 	unlinkedBytes    int64
 	unfinishedOutput unfinishedOutput
+	movedCopies      []movedCopy // ascending by key
 	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
 	losses                         []string
 	isLossPending, isCheckpointDue bool
@@ -195,7 +200,7 @@ func (s *Store) checkWritable() error {
 }
 
 // SetThrottle installs a function that background rewrites call before each chunk of I/O. It may block.
-func (s *Store) SetThrottle(throttle func(bytes int)) { s.throttle.Store(&throttle) }
+func (s *Store) SetThrottle(throttle func(bytes int, isCompaction bool)) { s.throttle.Store(&throttle) }
 
 // Has reports whether key is indexed, even if damaged. It never blocks.
 func (s *Store) Has(key record.Key) bool {
@@ -275,7 +280,7 @@ func (s *Store) GetStats() Stats {
 	for _, chargedBytes := range s.leftovers {
 		stats.UnreclaimedBytes += chargedBytes
 	}
-	stats.PendingRewriteBytes, stats.CompactedBytes = s.pendingRewriteBytes.Load(), s.compactedBytes
+	stats.PendingRewriteBytes, stats.PendingWriteBytes, stats.CompactedBytes = s.pendingRewriteBytes.Load(), s.pendingWriteBytes.Load(), s.compactedBytes
 	if stats.PendingRewriteBytes == 0 { // Otherwise the rewrites have made the cache obsolete.
 		stats.UnreclaimedBytes += s.getObsoleteFooterBytes()
 	}

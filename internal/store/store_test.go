@@ -230,7 +230,7 @@ func TestLastBlockOfOpenSegmentIsFreed(t *testing.T) {
 func TestSortingAndMergingKeepRangeReadsSequential(t *testing.T) {
 	runWithStore(t, Options{SegmentBytes: 128 << 10}, testCapacityBytes, func(f *fixture) {
 		records, throttledBytes := makeEqualRecords(1, 70*120, 1000), 0
-		f.SetThrottle(func(bytes int) { throttledBytes += bytes })
+		f.SetThrottle(func(bytes int, _ bool) { throttledBytes += bytes })
 		for run := range slices.Chunk(records, 120) {
 			f.putEach(run)
 			f.sleep(settleTime)

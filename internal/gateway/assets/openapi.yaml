@@ -360,6 +360,7 @@ components:
         damaged_count: *count
         wanted_count: *count
         pending_rewrite_bytes: *count
+        pending_write_bytes: *count
         counters: {type: object, description: Totals since the process started., additionalProperties: *count}
         alarms: {type: array, items: {type: string}}
         blocked_cells:
