@@ -34,6 +34,7 @@ func addFullSizeFlags(flags *pflag.FlagSet, setup *bench.FullSize, baselineDurat
 func addBenchReturnFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var benchmark bench.Return
 	addFullSizeFlags(flags, &benchmark.FullSize, 10*time.Second)
+	flags.IntVar(&benchmark.MissedPercent, "missed-percent", 1, "records uploaded during the absence, in percent of those before it")
 	flags.BoolVar(&benchmark.IsImpaired, "impaired", false, "pause one neighbour, and give another a fifth of the disk speed")
 	return func() bench.Benchmark { return benchmark }
 }

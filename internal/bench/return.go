@@ -9,25 +9,24 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
-// missedRecordDivisor gives the share of its data that a node misses while it is away.
-const missedRecordDivisor = 100
-
 // Return measures the time from the start of a node, whose range was repaired while it was away, until the last surplus byte is freed.
 type Return struct {
 	FullSize
 	// IsImpaired pauses one neighbour of the returner, and gives another a fifth of the disk speed.
 	IsImpaired bool
+	// MissedPercent is the uploads during the absence, relative to the preloaded records.
+	MissedPercent int
 }
 
 // Validate implements Benchmark.
 func (r Return) Validate() error {
-	return errors.Join(r.FullSize.Validate(), checkAtLeast("nodes", r.countNodes(), quorum.GroupSize+1))
+	return errors.Join(r.FullSize.Validate(), checkAtLeast("missed-percent", r.MissedPercent, 0), checkAtLeast("nodes", r.countNodes(), quorum.GroupSize+1))
 }
 
 func (r Return) run(ctx context.Context, s *session) error {
 	return s.runOnTestbed(ctx, r.FullSize, nil, 0, func(t *testbed, _ []*node) error {
 		event := arrival{nodes: []*node{t.running[0]}, held: t.placed}
-		if err := t.stopUntilRepaired(ctx); err != nil {
+		if err := t.stopUntilRepaired(ctx, r.countRecords()*r.MissedPercent/100); err != nil {
 			return err
 		}
 		if err := t.measureBaseline(ctx, "baseline_"); err != nil {
@@ -44,7 +43,7 @@ func (r Return) run(ctx context.Context, s *session) error {
 
 // stopUntilRepaired kills the first node, waits for its eviction and the repair of its range, and uploads the records that it misses.
 // The uploads of the baseline count towards those.
-func (t *testbed) stopUntilRepaired(ctx context.Context) error {
+func (t *testbed) stopUntilRepaired(ctx context.Context, missedCount int) error {
 	stopped := t.running[0]
 	t.workload.Entries.Remove(stopped.gateway)
 	t.running = t.running[1:]
@@ -55,7 +54,7 @@ func (t *testbed) stopUntilRepaired(ctx context.Context) error {
 		return err
 	}
 	baselineCount := int(t.setup.getRates().Uploads * (t.setup.getWarmUpDuration() + t.setup.BaselineDuration).Seconds())
-	if err := t.preloadFullSize(ctx, max(1, t.setup.countRecords()/missedRecordDivisor-baselineCount)); err != nil {
+	if err := t.preloadFullSize(ctx, max(1, missedCount-baselineCount)); err != nil {
 		return err
 	}
 	return t.waitUntilSettled(ctx)
