@@ -27,7 +27,7 @@ type window struct {
 }
 
 func (w *window) limitTo(last record.Key) {
-	if last.Compare(w.key) >= 0 && last.Compare(w.last) < 0 {
+	if !record.IsLess(&last, &w.key) && record.IsLess(&last, &w.last) {
 		w.last = last
 	}
 }
@@ -121,17 +121,22 @@ func (r *Ring) findRun(key record.Key) window {
 }
 
 // FindCell returns the longest cell that starts at bounds.First and lies within bounds.
-func (r *Ring) FindCell(bounds record.Range) Cell {
+func (r *Ring) FindCell(bounds record.Range) Cell { return r.findCell(bounds, new(window)) }
+
+// findCell is FindCell. It leaves the last result of findRun in next, and starts with that if it is for bounds.First.
+func (r *Ring) findCell(bounds record.Range, next *window) Cell {
 	bounds, _ = bounds.Intersect(GetRingRange(FindRingIndex(bounds.First, r.GetRingCount()), r.GetRingCount()))
-	run := r.findRun(bounds.First)
+	if next.size == 0 || next.key != bounds.First {
+		*next = r.findRun(bounds.First)
+	}
+	run := *next
 	for run.last.Compare(bounds.Last) < 0 {
 		key, _ := run.last.Next()
-		next := r.findRun(key)
-		if next.size != run.size || next.slots != run.slots {
+		if *next = r.findRun(key); next.size != run.size || next.slots != run.slots {
 			bounds.Last = run.last
 			break
 		}
-		run = next
+		run = *next
 	}
 	return Cell{Range: bounds, Group: r.toGroup(run)}
 }
@@ -139,9 +144,10 @@ func (r *Ring) FindCell(bounds record.Range) Cell {
 // SplitCells yields the cells that make up keys, in ascending order.
 func (r *Ring) SplitCells(keys record.RangeSet) iter.Seq[Cell] {
 	return func(yield func(Cell) bool) {
+		var next window
 		for _, remainder := range keys {
 			for ok := true; ok; {
-				cell := r.FindCell(remainder)
+				cell := r.findCell(remainder, &next)
 				if !yield(cell) {
 					return
 				}

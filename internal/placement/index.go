@@ -127,6 +127,19 @@ func (o *ringOrder) findSuccessor(point uint256) int {
 	})
 }
 
+// isNearer reports whether the member at rank a ranks before that at rank b for point.
+func (o *ringOrder) isNearer(point uint256, a, b int) bool {
+	// The distance between two prefixes differs from the exact one by less than 1.
+	estimateDistance := func(rank int) int64 {
+		offset := int64(int32(o.entries[wrapRank(rank, len(o.entries))].prefix - point.getPrefix()))
+		return max(offset, -offset)
+	}
+	if difference := estimateDistance(a) - estimateDistance(b); difference <= -2 || difference >= 2 {
+		return difference < 0
+	}
+	return isNearer(point, o.getPoint(a), o.getPoint(b))
+}
+
 // walkNearest yields the rank and the slot of every member, nearest to point first. Ranks are not wrapped,
 // so that they ascend along the arc that is centred on point.
 func (o *ringOrder) walkNearest(point uint256) iter.Seq2[int, uint32] {
@@ -135,7 +148,7 @@ func (o *ringOrder) walkNearest(point uint256) iter.Seq2[int, uint32] {
 		before := after - 1
 		for range o.entries {
 			rank := after
-			if isNearer(point, o.getPoint(before), o.getPoint(after)) {
+			if o.isNearer(point, before, after) {
 				rank = before
 				before--
 			} else {

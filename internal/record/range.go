@@ -18,20 +18,20 @@ type Range struct {
 var FullRange = Range{Last: Key(bytes.Repeat([]byte{0xff}, KeySize))}
 
 // IsValid reports whether First <= Last.
-func (r Range) IsValid() bool { return !isLess(&r.Last, &r.First) }
+func (r Range) IsValid() bool { return !IsLess(&r.Last, &r.First) }
 
 // Contains reports whether key is in r.
-func (r Range) Contains(key Key) bool { return !isLess(&key, &r.First) && !isLess(&r.Last, &key) }
+func (r Range) Contains(key Key) bool { return !IsLess(&key, &r.First) && !IsLess(&r.Last, &key) }
 
 // Intersect returns the keys in both r and other, and false if there are none.
 func (r Range) Intersect(other Range) (Range, bool) {
-	if isLess(&r.First, &other.First) {
+	if IsLess(&r.First, &other.First) {
 		r.First = other.First
 	}
-	if isLess(&other.Last, &r.Last) {
+	if IsLess(&other.Last, &r.Last) {
 		r.Last = other.Last
 	}
-	return r, !isLess(&r.Last, &r.First)
+	return r, !IsLess(&r.Last, &r.First)
 }
 
 // After returns the keys of r that are greater than key, and false if there are none.
@@ -59,11 +59,11 @@ func (s RangeSet) IsValid() bool {
 
 // isSeparated reports whether at least one key lies between the end of lower and the start of upper.
 func isSeparated(lower, upper *Range) bool {
-	if !isLess(&lower.Last, &upper.First) {
+	if !IsLess(&lower.Last, &upper.First) {
 		return false
 	}
 	next, _ := lower.Last.Next()
-	return isLess(&next, &upper.First)
+	return IsLess(&next, &upper.First)
 }
 
 // Contains reports whether key is in s.
@@ -72,18 +72,18 @@ func (s RangeSet) Contains(key Key) bool { return s.Covers(Range{First: key, Las
 // Covers reports whether every key of r is in s.
 func (s RangeSet) Covers(r Range) bool {
 	index := s.Search(r.Last)
-	return index < len(s) && !isLess(&r.First, &s[index].First)
+	return index < len(s) && !IsLess(&r.First, &s[index].First)
 }
 
 // Overlaps reports whether any key of r is in s.
 func (s RangeSet) Overlaps(r Range) bool {
 	index := s.Search(r.First)
-	return index < len(s) && !isLess(&r.Last, &s[index].First)
+	return index < len(s) && !IsLess(&r.Last, &s[index].First)
 }
 
 // Search returns the index of the first range that ends at or after key, or len(s) if there is none.
 func (s RangeSet) Search(key Key) int {
-	return sort.Search(len(s), func(index int) bool { return !isLess(&s[index].Last, &key) })
+	return sort.Search(len(s), func(index int) bool { return !IsLess(&s[index].Last, &key) })
 }
 
 // Add returns the union of s and ranges.
@@ -92,7 +92,7 @@ func (s RangeSet) Add(ranges ...Range) RangeSet {
 		return slices.Clip(s)
 	}
 	for index := 1; index < len(ranges); index++ {
-		if isLess(&ranges[index].First, &ranges[index-1].First) {
+		if IsLess(&ranges[index].First, &ranges[index-1].First) {
 			ranges = slices.Clone(ranges)
 			slices.SortFunc(ranges, func(a, b Range) int { return compareKeys(&a.First, &b.First) })
 			break
@@ -101,7 +101,7 @@ func (s RangeSet) Add(ranges ...Range) RangeSet {
 	union := slices.Grow(RangeSet(nil), len(s)+len(ranges))
 	for index := range ranges {
 		count := 0
-		for count < len(s) && isLess(&s[count].First, &ranges[index].First) {
+		for count < len(s) && IsLess(&s[count].First, &ranges[index].First) {
 			count++
 		}
 		union, s = AppendRange(appendSet(union, s[:count]), ranges[index]), s[count:]
@@ -122,7 +122,7 @@ func AppendRange(set RangeSet, next Range) RangeSet {
 	if len(set) == 0 || isSeparated(&set[len(set)-1], &next) {
 		return append(set, next)
 	}
-	if last := &set[len(set)-1]; isLess(&last.Last, &next.Last) {
+	if last := &set[len(set)-1]; IsLess(&last.Last, &next.Last) {
 		last.Last = next.Last
 	}
 	return set
@@ -145,12 +145,12 @@ func (s RangeSet) Subtract(other RangeSet) (difference RangeSet) {
 			continue
 		}
 		remainder, hasRemainder := s[0], true
-		for ; len(other) > 0 && !isLess(&remainder.Last, &other[0].First); other = other[1:] {
-			if isLess(&remainder.First, &other[0].First) {
+		for ; len(other) > 0 && !IsLess(&remainder.Last, &other[0].First); other = other[1:] {
+			if IsLess(&remainder.First, &other[0].First) {
 				previous, _ := other[0].First.Previous()
 				difference = append(slices.Grow(difference, len(s)), Range{First: remainder.First, Last: previous})
 			}
-			if hasRemainder = isLess(&other[0].Last, &remainder.Last); !hasRemainder {
+			if hasRemainder = IsLess(&other[0].Last, &remainder.Last); !hasRemainder {
 				break
 			}
 			remainder.First, _ = other[0].Last.Next()

@@ -93,8 +93,8 @@ func (k Key) Compare(other Key) int { return compareKeys(&k, &other) }
 
 func compareKeys(a, b *Key) int { return cmp.Compare(findDifferingWords(a, b)) }
 
-// isLess reports whether *a < *b. Operations on ranges spend most of their time here, so it copies no key.
-func isLess(a, b *Key) bool {
+// IsLess reports whether *a < *b. Operations on ranges spend most of their time here, so it copies no key.
+func IsLess(a, b *Key) bool {
 	wordA, wordB := findDifferingWords(a, b)
 	return wordA < wordB
 }
