@@ -115,7 +115,7 @@ func listGroupExits(previous, next *View) (exits []voting.FormerHolder) {
 				if index < 0 {
 					index, exits = len(exits), append(exits, voting.FormerHolder{Tenure: getTenure(previous.GetMember(position))})
 				}
-				exits[index].Keys = exits[index].Keys.Add(newCell.Range)
+				exits[index].Keys = record.AppendRange(exits[index].Keys, newCell.Range)
 			}
 		}
 	}

@@ -62,7 +62,7 @@ func (b *summaryBatcher) flushQueries(member *identity.Member) {
 }
 
 func (b *summaryBatcher) sendBatch(member *identity.Member, batch []pendingQuery) {
-	var request wire.Summarize
+	request := wire.Summarize{Queries: make([]wire.SummaryQuery, 0, len(batch))}
 	for _, pending := range batch {
 		request.Queries = append(request.Queries, pending.query)
 	}

@@ -89,13 +89,17 @@ func (p *joinPlan) addPiece(added piece) {
 
 // hasCenterPiece reports whether a piece with centerOrder is queued or running.
 func (p *joinPlan) hasCenterPiece() bool {
-	return slices.ContainsFunc(slices.Concat(p.queued, p.running), func(planned piece) bool { return planned.order == centerOrder })
+	isCenter := func(planned piece) bool { return planned.order == centerOrder }
+	return slices.ContainsFunc(p.queued, isCenter) || slices.ContainsFunc(p.running, isCenter)
 }
 
 // listKeys returns the keys of the queued and the running pieces.
-func (p *joinPlan) listKeys() (keys []record.Range) {
-	for _, planned := range slices.Concat(p.queued, p.running) {
-		keys = append(keys, planned.keys)
+func (p *joinPlan) listKeys() []record.Range {
+	keys := make([]record.Range, 0, len(p.queued)+len(p.running))
+	for _, pieces := range [...][]piece{p.queued, p.running} {
+		for index := range pieces {
+			keys = append(keys, pieces[index].keys)
+		}
 	}
 	return keys
 }

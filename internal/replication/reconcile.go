@@ -34,7 +34,7 @@ type cellSync struct {
 	fetcher *fetcher
 	// ownReport is this node's report, and answers has those of the other sources.
 	ownReport voting.Report
-	answers   []summaryResult
+	answers   []sourceAnswer
 	// asked has the members that were asked.
 	asked []*identity.Member
 	// hasAskedNearby reports that asked includes every member near the cell.
@@ -43,6 +43,11 @@ type cellSync struct {
 	adoptable voting.HolderList
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
+}
+
+type sourceAnswer struct {
+	member *identity.Member
+	answer *wire.SummaryAnswer
 }
 
 // newCellSync returns nil if cell no longer has its group, or the node has no lease.
@@ -103,7 +108,8 @@ func (c *cellSync) isGroupCurrent() bool {
 }
 
 // listUnasked returns the distinct members of candidates that have not been asked, without this node.
-func (c *cellSync) listUnasked(candidates []*identity.Member) (members []*identity.Member) {
+func (c *cellSync) listUnasked(candidates []*identity.Member) []*identity.Member {
+	members := make([]*identity.Member, 0, len(candidates))
 	for _, member := range candidates {
 		if member.Position() != c.standing.Self.Position() && !slices.Contains(c.asked, member) && !slices.Contains(members, member) {
 			members = append(members, member)
@@ -115,26 +121,27 @@ func (c *cellSync) listUnasked(candidates []*identity.Member) (members []*identi
 // askMembers asks members for a summary at once, and compares with each in the order of their replies.
 func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 	s, pending := c.service, c.listUnasked(members)
-	results := sched.NewQueue[summaryResult](s.Runtime)
+	results := sched.NewQueue[sourceAnswer](s.Runtime)
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.cell.Group.ComputeID(), PartCount: 1}
 	probeGroup := s.newGroupProbe()
-	for _, member := range pending {
-		s.summaries.request(member, query, func(result summaryResult) {
-			if result.answer != nil && !result.answer.IsDeferred {
-				c.fetcher.observeReply(result.reply)
-			}
-			probeGroup(result.answer)
-			results.Push(result)
-		})
+	deliver := func(result summaryResult) {
+		if result.answer != nil && !result.answer.IsDeferred {
+			c.fetcher.observeReply(result.reply)
+		}
+		probeGroup(result.answer)
+		results.Push(sourceAnswer{result.reply.Peer, result.answer})
 	}
-	c.asked = append(c.asked, pending...)
+	for _, member := range pending {
+		s.summaries.request(member, query, deliver)
+	}
+	c.asked, c.answers = append(c.asked, pending...), slices.Grow(c.answers, len(pending))
 	for outcome := c.evaluate().Outcome; !c.isCopy || outcome != voting.OutcomeComplete; {
 		result, ok := results.Pop(c.getReplyTimeout(outcome, pending))
 		if !ok {
 			break
 		}
-		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.reply.Peer })
-		if answer := result.answer; answer != nil && c.coverMember(result.reply.Peer, answer.Parts[0]) && answer.Agrees {
+		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.member })
+		if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0]) && answer.Agrees {
 			// The nearby members matter only all together.
 			if c.answers = append(c.answers, result); !c.hasAskedNearby && len(c.answers) >= quorum.Intersecting && outcome != voting.OutcomeComplete {
 				outcome = c.evaluate().Outcome
@@ -175,22 +182,24 @@ func (s *Service) countResponsive(members []*identity.Member) (count int) {
 // evaluate returns the verdict on the sources so far.
 func (c *cellSync) evaluate() voting.Verdict {
 	s := c.service
-	survey := voting.Survey{
-		Group: c.cell.Group, Sources: []voting.Source{{Position: c.standing.Self.Position(), Report: c.ownReport}},
-		FindPresence: func(tenure voting.Tenure) voting.Presence {
-			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData)
-		},
-		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked),
-	}
+	sources := append(make([]voting.Source, 0, quorum.GroupSize+1), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
+	sources = slices.Grow(sources, len(c.answers))
 	for _, result := range c.answers {
-		source := voting.Source{Position: result.reply.Peer.Position(), Report: result.answer.Report}
+		source := voting.Source{Position: result.member.Position(), Report: result.answer.Report}
 		// The source lacks a record that may be saved, and this node does not know that record.
 		if len(result.answer.Unfetchable) >= maxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
 			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
 		}) {
 			source.Report.Disk = voting.DiskSuspect
 		}
-		survey.Sources = append(survey.Sources, source)
+		sources = append(sources, source)
+	}
+	survey := voting.Survey{
+		Group: c.cell.Group, Sources: sources,
+		FindPresence: func(tenure voting.Tenure) voting.Presence {
+			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData)
+		},
+		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked),
 	}
 	return survey.Evaluate()
 }

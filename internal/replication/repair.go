@@ -105,9 +105,10 @@ func (s *Service) runRepair() {
 
 func (r *repairScheduler) collectResults() {
 	s := r.service
+	var finished []record.Range
 	for result, ok := r.results.Pop(0); ok; result, ok = r.results.Pop(0) {
 		if !result.isMissedWrite {
-			r.running = r.running.Subtract(record.RangeSet{result.keys})
+			finished = append(finished, result.keys)
 		}
 		switch {
 		case result.isComplete:
@@ -121,6 +122,7 @@ func (r *repairScheduler) collectResults() {
 			r.firstRetries.add(s.Runtime, result.keys)
 		}
 	}
+	r.running = r.running.Subtract(record.RangeSet(nil).Add(finished...))
 }
 
 // runPass starts the comparisons that are due at now.

@@ -22,6 +22,8 @@ const (
 	maxCachedSummaryCount = 2048
 )
 
+var emptyFingerprint = wire.Fingerprint(sha256.Sum256(nil))
+
 var scanPagePool = sync.Pool{New: func() any { return new([scanPageSize]record.Entry) }}
 
 // scanEntries yields the stored entries in keys.
@@ -83,7 +85,9 @@ type cachedSummary struct {
 func (s *Service) summarizeCell(keys record.Range) wire.Summary {
 	version := s.Store.getVersion(keys)
 	count, _ := s.Store.CountRange(keys)
-	if count <= listThreshold {
+	if count == 0 {
+		return wire.Summary{Last: keys.Last, Fingerprint: emptyFingerprint}
+	} else if count <= listThreshold {
 		return s.summarize(keys, 1)[0]
 	}
 	s.mutex.Lock()

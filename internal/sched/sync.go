@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -9,8 +10,10 @@ import (
 type Queue[T any] struct {
 	runtime Runtime
 	signal  Signal
-	mutex   sync.Mutex // protects items
-	items   []T
+	mutex   sync.Mutex // protects items and poppedCount
+	// The first poppedCount of items are zero.
+	items       []T
+	poppedCount int
 }
 
 // NewQueue returns an empty queue.
@@ -33,8 +36,11 @@ func (q *Queue[T]) Pop(timeout time.Duration) (T, bool) {
 		q.signal.Wait(0) // A notification for an item that was already popped must not restart the timeout.
 		q.mutex.Lock()
 		if len(q.items) > 0 {
-			item := q.items[0]
-			q.items[0], q.items = zero, q.items[1:]
+			item := q.items[q.poppedCount]
+			q.items[q.poppedCount] = zero
+			if q.poppedCount++; 2*q.poppedCount >= len(q.items) {
+				q.items, q.poppedCount = slices.Delete(q.items, 0, q.poppedCount), 0
+			}
 			q.mutex.Unlock()
 			return item, true
 		}

@@ -161,8 +161,9 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 			}
 			return status.apply(event, l.epoch)
 		})
-		complete := l.ListKeys(StateComplete)
-		if l.previouslyComplete = l.previouslyComplete.Add(complete...); slices.Equal(l.previouslyComplete, complete) {
+		compared := l.spans[l.spans.findIndex(finished.Keys.First) : l.spans.findIndex(finished.Keys.Last)+1]
+		l.previouslyComplete = l.previouslyComplete.Add(compared.selectKeys(func(status keyStatus) bool { return status.state == StateComplete })...)
+		if len(l.laterEvictions) > 0 && slices.Equal(l.previouslyComplete, l.ListKeys(StateComplete)) {
 			l.laterEvictions = nil
 		}
 	}

@@ -2,6 +2,7 @@ package voting
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -49,7 +50,18 @@ func (l spanList) update(keys record.RangeSet, change func(keyStatus) keyStatus)
 			updated = append(updated, span{part, status})
 		}
 	}
-	for _, current := range l {
+	for index := 0; index < len(l); index++ {
+		// Of the spans before keys, only the first can merge with its predecessor.
+		end := len(l)
+		if len(keys) > 0 {
+			end = index + l[index:].findIndex(keys[0].First)
+		}
+		if end > index {
+			appendSpan(l[index].keys, l[index].keyStatus)
+			updated, index = append(updated, l[index+1:end]...), end-1
+			continue
+		}
+		current := &l[index]
 		remainder, hasRemainder := current.keys, true
 		for hasRemainder && len(keys) > 0 {
 			overlap, overlaps := remainder.Intersect(keys[0])
@@ -73,8 +85,7 @@ func (l spanList) update(keys record.RangeSet, change func(keyStatus) keyStatus)
 }
 
 func (l spanList) findIndex(key record.Key) int {
-	index, _ := slices.BinarySearchFunc(l, key, func(current span, key record.Key) int { return current.keys.Last.Compare(key) })
-	return index
+	return sort.Search(len(l), func(index int) bool { return !record.IsLess(&l[index].keys.Last, &key) })
 }
 
 // findLowestState takes logarithmic time, plus one step for each span that overlaps keys.
@@ -89,11 +100,16 @@ func (l spanList) findLowestState(keys record.Range) State {
 
 // selectKeys returns the keys for whose status isSelected is true.
 func (l spanList) selectKeys(isSelected func(keyStatus) bool) record.RangeSet {
-	var selected []record.Range
-	for index := range l {
-		if isSelected(l[index].keyStatus) {
-			selected = append(selected, l[index].keys)
+	// bounds has the index of the first span of each selected run, and then the index after its last.
+	bounds := make([]int32, 0, 256)
+	for index := range len(l) + 1 {
+		if isInRun := len(bounds)%2 == 1; isInRun != (index < len(l) && isSelected(l[index].keyStatus)) {
+			bounds = append(bounds, int32(index))
 		}
 	}
-	return record.RangeSet(nil).Add(selected...)
+	selected := slices.Grow(record.RangeSet(nil), len(bounds)/2)
+	for run := range slices.Chunk(bounds, 2) {
+		selected = append(selected, record.Range{First: l[run[0]].keys.First, Last: l[run[1]-1].keys.Last})
+	}
+	return selected
 }
