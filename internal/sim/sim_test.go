@@ -40,7 +40,9 @@ func getSeedCount() uint64 {
 }
 
 func TestSeeds(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes per worker.
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes per worker.
+	}
 	var (
 		nextIndex   atomic.Uint64
 		workers     sync.WaitGroup
