@@ -23,7 +23,7 @@ const (
 	maxQueuedPacketCount     = 1 << 14
 )
 
-// Network is a switch between hosts. The calling process reaches each host without limits, as a client on that host would.
+// Network is a switch between hosts. The calling process is their client: its packets share a host's link rate and buffers, without delay or random loss.
 type Network struct {
 	ports       sync.Map // of *port, by netip.Addr
 	ownPort     *port
@@ -83,9 +83,10 @@ func (n *Network) addPort() (*port, error) {
 	}
 	added.limits.Store(&LinkLimits{})
 	n.ports.Store(added.address, added)
-	inTransit, inDownlink := make(chan packet, maxQueuedPacketCount), make(chan packet, maxQueuedPacketCount)
+	inTransit, toClient, inDownlink := make(chan packet, maxQueuedPacketCount), make(chan packet, maxQueuedPacketCount), make(chan packet, maxQueuedPacketCount)
 	var downlink linkQueue
-	go n.readPackets(added, inTransit)
+	go n.readPackets(added, inTransit, toClient)
+	go added.forwardWhenDue(toClient, packet.deliver)
 	go added.forwardWhenDue(inTransit, func(next packet) { enqueuePacket(next.destination.shaped, next) })
 	go added.forwardWhenDue(added.shaped, func(next packet) {
 		var isAdmitted bool
@@ -93,15 +94,12 @@ func (n *Network) addPort() (*port, error) {
 			enqueuePacket(inDownlink, next)
 		}
 	})
-	go added.forwardWhenDue(inDownlink, func(next packet) {
-		added.deliverPacket(next.data)
-		pool.Put(next.data)
-	})
+	go added.forwardWhenDue(inDownlink, packet.deliver)
 	return added, nil
 }
 
 // readPackets applies the uplink, the loss and the delay of source to what it sends, until it is closed.
-func (n *Network) readPackets(source *port, inTransit chan<- packet) {
+func (n *Network) readPackets(source *port, inTransit, toClient chan<- packet) {
 	const ipv4HeaderSize = 20
 	var uplink linkQueue
 	for buffer := make([]byte, unlimitedMTU); ; {
@@ -114,12 +112,29 @@ func (n *Network) readPackets(source *port, inTransit chan<- packet) {
 			continue
 		}
 		destination, limits := found.(*port), *source.limits.Load()
-		if destination.isClient || limits == (LinkLimits{}) {
+		if limits == (LinkLimits{}) && *destination.limits.Load() == (LinkLimits{}) {
 			destination.deliverPacket(buffer[:size])
-		} else if sentAt, isAdmitted := uplink.admitPacket(time.Now(), size, limits.UplinkBytesPerSecond); isAdmitted && rand.Float64() >= limits.LossFraction {
-			enqueuePacket(inTransit, packet{append(pool.Get(size)[:0], buffer[:size]...), sentAt.Add(limits.RoundTrip / 2), destination})
+			continue
+		}
+		sentAt, isAdmitted := uplink.admitPacket(time.Now(), size, limits.UplinkBytesPerSecond)
+		switch {
+		case !isAdmitted:
+		case destination.isClient:
+			enqueuePacket(toClient, copyPacket(buffer[:size], sentAt, destination))
+		case rand.Float64() >= limits.LossFraction:
+			enqueuePacket(inTransit, copyPacket(buffer[:size], sentAt.Add(limits.RoundTrip/2), destination))
 		}
 	}
+}
+
+func copyPacket(data []byte, dueAt time.Time, destination *port) packet {
+	return packet{append(pool.Get(len(data))[:0], data...), dueAt, destination}
+}
+
+// deliver recycles the data of p.
+func (p packet) deliver() {
+	p.destination.deliverPacket(p.data)
+	pool.Put(p.data)
 }
 
 // enqueuePacket drops next if queue is full.
