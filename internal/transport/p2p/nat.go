@@ -88,7 +88,7 @@ func (t *Transport) startNATTraversal(bus event.Bus, upgrader libp2ptransport.Up
 	n.host.SetAutoNat(n.autoNAT)
 
 	relayFinder, err := autorelay.NewAutoRelay(n.host, autorelay.WithPeerSource(n.members.drawRelayCandidates),
-		autorelay.WithBootDelay(0), autorelay.WithMinInterval(relaySearchInterval), autorelay.WithBackoff(relayBackoff))
+		autorelay.WithBootDelay(0), autorelay.WithMinInterval(relaySearchInterval), autorelay.WithBackoff(relayBackoff), autorelay.WithClock(renewalClock{}))
 	if err != nil {
 		return err
 	}
@@ -144,8 +144,7 @@ func (t *Transport) CheckReachable() error {
 		isUnknown && n.members.isPrivateNetwork():
 		return nil
 	case status == network.ReachabilityPrivate:
-		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it; "+
-			"a relay also needs this machine's clock to be less than an hour ahead",
+		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 			ErrNotReachable, t.config.ListenAddresses)
 	}
 	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; that needs a member with a public address and NAT traversal on",

@@ -28,7 +28,7 @@ const (
 // relayResources sets no limit on a circuit's duration or bytes (libp2p's defaults are 2 minutes and 128 KiB),
 // because a circuit carries all traffic of a pair for which hole punching fails. The upload limit applies to it.
 var relayResources = relay.Resources{
-	ReservationTTL:        time.Hour,
+	ReservationTTL:        reservationLifetime,
 	MaxReservations:       32,
 	MaxReservationsPerIP:  32,
 	MaxReservationsPerASN: 32,
