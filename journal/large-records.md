@@ -73,7 +73,7 @@ With an upload limit of 2.5 MB/s, 32 concurrent reads of 4 MiB now all succeed w
   Now 2 MiB are admitted, other transfers' progress keeps a transfer alive, and a failed scatter is repeated as a scatter.
 - A request near the limit passed the first estimate and was refused 9 s later. An accepted request now has a fifth more time.
 - After a wrong hash, I first read from each holder alone. With one flipped bit and 500 kB/s per holder, that never ended in time, and the damaged copy was never verified. Digests of parts replaced it.
-- 64 parts of one byte could hold the whole table of uploads. The slowest now give way. A member that keeps sending writes without parts can still fill it.
+- 64 parts of one byte could hold the whole table of uploads. The slowest now give way. Writes without any part could then still fill it, by their bytes or by the entries that they left behind. Now those give way too, and only distinct, valid parts count as progress.
 
 ## Stalls
 

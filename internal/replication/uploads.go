@@ -2,6 +2,8 @@ package replication
 
 import (
 	"cmp"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +16,8 @@ import (
 
 const (
 	maxUploadTableBytes = 256 << 20
+	// minUploadBytes is the least that an upload counts, so at most 4,096 are unfinished. The finished ones are forgotten at maxUploadCount.
+	minUploadBytes      = 64 << 10
 	maxUploadCount      = 1 << 16
 	maxScatterPartCount = 4096
 	// An upload is dropped after one to two uploadIdleTimeout without a message.
@@ -34,15 +38,22 @@ type uploadID struct {
 	scatter wire.Scatter
 }
 
+func (id uploadID) getChargedBytes() int { return max(int(id.scatter.Size), minUploadBytes) }
+
 type partialUpload struct {
-	// getAssembly allocates at its first call, outside the table's mutex. It is nil once the write is answered, so that late parts are dropped.
-	getAssembly       func() *stripe.Assembly
+	id uploadID
+	// assembly is nil once the write is answered, so that late parts are dropped.
+	assembly          *stripe.Assembly
 	createdAt, usedAt sched.Instant
-	receivedBytes     int
+	hasWrite          bool
 }
 
+// computeRate returns the bytes received per second. It is infinite for a record that is being stored, whose eviction would free nothing.
 func (u *partialUpload) computeRate(now sched.Instant) float64 {
-	return float64(u.receivedBytes) / (now.Sub(u.createdAt) + time.Second).Seconds()
+	if u.hasWrite && u.assembly.CountMissing() == 0 {
+		return math.Inf(1)
+	}
+	return float64(u.assembly.CountReceivedBytes()) / (now.Sub(u.createdAt) + time.Second).Seconds()
 }
 
 // uploadTable holds the parts of scattered records in memory until their writes are answered.
@@ -52,83 +63,67 @@ type uploadTable struct {
 	mutex     sync.Mutex // protects the fields below and those of uploads
 	uploads   map[uploadID]*partialUpload
 	usedBytes int
-	// evictable has the uploads that hold memory and that no write is using.
-	evictable []uploadID
+	// unfinished has the uploads with an assembly, oldest first.
+	unfinished []*partialUpload
 }
 
 // findAssembly returns the assembly of id and its age, or nil if the table is full. It creates one for a new id, and with isWrite for a finished one.
-func (t *uploadTable) findAssembly(id uploadID, partBytes int, isWrite bool) (getAssembly func() *stripe.Assembly, age time.Duration) {
+func (t *uploadTable) findAssembly(id uploadID, partBytes int, isWrite bool) (*stripe.Assembly, time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	upload, now := t.uploads[id], t.runtime.Now()
-	if upload == nil || upload.getAssembly == nil && isWrite {
-		if len(t.uploads) >= maxUploadCount || !t.makeRoomLocked(now, int(id.scatter.Size), partBytes) {
+	if upload == nil || upload.assembly == nil && isWrite {
+		if !t.makeRoomLocked(now, id.getChargedBytes(), partBytes) {
 			return nil, 0
 		}
 		if t.uploads == nil {
 			t.uploads = map[uploadID]*partialUpload{}
 			t.runtime.Go(t.runExpiry)
 		}
-		upload = &partialUpload{createdAt: now, getAssembly: sync.OnceValue(func() *stripe.Assembly { return stripe.NewAssembly(getLayout(id.scatter)) })}
-		t.uploads[id], t.usedBytes = upload, t.usedBytes+int(id.scatter.Size)
-		t.evictable = append(t.evictable, id)
+		upload = &partialUpload{id: id, assembly: stripe.NewAssembly(getLayout(id.scatter)), createdAt: now}
+		t.uploads[id], t.unfinished, t.usedBytes = upload, append(t.unfinished, upload), t.usedBytes+id.getChargedBytes()
 	}
-	if isWrite {
-		t.removeEvictableLocked(id)
-	}
-	upload.usedAt, upload.receivedBytes = now, upload.receivedBytes+partBytes
-	return upload.getAssembly, now.Sub(upload.createdAt)
+	upload.usedAt, upload.hasWrite = now, upload.hasWrite || isWrite
+	return upload.assembly, now.Sub(upload.createdAt)
 }
 
-// makeRoomLocked reports whether size more bytes fit, after evicting uploads that have received less than partBytes per second.
-// So the table can be held only by a sender that keeps sending.
+// makeRoomLocked reports whether size more bytes fit, after evicting uploads that have received less than partBytes per second,
+// also those for which a write waits. So the table can be held only by a sender that keeps sending new parts.
 func (t *uploadTable) makeRoomLocked(now sched.Instant, size, partBytes int) bool {
+	if len(t.uploads) >= maxUploadCount {
+		maps.DeleteFunc(t.uploads, func(_ uploadID, upload *partialUpload) bool { return upload.assembly == nil })
+	}
 	for t.usedBytes+size > maxUploadTableBytes {
-		if len(t.evictable) == 0 {
+		slowest := slices.MinFunc(t.unfinished, func(a, b *partialUpload) int { return cmp.Compare(a.computeRate(now), b.computeRate(now)) })
+		if slowest.computeRate(now) >= float64(partBytes) {
 			return false
 		}
-		slowest := slices.MinFunc(t.evictable, func(a, b uploadID) int {
-			return cmp.Compare(t.uploads[a].computeRate(now), t.uploads[b].computeRate(now))
-		})
-		if t.uploads[slowest].computeRate(now) >= float64(partBytes) {
-			return false
-		}
-		t.finishLocked(slowest)
+		slowest.assembly.Discard()
+		t.finishLocked(slowest.id)
 	}
 	return true
 }
 
-func (t *uploadTable) removeEvictableLocked(id uploadID) {
-	t.evictable = slices.DeleteFunc(t.evictable, func(other uploadID) bool { return other == id })
-}
-
 // addPart drops a part that is malformed, late or beyond the table's limits.
 func (t *uploadTable) addPart(id wire.PartID, part []byte) {
-	if getAssembly, _ := t.findAssembly(uploadID{id.Key, id.Scatter}, len(part), false); getAssembly != nil {
-		getAssembly().AddPart(int(id.Index), part)
+	if assembly, _ := t.findAssembly(uploadID{id.Key, id.Scatter}, len(part), false); assembly != nil {
+		assembly.AddPart(int(id.Index), part)
 	}
 }
 
-// open returns the assembly of id and its age, or nil if the table is full.
+// open returns the assembly of id and its age, or nil if the table is full. It displaces only an upload that has received next to nothing.
 func (t *uploadTable) open(id uploadID) (*stripe.Assembly, time.Duration) {
-	if getAssembly, age := t.findAssembly(id, 0, true); getAssembly != nil {
-		return getAssembly(), age
-	}
-	return nil, 0
+	return t.findAssembly(id, 1, true)
 }
 
 // getPart returns nil if the table lacks the part.
 func (t *uploadTable) getPart(id wire.PartID) []byte {
-	var getAssembly func() *stripe.Assembly
 	t.mutex.Lock()
-	if upload := t.uploads[uploadID{id.Key, id.Scatter}]; upload != nil {
-		getAssembly = upload.getAssembly
+	defer t.mutex.Unlock()
+	if upload := t.uploads[uploadID{id.Key, id.Scatter}]; upload != nil && upload.assembly != nil {
+		return upload.assembly.GetPart(int(id.Index))
 	}
-	t.mutex.Unlock()
-	if getAssembly == nil {
-		return nil
-	}
-	return getAssembly().GetPart(int(id.Index))
+	return nil
 }
 
 // finish frees the parts of id.
@@ -139,9 +134,9 @@ func (t *uploadTable) finish(id uploadID) {
 }
 
 func (t *uploadTable) finishLocked(id uploadID) {
-	if upload := t.uploads[id]; upload != nil && upload.getAssembly != nil {
-		upload.getAssembly, t.usedBytes = nil, t.usedBytes-int(id.scatter.Size)
-		t.removeEvictableLocked(id)
+	if upload := t.uploads[id]; upload != nil && upload.assembly != nil {
+		upload.assembly, t.usedBytes = nil, t.usedBytes-id.getChargedBytes()
+		t.unfinished = slices.DeleteFunc(t.unfinished, func(other *partialUpload) bool { return other == upload })
 	}
 }
 

@@ -17,18 +17,19 @@ func (l Layout) GetBounds(partIndex int) (start, end int) {
 type Assembly struct {
 	Layout
 
-	mutex        sync.Mutex // protects the fields below
-	data         []byte
-	hasPart      []bool
-	missingCount int
+	mutex sync.Mutex // protects the fields below
+	// data is nil before the first part, and hasPart after Discard.
+	data                        []byte
+	hasPart                     []bool
+	missingCount, receivedBytes int
 }
 
-// NewAssembly allocates layout.Size bytes.
+// NewAssembly returns an assembly that allocates layout.Size bytes at its first part.
 func NewAssembly(layout Layout) *Assembly {
-	return &Assembly{Layout: layout, data: make([]byte, layout.Size), hasPart: make([]bool, layout.CountParts()), missingCount: layout.CountParts()}
+	return &Assembly{Layout: layout, hasPart: make([]bool, layout.CountParts()), missingCount: layout.CountParts()}
 }
 
-// AddPart copies part. It returns false if the layout has no part of that index and length.
+// AddPart copies part. It returns false if the layout has no part of that index and length, or after Discard.
 func (a *Assembly) AddPart(partIndex int, part []byte) bool {
 	start, end := a.GetBounds(partIndex)
 	if partIndex < 0 || start >= end || len(part) != end-start {
@@ -36,8 +37,14 @@ func (a *Assembly) AddPart(partIndex int, part []byte) bool {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if a.hasPart == nil {
+		return false
+	}
+	if a.data == nil {
+		a.data = make([]byte, a.Size)
+	}
 	if !a.hasPart[partIndex] {
-		copy(a.data[start:], part)
+		a.receivedBytes += copy(a.data[start:], part)
 		a.hasPart[partIndex] = true
 		a.missingCount--
 	}
@@ -64,8 +71,24 @@ func (a *Assembly) CountMissing() int {
 
 // GetData returns the unverified record, or nil while a part is missing.
 func (a *Assembly) GetData() []byte {
-	if a.CountMissing() > 0 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.missingCount > 0 {
 		return nil
 	}
 	return a.data
+}
+
+// CountReceivedBytes returns the size of the distinct parts that were added.
+func (a *Assembly) CountReceivedBytes() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.receivedBytes
+}
+
+// Discard frees the parts, which are all missing from then on.
+func (a *Assembly) Discard() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.data, a.hasPart, a.missingCount = nil, nil, a.CountParts()
 }
