@@ -19,12 +19,13 @@ import (
 const (
 	// maxSurveyedCount is the largest number of active members that a node asks in place of the affected ones.
 	maxSurveyedCount = 200
-	// maxUnreachedCount members cannot give each other leases.
-	maxUnreachedCount = quorum.PanelSize / 3
 	// surveyDelay is how long a node waits for the last maxUnreachedCount affected members before it also asks the rest of the network.
 	// Finding that a member has stalled takes ten times as long at the first contact.
 	surveyDelay = 50 * time.Millisecond
 )
+
+// maxUnreachedCount members cannot give each other leases.
+var maxUnreachedCount = quorum.OneThird(quorum.PanelSize)
 
 // IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not take over keys otherwise.
 // It would enter the groups on its side of a partition only, and give receipts that the other side's catch-ups cannot see.

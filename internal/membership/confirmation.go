@@ -192,7 +192,7 @@ func (r *confirmationRound) isActivationKnown() bool {
 		}
 	}
 	// After a replacement of the whole network, its only old members may be lost ones that nobody could evict otherwise.
-	return (r.affected == nil || r.surveyed != nil) && unawareCount <= max(min(oldCount/3, maxUnreachedCount), maxUnawareCount)
+	return (r.affected == nil || r.surveyed != nil) && unawareCount <= max(min(quorum.OneThird(oldCount), maxUnreachedCount), maxUnawareCount)
 }
 
 // applyConfirmations publishes what round has confirmed so far, and reports whether it has nothing left to confirm.

@@ -26,7 +26,10 @@ const PanelSize = 16
 const LeasedGrants = 4
 
 // OverOneThird returns the fewest members that are more than 1/3 of panelSize. They intersect every set of TwoThirds members.
-func OverOneThird(panelSize int) int { return panelSize/3 + 1 }
+func OverOneThird(panelSize int) int { return OneThird(panelSize) + 1 }
+
+// OneThird returns the most members that are at most 1/3 of panelSize. They can neither grant a lease nor prevent an eviction.
+func OneThird(panelSize int) int { return panelSize / 3 }
 
 // Majority returns the fewest members that are more than half of panelSize.
 func Majority(panelSize int) int { return panelSize/2 + 1 }
