@@ -160,6 +160,14 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	return voting.PresenceEvicted
 }
 
+// IsNearer implements voting.Survey.IsNearer. The table has the certificates of departed members too.
+func (s *Service) IsNearer(key record.Key, a, b placement.Position) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	first, second := s.table.findMember(a), s.table.findMember(b)
+	return first != nil && second != nil && first.Certificate.GetRingPositions().IsNearer(key, second.Certificate.GetRingPositions())
+}
+
 // ApplyComparison records finished, and adds the former holders in adopted.
 func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.NamedHolder) {
 	s.mutex.Lock()

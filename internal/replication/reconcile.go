@@ -195,10 +195,11 @@ func (c *cellSync) evaluate() voting.Verdict {
 		sources = append(sources, source)
 	}
 	survey := voting.Survey{
-		Group: c.cell.Group, Sources: sources,
+		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources,
 		FindPresence: func(tenure voting.Tenure) voting.Presence {
 			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData)
 		},
+		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked),
 	}
 	return survey.Evaluate()

@@ -88,24 +88,31 @@ func TestFinishedDiskReplacementsLeaveNoLossAlarm(t *testing.T) {
 	})
 }
 
+// destroyNearestDuringRestarts returns once the nearest member is evicted. The next restartCount restart, and the rest of the group
+// lose their leases. No founder can compare before removeFilters.
+func (f *guardFixture) destroyNearestDuringRestarts(restartCount int) (destroyed *member, restarted []*member) {
+	destroyed, restarted, paused := f.nearest[0], f.nearest[1:1+restartCount], f.nearest[1+restartCount:groupSize]
+	f.sleep(f.networkFile.LeaseDuration())
+	for _, m := range f.nearest {
+		f.limitResponders(wire.MethodSummarize, m)
+	}
+	for _, m := range paused {
+		f.expireLease(m)()
+	}
+	f.wipeDisk(destroyed)
+	destroyed.isRetired = true
+	f.restartAndSettle(restarted...)
+	f.sleep(2 * f.networkFile.DepartureTimeout())
+	f.setActive(destroyed, false)
+	return destroyed, restarted
+}
+
 // With 4 restarts, the destroyed member and the restarted ones could be all 5 holders of a record that snapshots lack.
 func TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts(t *testing.T) {
 	for _, restartCount := range []int{3, 4} {
 		runGuardTest(t, fmt.Sprint(restartCount, " restarts"), 24, func(f *guardFixture) {
-			destroyed, restarted, paused := f.nearest[0], f.nearest[1:1+restartCount], f.nearest[1+restartCount:groupSize]
-			f.sleep(f.networkFile.LeaseDuration())
-			for _, m := range f.nearest {
-				f.limitResponders(wire.MethodSummarize, m)
-			}
-			for _, m := range paused {
-				f.expireLease(m)()
-			}
-			f.wipeDisk(destroyed)
-			destroyed.isRetired = true
-			f.restartAndSettle(restarted...)
-			f.sleep(2 * f.networkFile.DepartureTimeout())
+			destroyed, restarted := f.destroyNearestDuringRestarts(restartCount)
 			f.removeFilters()
-			f.setActive(destroyed, false)
 			f.expectLossAlarm("after the eviction", f.networkFile.DepartureTimeout(), restartCount == 4)
 			f.requireVote(restarted[0], restartCount == 3, absentVote)
 			f.revokeMembers([]*member{destroyed})
@@ -114,4 +121,16 @@ func TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts(t *testing.T) {
 			f.requireVote(restarted[0], true, absentVote)
 		})
 	}
+}
+
+// The successor has not compared the cell since its start, so it is a fifth faulty holder once a newcomer has displaced it.
+func TestDisplacedSuccessorRaisesNoLossAlarm(t *testing.T) {
+	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		f.destroyNearestDuringRestarts(3)
+		f.joinAtKey()
+		f.removeFilters()
+		f.sleep(settleDuration)
+		f.expectLossAlarm("after the join", f.networkFile.DepartureTimeout(), false)
+		f.requireVote(f.nearest[1], true, absentVote)
+	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 // The whole group is suspect and names no former holder, and one source is outside it.
@@ -29,7 +30,7 @@ func TestNearbyEvictions(t *testing.T) {
 		{"return that the asker has missed", Report{}, NearbyEvictions{Returned: []placement.Position{position}}, PresenceEvicted, OutcomeIncomplete},
 		{"returned source", Report{}, NearbyEvictions{Returned: []placement.Position{outsider}}, PresenceMember, OutcomeComplete},
 	} {
-		survey := Survey{IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return testCase.presence }}
+		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return testCase.presence }}
 		for index := range byte(quorum.GroupSize) {
 			survey.Group, survey.Sources = append(survey.Group, placement.Position{index}), append(survey.Sources, Source{Position: placement.Position{index}})
 		}

@@ -109,7 +109,7 @@ func TestRestartedMemberIsSuspectOnlyWhereItWasAHolder(t *testing.T) {
 		restarted.ExpireOutside(nil, 0)
 		asker.AddFormerHolder(departed, wholeCell, 0)
 		presences := map[Tenure]Presence{}
-		survey := Survey{FindPresence: func(tenure Tenure) Presence { return presences[tenure] }}
+		survey := Survey{Keys: record.FullRange, FindPresence: func(tenure Tenure) Presence { return presences[tenure] }}
 		for index := range byte(4) {
 			tenure := Tenure{Position: placement.Position{2, index}}
 			asker.AddFormerHolder(tenure, record.RangeSet{heldKeys}.Subtract(record.RangeSet{buildRange(6, 6)}), 0)

@@ -63,6 +63,17 @@ func newModel() *model {
 		m.addMember(len(m.members))
 	}
 	m.publishTable()
+	m.writeToEveryQuorum()
+	for _, member := range m.members {
+		member.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: member.ledger.GetEpoch(), Outcome: OutcomeComplete})
+		member.snapshot = member.readDisk()
+		member.snapshot.records = 0
+	}
+	return m
+}
+
+// writeToEveryQuorum saves one record on each write quorum of the nearest members, which must be the group.
+func (m *model) writeToEveryQuorum() {
 	recordIndex := 0
 	for holders := range uint(1) << quorum.GroupSize {
 		if bits.OnesCount(holders) == quorum.Write {
@@ -72,12 +83,6 @@ func newModel() *model {
 			recordIndex++
 		}
 	}
-	for _, member := range m.members {
-		member.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: member.ledger.GetEpoch(), Outcome: OutcomeComplete})
-		member.snapshot = member.readDisk()
-		member.snapshot.records = 0
-	}
-	return m
 }
 
 func (m *model) clone() *model {
@@ -162,18 +167,23 @@ func (member *modelMember) applyTable(next modelTable) {
 }
 
 func (m *model) findMember(position placement.Position) *modelMember {
-	return m.members[slices.IndexFunc(m.members, func(member *modelMember) bool { return member.tenure.Position == position })]
+	return m.members[m.findRank(position)]
+}
+
+func (m *model) findRank(position placement.Position) int {
+	return slices.IndexFunc(m.members, func(member *modelMember) bool { return member.tenure.Position == position })
 }
 
 // compare runs a comparison of asker. It adds one source at a time, in order, and stops if the verdict is complete before a source with further records.
 func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
-	survey := Survey{Sources: make([]Source, 0, len(order)), FindPresence: func(tenure Tenure) Presence {
+	survey := Survey{Keys: record.FullRange, Sources: make([]Source, 0, len(order)), FindPresence: func(tenure Tenure) Presence {
 		presence := m.findMember(tenure.Position).presence
 		if presence != PresenceMember && asker.ledger.HasResolved(record.FullRange, tenure.Position) {
 			return PresenceResolved
 		}
 		return presence
 	}}
+	survey.IsNearer = func(_ record.Key, a, b placement.Position) bool { return m.findRank(a) < m.findRank(b) }
 	for _, tenure := range m.table.group {
 		survey.Group = append(survey.Group, tenure.Position)
 	}

@@ -1,8 +1,6 @@
 package voting
 
 import (
-	"slices"
-
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -36,6 +34,8 @@ type Report struct {
 	Nearby NearbyEvictions
 	// HasHistory reports that the source has completed the cell with this disk, so FormerHolders has all of Nearby.Evicted whose records it may lack.
 	HasHistory bool
+	// PartialHistory is at most one range for which that holds, if it does not for the whole cell.
+	PartialHistory record.RangeSet
 }
 
 // Source is a member with the asker's group for the cell, all of whose keys there the asker has stored or marked as unfetchable.
@@ -44,12 +44,12 @@ type Source struct {
 	Report   Report
 }
 
-func (s *Source) isUnverifiedHolder(named HolderList) bool {
-	if s.Report.Disk != DiskUnverified {
-		return false
+// findSuspectKeys spans the keys of cell in which the source may lack records for which it has voted, and returns false if there is none.
+func (s *Source) findSuspectKeys(cell record.Range, named HolderList) (record.Range, bool) {
+	if holder := named.FindHolder(s.Position); holder != nil && s.Report.Disk == DiskUnverified {
+		return spanOverlap(s.Report.UnverifiedKeys, holder.Keys)
 	}
-	holder := named.FindHolder(s.Position)
-	return holder != nil && s.Report.UnverifiedKeys.Overlaps(holder.Keys)
+	return cell, s.Report.Disk == DiskSuspect
 }
 
 // Presence is the state of a former holder in the asker's table.
@@ -69,10 +69,13 @@ const (
 
 // Survey is what a comparison of one cell has learned so far.
 type Survey struct {
+	Keys  record.Range
 	Group placement.Group
 	// Sources includes the asker itself.
 	Sources      []Source
 	FindPresence func(Tenure) Presence
+	// IsNearer reports whether the member at a is nearer to key than the one at b. It is false if either is unknown.
+	IsNearer func(key record.Key, a, b placement.Position) bool
 	// IsNearbyCovered reports that every present member near the cell is among Sources.
 	IsNearbyCovered bool
 }
@@ -123,7 +126,21 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	for _, source := range s.Sources {
 		named = mergeHolders(named, source.Report.FormerHolders)
 	}
-	counts, present := tally{peerCount: len(s.Sources) - 1}, slices.Clip(s.Group)
+	counts, faulty := tally{peerCount: len(s.Sources) - 1}, make([]faultyHolder, 0, 2*quorum.GroupSize)
+	countPresent := func(position placement.Position, keys record.Range) {
+		if source := s.findSource(position); source == nil {
+			verdict.Silent, faulty = append(verdict.Silent, position), append(faulty, faultyHolder{position, keys})
+		} else if suspectKeys, isSuspect := source.findSuspectKeys(keys, named); isSuspect {
+			if faulty = append(faulty, faultyHolder{position, suspectKeys}); source.Report.HasUnreadableData {
+				verdict.Unreadable = append(verdict.Unreadable, position)
+			}
+		} else if source.Report.Disk == DiskComplete && s.Group.Contains(position) {
+			counts.completeCount++
+		}
+	}
+	for _, position := range s.Group {
+		countPresent(position, s.Keys)
+	}
 	for _, holder := range named {
 		tenure := holder.Tenure
 		switch presence := s.FindPresence(tenure); {
@@ -131,31 +148,19 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		case presence == PresenceResolved:
 			continue
 		case presence == PresenceMember:
-			present = append(present, tenure.Position)
+			countPresent(tenure.Position, holder.Keys)
 		case presence == PresenceGone:
-			counts.suspectCount++
+			faulty = append(faulty, faultyHolder{tenure.Position, holder.Keys})
 		default:
-			verdict.Evicted = append(verdict.Evicted, tenure)
+			verdict.Evicted, faulty = append(verdict.Evicted, tenure), append(faulty, faultyHolder{tenure.Position, holder.Keys})
 		}
 		verdict.FormerHolders = append(verdict.FormerHolders, holder)
 	}
-	for _, position := range present {
-		switch source := s.findSource(position); {
-		case source == nil:
-			verdict.Silent = append(verdict.Silent, position)
-		case source.Report.Disk == DiskComplete && s.Group.Contains(position):
-			counts.completeCount++
-		case source.Report.Disk == DiskSuspect || source.isUnverifiedHolder(named):
-			if counts.suspectCount++; source.Report.HasUnreadableData {
-				verdict.Unreadable = append(verdict.Unreadable, position)
-			}
-		}
-	}
-	counts.silentCount, counts.evictedCount = len(verdict.Silent), len(verdict.Evicted)
+	counts.silentCount, counts.hasFaultyQuorum = len(verdict.Silent), s.containsWriteQuorum(faulty)
 	// Where the other rules fail, the group may have lost every ledger that named a former holder.
 	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)
-		counts.evictedCount, counts.isEveryDiskListed = len(verdict.Evicted), len(verdict.Silent) == 0
+		counts.isEveryDiskListed = len(verdict.Silent)+len(verdict.Evicted) == 0
 	}
 	verdict.Outcome = counts.decide()
 	return verdict
@@ -167,23 +172,21 @@ type tally struct {
 	peerCount int
 	// completeCount is of sources in the group with DiskComplete.
 	completeCount int
-	// suspectCount is of sources that may have lost a copy, and of former holders that are gone.
-	suspectCount              int
-	silentCount, evictedCount int
-	isEveryDiskListed         bool
+	silentCount   int
+	// hasFaultyQuorum is the result of Survey.containsWriteQuorum.
+	hasFaultyQuorum, isEveryDiskListed bool
 }
 
 // decide states the rules. A saved record has had quorum.Write holders, and is missing on at most quorum.MaxMissing complete members.
 func (t tally) decide() Outcome {
-	uncoveredCount := t.silentCount + t.evictedCount
 	switch {
 	case t.peerCount < quorum.Intersecting: // Fewer peers could all be dishonest.
 		return OutcomeFailed
 	case t.completeCount >= quorum.Intersecting: // One of them has the record.
 		return OutcomeComplete
-	case uncoveredCount+t.suspectCount < quorum.Write: // One of the record's holders is a source with an intact disk.
+	case !t.hasFaultyQuorum: // One of the record's holders is a source with an intact disk.
 		return OutcomeComplete
-	case uncoveredCount == 0 && t.isEveryDiskListed: // No other disk can have the record.
+	case t.isEveryDiskListed: // No other disk can have the record.
 		return OutcomeComplete
 	case t.silentCount <= quorum.MaxMissing:
 		return OutcomeIncomplete

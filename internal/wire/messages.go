@@ -273,7 +273,8 @@ type SummaryAnswer struct {
 
 // HasValidReport reports whether Report is within the limits, and is about keys.
 func (a *SummaryAnswer) HasValidReport(keys record.Range) bool {
-	return a.Report.Disk <= voting.DiskComplete && a.Report.UnverifiedKeys.IsValid() &&
+	return a.Report.Disk <= voting.DiskComplete && a.Report.UnverifiedKeys.IsValid() && len(a.Report.UnverifiedKeys) <= 1 &&
+		a.Report.PartialHistory.IsValid() && len(a.Report.PartialHistory) <= 1 &&
 		max(len(a.Report.FormerHolders), len(a.Report.Nearby.Evicted)+len(a.Report.Nearby.Returned)) <= MaxTenureCount &&
 		a.Report.FormerHolders.IsValid(keys)
 }

@@ -2,11 +2,19 @@ package mutation
 
 func init() {
 	byEnumeration := detectByTest("voting", "TestEveryCombinationOfFates/intact entrant")
+	byLapses, byKeys := detectByTest("voting", "TestEveryWriteDuringALapse"), detectByTest("voting", "TestFaultyHoldersAreCountedForEachKey")
 	registerMutations("voting", []mutation{
 		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
-		{"5 faulty holders", byEnumeration, []edit{{"voting/verdict.go", "t.suspectCount < quorum.Write", "t.suspectCount <= quorum.Write"}}},
-		{"4 faulty holders are too many", byEnumeration, []edit{{"voting/verdict.go", "t.suspectCount < quorum.Write", "t.suspectCount+1 < quorum.Write"}}},
-		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "uncoveredCount == 0", "uncoveredCount <= 1"}}},
+		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
+		{"4 faulty holders are too many", byEnumeration, []edit{
+			{"voting/faulty.go", "< quorum.Write", "< quorum.Write-1"}, {"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
+		}},
+		{"2 nearer sources dismiss a holder", byLapses, []edit{{"voting/faulty.go", "nearerCount >=", "nearerCount+1 >="}}},
+		{"farther sources dismiss a holder", byLapses, []edit{{"voting/faulty.go", "key, source, holder", "key, holder, source"}}},
+		{"no source dismisses a holder", detectByTest("sim", "TestDisplacedSuccessorRaisesNoLossAlarm"), []edit{{"voting/faulty.go", "nearerCount++", ""}}},
+		{"restarted source is continuous", byKeys, []edit{{"voting/faulty.go", "case r.Disk == DiskSuspect:", "case false:"}}},
+		{"first part of a cell decides all of it", byKeys, []edit{{"voting/faulty.go", "part.Last = overlap.Last", ""}}},
+		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "len(verdict.Evicted) == 0", "len(verdict.Evicted) <= 1"}}},
 		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
 		{"forgotten eviction is ignored", detectByTest("voting", "TestEveryCombinationOfFates/empty entrant"), []edit{{"voting/verdict.go", "s.appendForgottenEvictions(verdict.Evicted)", "verdict.Evicted"}}},
 		{"source without history accounts for an eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
@@ -21,8 +29,8 @@ func init() {
 			{"replication/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
 		}},
 		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
-		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "present = append(present, tenure.Position)", ""}}},
-		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "source.isUnverifiedHolder(named)", "false"}}},
+		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
+		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
 		{"incomplete node resolves an eviction", byEnumeration, []edit{{"voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
 		{"node resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && !l.isFormerHolder(position, keys)", ""}}},
