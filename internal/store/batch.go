@@ -14,6 +14,8 @@ const (
 	// or of up to the size of the second entry and maxReadGap, which passes a disk's head in a quarter of a seek.
 	minReadGap = 16 << 10
 	maxReadGap = 256 << 10
+	// maxSpanBytes bounds one read, for which a client's read may have to wait: 28 ms on a hard disk.
+	maxSpanBytes = 4 << 20
 	// minVisitCount is the number of records that keeps 16 hash lanes busy.
 	minVisitCount = 64
 	// A batch of up to maxUnstreamedBytes whose records average under minStreamedRecordSize is usually cached,
@@ -152,7 +154,7 @@ func takeSpan(items []batchItem, maxBytes int64) span {
 func (r *batchReader) readChunk(maxBytes int64) (filled chunk) {
 	var byteCount int64
 	for len(r.unread) > 0 {
-		next := takeSpan(r.unread, min(bufferSize, maxBytes-byteCount)) // A foreground read may wait for one span.
+		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount))
 		if byteCount > 0 && byteCount+next.getLength() > maxBytes {
 			break
 		}

@@ -49,6 +49,7 @@ func (c *fileCache) acquire(owner *segment) (*fileHandle, error) {
 	if err != nil {
 		return nil, err
 	}
+	file.DisableReadahead() // The kernel would read megabytes beyond the end of each challenge. See journal/readahead.md.
 	handle = &fileHandle{File: file, referenceCount: 1}
 	if vfs.IsShortOfDescriptors() {
 		return handle, nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
 // partBlockSize aligns the disk reads of ReadPart within a record, so that adjacent parts share one seek.
@@ -39,7 +40,12 @@ func (s *Store) readPartOfCopy(owner *segment, entry indexEntry, offset int, par
 	end := min((offset+len(part)+partBlockSize-1)/partBlockSize*partBlockSize, int(entry.getSize()))
 	var err error
 	readBlocks := func(blocks []byte) {
-		err = s.readAt(owner, blocks, entry.offset+entryHeaderSize+uint32(start), checkCRC)
+		err = s.files.useFile(owner, func(file vfs.File) error {
+			if remainingBytes := int64(entry.getSize()) - int64(end); remainingBytes > 0 { // Further parts are about to be requested.
+				defer file.Prefetch(int64(entry.getExtent().end)-remainingBytes, remainingBytes)
+			}
+			return s.disk.read(file, blocks, entry.offset+entryHeaderSize+uint32(start))
+		})
 	}
 	if end-start == len(part) {
 		readBlocks(part)

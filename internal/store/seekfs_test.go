@@ -239,4 +239,6 @@ func (f *seekFile) Allocate(size int64) error {
 
 func (f *seekFile) Stat() (vfs.FileInfo, error) { return f.info, nil }
 func (*seekFile) ReserveMetadata(int64) error   { return nil }
+func (*seekFile) DisableReadahead()             {}
+func (*seekFile) Prefetch(_, _ int64)           {}
 func (*seekFile) Close() error                  { return nil }

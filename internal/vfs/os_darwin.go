@@ -37,3 +37,7 @@ func (f osFile) Allocate(size int64) error {
 	}
 	return f.Truncate(size)
 }
+
+// DisableReadahead and Prefetch leave readahead to macOS, where no alternative has been measured.
+func (osFile) DisableReadahead()   {}
+func (osFile) Prefetch(_, _ int64) {}

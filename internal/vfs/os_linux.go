@@ -55,6 +55,14 @@ func (f osFile) Sync() error {
 	})
 }
 
+func (f osFile) DisableReadahead() { f.giveAdvice(0, 0, unix.FADV_RANDOM) }
+
+func (f osFile) Prefetch(offset, length int64) { f.giveAdvice(offset, length, unix.FADV_WILLNEED) }
+
+func (f osFile) giveAdvice(offset, length int64, advice int) {
+	_ = f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) }) // A failure only costs speed.
+}
+
 func (f osFile) PunchHole(offset, length int64) error {
 	return f.runSystemCall("punch hole", func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)

@@ -63,6 +63,10 @@ type File interface {
 	Allocate(size int64) error
 	// ReserveMetadata makes the file take about size bytes of metadata space, if the filesystem keeps that apart from data blocks.
 	ReserveMetadata(size int64) error
+	// DisableReadahead makes reads through this handle fetch only the requested blocks from the disk.
+	DisableReadahead()
+	// Prefetch starts to read length bytes at offset into the page cache. The system may read fewer.
+	Prefetch(offset, length int64)
 	Stat() (FileInfo, error)
 }
 
