@@ -85,7 +85,10 @@ func (s *session) waitUntil(ctx context.Context, goal string, nodes []*node, isM
 	progressAt := time.Now().Add(progressInterval)
 	for visitNodes(nodes, maxParallelCalls, checkNode) != nil {
 		for index, current := range nodes {
-			for shortfalls[index] != nil && checkNode(index, current) != nil {
+			if shortfalls[index] == nil {
+				continue
+			}
+			for checkNode(index, current) != nil {
 				err := sleep(ctx, pollInterval)
 				if err == nil && current.pid != 0 {
 					err = checkProcess(current.pid)
@@ -98,6 +101,13 @@ func (s *session) waitUntil(ctx context.Context, goal string, nodes []*node, isM
 					progressAt = time.Now().Add(progressInterval)
 				}
 			}
+			// The others that lagged have probably finished meanwhile. Asking them in turn would add a round trip each to the clock.
+			_ = visitNodes(nodes, maxParallelCalls, func(index int, other *node) error {
+				if shortfalls[index] == nil {
+					return nil
+				}
+				return checkNode(index, other)
+			})
 		}
 	}
 	return statuses, nil
