@@ -148,3 +148,22 @@ func TestRecordCountsAsPendingDuringItsFsync(t *testing.T) {
 		}
 	})
 }
+
+func TestSortKeepsTheOriginalsOfALostOutput(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 20, 100_000)
+		f.putEach(records)
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if last := f.segments[len(f.segments)-1]; operation == memfs.OperationSyncDirectory && last.state == stateInstalling {
+				f.check(f.fs.Remove(last.name))
+			}
+			return nil
+		})
+		if f.sleep(settleTime); f.GetFailure() == nil {
+			t.Error("GetFailure() = nil after the loss of an output, expected an error")
+		}
+		f.kill()
+		f.check(f.open())
+		f.checkContent(records)
+	})
+}

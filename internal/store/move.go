@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -164,6 +166,9 @@ func (s *Store) installOutput(output *segment, originals, copies []indexEntry) e
 	if err == nil {
 		err = s.disk.publish(output.name)
 	}
+	if err == nil {
+		err = s.verifyOutput(output)
+	}
 	s.updateInBatches(len(copies), func(index int) {
 		switch {
 		case isDiscarded[index]:
@@ -188,4 +193,13 @@ func (s *Store) installOutput(output *segment, originals, copies []indexEntry) e
 		return errors.Join(err, s.discardTemporary(output.name, chargedBytes))
 	}
 	return s.writeQueuedTombstones()
+}
+
+// verifyOutput fails the store if another program has unlinked or truncated output, whose originals are about to be discarded.
+func (s *Store) verifyOutput(output *segment) error {
+	info, err := s.disk.fs.Stat(output.name)
+	if expectedBytes := output.computeFileBytes(); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size < expectedBytes {
+		return s.disk.fail(fmt.Errorf("%s is missing or truncated: it has %d bytes, expected %d", output.name, info.Size, expectedBytes))
+	}
+	return nil
 }
