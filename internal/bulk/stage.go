@@ -35,6 +35,9 @@ type BatchReader interface {
 
 // Stage is a source's side of a transfer: it reads batches, and keeps them in memory while their parts are requested.
 type Stage struct {
+	// ObserveRead, if set before the first request, gets the ascending entries of each intact batch and their concatenated bytes, which it must not keep.
+	ObserveRead func(entries []record.Entry, data []byte)
+
 	runtime sched.Runtime
 	reader  BatchReader
 
@@ -105,6 +108,9 @@ func (s *Stage) readEntries(entries []record.Entry) (intact []record.Entry, data
 		isRead[index] = true
 	})
 	if !slices.Contains(isRead, false) {
+		if s.ObserveRead != nil {
+			s.ObserveRead(entries, data)
+		}
 		return entries, data
 	}
 	compacted := data[:0]

@@ -133,6 +133,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
 		Store: n.store, Account: n.account, Log: n.log, Governor: governor, Guard: guard, NoteRefusedChallenge: n.replication.NoteRefusedChallenge, Options: config.Tuning.Prune,
 	})
+	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs)
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()

@@ -81,14 +81,17 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 		return auditResult{reason: fmt.Sprintf("cannot write the prune log: %v", err), isGroupFailed: true}
 	}
 	defer reservation.Release()
-	var nonce proof.Nonce
-	s.Runtime.FillRandom(nonce[:])
+	prepared := s.prepared.takeAudit(keys[0])
+	if prepared == nil {
+		prepared = s.drawAudit(record.Span(keys...))
+	}
+	nonce := prepared.nonce
 	r, challengedAt := s.newRound(current.survey, nonce, keys, byteCount, s.getRoundTimeout()), s.Runtime.WallTime()
 	if s.Options.ChallengeAll {
 		r.challengedCount = quorum.GroupSize
 	}
 	local := readRequest{peer: r.challenge.Pruner, nonce: nonce, byteCount: byteCount}
-	s.startLocalRead(r, local)
+	s.startLocalRead(r, local, current.entries, prepared.digests)
 	r.collectProofs()
 	s.queue.cancel(local)
 	if r.isLocalCopyDamaged {
@@ -123,12 +126,28 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 }
 
 // startLocalRead computes the digests that the proofs of r are verified against, while the members compute theirs.
-func (s *Service) startLocalRead(r *round, request readRequest) {
+// It reads those of entries that are not in known.
+func (s *Service) startLocalRead(r *round, request readRequest, entries []record.Entry, known map[record.Key]proof.Digest) {
+	digests, unreadKeys, unreadIndexes := make([]proof.Digest, len(entries)), make([]record.Key, 0, len(entries)), make([]int, 0, len(entries))
+	for index, entry := range entries {
+		if digest, isKnown := known[entry.Key]; isKnown {
+			digests[index], request.byteCount = digest, request.byteCount-int(entry.Size)
+		} else {
+			unreadKeys, unreadIndexes = append(unreadKeys, entry.Key), append(unreadIndexes, index)
+		}
+	}
+	if len(unreadKeys) == 0 {
+		r.setDigests(digests)
+		return
+	}
 	job := s.queue.enqueueLocal(request)
 	s.Runtime.Go(func() {
-		if held, digests, isFinished := s.readDigests(job, r.challenge.Keys, false); isFinished {
+		if held, read, isFinished := s.readDigests(job, unreadKeys, false); isFinished {
+			for position, index := range unreadIndexes {
+				digests[index] = read[position]
+			}
 			r.events.Push(func() {
-				if r.isLocalCopyDamaged = held.Count() < len(digests); !r.isLocalCopyDamaged {
+				if r.isLocalCopyDamaged = held.Count() < len(read); !r.isLocalCopyDamaged {
 					r.setDigests(digests)
 				}
 			})

@@ -259,6 +259,9 @@ func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, [
 	if len(entries) == 0 {
 		return nil, nil
 	}
+	if prepared := s.service.prepared.findAudit(entries[0].Key); prepared != nil {
+		entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return !prepared.keys.Contains(entry.Key) })
+	}
 	bounds.Last = entries[len(entries)-1].Key
 	entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return entry.Damaged })
 	keys, _ := record.TakeBatch(entries, maxBytes>>state.halvingCount)

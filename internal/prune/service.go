@@ -79,7 +79,8 @@ type Config struct {
 // Service is one node's pruner and prover.
 type Service struct {
 	Config
-	queue readQueue
+	queue    readQueue
+	prepared preparedAudits
 
 	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
 

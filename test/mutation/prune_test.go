@@ -59,7 +59,10 @@ func init() {
 			{"prune/plan.go", "spares[0].getDelay() < maxDelay", "false"},
 		}},
 		{"constant nonce", detectByTest("sim", "TestEachAuditDrawsNewNonce"), []edit{
-			{"prune/audit.go", "s.Runtime.FillRandom(nonce[:])", ""},
+			{"prune/prepared.go", "s.Runtime.FillRandom(nonce[:])", ""},
+		}},
+		{"reused prepared nonce", detectByTest("prune", "TestPreparedNonceServesOneAudit"), []edit{
+			{"prune/audit.go", "s.prepared.takeAudit(", "s.prepared.findAudit("},
 		}},
 		{"no recheck after the read for a proof", detectByTest("sim", "TestVoteIsCheckedAfterDiskAccess/proof, group changes"), []edit{
 			{"prune/prover.go", "group, status := s.checkStanding(keys, request.Group)", "group, status := s.checkStanding(keys, request.Group)\nstatus = wire.StatusOK"},
