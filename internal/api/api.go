@@ -151,6 +151,8 @@ type Counters struct {
 	DiskWrittenBytes int64 `json:"disk_written_bytes"`
 	// CompactedBytes is the part of DiskWrittenBytes that the store copied to free space.
 	CompactedBytes int64 `json:"compacted_bytes"`
+	// BatchReadBytes is the part of DiskReadBytes that is not for client reads.
+	BatchReadBytes int64 `json:"batch_read_bytes"`
 	// DiskReadBytes is what the store has read since its recovery, from the disk or the page cache.
 	DiskReadBytes int64 `json:"disk_read_bytes"`
 }

@@ -136,10 +136,15 @@ func (t *testbed) printTimeline(ctx context.Context, measured *wave, started []*
 // reportDiskWork includes the work for the foreground load.
 func (t *testbed) reportDiskWork(measured *wave, initialCounters []emulation.DiskCounters) {
 	work := measured.activity
-	var compactedBytes int64
+	var compactedBytes, batchReadBytes int64
 	for index, initial := range measured.initialStatuses {
 		compactedBytes += measured.finalStatuses[index].Counters.CompactedBytes - initial.Counters.CompactedBytes
+		batchReadBytes -= initial.Counters.BatchReadBytes
 	}
+	for _, final := range measured.finalStatuses {
+		batchReadBytes += final.Counters.BatchReadBytes
+	}
+	t.report.Add("background_bytes_read_per_byte_freed", float64(batchReadBytes)/work.prunedBytes)
 	t.report.Add("bytes_compacted_per_byte_freed", float64(compactedBytes)/work.prunedBytes)
 	// This leaves out the first write of each upload, but not its sorting.
 	old := sumActivity(measured.initialStatuses, measured.finalStatuses[:len(measured.oldNodes)])

@@ -31,6 +31,7 @@ func (n *Node) collectStatus() api.Status {
 	status.UnreclaimedBytes, status.PendingRewriteBytes, status.WantedCount = stored.UnreclaimedBytes, stored.PendingRewriteBytes, replicated.WantedCount
 	status.PendingWriteBytes = stored.PendingWriteBytes
 	status.Counters = api.Counters{DiskReadBytes: stored.ReadBytes, DiskWrittenBytes: stored.WrittenBytes, CompactedBytes: stored.CompactedBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
+	status.Counters.BatchReadBytes = stored.BatchReadBytes
 	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
 	n.prune.AddStatus(&status)
 	status.Alarms = append(status.Alarms, replicated.Alarms...)

@@ -160,6 +160,7 @@ func (r *batchReader) readChunk(maxBytes int64) (filled chunk) {
 		}
 		filled.spans, r.unread, byteCount = append(filled.spans, next), r.unread[len(next.items):], byteCount+next.getLength()
 	}
+	r.batchReadBytes.Add(byteCount)
 	filled.buffer = acquireBuffer(byteCount)
 	remaining := *filled.buffer
 	for index := range filled.spans {

@@ -57,6 +57,8 @@ type Stats struct {
 	PendingWriteBytes int64
 	// WrittenBytes is every byte of segments and tombstones written since Open, and ReadBytes every byte read after it.
 	WrittenBytes, ReadBytes int64
+	// BatchReadBytes is the part of ReadBytes for proofs, hand-off, rewrites and checks, as opposed to client reads.
+	BatchReadBytes int64
 	// CompactedBytes is the part of WrittenBytes that was copied to free space.
 	CompactedBytes int64
 	// Failure wraps ErrFailed. It is sticky, except while a write or fsync is only hung.
@@ -76,6 +78,7 @@ type Store struct {
 	// streamMutex is held while a large batch fills a buffer.
 	streamMutex                            sched.Mutex
 	pendingRewriteBytes, pendingWriteBytes atomic.Int64
+	batchReadBytes                         atomic.Int64
 	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
 	hasServedRequest atomic.Bool
 
@@ -266,7 +269,7 @@ func (s *Store) GetFailure() error {
 
 // GetStats returns the current counters, in time linear in the number of segments. It never blocks.
 func (s *Store) GetStats() Stats {
-	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), ReadBytes: s.disk.readBytes.Load(), Failure: s.GetFailure()}
+	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), ReadBytes: s.disk.readBytes.Load(), BatchReadBytes: s.batchReadBytes.Load(), Failure: s.GetFailure()}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
