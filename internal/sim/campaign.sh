@@ -2,7 +2,7 @@
 # Builds and runs a campaign of many seeds. See docs/simulator.md.
 set -euo pipefail
 
-# build_binary writes the simulator's test binary, with SHA-512(public key, message) in place of Ed25519, and optimized with its own profile.
+# build_binary writes the simulator's test binary, with SHA-512(public key, message) in place of Ed25519.
 build_binary() {
   local binary
   binary=$(cd "$(dirname "$1")" && pwd)/$(basename "$1")
@@ -14,11 +14,7 @@ build_binary() {
     -e 's|ed25519.Verify(k\[:\], message, signature\[:\])|signature == sha512.Sum512(append(k[:], message...))|' \
     internal/identity/key.go >"$build_directory/key.go"
   echo "{\"Replace\": {\"$PWD/internal/identity/key.go\": \"$build_directory/key.go\"}}" >"$build_directory/overlay.json"
-  export CGO_ENABLED=0
-  go test -c -overlay "$build_directory/overlay.json" -o "$binary" ./internal/sim
-  # A failed seed leaves a valid profile.
-  "$binary" -test.run TestSeeds -sim.rings 8 -sim.count 24 -test.cpuprofile "$build_directory/profile" >/dev/null || true
-  go test -c -overlay "$build_directory/overlay.json" -pgo "$build_directory/profile" -o "$binary" ./internal/sim
+  CGO_ENABLED=0 go test -c -overlay "$build_directory/overlay.json" -o "$binary" ./internal/sim
 }
 
 # print_summary reads the output of the test processes. It prints failures at once, and fails unless seed_count seeds have passed.
@@ -41,7 +37,7 @@ run_seeds() {
   chunk_size=$((chunk_size < 100 ? chunk_size : 100))
   for ((offset = 0; offset < count; offset += chunk_size)); do
     echo "-sim.first $((first + offset)) -sim.count $((count - offset < chunk_size ? count - offset : chunk_size))"
-  done | GOMAXPROCS=1 GOGC=off GOMEMLIMIT=600MiB GODEBUG=gcshrinkstackoff=1 xargs -L 1 -P "$worker_count" \
+  done | GOMAXPROCS=1 GOGC=off GOMEMLIMIT=400MiB GODEBUG=gcshrinkstackoff=1 xargs -L 1 -P "$worker_count" \
     nice -n 19 "$(realpath "$binary")" -test.run TestSeeds -test.v -sim.failures "$chunk_size" "${@:4}" 2>&1 | tee "${LOG:-/dev/null}" | print_summary "$count"
 }
 
