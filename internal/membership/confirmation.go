@@ -173,7 +173,7 @@ func (r *confirmationRound) listUnawareKeys() (keys record.RangeSet) {
 	for _, cell := range r.oldCells {
 		unaware := slices.DeleteFunc(slices.Clone(cell.Group), func(position placement.Position) bool { return r.replies[position] != nil })
 		if len(unaware) > maxUnawareCount {
-			keys = keys.Add(cell.Range)
+			keys = record.AppendRange(keys, cell.Range)
 		}
 	}
 	return keys

@@ -270,11 +270,25 @@ func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.
 	return v.GetMembers(v.panels.getOrCompute(subject, selectPositions))
 }
 
-// inheritPanels shares the cached panels of previous, if both views have the same members in the same states.
+// inheritPanels shares the cached panels of previous, if both views select their panels from the same active members.
 func (v *View) inheritPanels(previous *View) {
-	if slices.EqualFunc(v.members, previous.members, func(a, b *identity.Member) bool { return a == b || a.Position() == b.Position() && a.State == b.State }) {
-		v.panels = previous.panels
+	if v.ActiveCount < quorum.GroupSize || v.ActiveCount != previous.ActiveCount {
+		return
 	}
+	remaining := previous.members
+	for _, member := range v.members {
+		if member.State != identity.StateActive {
+			continue
+		}
+		for remaining[0].State != identity.StateActive {
+			remaining = remaining[1:]
+		}
+		if remaining[0] != member && remaining[0].Position() != member.Position() {
+			return
+		}
+		remaining = remaining[1:]
+	}
+	v.panels = previous.panels
 }
 
 // isOnPanel reports whether the local node is on the panel of subject.

@@ -129,7 +129,19 @@ func AppendRange(set RangeSet, next Range) RangeSet {
 }
 
 // Complement returns the keys that are not in s.
-func (s RangeSet) Complement() RangeSet { return RangeSet{FullRange}.Subtract(s) }
+func (s RangeSet) Complement() (complement RangeSet) {
+	gap, hasGap := FullRange, true
+	for index := range s {
+		if last, ok := s[index].First.Previous(); ok {
+			complement = append(slices.Grow(complement, len(s)-index+1), Range{First: gap.First, Last: last})
+		}
+		gap.First, hasGap = s[index].Last.Next()
+	}
+	if hasGap {
+		complement = append(complement, gap)
+	}
+	return complement
+}
 
 // Subtract returns the keys of s that are not in other.
 func (s RangeSet) Subtract(other RangeSet) (difference RangeSet) {

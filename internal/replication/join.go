@@ -124,7 +124,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	for _, started := range j.plan.startPieces(func(keys record.Range) bool { return missing.Covers(keys) && view.Ring.FindCell(keys).Range == keys }) {
 		s.Runtime.Go(func() { j.copyPiece(view.Ring.FindCell(started.keys), started, cellBytes) })
 	}
-	j.measureKeys(view, missing.Subtract(j.failed.Add(slices.Concat(j.plan.listKeys(), j.measuring)...)))
+	j.measureKeys(view, missing.Subtract(j.plan.keys).Subtract(j.measuring).Subtract(j.failed))
 	isStepEarly := j.plan.isStepMostlyFetched() && s.Options.StepBytes == 0 && now.Sub(max(j.steppedAt, j.startedAt)) < minCopyStepInterval
 	if j.plan.isStepFull() && !isStepEarly || len(j.plan.running) == 0 || j.pollCount == 0 && len(j.stale.Subtract(self.Reach)) > 0 {
 		j.publishStep(self)

@@ -76,6 +76,8 @@ type joinPlan struct {
 
 	// queued is in the order of their start.
 	queued, running []piece
+	// keys is those of queued and running, whose pieces do not overlap.
+	keys record.RangeSet
 	// copiedBytes is the size of the copied pieces. Those since the last step have unpublishedBytes, of which fetchedBytes were lacking.
 	copiedBytes, unpublishedBytes, fetchedBytes int64
 }
@@ -84,24 +86,13 @@ func (p *joinPlan) addPiece(added piece) {
 	index, _ := slices.BinarySearchFunc(p.queued, added, func(a, b piece) int {
 		return cmp.Or(cmp.Compare(a.costClass, b.costClass), cmp.Compare(a.order, b.order), a.keys.First.Compare(b.keys.First))
 	})
-	p.queued = slices.Insert(p.queued, index, added)
+	p.queued, p.keys = slices.Insert(p.queued, index, added), p.keys.Add(added.keys)
 }
 
 // hasCenterPiece reports whether a piece with centerOrder is queued or running.
 func (p *joinPlan) hasCenterPiece() bool {
 	isCenter := func(planned piece) bool { return planned.order == centerOrder }
 	return slices.ContainsFunc(p.queued, isCenter) || slices.ContainsFunc(p.running, isCenter)
-}
-
-// listKeys returns the keys of the queued and the running pieces.
-func (p *joinPlan) listKeys() []record.Range {
-	keys := make([]record.Range, 0, len(p.queued)+len(p.running))
-	for _, pieces := range [...][]piece{p.queued, p.running} {
-		for index := range pieces {
-			keys = append(keys, pieces[index].keys)
-		}
-	}
-	return keys
 }
 
 func sumPieces(pieces []piece) (bytes, lackingBytes int64) {
@@ -138,6 +129,9 @@ func (p *joinPlan) startPieces(isCurrent func(record.Range) bool) (started []pie
 			break
 		}
 		isStarted := isCurrent(next.keys)
+		if !isStarted {
+			p.keys = p.keys.Subtract(record.RangeSet{p.queued[0].keys})
+		}
 		if p.queued[0] = remainder; !hasRemainder || !isStarted {
 			p.queued = p.queued[1:]
 		}
@@ -150,6 +144,7 @@ func (p *joinPlan) startPieces(isCurrent func(record.Range) bool) (started []pie
 
 // finishPiece ends a piece that startPieces has returned.
 func (p *joinPlan) finishPiece(finished piece, isCopied bool) {
+	p.keys = p.keys.Subtract(record.RangeSet{finished.keys})
 	if p.running = slices.DeleteFunc(p.running, func(other piece) bool { return other == finished }); isCopied {
 		p.copiedBytes, p.unpublishedBytes, p.fetchedBytes = p.copiedBytes+finished.bytes, p.unpublishedBytes+finished.bytes, p.fetchedBytes+finished.lackingBytes
 	}

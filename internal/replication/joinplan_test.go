@@ -43,7 +43,7 @@ func TestJoinStepCount(t *testing.T) {
 		{"join of 14 MB", 20, 14, 5, 5, 0, 0},
 	} {
 		plan, stepCount := newTestPlan(testCase.memberCount, testCase.recordCount, slices.Repeat([]int64{testCase.lackingCount}, testCase.pieceCount)), 0
-		missing := record.RangeSet(nil).Add(plan.listKeys()...)
+		missing := plan.keys
 		for plan.startPieces(isAlwaysCurrent); len(plan.running) > 0; plan.startPieces(isAlwaysCurrent) {
 			missing = missing.Subtract(record.RangeSet{plan.running[0].keys})
 			if plan.finishPiece(plan.running[0], true); plan.isStepFull() {

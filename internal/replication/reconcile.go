@@ -29,6 +29,9 @@ type cellSync struct {
 	// standing is from before the first request.
 	standing *membership.Standing
 	cell     placement.Cell
+	groupID  placement.GroupID
+	// matchedView is the latest view in which cell was found to have its group.
+	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
 	isCopy  bool
 	fetcher *fetcher
@@ -53,10 +56,11 @@ type sourceAnswer struct {
 // newCellSync returns nil if cell no longer has its group, or the node has no lease.
 func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellSync {
 	standing, report := s.buildReport(cell.Range)
-	if _, isSameGroup := standing.MatchGroup(cell.Range, cell.Group.ComputeID()); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
+	groupID := cell.Group.ComputeID()
+	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &cellSync{service: s, standing: standing, cell: cell, ownReport: report}
+	c := &cellSync{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
 	c.fetcher = s.newFetcher(class, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
 }
@@ -103,8 +107,13 @@ func (c *cellSync) run() voting.Outcome {
 
 // isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.
 func (c *cellSync) isGroupCurrent() bool {
-	_, isSameGroup := c.service.Membership.GetStanding().MatchGroup(c.cell.Range, c.cell.Group.ComputeID())
-	return isSameGroup
+	if view := c.service.Membership.GetStanding().View; view != c.matchedView {
+		if _, isSameGroup := view.MatchGroup(c.cell.Range, c.groupID); !isSameGroup {
+			return false
+		}
+		c.matchedView = view
+	}
+	return true
 }
 
 // listUnasked returns the distinct members of candidates that have not been asked, without this node.
@@ -122,7 +131,7 @@ func (c *cellSync) listUnasked(candidates []*identity.Member) []*identity.Member
 func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 	s, pending := c.service, c.listUnasked(members)
 	results := sched.NewQueue[sourceAnswer](s.Runtime)
-	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.cell.Group.ComputeID(), PartCount: 1}
+	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1}
 	probeGroup := s.newGroupProbe()
 	deliver := func(result summaryResult) {
 		if result.answer != nil && !result.answer.IsDeferred {
@@ -135,7 +144,7 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 		s.summaries.request(member, query, deliver)
 	}
 	c.asked, c.answers = append(c.asked, pending...), slices.Grow(c.answers, len(pending))
-	for outcome := c.evaluate().Outcome; !c.isCopy || outcome != voting.OutcomeComplete; {
+	for outcome := c.evaluateOutcome(); !c.isCopy || outcome != voting.OutcomeComplete; {
 		result, ok := results.Pop(c.getReplyTimeout(outcome, pending))
 		if !ok {
 			break
@@ -143,8 +152,8 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.member })
 		if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0]) && answer.Agrees {
 			// The nearby members matter only all together.
-			if c.answers = append(c.answers, result); !c.hasAskedNearby && len(c.answers) >= quorum.Intersecting && outcome != voting.OutcomeComplete {
-				outcome = c.evaluate().Outcome
+			if c.answers = append(c.answers, result); !c.hasAskedNearby && outcome != voting.OutcomeComplete {
+				outcome = c.evaluateOutcome()
 			}
 		}
 	}
@@ -179,10 +188,18 @@ func (s *Service) countResponsive(members []*identity.Member) (count int) {
 	return count
 }
 
+// evaluateOutcome returns the outcome so far, without the cost of a verdict while the sources are too few.
+func (c *cellSync) evaluateOutcome() voting.Outcome {
+	if len(c.answers) < quorum.Intersecting {
+		return voting.OutcomeFailed
+	}
+	return c.evaluate().Outcome
+}
+
 // evaluate returns the verdict on the sources so far.
 func (c *cellSync) evaluate() voting.Verdict {
 	s := c.service
-	sources := append(make([]voting.Source, 0, quorum.GroupSize+1), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
+	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
 	sources = slices.Grow(sources, len(c.answers))
 	for _, result := range c.answers {
 		source := voting.Source{Position: result.member.Position(), Report: result.answer.Report}

@@ -131,8 +131,9 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	if standing.View != r.previous.View || standing.LeasedAt != r.previous.LeasedAt {
 		r.firstRetries.reset()
 		r.undecidedRetries.reset()
-		s.clearCellAlarm(alarmPossibleLoss, standing.Retained.Complement())
-		s.clearCellAlarm(alarmFull, standing.Retained.Complement())
+		outside := standing.Retained.Complement()
+		s.clearCellAlarm(alarmPossibleLoss, outside)
+		s.clearCellAlarm(alarmFull, outside)
 	}
 	r.firstRetries.takeDueKeys(now)
 	r.undecidedRetries.takeDueKeys(now)

@@ -62,7 +62,7 @@ func (l *Ledger) applyEvent(keys record.RangeSet, event Event) {
 
 // SetResponsibility makes responsibility the keys whose groups contain the node. Those of deferrable that it gains are deferred until repairAt.
 func (l *Ledger) SetResponsibility(responsibility, deferrable record.RangeSet, repairAt sched.Instant) {
-	previous := l.ListKeys(StateOutside).Complement()
+	previous := l.spans.selectKeys(func(status keyStatus) bool { return status.state != StateOutside })
 	gained := responsibility.Subtract(previous)
 	l.applyEvent(previous.Subtract(responsibility), EventExit)
 	l.previouslyComplete = l.previouslyComplete.Intersect(responsibility)

@@ -108,8 +108,8 @@ func (l spanList) selectKeys(isSelected func(keyStatus) bool) record.RangeSet {
 		}
 	}
 	selected := slices.Grow(record.RangeSet(nil), len(bounds)/2)
-	for run := range slices.Chunk(bounds, 2) {
-		selected = append(selected, record.Range{First: l[run[0]].keys.First, Last: l[run[1]-1].keys.Last})
+	for ; len(bounds) > 0; bounds = bounds[2:] {
+		selected = append(selected, record.Range{First: l[bounds[0]].keys.First, Last: l[bounds[1]-1].keys.Last})
 	}
 	return selected
 }

@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"slices"
+
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -123,9 +125,10 @@ func (v *Verdict) RulesOutFormerHolder(position placement.Position) bool {
 // Evaluate returns the verdict on the sources so far.
 func (s *Survey) Evaluate() (verdict Verdict) {
 	var named HolderList
-	for _, source := range s.Sources {
-		named = mergeHolders(named, source.Report.FormerHolders)
+	for index := range s.Sources {
+		named = mergeHolders(named, s.Sources[index].Report.FormerHolders)
 	}
+	verdict.FormerHolders = slices.Grow(verdict.FormerHolders, len(named))
 	counts, faulty := tally{peerCount: len(s.Sources) - 1}, make([]faultyHolder, 0, 2*quorum.GroupSize)
 	countPresent := func(position placement.Position, keys record.Range) {
 		if source := s.findSource(position); source == nil {

@@ -157,7 +157,11 @@ func (d *decoder) decodeElements(target reflect.Value, element *layout) error {
 		if err := d.chargeBudget(count, target.Type().Elem()); err != nil {
 			return err
 		}
-		target.Set(reflect.MakeSlice(target.Type(), count, count))
+		if count == 0 { // Grow would leave it nil.
+			target.Set(reflect.MakeSlice(target.Type(), 0, 0))
+		}
+		target.Grow(count)
+		target.SetLen(count)
 	}
 	if count != target.Len() {
 		return fmt.Errorf("%v has %d elements", target.Type(), count)
