@@ -48,8 +48,13 @@ func (p *piece) setSize(remote, local wire.Summary) {
 	p.recordCount, p.bytes = max(remote.Count, local.Count), max(remote.Bytes, local.Bytes)
 	if p.lackingBytes, p.costClass = p.bytes-local.Bytes, maxCostClass; local.Bytes > 0 && remote.Count-local.Count <= maxRankedCount {
 		p.costClass = bits.Len(uint(float64(p.lackingBytes) / float64(p.bytes) * (1<<maxCostClass - 1)))
+	} else if p.isMostlyHeld() {
+		p.costClass = maxCostClass - 1
 	}
 }
+
+// isMostlyHeld reports whether the node has at least half of the bytes of p, as a returner does.
+func (p piece) isMostlyHeld() bool { return p.bytes > 0 && 2*p.lackingBytes <= p.bytes }
 
 // cutPrefix removes and returns a first part of about limitBytes at most. It returns p itself and false if p is not to be split.
 func (p *piece) cutPrefix(limitBytes int64) (prefix piece, hasRemainder bool) {
@@ -158,7 +163,10 @@ func (p *joinPlan) isStepFull() bool {
 	_, queuedBytes := sumPieces(p.queued)
 	_, runningBytes := sumPieces(p.running)
 	isNearEnd := p.isStepMostlyFetched() && p.fetchedBytes >= max(queuedBytes+runningBytes, lastStepBytes)
-	return isNearEnd || p.fetchedBytes >= defaultStepBytes || p.unpublishedBytes >= p.computeStepShare()
+	// The surplus of a return does not wait for the copy of cells that the node has gained meanwhile.
+	isReturnDone := !p.isStepMostlyFetched() && p.unpublishedBytes >= minStepBytes &&
+		!slices.ContainsFunc(p.running, piece.isMostlyHeld) && !slices.ContainsFunc(p.queued, piece.isMostlyHeld)
+	return isNearEnd || isReturnDone || p.fetchedBytes >= defaultStepBytes || p.unpublishedBytes >= p.computeStepShare()
 }
 
 // isStepMostlyFetched reports whether the node lacked most of what it has copied since finishStep.

@@ -66,3 +66,16 @@ func TestNewcomerStartsWithItsCenterButAReturnerDoesNot(t *testing.T) {
 		}
 	}
 }
+
+func TestReturnerPublishesItsOwnCellsBeforeItCopiesNewOnes(t *testing.T) {
+	const heldCount = 20
+	plan := newTestPlan(40_000, 12_000, slices.Concat(slices.Repeat([]int64{12_000}, 200), slices.Repeat([]int64{600}, heldCount)))
+	finishedCount := 0
+	for ; !plan.isStepFull(); finishedCount++ {
+		plan.startPieces(isAlwaysCurrent)
+		plan.finishPiece(plan.running[0], true)
+	}
+	if finishedCount != heldCount || plan.fetchedBytes != heldCount*600*200e3 {
+		t.Errorf("the first step has %d pieces and %d fetched bytes, expected only the %d pieces that lack 600 records", finishedCount, plan.fetchedBytes, heldCount)
+	}
+}

@@ -13,9 +13,6 @@ import (
 // A join of a full-size node takes hours, during which churn adds to its range and surplus waits for it. So a node takes some cells over
 // before it has copied them, where the network tolerates 6 copies for a while and the 6 members that stay are complete.
 
-// staleCopyDivisor is the inverse of the largest share of a piece that a returner may lack when it takes the piece over.
-const staleCopyDivisor = 8
-
 // pollForShortcuts looks, once per lease duration, for such cells among the planned pieces, and among the keys that the node
 // needs only until other joining members take them.
 func (j *join) pollForShortcuts(view *membership.View, now sched.Instant) {
@@ -37,7 +34,7 @@ func (j *join) pollForShortcuts(view *membership.View, now sched.Instant) {
 		}
 	}
 	for _, planned := range slices.Concat(j.plan.running, j.plan.queued) {
-		if planned.lackingBytes > 0 && planned.lackingBytes <= planned.bytes/staleCopyDivisor {
+		if planned.lackingBytes > 0 && planned.isMostlyHeld() {
 			pollCells(record.RangeSet{planned.keys}, pieceStale, s.mayDisplaceHolder)
 		}
 	}

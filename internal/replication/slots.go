@@ -20,13 +20,16 @@ const (
 	bulkSlotCount   = 12
 )
 
-// The ranks of transfers. That of an urgent cell is its number of holders.
+// The ranks of transfers. That of a cell with fewer than quorum.Proof holders is their number.
 const (
 	// rankSmall is for up to smallDifferenceBytes, which delay no other transfer by much.
 	rankSmall            = 0
 	smallDifferenceBytes = 1 << 20
-	rankRepair           = quorum.GroupSize + 1
-	rankCopy             = rankRepair + 1
+	// rankUpdate is for a cell that a returner has to update before it may take it over. Surplus waits for that, but not for a catch-up.
+	rankUpdate  = quorum.Proof
+	rankCatchUp = rankUpdate + 1
+	rankRepair  = rankCatchUp + 1
+	rankCopy    = rankRepair + 1
 )
 
 // transferSlots has one pool for each kind of difference.
@@ -41,10 +44,15 @@ func newTransferSlots(runtime sched.Runtime) transferSlots {
 func (c *cellSync) acquireSlot(remote, local wire.Summary) (release func()) {
 	slots, holderCount := c.service.slots, c.estimateHolderCount()
 	pool, rank := slots.bulk, rankRepair
-	if c.isCopy {
+	switch {
+	case c.isCopy && 2*local.Bytes >= remote.Bytes:
+		rank = rankUpdate
+	case c.isCopy:
 		rank = rankCopy
-	} else if holderCount < quorum.Proof || c.standing.Ledger.GetState(c.cell.Range) == voting.StateCatchingUp {
+	case holderCount < quorum.Proof:
 		pool, rank = slots.urgent, holderCount
+	case c.standing.Ledger.GetState(c.cell.Range) == voting.StateCatchingUp:
+		pool, rank = slots.urgent, rankCatchUp
 	}
 	if remote.Count-local.Count <= listThreshold {
 		if pool = slots.small; remote.Bytes-local.Bytes <= smallDifferenceBytes {
