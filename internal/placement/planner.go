@@ -65,10 +65,7 @@ func (p *Planner) ChoosePrefixes(position Position, assignedCount int) RingPrefi
 	ringIndexes := random.Perm(len(p.rings))
 	slices.SortStableFunc(ringIndexes, func(a, b int) int { return len(p.rings[a]) - len(p.rings[b]) })
 	prefixes := make([]uint32, len(p.rings))
-	neighbors := neighborTally{
-		overlaps: make([]int, p.memberCount), adjacentRingCounts: make([]int, p.memberCount),
-		isAdjacencyLimited: p.memberCount > 2*adjacentDistance*assignedCount,
-	}
+	neighbors := NewNeighborTally[uint32](p.memberCount, assignedCount)
 	for _, ringIndex := range ringIndexes[:assignedCount] {
 		entries := p.rings[ringIndex]
 		if len(entries) < 2 {
@@ -79,58 +76,77 @@ func (p *Planner) ChoosePrefixes(position Position, assignedCount int) RingPrefi
 		for rank, entry := range entries {
 			widths[rank] = float64(entries[wrapRank(rank+1, len(entries))].prefix - entry.prefix)
 		}
-		rank := neighbors.chooseGap(entries, scoreGaps(widths), random.IntN(len(entries)))
-		neighbors.addGap(entries, rank)
+		rank := chooseGap(neighbors, entries, scoreGaps(widths), random.IntN(len(entries)))
+		neighbors.AddGap(listGapNeighbors(entries, rank))
 		prefixes[ringIndex] = max(entries[rank].prefix+uint32(widths[rank]/2), 1)
 	}
 	return NewRingPrefixes(prefixes)
 }
 
-// neighborTally has, by slot, what a newcomer shares with each member on the rings that it has been placed on so far.
-type neighborTally struct {
-	overlaps, adjacentRingCounts []int
-	totalOverlap                 int
-	isAdjacencyLimited           bool
+// GapNeighbors has the members on both sides of a gap, nearest first.
+type GapNeighbors[Member comparable] [quorum.GroupSize][2]Member
+
+// NeighborTally has what a newcomer shares with each member on the rings that it has been placed on so far.
+type NeighborTally[Member comparable] struct {
+	shares                    map[Member]neighborShare
+	memberCount, totalOverlap int
+	isAdjacencyLimited        bool
 }
 
-// visitGapNeighbors calls visit for the GroupSize members on each side of the gap that follows rank.
-func visitGapNeighbors(entries []ringEntry, rank int, visit func(slot uint32, distance int)) {
-	for distance := 1; distance <= quorum.GroupSize; distance++ {
-		visit(entries[wrapRank(rank+1-distance, len(entries))].slot, distance)
-		visit(entries[wrapRank(rank+distance, len(entries))].slot, distance)
+type neighborShare struct{ overlap, adjacentRingCount int }
+
+// NewNeighborTally returns the tally of a newcomer that is to join memberCount members on ringCount rings.
+func NewNeighborTally[Member comparable](memberCount, ringCount int) *NeighborTally[Member] {
+	return &NeighborTally[Member]{shares: map[Member]neighborShare{}, memberCount: memberCount, isAdjacencyLimited: memberCount > 2*adjacentDistance*ringCount}
+}
+
+// AddGap counts the newcomer's position between neighbors.
+func (t *NeighborTally[Member]) AddGap(neighbors GapNeighbors[Member]) {
+	t.totalOverlap += ringOverlap
+	for index, pair := range neighbors {
+		for _, member := range pair {
+			share := t.shares[member]
+			if share.overlap += computeOverlap(index + 1); index < adjacentDistance {
+				share.adjacentRingCount++
+			}
+			t.shares[member] = share
+		}
 	}
 }
 
-func (t *neighborTally) addGap(entries []ringEntry, rank int) {
-	t.totalOverlap += ringOverlap
-	visitGapNeighbors(entries, rank, func(slot uint32, distance int) {
-		if t.overlaps[slot] += computeOverlap(distance); distance <= adjacentDistance {
-			t.adjacentRingCounts[slot]++
-		}
-	})
-}
-
-// chooseGap returns the rank before the gap with the highest score, after a discount for the overlap with its neighbors
-// on other rings. Of equal gaps it returns the first from firstRank on.
-func (t *neighborTally) chooseGap(entries []ringEntry, scores []float64, firstRank int) (bestRank int) {
+// DiscountScore reduces the score of the gap between neighbors for the overlap with them on other rings.
+func (t *NeighborTally[Member]) DiscountScore(score float64, neighbors GapNeighbors[Member]) float64 {
 	const adjacencyDiscount = 1000
-	typicalCost := ringOverlap * (float64(t.totalOverlap)/float64(len(t.overlaps)) + 1)
-	bestScore := -1.0
-	for offset := range entries {
-		rank := wrapRank(firstRank+offset, len(entries))
-		score, cost := scores[rank], 0
-		if score <= bestScore {
-			continue
-		}
-		visitGapNeighbors(entries, rank, func(slot uint32, distance int) {
-			cost += computeOverlap(distance) * t.overlaps[slot]
-			if t.isAdjacencyLimited && distance <= adjacentDistance && t.adjacentRingCounts[slot] >= maxAdjacentRingCount {
+	cost, typicalCost := 0, ringOverlap*(float64(t.totalOverlap)/float64(t.memberCount)+1)
+	for index, pair := range neighbors {
+		for _, member := range pair {
+			share := t.shares[member]
+			cost += computeOverlap(index+1) * share.overlap
+			if t.isAdjacencyLimited && index < adjacentDistance && share.adjacentRingCount >= maxAdjacentRingCount {
 				score /= adjacencyDiscount
 			}
-		})
-		discount := 1 + float64(cost)/typicalCost
-		if score /= discount * discount; score > bestScore {
-			bestRank, bestScore = rank, score
+		}
+	}
+	discount := 1 + float64(cost)/typicalCost
+	return score / (discount * discount)
+}
+
+// listGapNeighbors returns the slots around the gap that follows rank.
+func listGapNeighbors(entries []ringEntry, rank int) (neighbors GapNeighbors[uint32]) {
+	for index := range neighbors {
+		neighbors[index] = [2]uint32{entries[wrapRank(rank-index, len(entries))].slot, entries[wrapRank(rank+1+index, len(entries))].slot}
+	}
+	return neighbors
+}
+
+// chooseGap returns the rank before the gap with the highest discounted score. Of equal gaps it returns the first from firstRank on.
+func chooseGap(tally *NeighborTally[uint32], entries []ringEntry, scores []float64, firstRank int) (bestRank int) {
+	bestScore := -1.0
+	for offset := range entries {
+		if rank := wrapRank(firstRank+offset, len(entries)); scores[rank] > bestScore {
+			if score := tally.DiscountScore(scores[rank], listGapNeighbors(entries, rank)); score > bestScore {
+				bestRank, bestScore = rank, score
+			}
 		}
 	}
 	return bestRank
