@@ -87,6 +87,8 @@ type manifest struct {
 	Version int `json:"version"`
 	// IsDistributed is true for a cluster made by Create, whose nodes listen on all interfaces.
 	IsDistributed bool `json:"is_distributed,omitempty"`
+	// HostFounderCount is the mean number of founders on a host.
+	HostFounderCount int `json:"host_founder_count,omitempty"`
 	// LocalHost is the host whose nodes this copy of the directory controls.
 	LocalHost string      `json:"local_host"`
 	Token     string      `json:"token,omitempty"`

@@ -96,7 +96,7 @@ func createCluster(state *manifest, options Options, distribution Distribution) 
 	if _, err := os.Stat(cluster.getPath(manifestFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds a devnet; start it with \"fenwick devnet start\", or choose another directory", directory)
 	}
-	state.Version = manifestFormatVersion
+	state.Version, state.HostFounderCount = manifestFormatVersion, options.NodeCount/len(distribution.Hosts)
 	if state.Defaults, err = options.resolve(NodeOptions{CapacityBytes: DefaultCapacityBytes}); err != nil {
 		return nil, err
 	}

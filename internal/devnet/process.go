@@ -83,18 +83,20 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 	}
 	// Heap sampling costs memory, and a node without a profiler has none. Another GODEBUG in the environment turns it on.
 	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GOMEMLIMIT=" + memoryLimit, "GODEBUG=memprofilerate=0"}, os.Environ()...)
+	// Nodes that are added later get the priority of the founders, which would otherwise starve them.
+	isNiced := state.HostFounderCount > maxNodesPerCore*runtime.NumCPU()
 	return runParallel(entries, func(node *entry) error {
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
 		}
-		if err := c.spawnNode(node, environment, timerSlack, isCrowded); err != nil {
+		if err := c.spawnNode(node, environment, timerSlack, isNiced); err != nil {
 			return fmt.Errorf("start %s: %w", node.Name, err)
 		}
 		return nil
 	})
 }
 
-func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.Duration, isCrowded bool) error {
+func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.Duration, isNiced bool) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -116,11 +118,11 @@ func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.D
 	command.Env = slices.Concat(environment, node.Environment)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	// Linux shares the cores equally among sessions, and applies nice values only within one.
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: !isCrowded, Setpgid: isCrowded}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: !isNiced, Setpgid: isNiced}
 	if err := startWithTimerSlack(command, timerSlack); err != nil {
 		return errors.Join(err, os.Remove(pidFile.Name()))
 	}
-	if isCrowded {
+	if isNiced {
 		_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, crowdedNiceValue) // It fails if the value is higher already.
 	}
 	go func() { _ = command.Wait() }() // Reaps the child. Its log has the reason for its exit.
