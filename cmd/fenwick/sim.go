@@ -35,6 +35,8 @@ func newSimCommand() *cobra.Command {
 	flags.Float64Var(&config.ChurnPerHour, "churn", config.ChurnPerHour, "arrivals plus departures per hour, as a fraction of the nodes")
 	flags.Float64Var(&config.ReturnShare, "returning", config.ReturnShare, "fraction of departed nodes that return with their disks")
 	flags.DurationVar(&config.MedianDowntime, "downtime", config.MedianDowntime, "median downtime of a returning node")
+	flags.Float64Var(&config.PausedShare, "paused", 0, "fraction of the nodes that is paused at any time, each for 1 to 8 minutes")
+	flags.DurationVar(&config.Hour, "hour", config.Hour, "the network's time scale; all other durations, also in the result, are scaled ones")
 	flags.IntVar(&config.JoinCount, "joins", 0, "number of new nodes that join at the start")
 	flags.IntVar(&config.OutageCount, "outages", 0, "number of nodes that go offline at the start, for exactly --downtime")
 	flags.DurationVar(&config.DepartureTimeout, "departure-timeout", config.DepartureTimeout, "silence after which a node is evicted")

@@ -9,15 +9,37 @@ import (
 
 func (k *keyRange) isProvable() bool { return k.proverCount >= quorum.Proof }
 
+// surplusRange is a copy that its node no longer needs.
+type surplusRange struct {
+	keys  *keyRange
+	since seconds
+	// cause, unless nil, is the return that made the copy surplus, and starts its clock.
+	cause     *nodeReturn
+	isAudited bool
+}
+
+func (n *node) findSurplus(keys *keyRange) int {
+	return slices.IndexFunc(n.surplus, func(current surplusRange) bool { return current.keys == keys })
+}
+
+func (m *model) setSurplus(keys *keyRange, current *replica, isSurplus bool) {
+	if member := current.node; isSurplus && !current.isSurplus {
+		member.surplus = append(member.surplus, surplusRange{keys: keys, since: m.now})
+		m.wake(member)
+	} else if current.isSurplus && !isSurplus {
+		index := member.findSurplus(keys)
+		member.surplus = slices.Delete(member.surplus, index, index+1)
+	}
+	current.isSurplus = isSurplus
+}
+
 // startAudits starts audits of pruner's oldest provable surplus ranges.
 func (m *model) startAudits(pruner *node) {
-	for _, keys := range pruner.surplus {
-		if pruner.auditCount == maxAuditCount {
-			return
-		}
-		if audited := &keys.replicas[keys.findIndex(pruner)]; keys.isProvable() && int(audited.auditEpoch) != pruner.epoch+1 {
-			audited.auditEpoch, pruner.auditCount = int32(pruner.epoch+1), pruner.auditCount+1
-			m.schedule(m.reserveDisks(keys, pruner)+auditLatencySeconds, pruner, func() { m.finishAudit(keys, pruner) })
+	for index := 0; index < len(pruner.surplus) && pruner.auditCount < m.costs.maxAuditCount; index++ {
+		if audited := &pruner.surplus[index]; !audited.isAudited && audited.keys.isProvable() {
+			keys := audited.keys
+			audited.isAudited, pruner.auditCount = true, pruner.auditCount+1
+			m.schedule(m.reserveDisks(keys, pruner)+m.costs.auditLatency, pruner, func() { m.finishAudit(keys, pruner) })
 		}
 	}
 }
@@ -25,13 +47,16 @@ func (m *model) startAudits(pruner *node) {
 func (m *model) finishAudit(keys *keyRange, pruner *node) {
 	pruner.auditCount--
 	m.wake(pruner)
-	audited := &keys.replicas[keys.findIndex(pruner)]
-	if audited.auditEpoch = 0; !audited.isSurplus || !keys.isProvable() {
+	index := pruner.findSurplus(keys)
+	if index < 0 {
 		return
 	}
-	m.countDeletion(audited, keys.provableSince)
-	audited.isHeld = false
-	setMembership(&pruner.held, keys, false)
+	if pruner.surplus[index].isAudited = false; !keys.isProvable() {
+		return
+	}
+	m.countDeletion(pruner.surplus[index])
+	keys.findReplica(pruner).lackingShare = 1
+	pruner.held = removeItem(pruner.held, slices.Index(pruner.held, keys))
 	m.refreshRange(keys)
 }
 
@@ -42,7 +67,7 @@ func (m *model) reserveDisks(keys *keyRange, pruner *node) (end seconds) {
 	}
 	provers := make([]*node, 0, quorum.GroupSize)
 	for index := range keys.replicas {
-		if current := &keys.replicas[index]; current.isInGroup && current.isCurrent() && current.node.isOnline {
+		if current := &keys.replicas[index]; current.isInGroup && current.isCurrent() && current.node.isRunning {
 			provers = append(provers, current.node)
 		}
 	}

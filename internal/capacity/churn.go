@@ -2,11 +2,15 @@ package capacity
 
 import (
 	"math"
-	"slices"
+	"math/rand/v2"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
 )
 
 const (
+	// DefaultMedianDowntime is that of the target network.
+	DefaultMedianDowntime = 30 * time.Minute
 	// downtimeSigma is the standard deviation of the logarithm of a returning node's downtime. It makes the mean
 	// 7.4 times the median, and one downtime in 40 longer than 50 times the median.
 	downtimeSigma = 2
@@ -14,7 +18,14 @@ const (
 	meanReplacementDelay = time.Hour
 	// gapRetention is how long the authority counts a node that has left as present.
 	gapRetention = 24 * time.Hour
+	// A pause has a uniformly distributed length.
+	minPause, maxPause = time.Minute, 8 * time.Minute
 )
+
+// DrawDowntime returns the time for which a returning node stays offline.
+func DrawDowntime(random *rand.Rand, median time.Duration) time.Duration {
+	return time.Duration(min(float64(median)*math.Exp(downtimeSigma*random.NormFloat64()), float64(2*maxDuration)))
+}
 
 func (m *model) scheduleChurn() {
 	for range m.config.JoinCount {
@@ -22,6 +33,9 @@ func (m *model) scheduleChurn() {
 	}
 	for range m.config.OutageCount {
 		m.schedule(0, nil, func() { m.departNode(m.config.MedianDowntime.Seconds()) })
+	}
+	for range int(math.Round(m.config.PausedShare * float64(m.config.NodeCount))) {
+		m.scheduleDuringChurn(0, m.pauseNode)
 	}
 	m.scheduleDeparture()
 }
@@ -39,136 +53,139 @@ func (m *model) scheduleDeparture() {
 	m.scheduleDuringChurn(m.random.ExpFloat64()/departuresPerSecond, func() {
 		downtime := math.Inf(1)
 		if m.random.Float64() < m.config.ReturnShare {
-			downtime = m.config.MedianDowntime.Seconds() * math.Exp(downtimeSigma*m.random.NormFloat64())
+			downtime = DrawDowntime(m.random, m.config.MedianDowntime).Seconds()
 		} else {
 			m.scheduleDuringChurn(m.random.ExpFloat64()*meanReplacementDelay.Seconds(), m.admitNode)
 		}
-		if len(m.online) > 0 {
-			m.departNode(downtime)
-		}
+		m.departNode(downtime)
 		m.scheduleDeparture()
 	})
 }
 
-// departNode crashes a random online node. Its disk is destroyed if downtime is infinite.
-func (m *model) departNode(downtime seconds) {
-	index := m.random.IntN(len(m.online))
-	member := m.online[index]
-	m.online[index] = m.online[len(m.online)-1]
-	m.online = m.online[:len(m.online)-1]
-	member.epoch++
-	member.isOnline, member.departedAt, member.auditCount = false, m.now, 0
-	member.endFetch()
-
-	held := member.held
-	m.deferRepair(held, m.now+m.config.DepartureTimeout.Seconds())
-	if math.IsInf(downtime, 1) {
-		member.held = nil
-		for _, keys := range held {
-			keys.replicas[keys.findIndex(member)].isHeld = false
+// drawRunningIndex returns the index in online of a random node that is not paused, or -1.
+func (m *model) drawRunningIndex() int {
+	for range len(m.online) {
+		if index := m.random.IntN(len(m.online)); m.online[index].isRunning {
+			return index
 		}
+	}
+	return -1
+}
+
+// setRunning cancels the work and the timers of n.
+func (n *node) setRunning(isRunning bool) {
+	n.epoch++
+	n.isRunning, n.fetching, n.auditCount, n.reviewAt, n.isPollScheduled, n.resumeAt = isRunning, nil, 0, math.Inf(1), false, 0
+	for index := range n.surplus {
+		n.surplus[index].isAudited = false
+	}
+}
+
+// resumeWork follows the refresh of the ranges of member, which has begun to run.
+func (m *model) resumeWork(member *node) {
+	if m.reviewDeferrals(member); !member.isActive {
+		m.schedulePoll(member)
+	}
+	m.wake(member)
+}
+
+// pauseNode pauses a random node, and the next one when that resumes. A node votes again once it has compared its ranges.
+func (m *model) pauseNode() {
+	duration := minPause.Seconds() + m.random.Float64()*(maxPause-minPause).Seconds()
+	m.scheduleDuringChurn(duration, m.pauseNode)
+	if index := m.drawRunningIndex(); index >= 0 {
+		member := m.online[index]
+		member.setRunning(false)
+		m.refreshNode(member)
+		m.schedule(m.now+duration+m.costs.comparisonLatency, nil, func() {
+			member.setRunning(true)
+			m.refreshNode(member)
+			m.resumeWork(member)
+		})
+	}
+}
+
+// departNode crashes a random running node. Its disk is destroyed if downtime is infinite.
+func (m *model) departNode(downtime seconds) {
+	index := m.drawRunningIndex()
+	if index < 0 {
+		return
+	}
+	member := m.online[index]
+	m.online = removeItem(m.online, index)
+	member.setRunning(false)
+	member.isOnline, member.departedAt = false, m.now
+	if math.IsInf(downtime, 1) {
+		for _, keys := range member.held {
+			keys.findReplica(member).lackingShare = 1
+		}
+		defer func() { member.held = nil }()
 	} else if m.churnEnd == 0 || m.now+downtime < m.churnEnd {
 		m.schedule(m.now+downtime+m.costs.startSeconds, nil, func() { m.returnNode(member) })
 	}
-	for _, keys := range slices.Clone(member.surplus) {
-		m.refreshRange(keys)
-	}
-	m.refreshAround(member, false)
+	m.refreshNode(member)
 	m.schedule(m.now+m.config.DepartureTimeout.Seconds(), member, func() { m.evictNode(member) })
-	m.schedule(m.now+(m.config.DepartureTimeout+gapRetention).Seconds(), member, func() { m.setOnRings(member, false) })
 }
 
-func (m *model) setOnRings(member *node, isOnRings bool) {
-	if member.isOnRings == isOnRings {
-		return
+// addToRings searches from the nearest member of the range at each position.
+func (m *model) addToRings(member *node) {
+	for ringIndex, added := range member.positions {
+		r := &m.rings[ringIndex]
+		r.insert(added, r.ranges[min(int(added.point/r.rangeWidth), len(r.ranges)-1)].replicas[0].node.positions[ringIndex])
 	}
-	for ringIndex, point := range member.points {
-		if isOnRings {
-			m.rings[ringIndex].insert(member, point)
-		} else {
-			m.rings[ringIndex].remove(member, point)
-		}
-	}
-	member.isOnRings = isOnRings
 }
 
 func (m *model) evictNode(member *node) {
 	m.activeCount -= countIf(member.isActive)
-	member.isMember, member.isActive, member.hasTakenHeld = false, false, false
-	for _, keys := range member.held {
-		keys.replicas[keys.findIndex(member)].isStale = true
-	}
+	member.isMember, member.isActive = false, false
 	m.countMemberRecord(m.costs.memberRecordBytes + evictionBytes)
-	m.refreshAround(member, true)
+	m.rankAround(member)
+	member.missing = nil
+	m.schedule(m.now+gapRetention.Seconds(), member, func() {
+		for ringIndex, removed := range member.positions {
+			m.rings[ringIndex].remove(removed)
+		}
+	})
 }
 
 // admitNode varies the low bits of each point, because a node that has been away for longer than gapRetention may have the same.
 func (m *model) admitNode() {
-	member := &node{departedAt: m.now}
+	member, tally := &node{hash: m.random.Uint32()}, placement.NewNeighborTally[*node](m.rings[0].gaps.Len(), len(m.rings))
 	for ringIndex := range m.rings {
-		current := &m.rings[ringIndex]
-		member.points = append(member.points, current.choosePoint(m.random.IntN(len(current.points)))+m.random.Uint64N(1<<24))
+		member.positions = append(member.positions, &position{ringMember: ringMember{member, m.rings[ringIndex].choosePoint(tally) + m.random.Uint64N(1<<24)}})
 	}
 	m.returnNode(member)
 }
 
 // returnNode brings member online. Unless it is still a member, it starts a take-over with whatever its disk holds.
 func (m *model) returnNode(member *node) {
-	member.epoch++
-	member.isOnline, member.resumeAt, member.uplinkFreeAt, member.diskFreeAt = true, 0, 0, 0
+	const minMissedShare, maxMissedShare = 1e-9, 0.999
+	member.setRunning(true)
+	member.isOnline, member.uplinkFreeAt, member.diskFreeAt = true, 0, 0
 	m.online = append(m.online, member)
-	wasEvicted := !member.isMember
-	if wasEvicted {
-		member.isMember, member.joinedAt = true, m.now
-		member.missedShare = min(1, m.config.UploadsPerSecond*(m.now-member.departedAt)/float64(m.config.RecordCount))
-		member.lastReturn = &nodeReturn{startedAt: m.now - m.costs.startSeconds}
-		if m.isMeasuring() {
-			m.metrics.returns = append(m.metrics.returns, member.lastReturn)
-		}
-		m.schedule(m.now+m.config.DepartureTimeout.Seconds()/2, member, func() { m.takeOverHeld(member) })
-		m.setOnRings(member, true)
-		m.countMemberRecord(m.costs.memberRecordBytes)
+	if member.isMember {
+		m.refreshNode(member)
+		m.resumeWork(member)
+		return
 	}
-	m.refreshAround(member, wasEvicted)
+	member.isMember, member.join = true, join{joinedAt: m.now, lastReturn: &nodeReturn{startedAt: m.now - m.costs.startSeconds}}
+	if m.isMeasuring() {
+		m.metrics.returns = append(m.metrics.returns, member.lastReturn)
+	}
+	missedShare := float32(max(m.costs.uploadedSharePerSecond*(m.now-member.departedAt), minMissedShare))
 	for _, keys := range member.held {
-		if keys.findIndex(member) >= keys.rankedCount {
+		stale := keys.findReplica(member)
+		stale.lackingShare, stale.isInReach = min(stale.lackingShare+missedShare, maxMissedShare), false
+	}
+	if member.positions[0].next == nil {
+		m.addToRings(member)
+	}
+	m.countMemberRecord(m.costs.memberRecordBytes)
+	m.rankAround(member)
+	for _, keys := range member.held {
+		if keys.findIndex(member) >= int(keys.rankedCount) {
 			m.refreshRange(keys)
 		}
 	}
-	m.wake(member)
-}
-
-// takeOverHeld follows a return by one lease.
-func (m *model) takeOverHeld(member *node) {
-	if member.hasTakenHeld = true; m.isTakingSteps(member) && len(member.held) > 0 {
-		m.publishStep(member)
-		for _, keys := range member.held {
-			m.takeOverRange(keys, member)
-		}
-	}
-}
-
-// takeOverRange refreshes a range that member has returned with. The clock of the copy that it displaces starts at the return.
-func (m *model) takeOverRange(keys *keyRange, member *node) {
-	farthest := keys.findFarthestMember()
-	m.refreshRange(keys)
-	if index := keys.findIndex(farthest); index >= 0 && keys.replicas[index].isSurplus {
-		keys.replicas[index].surplusSince, keys.replicas[index].cause = member.lastReturn.startedAt, member.lastReturn
-	}
-}
-
-func (m *model) publishStep(member *node) {
-	member.stepFraction = 0
-	m.countMemberRecord(m.costs.memberRecordBytes + m.costs.reachBytes)
-}
-
-func (m *model) activateNode(member *node) {
-	m.deferRepair(member.missing, m.now)
-	member.isActive = true
-	m.activeCount++
-	m.countMemberRecord(m.costs.memberRecordBytes)
-	if m.isMeasuring() {
-		m.metrics.takeOverTimes.add(m.now - member.joinedAt)
-	}
-	m.refreshAround(member, true)
+	m.resumeWork(member)
 }

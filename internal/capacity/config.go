@@ -72,10 +72,14 @@ type Config struct {
 	// ReturnShare is the fraction of departed nodes that return with their disks. A new node replaces each of the others.
 	ReturnShare    float64       `json:"return_share"`
 	MedianDowntime time.Duration `json:"median_downtime_ns"`
+	// PausedShare is the fraction of the nodes that is paused at any time during churn, each for 1 to 8 minutes.
+	PausedShare float64 `json:"paused_share"`
 	// JoinCount new nodes join at time zero, and OutageCount nodes go offline then for exactly MedianDowntime.
 	JoinCount   int `json:"join_count"`
 	OutageCount int `json:"outage_count"`
 
+	// Hour is the real length of an hour of every other duration, here and in the result. Speeds and the upload rate are per real second.
+	Hour             time.Duration `json:"hour_ns"`
 	DepartureTimeout time.Duration `json:"departure_timeout_ns"`
 	RepairOrder      RepairOrder   `json:"repair_order"`
 	Activation       Activation    `json:"activation"`
@@ -93,8 +97,8 @@ func NewConfig(nodeCount int) Config {
 	return Config{
 		NodeCount: nodeCount, CapacityBytes: 2e12, RecordCount: 750_000 * int64(nodeCount), MeanRecordBytes: 200e3, UploadsPerSecond: 0.375 * float64(nodeCount),
 		LinkMegabits: 100, Disk: DiskHDD, BytesPerSeek: measuredBytesPerSeek, ClientShare: 0.2,
-		ChurnDuration: 30 * 24 * time.Hour, ChurnPerHour: 0.05, ReturnShare: 0.9, MedianDowntime: 30 * time.Minute,
-		DepartureTimeout: 10 * time.Minute, RepairOrder: RepairFewestCopies, Activation: ActivationGradual,
+		ChurnDuration: 30 * 24 * time.Hour, ChurnPerHour: 0.05, ReturnShare: 0.9, MedianDowntime: DefaultMedianDowntime,
+		Hour: time.Hour, DepartureTimeout: 10 * time.Minute, RepairOrder: RepairFewestCopies, Activation: ActivationGradual,
 		RingCount: placement.DefaultRingCount, RepairDelayBytes: identity.DefaultRepairDelayBytes, Seed: 1,
 	}
 }
@@ -140,6 +144,8 @@ func (c Config) Validate() error {
 		checkRange("duration", c.ChurnDuration, 0, maxDuration),
 		checkRange("churn per hour, as a fraction,", c.ChurnPerHour, 0, 2),
 		checkRange("return share", c.ReturnShare, 0, 1),
+		checkRange("paused share", c.PausedShare, 0, 0.5),
+		checkRange("hour", c.Hour, time.Second, time.Hour),
 		checkRange("median downtime", c.MedianDowntime, time.Second, maxDuration),
 		checkRange("join count", c.JoinCount, 0, max(c.NodeCount, 0)),
 		checkRange("outage count", c.OutageCount, 0, max(c.NodeCount/2, 0)),

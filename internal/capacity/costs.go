@@ -28,6 +28,7 @@ const (
 	indexSecondsPerRecord = 4e-6
 	// auditLatencySeconds is the part of an audit that occupies no disk for long: round trips and the commit.
 	auditLatencySeconds = 0.3
+	comparisonSeconds   = 0.45
 )
 
 // Properties of the protocol.
@@ -36,8 +37,12 @@ const (
 	minAuditShare = 0.25
 	// maxQuotaFill is the fraction of the capacity at which repair and hand-off stop.
 	maxQuotaFill = 0.999
-	// maxAuditCount is the number of ranges that a node audits at a time.
-	maxAuditCount = 2
+	// A node runs up to maxAuditCount audits of up to maxAuditBytes.
+	maxAuditCount, maxAuditBytes = 32, 256 << 20
+	// maxStaleShare is the most that a returner may lack of a range that it takes over.
+	maxStaleShare = 0.5
+	// pollConfirmationDivisor gives the part of a lease after which a poll with a silent member is repeated.
+	pollConfirmationDivisor = 16
 	// A take-over step has at most maxFetchedStepBytes of new data. The steps of one join reach stepDeliveryCount members in all.
 	maxFetchedStepBytes        = 32 << 30
 	stepDeliveryCount          = 160_000
@@ -54,8 +59,13 @@ type costs struct {
 	rangeBytes             float64
 	diskRate, proofCPURate float64
 	// transferRate is for each direction. The store writes fetched ranges once, so a transfer costs each disk its size.
-	transferRate              float64
-	startSeconds, repairDelay seconds
+	transferRate                            float64
+	startSeconds, repairDelay, leaseSeconds seconds
+	auditLatency, comparisonLatency         seconds
+	// maxAuditCount is the number of ranges that a node audits at a time.
+	maxAuditCount int
+	// uploadedSharePerSecond is relative to the archive.
+	uploadedSharePerSecond float64
 	// stepBytes is the share of a node's range that one step takes over.
 	stepBytes float64
 	// reachBytes is what a joining member adds to its record.
@@ -63,21 +73,26 @@ type costs struct {
 }
 
 func newCosts(config Config) costs {
-	diskRate := computeDiskRate(config) * (1 - config.ClientShare)
-	linkRate := config.LinkMegabits * 1e6 / 8 * (1 - config.ClientShare) * linkEfficiency
+	scale := config.Hour.Hours() // real seconds per simulated second
+	diskRate := scale * computeDiskRate(config) * (1 - config.ClientShare)
+	linkRate := scale * config.LinkMegabits * 1e6 / 8 * (1 - config.ClientShare) * linkEfficiency
 	nodeRecordCount := quorum.GroupSize * config.RecordCount / int64(config.NodeCount)
 	nodeBytes := nodeRecordCount * config.MeanRecordBytes
 	var repairDelay time.Duration
 	if config.RepairDelayBytes > 0 {
 		repairDelay = voting.ComputeRepairDelay(nodeBytes, config.RepairDelayBytes)
 	}
+	rangeBytes := config.computeArchiveBytes() / config.computeRangeCount()
 	return costs{
-		startSeconds: startSeconds + indexSecondsPerRecord*float64(nodeRecordCount), repairDelay: repairDelay.Seconds(),
-		memberRecordBytes: float64(memberRecordBytes + offerBytes + prefixBytesPerRing*config.RingCount), reachBytes: float64(reachBytesPerRing * config.RingCount),
+		startSeconds: (startSeconds + indexSecondsPerRecord*float64(nodeRecordCount)) / scale, repairDelay: repairDelay.Seconds(),
+		leaseSeconds: config.DepartureTimeout.Seconds() / 2, auditLatency: auditLatencySeconds / scale, comparisonLatency: comparisonSeconds / scale,
+		maxAuditCount:          int(min(max(maxAuditCount*maxAuditBytes/rangeBytes, 2), maxAuditCount)),
+		uploadedSharePerSecond: scale * config.UploadsPerSecond / float64(config.RecordCount),
+		memberRecordBytes:      float64(memberRecordBytes + offerBytes + prefixBytesPerRing*config.RingCount), reachBytes: float64(reachBytesPerRing * config.RingCount),
 		stepBytes:    float64(nodeBytes) / float64(min(max(stepDeliveryCount/config.NodeCount, minStepCount), maxStepCount)),
-		rangeBytes:   config.computeArchiveBytes() / config.computeRangeCount(),
+		rangeBytes:   rangeBytes,
 		diskRate:     diskRate,
-		proofCPURate: 1 / (1/hashBytesPerSecond + proofSecondsPerRecord/float64(config.MeanRecordBytes)),
+		proofCPURate: scale / (1/hashBytesPerSecond + proofSecondsPerRecord/float64(config.MeanRecordBytes)),
 		transferRate: min(linkRate, diskRate*(1-minAuditShare)),
 	}
 }

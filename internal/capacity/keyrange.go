@@ -1,7 +1,6 @@
 package capacity
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/quorum"
@@ -11,35 +10,37 @@ import (
 type keyRange struct {
 	point uint64
 	// replicas starts with the rankedCount members nearest to point, nearest first. The rest are other nodes with a copy.
-	replicas    []replica
-	rankedCount int
-	// cellOrder is a hash of the group that the range will have once every member is active.
-	cellOrder uint64
-	// liveCount is the online copies, voterCount the online group members, and proverCount those of them with a current copy.
-	liveCount, voterCount, proverCount int
+	replicas []replica
 	// provableSince is when proverCount last reached quorum.Proof.
 	provableSince seconds
-	// deferredUntil is the end of the repair delay, and fetcherCount the group members that are downloading the range.
-	deferredUntil seconds
-	fetcherCount  int
-	isLost        bool
+	// cellOrder is a hash of the group that the range will have once every member is active.
+	cellOrder   uint32
+	rankedCount int16
+	// liveCount is the online copies, and sourceCount those on nodes that are not paused.
+	liveCount, sourceCount int16
+	// voterCount is the running group members, and proverCount those of them with a current copy.
+	voterCount, proverCount int16
+	// isSeventhSpare reports that the farthest member of the group runs, and that the 6 others can prove.
+	isSeventhSpare bool
+	isLost         bool
+	// inlineReplicas backs replicas while they fit, because the model's speed is that of its cache misses.
+	inlineReplicas [12]replica
 }
 
 // replica is the relation between one node and one key range.
 type replica struct {
-	node         *node
-	surplusSince seconds
-	// cause is the return that made the copy surplus, or nil.
-	cause *nodeReturn
-	// auditEpoch is the epoch of node plus 1 while it audits the copy.
-	auditEpoch int32
-	// A stale copy lacks the records that were uploaded while the node was evicted.
-	isHeld, isStale bool
-	// The remaining fields are derived by refreshRange. isMissing and isSurplus mirror node.missing and node.surplus.
-	isInGroup, isMissing, isSurplus bool
+	node *node
+	// lackingShare is 1 without a copy. A stale copy lacks the records that were uploaded while the node was evicted.
+	lackingShare float32
+	// isInReach reports that the node has taken the range over while it is joining.
+	isInReach bool
+	// The remaining fields are derived by refreshRange. isSurplus and need mirror node.surplus and node.missing.
+	isInGroup, isSurplus bool
+	need                 need
 }
 
-func (r *replica) isCurrent() bool { return r.isHeld && !r.isStale }
+func (r *replica) isHeld() bool    { return r.lackingShare < 1 }
+func (r *replica) isCurrent() bool { return r.lackingShare == 0 }
 
 // findIndex returns the rank of member if that is below rankedCount, and -1 if member has no replica.
 func (k *keyRange) findIndex(member *node) int {
@@ -49,6 +50,14 @@ func (k *keyRange) findIndex(member *node) int {
 		}
 	}
 	return -1
+}
+
+// findReplica returns nil if member has no replica. The next refresh invalidates the result.
+func (k *keyRange) findReplica(member *node) *replica {
+	if index := k.findIndex(member); index >= 0 {
+		return &k.replicas[index]
+	}
+	return nil
 }
 
 // findFarthestMember returns the group member that a nearer one would displace, or nil if the group is not full.
@@ -63,89 +72,114 @@ func (k *keyRange) findFarthestMember() *node {
 }
 
 func (k *keyRange) setRanking(ranking []*node) {
+	k.rankedCount, k.cellOrder = int16(len(ranking)), 0
 	for rank, member := range ranking {
 		index := rank
 		for index < len(k.replicas) && k.replicas[index].node != member {
 			index++
 		}
 		if index == len(k.replicas) {
-			k.replicas = append(k.replicas, replica{node: member})
+			k.replicas = append(k.replicas, replica{node: member, lackingShare: 1})
 		}
-		k.replicas[rank], k.replicas[index] = k.replicas[index], k.replicas[rank]
+		if k.replicas[rank], k.replicas[index] = k.replicas[index], k.replicas[rank]; rank < quorum.GroupSize {
+			k.cellOrder += member.hash
+		}
 	}
-	var pointSum uint64
-	for _, member := range ranking[:min(len(ranking), quorum.GroupSize)] {
-		pointSum += member.points[0]
-	}
-	k.rankedCount, k.cellOrder = len(ranking), rand.NewPCG(pointSum, pointSum).Uint64()
 }
 
-// setMembership adds keys to list or removes it.
-func setMembership(list *[]*keyRange, keys *keyRange, isIncluded bool) {
-	if isIncluded {
-		*list = append(*list, keys)
-	} else {
-		index := slices.Index(*list, keys)
-		*list = slices.Delete(*list, index, index+1)
-	}
+// removeItem does not keep the order of list.
+func removeItem[Item any](list []Item, index int) []Item {
+	list[index] = list[len(list)-1]
+	return list[:len(list)-1]
 }
 
 // storeCopy gives member, which has a replica of keys, a current copy.
 func (m *model) storeCopy(keys *keyRange, member *node) {
-	stored := &keys.replicas[keys.findIndex(member)]
-	if !stored.isHeld {
-		setMembership(&member.held, keys, true)
+	stored := keys.findReplica(member)
+	if !stored.isHeld() {
+		member.held = append(member.held, keys)
 		m.metrics.mostHeldCount = max(m.metrics.mostHeldCount, len(member.held))
 	}
-	stored.isHeld, stored.isStale = true, false
+	stored.lackingShare = 0
+}
+
+// groupState is what refreshGroup has found out for the needs of the members.
+type groupState struct {
+	// A node keeps the keys for which it would be in the group if it were active. That holds for the first retainedCount replicas.
+	retainedCount int
+	// hasChanged reports that a member has entered the group.
+	hasChanged bool
+	// isPushed reports that a pruner lacks proofs, and sends the records to the members.
+	isPushed bool
+	// copierCount is the running members without a current copy that have not deferred it.
+	copierCount int
+}
+
+// refreshGroup derives the close group of k and its counts.
+func (k *keyRange) refreshGroup() (group groupState) {
+	var groupCount, heldCount, liveCount, sourceCount, voterCount, proverCount, staleCount, prunerCount int
+	k.isSeventhSpare = false
+	for index := range k.replicas {
+		current := &k.replicas[index]
+		member, isHeld := current.node, current.isHeld()
+		heldCount, liveCount, sourceCount = heldCount+countIf(isHeld), liveCount+countIf(isHeld && member.isOnline), sourceCount+countIf(isHeld && member.isRunning)
+		if index >= int(k.rankedCount) || groupCount == quorum.GroupSize {
+			current.isInGroup, current.isInReach = false, current.isInReach && member.isMember
+			prunerCount += countIf(isHeld && member.isRunning)
+			continue
+		}
+		if group.retainedCount++; !member.isActive && !current.isInReach {
+			continue
+		}
+		groupCount, group.hasChanged, current.isInGroup = groupCount+1, group.hasChanged || !current.isInGroup, true
+		if !member.isRunning {
+			continue
+		}
+		if groupCount == quorum.GroupSize {
+			k.isSeventhSpare = proverCount == quorum.Proof
+		}
+		if voterCount++; current.isCurrent() {
+			proverCount++
+		} else {
+			staleCount, group.copierCount = staleCount+countIf(isHeld), group.copierCount+countIf(current.need.isRepair())
+		}
+	}
+	k.liveCount, k.sourceCount, k.voterCount, k.proverCount = int16(liveCount), int16(sourceCount), int16(voterCount), int16(proverCount)
+	k.isLost = heldCount == 0
+	group.isPushed = prunerCount > 0 && proverCount < quorum.Proof && voterCount-staleCount >= quorum.Proof
+	return group
 }
 
 // refreshRange derives the close group of keys, and who lacks it or has it as surplus. It follows every change to its replicas or their nodes.
 func (m *model) refreshRange(keys *keyRange) {
-	wasProvable := keys.isProvable()
-	keys.liveCount, keys.voterCount, keys.proverCount = 0, 0, 0
-	if !keys.isLost && !slices.ContainsFunc(keys.replicas, func(current replica) bool { return current.isHeld }) {
-		keys.isLost = true
-		m.metrics.lostRangeCount++
-	}
-	groupCount, keptCount, isGradual := 0, 0, m.config.Activation == ActivationGradual
-	for index := range keys.replicas {
-		current := &keys.replicas[index]
-		member := current.node
-		// A member keeps the keys for which it would be in the group if it were active.
-		isRetained := index < keys.rankedCount && groupCount < quorum.GroupSize
-		if current.isInGroup = isRetained && (member.isActive || isGradual && (current.isCurrent() || current.isHeld && member.hasTakenHeld)); current.isInGroup {
-			groupCount++
+	wasProvable, wasLost := keys.isProvable(), keys.isLost
+	group := keys.refreshGroup()
+	m.metrics.lostRangeCount += countIf(keys.isLost && !wasLost)
+	for index := 0; index < len(keys.replicas); index++ {
+		current, isRetained := &keys.replicas[index], index < group.retainedCount
+		if isRetained && current.isCurrent() && current.need == needNone && !current.isSurplus {
+			continue
 		}
-		if member.isOnline {
-			keys.liveCount += countIf(current.isHeld)
-			keys.voterCount += countIf(current.isInGroup)
-			keys.proverCount += countIf(current.isInGroup && current.isCurrent())
+		if isRetained && !current.isCurrent() && !keys.isLost {
+			m.setNeed(keys, current, m.findNeed(keys, index, &group))
+		} else {
+			m.setNeed(keys, current, needNone)
 		}
-		if isMissing := member.isOnline && isRetained && !current.isCurrent() && !keys.isLost; isMissing != current.isMissing {
-			current.isMissing = isMissing
-			setMembership(&member.missing, keys, isMissing)
-			m.wake(member)
-		} else if isMissing && member.fetching == nil {
-			m.wake(member) // Its rank or the range's sources may have changed.
+		m.setSurplus(keys, current, !isRetained && current.isHeld() && current.node.isOnline)
+		if current.isSurplus && !wasProvable {
+			m.wake(current.node)
 		}
-		if isSurplus := member.isOnline && !isRetained && current.isHeld; isSurplus != current.isSurplus {
-			current.isSurplus, current.surplusSince, current.cause = isSurplus, m.now, nil
-			setMembership(&member.surplus, keys, isSurplus)
-			m.wake(member)
-		} else if isSurplus && !wasProvable {
-			m.wake(member)
-		}
-		if index < keys.rankedCount || current.isHeld {
-			keys.replicas[keptCount] = *current
-			keptCount++
+		if index >= int(keys.rankedCount) && !current.isHeld() {
+			keys.replicas, index = removeItem(keys.replicas, index), index-1
 		}
 	}
-	keys.replicas = keys.replicas[:keptCount]
+	if cap(keys.replicas) > len(keys.inlineReplicas) && len(keys.replicas) < len(keys.inlineReplicas) {
+		keys.replicas = append(keys.inlineReplicas[:0], keys.replicas...)
+	}
 	if !wasProvable {
 		keys.provableSince = m.now
 	}
-	m.metrics.fewestLiveCount = min(m.metrics.fewestLiveCount, keys.liveCount)
+	m.metrics.fewestLiveCount = min(m.metrics.fewestLiveCount, int(keys.liveCount))
 }
 
 func countIf(condition bool) int {
@@ -155,31 +189,45 @@ func countIf(condition bool) int {
 	return 0
 }
 
-// refreshAround refreshes the ranges for which member ranks or has ranked. If hasTableChanged, it first ranks their members again.
-func (m *model) refreshAround(member *node, hasTableChanged bool) {
-	for ringIndex, point := range member.points {
-		m.refreshArc(&m.rings[ringIndex], point, member, hasTableChanged)
+// prefetch reads each cache line of keys. A loop of these overlaps its cache misses, which a loop of refreshes cannot.
+func (m *model) prefetch(keys *keyRange) {
+	m.prefetchSum += need(keys.liveCount) + keys.inlineReplicas[3].need + keys.inlineReplicas[7].need + keys.inlineReplicas[11].need
+}
+
+// refreshNode refreshes the ranges that member holds or lacks.
+func (m *model) refreshNode(member *node) {
+	for _, keys := range member.held {
+		m.prefetch(keys)
+	}
+	for _, keys := range member.held {
+		m.refreshRange(keys)
+	}
+	for _, lacked := range slices.Clone(member.missing) {
+		m.refreshRange(lacked.keys)
 	}
 }
 
-// refreshArc is refreshAround for one ring, on which those ranges are contiguous around point.
-func (m *model) refreshArc(r *ring, point uint64, member *node, hasTableChanged bool) {
+// rankAround ranks the members of the ranges for which member ranks or has ranked, and refreshes those. On each ring they are contiguous.
+func (m *model) rankAround(member *node) {
 	ranking := make([]*node, 0, 4*quorum.GroupSize)
-	// The range before start has its point at or below that of member.
-	start, visitedCount := int((point+r.getRangeWidth()/2)/r.getRangeWidth()), 0
-	for _, direction := range []struct{ index, step int }{{start, 1}, {start - 1, -1}} {
-		for ; visitedCount < len(r.ranges); direction.index, visitedCount = direction.index+direction.step, visitedCount+1 {
-			keys := &r.ranges[wrapIndex(direction.index, len(r.ranges))]
-			if hasTableChanged {
-				ranking = r.appendRanking(ranking[:0], keys.point)
-			}
-			if index := keys.findIndex(member); (index < 0 || index >= keys.rankedCount) && !slices.Contains(ranking, member) {
-				break
-			}
-			if hasTableChanged {
+	for ringIndex := range m.rings {
+		r, center := &m.rings[ringIndex], member.positions[ringIndex]
+		// The range before start has its point at or below that of member.
+		start, visitedCount := int((center.point+r.rangeWidth/2)/r.rangeWidth), 0
+		for index := max(start-quorum.Write, 0); index < min(start+quorum.Write, len(r.ranges)); index++ {
+			m.prefetch(&r.ranges[index])
+		}
+		m.arc = center.appendArc(m.arc[:0])
+		for _, direction := range [...]struct{ index, step int }{{start, 1}, {start - 1, -1}} {
+			for ; visitedCount < len(r.ranges); direction.index, visitedCount = direction.index+direction.step, visitedCount+1 {
+				keys := &r.ranges[wrapIndex(direction.index, len(r.ranges))]
+				ranking = m.arc.appendRanking(ranking[:0], keys.point)
+				if index := keys.findIndex(member); (index < 0 || index >= int(keys.rankedCount)) && !slices.Contains(ranking, member) {
+					break
+				}
 				keys.setRanking(ranking)
+				m.refreshRange(keys)
 			}
-			m.refreshRange(keys)
 		}
 	}
 }

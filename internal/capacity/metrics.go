@@ -22,7 +22,7 @@ type metrics struct {
 	memberRecordCount, memberRecordBytes           float64
 	reclaimTimes, proofTimes, takeOverTimes        histogram
 	lastWorkAt                                     seconds
-	finalReclaimTimes                              histogram
+	finalReclaimTimes, returnedByteTimes           histogram
 	returns                                        []*nodeReturn
 }
 
@@ -46,14 +46,17 @@ func (m *model) countMemberRecord(bytes float64) {
 	}
 }
 
-func (m *model) countDeletion(deleted *replica, provableSince seconds) {
-	surplusSince := deleted.surplusSince
-	if cause := deleted.cause; cause != nil {
-		cause.lastFreedAt, cause.freedRangeCount = m.now, cause.freedRangeCount+1
+func (m *model) countDeletion(deleted surplusRange) {
+	surplusSince, cause := deleted.since, deleted.cause
+	if cause != nil {
+		surplusSince, cause.lastFreedAt, cause.freedRangeCount = cause.startedAt, m.now, cause.freedRangeCount+1
 	}
 	if m.metrics.lastWorkAt = m.now; m.isMeasuring() {
 		m.metrics.reclaimTimes.add(m.now - surplusSince)
-		m.metrics.proofTimes.add(m.now - max(surplusSince, provableSince))
+		m.metrics.proofTimes.add(m.now - max(deleted.since, deleted.keys.provableSince))
+		if cause != nil {
+			m.metrics.returnedByteTimes.add(m.now - surplusSince)
+		}
 	}
 	if m.now >= m.churnEnd {
 		m.metrics.finalReclaimTimes.add(m.now - max(surplusSince, m.churnEnd))
@@ -108,6 +111,7 @@ func (m *model) buildResult() Result {
 		FewestLiveCopies: metrics.fewestLiveCount, LostShare: float64(metrics.lostRangeCount) / float64(m.rangeCount),
 		ReclaimTime: metrics.reclaimTimes.summarize(), TakeOverTime: metrics.takeOverTimes.summarize(),
 		ProofTime: metrics.proofTimes.summarize(), FinalReclaimTime: metrics.finalReclaimTimes.summarize(),
+		ReturnedByteTime: metrics.returnedByteTimes.summarize(),
 		TransferredBytes: metrics.transferredBytes,
 		ReclaimedBytes:   float64(metrics.reclaimTimes.count) * m.costs.rangeBytes,
 		SettleSeconds:    max(0, metrics.lastWorkAt-m.churnEnd),

@@ -6,9 +6,11 @@
 package capacity
 
 import (
-	"container/heap"
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/quorum"
@@ -26,54 +28,27 @@ const (
 
 // node is a machine with its disk.
 type node struct {
-	points []uint64 // the first 8 bytes of its position on each ring
-	// isOnRings is true until gapRetention after a departure.
-	isOnRings bool
-	// isMember is true from a join to the eviction, and isActive from the end of the take-over to the eviction.
-	isOnline, isMember, isActive bool
-	// epoch increases with each departure and return, which cancels the node's pending events.
-	epoch int
-	// joinedAt is the start of the take-over; resumeAt is when it stops waiting for other joining nodes, or zero.
-	joinedAt, resumeAt, departedAt seconds
-	// missedShare is the fraction of each stale range that was uploaded while the node was offline.
-	missedShare float64
-
-	held, missing, surplus []*keyRange // each in order of insertion
-
-	// lastReturn is the latest return after an eviction, or nil.
-	lastReturn *nodeReturn
-	// hasTakenHeld is true once a returner has taken over the ranges on its disk without waiting for what it missed.
-	hasTakenHeld bool
-	// stepFraction is the part of its next take-over step that a joining node has copied.
-	stepFraction float64
-
-	fetching     *keyRange
-	fetchRate    float64
-	uplinkFreeAt seconds
-	auditCount   int
-	diskFreeAt   seconds // the end of the queued proof reads
-	isWoken      bool
-}
-
-// event is an action that runs at a time, unless its node has departed or returned in the meantime.
-type event struct {
-	time   seconds
-	node   *node
-	epoch  int
-	action func()
-}
-
-// eventQueue implements heap.Interface.
-type eventQueue []*event
-
-func (q eventQueue) Len() int           { return len(q) }
-func (q eventQueue) Less(i, j int) bool { return q[i].time < q[j].time }
-func (q eventQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(item any)     { *q = append(*q, item.(*event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
+	// A node runs while it is online and not paused. isMember is true from a join to the eviction, and isActive from the end of the take-over.
+	isOnline, isRunning, isMember, isActive bool
+	// hash is random.
+	hash    uint32
+	isWoken bool
+	// epoch increases whenever the node stops or begins to run, which cancels its pending events.
+	epoch   int32
+	missing []missingRange
+	// fetching has the ranges of the running download.
+	fetching []*keyRange
+	// reviewAt is the time of the next reviewDeferrals.
+	reviewAt seconds
+	// uplinkFreeAt and diskFreeAt are the ends of the queued uploads and proof reads.
+	uplinkFreeAt, diskFreeAt seconds
+	fetchRate                float64
+	auditCount               int
+	surplus                  []surplusRange // oldest first
+	held                     []*keyRange
+	positions                []*position // one for each ring
+	departedAt               seconds
+	join
 }
 
 // model is the state of one simulation.
@@ -87,7 +62,11 @@ type model struct {
 	// woken has the nodes that may be able to start work once the current event has finished.
 	woken []*node
 
-	rings       []ring
+	rings []ring
+	// prefetchSum keeps the compiler from dropping the reads of prefetch.
+	prefetchSum need
+	// arc is a buffer of rankAround.
+	arc         arc
 	rangeCount  int
 	online      []*node
 	activeCount int
@@ -100,7 +79,7 @@ func Run(ctx context.Context, config Config, reportProgress func(elapsed time.Du
 		return Result{}, err
 	}
 	m := newModel(config)
-	for day := 1; len(m.events) > 0 && !m.hasCollapsed(); {
+	for day := 1; !m.events.isEmpty() && !m.hasCollapsed(); {
 		if err := ctx.Err(); err != nil {
 			return Result{}, err
 		}
@@ -118,23 +97,23 @@ func newModel(config Config) *model {
 	m := &model{
 		config: config, costs: newCosts(config), random: rand.New(rand.NewPCG(config.Seed, 0)),
 		churnEnd: config.ChurnDuration.Seconds(), rings: make([]ring, config.RingCount), rangeCount: int(config.computeRangeCount()),
-		activeCount: config.NodeCount, metrics: newMetrics(),
+		activeCount: config.NodeCount, metrics: newMetrics(), events: eventQueue{later: map[int][]event{}},
 	}
 	for range config.NodeCount {
-		m.online = append(m.online, &node{isOnRings: true, isOnline: true, isMember: true, isActive: true})
+		m.online = append(m.online, &node{isOnline: true, isRunning: true, isMember: true, isActive: true, hash: m.random.Uint32(), reviewAt: math.Inf(1)})
 	}
-	m.placeFounders(m.online)
-	for ringIndex := range m.rings {
-		current := newRing(m.online, ringIndex, m.rangeCount/config.RingCount)
-		for index := range current.ranges {
-			keys := &current.ranges[index]
-			keys.setRanking(current.appendRanking(nil, keys.point))
+	for ringIndex, founders := range m.placeFounders(m.online) {
+		m.rings[ringIndex] = newRing(founders, m.rangeCount/config.RingCount, m.random.Uint64())
+		for index := range m.rings[ringIndex].ranges {
+			keys := &m.rings[ringIndex].ranges[index]
+			after, _ := slices.BinarySearchFunc(founders, keys.point, func(founder ringMember, point uint64) int { return cmp.Compare(founder.point, point) })
+			m.arc = founders[wrapIndex(after, len(founders))].node.positions[ringIndex].appendArc(m.arc[:0])
+			keys.setRanking(m.arc.appendRanking(nil, keys.point))
 			for _, member := range keys.replicas {
 				m.storeCopy(keys, member.node)
 			}
 			m.refreshRange(keys)
 		}
-		m.rings[ringIndex] = current
 	}
 	m.scheduleChurn()
 	m.schedule(0, nil, m.takeSample)
@@ -148,15 +127,15 @@ func (m *model) hasCollapsed() bool {
 
 // schedule runs action at time. owner may be nil.
 func (m *model) schedule(time seconds, owner *node, action func()) {
-	scheduled := &event{time: time, node: owner, action: action}
+	scheduled := event{time: time, node: owner, action: action}
 	if owner != nil {
 		scheduled.epoch = owner.epoch
 	}
-	heap.Push(&m.events, scheduled)
+	m.events.push(scheduled)
 }
 
 func (m *model) runNextEvent() {
-	next := heap.Pop(&m.events).(*event)
+	next := m.events.pop()
 	if next.node != nil && next.node.epoch != next.epoch {
 		return
 	}
@@ -165,7 +144,7 @@ func (m *model) runNextEvent() {
 	// Starting work can activate a node, which wakes others.
 	for index := 0; index < len(m.woken); index++ {
 		current := m.woken[index]
-		if current.isWoken = false; current.isOnline {
+		if current.isWoken = false; current.isRunning {
 			m.startFetch(current)
 			m.startAudits(current)
 		}

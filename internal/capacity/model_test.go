@@ -1,6 +1,8 @@
 package capacity
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -38,12 +40,13 @@ func requireNear(t *testing.T, name string, actual, expected, tolerance float64)
 func requireProductionPlacement(t *testing.T, m *model, r *ring) {
 	t.Helper()
 	var positions []placement.Position
-	for _, point := range r.points {
-		positions = append(positions, toPosition(point))
+	var members []*node
+	for _, current := range slices.SortedFunc(slices.Values(r.gaps.positions), func(a, b *position) int { return cmp.Compare(a.point, b.point) }) {
+		positions, members = append(positions, toPosition(current.point)), append(members, current.node)
 	}
 	for index, keys := range r.ranges {
 		var group, eligible placement.Group
-		for rank, member := range r.members {
+		for rank, member := range members {
 			current := replica{}
 			if replicaIndex := keys.findIndex(member); replicaIndex >= 0 {
 				current = keys.replicas[replicaIndex]
@@ -51,7 +54,7 @@ func requireProductionPlacement(t *testing.T, m *model, r *ring) {
 			if current.isInGroup {
 				group = append(group, positions[rank])
 			}
-			if member.isActive || member.isMember && m.config.Activation == ActivationGradual && (current.isCurrent() || current.isHeld && member.hasTakenHeld) {
+			if member.isActive || member.isMember && current.isInReach {
 				eligible = append(eligible, positions[rank])
 			}
 		}
@@ -59,7 +62,9 @@ func requireProductionPlacement(t *testing.T, m *model, r *ring) {
 			t.Fatalf("at %.0f s range %d has group %v, expected %v", m.now, index, group, expected)
 		}
 	}
-	if actual, expected := r.choosePoint(0), toPoint(placement.ChoosePosition(positions)); actual != expected {
+	r.gaps.origin = 0
+	heap.Init(&r.gaps)
+	if actual, expected := r.choosePoint(placement.NewNeighborTally[*node](len(members), 1)), toPoint(placement.ChoosePosition(positions)); actual != expected {
 		t.Fatalf("at %.0f s the next admission is at %016x, expected %016x", m.now, actual, expected)
 	}
 }
@@ -70,7 +75,7 @@ func TestChurnFollowsProductionPlacementAndSettles(t *testing.T) {
 		config.Activation, config.ChurnDuration, config.ReturnShare, config.LinkMegabits, config.MeanRecordBytes = activation, 96*time.Hour, 0.7, 200, 100e3
 		config.RingCount, config.StepBytes = 4, 16<<30
 		m := newModel(config)
-		for eventCount := 0; len(m.events) > 0; eventCount++ {
+		for eventCount := 0; !m.events.isEmpty(); eventCount++ {
 			if m.runNextEvent(); eventCount%51 == 0 {
 				requireProductionPlacement(t, m, &m.rings[eventCount%len(m.rings)])
 			}
@@ -99,8 +104,8 @@ func TestOneJoinMatchesArithmetic(t *testing.T) {
 		results[activation] = result
 	}
 	diskRate := 0.8 * computeDiskRate(NewConfig(100))
-	// Each step costs one read of a range. After an instant activation the nearest neighbors are in 6/7 of the groups, and are spared some.
-	requireNear(t, "gradual reclaim time", results[ActivationGradual].ReclaimTime.MaxSeconds, 16<<30/diskRate, 0.25)
+	// Each step costs one read of its bytes. After an instant activation the nearest neighbors are in 6/7 of the groups, and are spared some.
+	requireNear(t, "gradual reclaim time", results[ActivationGradual].ReclaimTime.MaxSeconds, maxFetchedStepBytes/diskRate, 0.25)
 	instant := results[ActivationInstant]
 	requireNear(t, "instant reclaim time", instant.ReclaimTime.MaxSeconds, 5.0/7*instant.ReclaimedBytes/diskRate, 0.2)
 }
@@ -125,6 +130,37 @@ func TestReturnWithDisk(t *testing.T) {
 	if spread.ReturnTime.Count != 1 || spread.ReturnTime.LateShare != 0 || single.ReturnTime.MaxSeconds < 2*3600 {
 		t.Errorf("a return takes %v with 32 rings and %v with 1, expected under 30 min and over 2 h", spread.ReturnTime, single.ReturnTime)
 	}
+}
+
+func TestReturnAfterAWeekIsReclaimedBeforeItsCatchUp(t *testing.T) {
+	result := runConfig(t, 500, func(config *Config) {
+		config.ChurnDuration, config.OutageCount, config.MedianDowntime = 0, 1, 7*24*time.Hour
+	})
+	if result.ReturnTime.Count != 1 || result.ReturnTime.LateShare != 0 {
+		t.Errorf("the return takes %v, expected under 30 min", result.ReturnTime)
+	}
+}
+
+func TestPausesEndDeferrals(t *testing.T) {
+	runPauses := func(share float64) Result {
+		return runConfig(t, 100, func(config *Config) {
+			config.ChurnDuration, config.PausedShare, config.ReturnShare = 48*time.Hour, share, 1
+		})
+	}
+	if quiet, paused := runPauses(0), runPauses(0.05); paused.TransferMegabits < 1.5*quiet.TransferMegabits || paused.Final.SurplusBytes != 0 {
+		t.Errorf("pauses raise the transfers from %.1f to %.1f Mbit/s and leave %g bytes of surplus, expected a factor of at least 1.5 and none",
+			quiet.TransferMegabits, paused.TransferMegabits, paused.Final.SurplusBytes)
+	}
+}
+
+func TestHourScalesOnlyTheUnitOfALoneReturn(t *testing.T) {
+	runHour := func(hour time.Duration) float64 {
+		return hour.Hours() * runConfig(t, 100, func(config *Config) {
+			config.ChurnDuration, config.OutageCount, config.MedianDowntime = 0, 1, 24*time.Hour
+			config.Hour, config.RecordCount, config.UploadsPerSecond = hour, 500_000, 0
+		}).ReturnTime.MaxSeconds
+	}
+	requireNear(t, "real seconds with an hour of 1m", runHour(time.Minute), runHour(time.Hour), 0.05)
 }
 
 func TestJoinsFinishUnderChurnWithManyRings(t *testing.T) {

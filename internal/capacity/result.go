@@ -62,6 +62,8 @@ type Result struct {
 	ProofTime   Distribution `json:"proof_time"`
 	// FinalReclaimTime is ReclaimTime for the deletions after the end of churn, counted from then at the earliest.
 	FinalReclaimTime Distribution `json:"final_reclaim_time"`
+	// ReturnedByteTime is ReclaimTime for the surplus that returns cause.
+	ReturnedByteTime Distribution `json:"returned_byte_time"`
 	// ReturnTime is from a return to its last freed byte, for returns that free at least half of a mean node's data.
 	ReturnTime Distribution `json:"return_time"`
 	// TakeOverTime is from a join, or a return after an eviction, to the activation.
@@ -123,6 +125,7 @@ func (r Result) WriteText(output io.Writer) error {
 	}
 	writeReclaimTime("Time to reclaim", r.ReclaimTime)
 	writeReclaimTime("  once provable", r.ProofTime)
+	writeReclaimTime("  caused by returns", r.ReturnedByteTime)
 	writeReclaimTime("  per large return", r.ReturnTime)
 	writeRow("Take-over time", "%v", r.TakeOverTime)
 	writeRow("Totals", "%s transferred, %s reclaimed", formatBytes(r.TransferredBytes), formatBytes(r.ReclaimedBytes))

@@ -2,138 +2,98 @@ package capacity
 
 import (
 	"cmp"
-	"math"
 	"slices"
-
-	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
-// startFetch starts the next download of member, or ends its take-over. A node downloads one range at a time.
+// minDownloadShare is the fraction of a range up to which a download takes in further ranges.
+const minDownloadShare = 0.125
+
+// startFetch starts the next download of member, or advances its take-over. A download has one range, or several that lack little.
 func (m *model) startFetch(member *node) {
-	if member.fetching != nil {
+	if len(member.fetching) > 0 {
 		return
 	}
-	if !member.isActive && !slices.ContainsFunc(member.missing, func(keys *keyRange) bool { return !m.isOptional(keys, member) }) {
-		m.activateNode(member)
+	lacked, isJoinCopying := m.chooseMissingRange(member)
+	if !member.isActive && !isJoinCopying {
+		// A step changes what the node lacks.
+		m.continueJoin(member)
+		lacked, _ = m.chooseMissingRange(member)
+	}
+	if lacked == nil {
 		return
 	}
-	keys := m.chooseMissingRange(member)
-	if keys == nil {
+	keys := lacked.keys
+	if lacked.need == needCopy && m.costs.repairDelay > 0 && keys.isInheritable() {
+		m.inheritDeferral(keys, member)
 		return
 	}
-	bytes := m.costs.rangeBytes
-	if keys.replicas[keys.findIndex(member)].isHeld {
-		bytes *= member.missedShare
+	bytes, end := 0.0, m.now
+	addRange := func(keys *keyRange) {
+		lackingBytes := m.costs.rangeBytes * float64(keys.findReplica(member).lackingShare)
+		member.fetching, bytes, end = append(member.fetching, keys), bytes+lackingBytes, max(end, m.reserveUplinks(keys, member, lackingBytes))
 	}
-	end := max(m.now+bytes/m.costs.transferRate, m.reserveUplinks(keys, member, bytes))
-	member.fetching, member.fetchRate = keys, bytes/max(end-m.now, 1e-9)
-	keys.fetcherCount++
-	m.schedule(end, member, func() {
-		if member.fetchRate = 0; m.isMeasuring() {
-			m.metrics.transferredBytes += bytes
+	addRange(keys)
+	for index := 0; index < len(member.missing) && bytes < minDownloadShare*m.costs.rangeBytes; index++ {
+		if other := &member.missing[index]; other.need == lacked.need && other != lacked {
+			addRange(other.keys)
 		}
-		m.finishFetch(member)
-	})
+	}
+	end = max(end, m.now+bytes/m.costs.transferRate)
+	member.fetchRate = bytes / max(end-m.now, 1e-9)
+	m.schedule(end, member, func() { m.finishFetch(member, bytes) })
 }
 
-func (m *model) isTakingSteps(member *node) bool {
-	return !member.isActive && m.config.Activation == ActivationGradual
-}
-
-func (n *node) endFetch() {
-	if n.fetching != nil {
-		n.fetching.fetcherCount--
-		n.fetching = nil
+// finishFetch stores the downloaded ranges that member still needs.
+func (m *model) finishFetch(member *node, bytes float64) {
+	if m.wake(member); m.isMeasuring() {
+		m.metrics.transferredBytes += bytes
 	}
-}
-
-// deferRepair starts the repair delay of those of held that have all their copies.
-func (m *model) deferRepair(held []*keyRange, startsAt seconds) {
-	if m.costs.repairDelay == 0 {
-		return
-	}
-	deadline := startsAt + m.costs.repairDelay
-	deferred := slices.DeleteFunc(slices.Clone(held), func(keys *keyRange) bool { return keys.proverCount < quorum.GroupSize })
-	for _, keys := range deferred {
-		keys.deferredUntil = deadline
-	}
-	m.schedule(deadline, nil, func() {
-		for _, keys := range deferred {
-			if keys.proverCount < quorum.GroupSize {
-				m.refreshRange(keys)
-			}
+	for _, keys := range member.fetching {
+		fetched := keys.findReplica(member)
+		if fetched == nil || fetched.need == needNone || fetched.need == needSource {
+			continue
 		}
-	})
-}
-
-func (m *model) isDeferred(keys *keyRange) bool {
-	return m.now < keys.deferredUntil && keys.proverCount+keys.fetcherCount >= quorum.Proof
-}
-
-// finishFetch stores the downloaded range, if member still needs it. For a joining node that is a take-over step.
-func (m *model) finishFetch(member *node) {
-	keys := member.fetching
-	member.endFetch()
-	m.wake(member)
-	if index := keys.findIndex(member); index < 0 || !keys.replicas[index].isMissing || keys.liveCount == 0 {
-		m.refreshRange(keys)
-		return
+		previous := *fetched
+		m.storeCopy(keys, member)
+		if m.refreshRange(keys); !previous.isInGroup {
+			m.finishPiece(member, takenRange{keys, previous.isHeld()}, m.costs.rangeBytes*float64(previous.lackingShare))
+		}
 	}
-	isReturn := keys.replicas[keys.findIndex(member)].isHeld
-	if m.storeCopy(keys, member); isReturn {
-		m.takeOverRange(keys, member)
-		member.stepFraction += m.costs.rangeBytes / m.costs.stepBytes
-	} else {
-		m.refreshRange(keys)
-		member.stepFraction += m.costs.rangeBytes / min(m.costs.stepBytes, maxFetchedStepBytes)
-	}
-	if m.isTakingSteps(member) && member.stepFraction >= 1 {
-		m.publishStep(member)
-	}
+	member.fetching = member.fetching[:0]
 }
 
 func (m *model) isFull(member *node) bool {
 	return float64(len(member.held)+1)*m.costs.rangeBytes > maxQuotaFill*float64(m.config.CapacityBytes)
 }
 
-// chooseMissingRange returns nil if member can fetch nothing now.
-//
-// A joining node takes the ranges on its disk first, and cells in an order that all joining nodes share. It leaves the ranges that nearer joining nodes
-// will take, until it has waited for them twice as long as its own take-over has lasted.
-func (m *model) chooseMissingRange(member *node) (chosen *keyRange) {
-	bestPriority, hasDeferred, isFull := uint64(math.MaxUint64), false, m.isFull(member)
-	for _, keys := range member.missing {
-		var priority uint64
-		if !member.isActive {
-			priority = keys.cellOrder>>2 | uint64(countIf(!keys.replicas[keys.findIndex(member)].isHeld))<<62
-		} else if m.config.RepairOrder == RepairFewestCopies {
-			priority = uint64(keys.liveCount)
-		}
-		if priority >= bestPriority || keys.liveCount == 0 || member.isActive && m.isDeferred(keys) && !keys.replicas[keys.findIndex(member)].isHeld || !member.isActive && m.isOptional(keys, member) {
+// chooseMissingRange returns nil if member can fetch nothing now. isJoinCopying reports that it can fetch a range that it has yet to take over.
+// Joining nodes copy cells in an order that they all share, and other ranges with the same need go in order of age.
+func (m *model) chooseMissingRange(member *node) (chosen *missingRange, isJoinCopying bool) {
+	isFull, lastNeed := m.isFull(member), needCopy
+	if member.resumeAt != 0 && m.now >= member.resumeAt {
+		lastNeed = needInterim
+	}
+	for index := range member.missing {
+		lacked := &member.missing[index]
+		if lacked.need > lastNeed || isFull && !lacked.keys.findReplica(member).isHeld() {
 			continue
 		}
-		switch rank := keys.findIndex(member); {
-		case isFull && !keys.replicas[rank].isHeld:
-		case !member.isActive && rank >= quorum.GroupSize && (member.resumeAt == 0 || m.now < member.resumeAt):
-			hasDeferred = true
-		default:
-			chosen, bestPriority = keys, priority
+		if isJoinCopying = isJoinCopying || lacked.need == needUpdate || lacked.need >= needCopy; lacked.need == needUpdate || lacked.need == needCopy {
+			member.resumeAt = 0
+		}
+		if chosen == nil || lacked.need < chosen.need || lacked.need == chosen.need &&
+			(lacked.need == needCopy && lacked.cellOrder < chosen.cellOrder || lacked.need != needCopy && lacked.deadline < chosen.deadline) {
+			chosen = lacked
 		}
 	}
-	if chosen != nil && chosen.findIndex(member) < quorum.GroupSize {
-		member.resumeAt = 0
-	} else if chosen == nil && hasDeferred && member.resumeAt == 0 {
-		member.resumeAt = m.now + 2*(m.now-member.joinedAt) + 1
-		m.schedule(member.resumeAt, member, func() { m.wake(member) })
-	}
-	return chosen
+	return chosen, isJoinCopying
 }
 
 // reserveUplinks spreads bytes over the online holders of keys so that they finish together, and returns that time.
 func (m *model) reserveUplinks(keys *keyRange, receiver *node, bytes float64) (end seconds) {
 	sources := make([]*node, 0, 32)
 	for index := range keys.replicas {
-		if current := &keys.replicas[index]; current.isHeld && current.node.isOnline && current.node != receiver {
+		if current := &keys.replicas[index]; current.isHeld() && current.node.isRunning && current.node != receiver {
 			sources = append(sources, current.node)
 		}
 	}
@@ -147,10 +107,4 @@ func (m *model) reserveUplinks(keys *keyRange, receiver *node, bytes float64) (e
 		source.uplinkFreeAt = end
 	}
 	return end
-}
-
-// isOptional reports whether member, which is joining, may become active without keys: they are deferred, or another joining node will take them.
-func (m *model) isOptional(keys *keyRange, member *node) bool {
-	rank := keys.findIndex(member)
-	return m.costs.repairDelay > 0 && !keys.replicas[rank].isHeld && (rank >= quorum.GroupSize || keys.proverCount < quorum.GroupSize && m.isDeferred(keys))
 }
