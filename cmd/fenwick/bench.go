@@ -225,12 +225,6 @@ func addFaultFlags(flags *pflag.FlagSet, churn *bench.Churn, defaults bench.Chur
 	flags.StringVar(&churn.CheckCommand, "check", "", "`command` of a history checker, split at spaces, such as 'fenwick-check follow --dir evidence'")
 }
 
-func addBenchChurnFlags(flags *pflag.FlagSet) benchmarkBuilder {
-	var churn bench.Churn
-	addFaultFlags(flags, &churn, bench.Churn{Rates: standardRates, Duration: 10 * time.Minute, IdleDuration: 30 * time.Second})
-	return func() bench.Benchmark { return churn }
-}
-
 func addDeploymentFlags(flags *pflag.FlagSet, deployment *bench.Deployment) {
 	flags.StringSliceVar(&deployment.Gateways, "gateway", nil, "`URLs` of the entry nodes, which must run throughout")
 	flags.StringVar(&deployment.NetworkPath, "network", "", "network `file`; enables the final checks of placement and prune logs")

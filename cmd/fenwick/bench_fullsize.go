@@ -20,15 +20,44 @@ func addFullSizeFlags(flags *pflag.FlagSet, setup *bench.FullSize, baselineDurat
 	})
 	addRateFlags(flags, &setup.Rates, bench.Rates{})
 	flags.DurationVar(&setup.BaselineDuration, "baseline", baselineDuration, "how long to measure the load by itself")
+	addHardwareFlags(flags, setup)
+	addDeploymentFlags(flags, &setup.Deployment)
+	flags.Uint64Var(&setup.PreloadSeed, "preloaded", 0, "`seed` with which \"bench preload\" has uploaded the --records already")
+	flags.Var(&setup.ReadBackBytes, "read-back", "most bytes to read back at the end, from a random sample of the records")
+}
+
+func addHardwareFlags(flags *pflag.FlagSet, setup *bench.FullSize) {
 	flags.Float64Var(&setup.SeeksPerSecond, "disk-iops", 150, "each disk's seeks per second")
 	flags.Float64Var(&setup.DiskMegabytes, "disk-mb", 150, "each disk's bandwidth in MB/s")
 	flags.Float64Var(&setup.LinkMegabits, "link-mbit", 100, "each link in Mbit/s")
 	flags.Float64Var(&setup.UplinkMegabits, "uplink-mbit", 0, "each emulated uplink in Mbit/s (default: --link-mbit)")
 	flags.DurationVar(&setup.RoundTrip, "round-trip", 80*time.Millisecond, "round-trip time between emulated machines")
 	flags.Float64Var(&setup.LossPercent, "loss", 0.1, "packet loss between emulated machines in percent, each way")
-	addDeploymentFlags(flags, &setup.Deployment)
-	flags.Uint64Var(&setup.PreloadSeed, "preloaded", 0, "`seed` with which \"bench preload\" has uploaded the --records already")
-	flags.Var(&setup.ReadBackBytes, "read-back", "most bytes to read back at the end, from a random sample of the records")
+}
+
+// emulatedChurnDefaults replace the defaults of "bench churn" with --emulated. The benchmark derives the values that are 0 from the others.
+var emulatedChurnDefaults = map[string]string{
+	"nodes": "200", "hour": "1m", "duration": "24m", "returning": "0.9", "full": "0.02", "idle": "0", "records": "0", "read-rate": "0", "upload-rate": "0",
+}
+
+func addBenchChurnFlags(flags *pflag.FlagSet) benchmarkBuilder {
+	churn, machines := bench.Churn{}, bench.FullSize{NodeBytes: 150e6}
+	addFaultFlags(flags, &churn, bench.Churn{Rates: standardRates, Duration: 10 * time.Minute, IdleDuration: 30 * time.Second})
+	isEmulated := flags.Bool("emulated", false, "use full-size records on emulated home machines, and time each return; "+
+		"implies --nodes 200 --hour 1m --duration 24m --returning 0.9 --full 0.02, and enables the 7 flags below")
+	flags.Var(&machines.NodeBytes, "node-size", "record bytes on each node")
+	addHardwareFlags(flags, &machines)
+	return func() bench.Benchmark {
+		if *isEmulated {
+			churn.Machines = &machines
+			for name, value := range emulatedChurnDefaults {
+				if !flags.Changed(name) {
+					_ = flags.Set(name, value) // Each value is valid.
+				}
+			}
+		}
+		return churn
+	}
 }
 
 func addBenchReturnFlags(flags *pflag.FlagSet) benchmarkBuilder {

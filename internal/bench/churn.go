@@ -44,12 +44,21 @@ type Churn struct {
 	IdleDuration time.Duration
 	// CheckCommand, unless empty, is the command line of a history checker that follows the faults.
 	CheckCommand string
+	// Machines, unless nil, has the node size and the limits of emulated machines with full-size records. RecordCount and Rates may then be zero.
+	Machines *FullSize
 }
 
 // Validate implements Benchmark.
 func (b Churn) Validate() error {
-	err := errors.Join(checkAtLeast("nodes", b.NodeCount, quorum.GroupSize+2), checkAtLeast("records", b.RecordCount, 1),
+	err := errors.Join(checkAtLeast("nodes", b.NodeCount, quorum.GroupSize+2),
 		checkAtLeast("hour", b.Hour, time.Second), checkAtLeast("duration", b.Duration, time.Millisecond))
+	if !b.IsEmulated() {
+		err = errors.Join(err, checkAtLeast("records", b.RecordCount, 1))
+	} else if b.CheckCommand != "" || b.IdleDuration != 0 {
+		err = errors.Join(err, errors.New("--emulated cannot be combined with --check or --idle"))
+	} else if err == nil {
+		err = b.buildSetup(0).Validate()
+	}
 	if !(b.ChurnFraction >= 0 && b.PausedFraction >= 0 && b.ChurnFraction+b.PausedFraction <= 0.5) {
 		err = errors.Join(err, fmt.Errorf("--churn is %v and --paused is %v, expected fractions that sum to at most 0.5", b.ChurnFraction, b.PausedFraction))
 	}
@@ -63,6 +72,9 @@ func (b Churn) Validate() error {
 }
 
 func (b Churn) run(ctx context.Context, s *session) error {
+	if b.IsEmulated() {
+		return b.runEmulated(ctx, s)
+	}
 	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour, repairDelayBytes: int64(b.RepairDelayBytes)}, func(c *cluster) error {
 		s.report.Add("start_seconds", time.Since(s.startedAt).Seconds())
 		if err := b.measureIdle(ctx, c, "idle_empty_"); err != nil {
@@ -85,41 +97,53 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		if c.checker, err = c.startChecker(ctx, strings.Fields(b.CheckCommand), b.Hour); err != nil {
 			return err
 		}
-		var lastFaultAt time.Time
-		var missingReads *load.Measurement
-		reads, _, err := s.runTraffic(ctx, "", foreground, func() error {
-			_, err := c.measureUsage(ctx, "", func() (err error) {
-				missingReads, err = s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c) })
-				lastFaultAt = time.Now()
-				return err
-			})
-			return err
-		})
-		s.report.promote("read_p99_ms", "upload_per_second", "upload_p99_ms", "node_cores_used")
-		s.report.checkLatency("read_p99_ms", MaxChurnReadMilliseconds)
-		if err != nil {
-			return err
-		}
-		s.report.AddHeadline("any_read_p99_ms", reads.Combine(missingReads).ComputeLatency(0.99))
-		s.report.checkLatency("any_read_p99_ms", MaxChurnReadMilliseconds)
-		full = slices.DeleteFunc(full, func(current *node) bool { return !slices.Contains(c.listRunning(), current) })
-		if err := c.setCapacities(ctx, full, func(int) int64 { return computeCapacityBytes(b.NodeCount) }); err != nil {
-			return err
-		}
-		_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
-			nodes := c.listRunning()
-			_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronizedOrDeferred, checkVoting, requireMemberCount(len(nodes)), checkReclaimed))
-			if err == nil {
-				s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		_, err = s.readMissingKeys(ctx, "final_", func() error { return sleep(ctx, b.Duration/20) })
-		return errors.Join(err, c.checker.finishLoad())
+		return b.measureFaults(ctx, c, foreground, full)
 	})
+}
+
+// measureFaults applies foreground during the faults, and then until the surplus is gone. It gives the nodes in full their capacity back in between.
+func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic, full []*node) error {
+	s := c.session
+	var lastFaultAt time.Time
+	var missingReads *load.Measurement
+	reads, _, err := s.runTraffic(ctx, "", foreground, func() error {
+		_, err := c.measureUsage(ctx, "", func() (err error) {
+			missingReads, err = s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c) })
+			lastFaultAt = time.Now()
+			return err
+		})
+		return err
+	})
+	s.report.promote("read_p99_ms", "upload_per_second", "upload_p99_ms", "node_cores_used")
+	maxReadMilliseconds := float64(MaxChurnReadMilliseconds)
+	if b.IsEmulated() {
+		maxReadMilliseconds = maxFullSizeReadMilliseconds
+		s.reportFullSizeReads("", reads)
+	} else {
+		s.report.checkLatency("read_p99_ms", maxReadMilliseconds)
+	}
+	if err != nil {
+		return err
+	}
+	s.report.AddHeadline("any_read_p99_ms", reads.Combine(missingReads).ComputeLatency(0.99))
+	s.report.checkLatency("any_read_p99_ms", maxReadMilliseconds)
+	full = slices.DeleteFunc(full, func(current *node) bool { return !slices.Contains(c.listRunning(), current) })
+	if err := c.setCapacities(ctx, full, func(int) int64 { return c.capacityBytes }); err != nil {
+		return err
+	}
+	_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
+		nodes := c.listRunning()
+		_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronizedOrDeferred, checkVoting, requireMemberCount(len(nodes)), checkReclaimed))
+		if err == nil {
+			s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = s.readMissingKeys(ctx, "final_", func() error { return sleep(ctx, b.Duration/20) })
+	return errors.Join(err, c.checker.finishLoad())
 }
 
 // checkSynchronizedOrDeferred accepts deferred cells, which are no surplus. The final verification waits for their copies.
@@ -163,6 +187,7 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	}
 	processes := processStatuses{indexes: map[placement.Position]int{}}
 	processes.update(initialStatuses)
+	initialReadBytes := c.sumEmulatedReadBytes()
 	injector := startFaults(ctx, c, b)
 	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
 	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
@@ -179,7 +204,8 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 		surplusCount := sumActivity(nil, statuses).surplusCount
 		peakCounts[hourIndex] = max(peakCounts[hourIndex], surplusCount)
 		if sampleIndex%5 == 0 {
-			s.printProgress("scaled hour %d: %d nodes running, %.0f surplus records", hourIndex+1, len(statuses), surplusCount)
+			s.printProgress("scaled hour %d: %d nodes running, %d voting, %.0f surplus records", hourIndex+1, len(statuses),
+				len(slices.DeleteFunc(slices.Clone(statuses), func(status api.Status) bool { return !status.Voting })), surplusCount)
 		}
 	}
 	err = injector.stopFaults()
@@ -196,7 +222,13 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	if s.report.Add("freed_mb", work.prunedBytes/1e6); work.prunedBytes > 0 {
 		s.report.AddHeadline("bytes_moved_per_byte_freed", work.movedBytes/work.prunedBytes)
 		s.report.AddHeadline("store_bytes_read_per_byte_freed", work.storeReadBytes/work.prunedBytes)
+		s.report.Add("bytes_proved_per_byte_freed", work.provedBytes/work.prunedBytes)
+		if b.IsEmulated() {
+			s.report.AddHeadline("bytes_read_per_byte_freed", (c.sumEmulatedReadBytes()-initialReadBytes)/work.prunedBytes)
+		}
 	}
+	s.report.Add("audit_count", work.auditCount)
+	s.report.Add("failed_audit_count", work.failedAuditCount)
 	s.report.Add("departure_count", float64(injector.departureCount.Load()))
 	s.report.Add("pause_count", float64(injector.pauseCount.Load()))
 	s.report.AddHeadline("deletion_count", float64(deletionCount))

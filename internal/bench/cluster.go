@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -30,10 +31,27 @@ type clusterOptions struct {
 	holdFile string
 }
 
+// processControl is what a cluster uses of a devnet.Cluster.
+type processControl interface {
+	ListNodes() ([]devnet.Node, error)
+	FindNodes(names ...string) ([]devnet.Node, error)
+	Add(ctx context.Context, options devnet.AddOptions) ([]devnet.Node, error)
+	Restart(ctx context.Context, options devnet.RestartOptions, names ...string) error
+	Kill(names ...string) error
+	Pause(names ...string) error
+	Resume(names ...string) error
+	GetNetworkPath() string
+}
+
 // cluster is a local network of node processes. Its methods keep the workload's entry nodes to those that run.
 type cluster struct {
 	session *session
-	devnet  *devnet.Cluster
+	devnet  processControl
+	// capacityBytes is the quota of a node that is not full.
+	capacityBytes int64
+	// machines is nil unless the nodes run on emulated machines, and observer unless it follows the copies.
+	machines machines
+	observer *copyObserver
 	// checker is nil unless a history checker follows the faults.
 	checker *historyChecker
 
@@ -56,16 +74,26 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 	}
 	defer func() { err = errors.Join(err, s.removeDirectory(directory)) }()
 	s.printProgress("starting %d nodes in %s", options.nodeCount, directory)
-	c := &cluster{session: s, states: map[*node]devnet.ProcessState{}}
 	startContext, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
-	if c.devnet, err = devnet.Up(startContext, devnet.Options{
+	processes, err := devnet.Up(startContext, devnet.Options{
 		Directory: directory, NodeCount: options.nodeCount, Hour: options.hour, RingCount: s.options.RingCount, RepairDelayBytes: options.repairDelayBytes,
 		NodeOptions: devnet.NodeOptions{CapacityBytes: computeCapacityBytes(options.nodeCount), Binary: s.options.Executable, Tuning: tuning},
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, c.devnet.Down(), s.workload.CheckAnswers()) }()
+	defer func() { err = errors.Join(err, processes.Down()) }()
+	return s.runOnProcesses(ctx, processes, func(c *cluster) error {
+		c.capacityBytes = computeCapacityBytes(options.nodeCount)
+		return measure(c)
+	})
+}
+
+// runOnProcesses calls measure with a new workload for the running nodes of processes, and verifies the final state.
+func (s *session) runOnProcesses(ctx context.Context, processes processControl, measure func(c *cluster) error) (err error) {
+	c := &cluster{session: s, devnet: processes, states: map[*node]devnet.ProcessState{}}
+	defer func() { err = errors.Join(err, s.workload.CheckAnswers()) }()
 	defer func() { err = errors.Join(err, c.checker.waitForVerdict()) }()
 	defer s.driver.CloseIdle()
 	s.workload = load.NewWorkload(s.options.Seed)
@@ -110,7 +138,7 @@ func (c *cluster) registerNodes(descriptions []devnet.Node, err error) ([]*node,
 	defer c.mutex.Unlock()
 	firstIndex := len(c.nodes)
 	for _, description := range descriptions {
-		gatewayClient, err := client.New(description.Gateway)
+		gatewayClient, err := client.New(description.Gateway, client.WithToken(description.Token))
 		if err != nil {
 			return nil, err
 		}
@@ -145,21 +173,36 @@ func (c *cluster) changeState(nodes []*node, state devnet.ProcessState, apply fu
 	if len(nodes) == 0 {
 		return nil
 	}
-	var names []string
 	for _, current := range nodes {
 		if state != devnet.ProcessRunning {
 			c.session.workload.Entries.Remove(current.gateway)
 		}
-		names = append(names, current.name)
-		c.mutex.Lock()
-		if state == devnet.ProcessStopped {
-			usage, _ := ReadProcessUsage([]int{current.pid}) // a process that has already exited is noticed by waitUntil
-			c.killedUsage, current.pid = c.killedUsage.add(usage, 1), 0
-		}
-		c.states[current] = state
-		c.mutex.Unlock()
+		c.setState(current, state)
 	}
-	return apply(names...)
+	return apply(listNames(nodes)...)
+}
+
+func (c *cluster) setState(current *node, state devnet.ProcessState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if state == devnet.ProcessStopped {
+		usage, _ := ReadProcessUsage([]int{current.pid}) // a process that has already exited is noticed by waitUntil
+		c.killedUsage, current.pid = c.killedUsage.add(usage, 1), 0
+	}
+	c.states[current] = state
+}
+
+func (c *cluster) getStates() map[*node]devnet.ProcessState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.states)
+}
+
+func listNames(nodes []*node) (names []string) {
+	for _, current := range nodes {
+		names = append(names, current.name)
+	}
+	return names
 }
 
 func (c *cluster) pauseNodes(nodes ...*node) error {
@@ -184,14 +227,19 @@ func (c *cluster) restartWithOptions(ctx context.Context, options devnet.Restart
 		if err := c.devnet.Restart(ctx, options, names...); err != nil {
 			return err
 		}
-		descriptions, err := c.devnet.FindNodes(names...)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for _, description := range descriptions {
-			nodes[slices.Index(names, description.Name)].pid = description.PID
-		}
-		return err
+		return c.updateProcessIDs(nodes)
 	})
+}
+
+func (c *cluster) updateProcessIDs(nodes []*node) error {
+	names := listNames(nodes)
+	descriptions, err := c.devnet.FindNodes(names...)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, description := range descriptions {
+		nodes[slices.Index(names, description.Name)].pid = description.PID
+	}
+	return err
 }
 
 // waitUntilSteady waits until every acknowledged record is on exactly its group and the stores are idle, and notes the copies.

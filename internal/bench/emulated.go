@@ -62,7 +62,7 @@ func (s *session) runOnEmulatedMachines(setup FullSize, newcomerCount int, run f
 }
 
 func (m *emulatedMachines) createDevnet(setup FullSize, newcomerCount int) (*identity.Network, error) {
-	s, capacityBytes := m.session, 4*int64(setup.NodeBytes)+2<<30
+	s, capacityBytes := m.session, setup.computeCapacityBytes()
 	var addresses []string
 	for index := range setup.NodeCount + newcomerCount {
 		mountPoint := filepath.Join(s.directory, fmt.Sprintf("disk-%d", index))
@@ -94,7 +94,7 @@ func (m *emulatedMachines) createDevnet(setup FullSize, newcomerCount int) (*ide
 	for index, description := range descriptions {
 		connected, err := s.connectNodes([]string{description.Gateway})
 		if err == nil {
-			_, err = m.hosts[index].RunCommand("cp", "--archive", template, m.hosts[index].devnetDirectory)
+			err = m.hosts[index].copyDevnet(template, description.Name)
 		}
 		if err != nil {
 			return nil, err
@@ -103,6 +103,16 @@ func (m *emulatedMachines) createDevnet(setup FullSize, newcomerCount int) (*ide
 		m.nodes = append(m.nodes, connected[0])
 	}
 	return readNetwork(created.GetNetworkPath())
+}
+
+// copyDevnet gives h what the node with name needs of the devnet in template. The other nodes' files would slow each eviction of the page cache.
+func (h emulatedHost) copyDevnet(template, name string) error {
+	paths, err := filepath.Glob(filepath.Join(template, "*.json*"))
+	if err := errors.Join(err, os.Mkdir(h.devnetDirectory, 0o755)); err != nil {
+		return err
+	}
+	_, err = h.RunCommand("cp", slices.Concat([]string{"--archive", filepath.Join(template, name)}, paths, []string{h.devnetDirectory})...)
+	return err
 }
 
 func (m *emulatedMachines) runDevnetCommand(index int, arguments ...string) error {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fenwick-commons/fenwick/internal/capacity"
 )
 
 // Lengths of faults in scaled minutes. A pause ends before the departure timeout of 10, and an absence outlasts it.
@@ -56,15 +58,27 @@ func (f *faultInjector) stopFaults() error {
 	return f.tasks.Wait()
 }
 
-// takeCandidate returns a random candidate and a random duration of the given scaled minutes, or nil once faults must stop.
+func drawPauseMinutes(random *rand.Rand) float64 {
+	return minPauseMinutes + (maxPauseMinutes-minPauseMinutes)*random.Float64()
+}
+
+// drawAbsenceMinutes follows the capacity model on emulated machines, so that some absences outlast the repair delay.
+func (b Churn) drawAbsenceMinutes(random *rand.Rand) float64 {
+	if b.IsEmulated() {
+		return capacity.DrawDowntime(random, capacity.DefaultMedianDowntime).Minutes()
+	}
+	return minAbsenceMinutes + (maxAbsenceMinutes-minAbsenceMinutes)*random.Float64()
+}
+
+// takeCandidate returns a random candidate and the duration of the scaled minutes that drawMinutes returns, or nil once faults must stop.
 // It leaves one candidate as an entry node.
-func (f *faultInjector) takeCandidate(minMinutes, maxMinutes float64) (victim *node, duration time.Duration) {
+func (f *faultInjector) takeCandidate(drawMinutes func(*rand.Rand) float64) (victim *node, duration time.Duration) {
 	for delay := time.Duration(0); victim == nil && sleep(f.ctx, delay) == nil && f.ctx.Err() == nil; delay = readyPollInterval {
 		f.mutex.Lock()
 		if len(f.candidates) > 1 {
 			index := f.random.IntN(len(f.candidates))
 			victim = f.candidates[index]
-			duration = time.Duration((minMinutes + (maxMinutes-minMinutes)*f.random.Float64()) * float64(f.sizes.Hour) / 60)
+			duration = time.Duration(drawMinutes(f.random) * float64(f.sizes.Hour) / 60)
 			f.candidates = slices.Delete(f.candidates, index, index+1)
 		}
 		f.mutex.Unlock()
@@ -91,7 +105,7 @@ func (f *faultInjector) admitWhenVoting(current *node) {
 // repeatPauses keeps one node paused at all times, a different one for each pause.
 func (f *faultInjector) repeatPauses() error {
 	for {
-		victim, duration := f.takeCandidate(minPauseMinutes, maxPauseMinutes)
+		victim, duration := f.takeCandidate(drawPauseMinutes)
 		if victim == nil {
 			return nil
 		}
@@ -110,13 +124,13 @@ func (f *faultInjector) repeatPauses() error {
 // repeatDepartures kills nodes at even intervals. ReturningFraction of them return later, and a newcomer replaces each other one at once.
 func (f *faultInjector) repeatDepartures() error {
 	interval := time.Duration(float64(f.sizes.Hour) / (f.sizes.ChurnFraction * float64(f.sizes.NodeCount)))
-	for startedAt := time.Now(); sleep(f.ctx, time.Until(startedAt.Add(time.Duration(f.departureCount.Load())*interval))) == nil; {
-		victim, absence := f.takeCandidate(minAbsenceMinutes, maxAbsenceMinutes)
+	for startedAt, index := time.Now(), 0; index < f.sizes.countDepartures() && sleep(f.ctx, time.Until(startedAt.Add(time.Duration(index)*interval))) == nil; index++ {
+		victim, absence := f.takeCandidate(f.sizes.drawAbsenceMinutes)
 		if victim == nil {
 			break
 		}
-		count := float64(f.departureCount.Add(1))
-		isReturning := int(count*f.sizes.ReturningFraction) > int((count-1)*f.sizes.ReturningFraction)
+		f.departureCount.Add(1)
+		isReturning := f.sizes.countReturns(index+1) > f.sizes.countReturns(index)
 		f.tasks.Go(func() error {
 			if isReturning {
 				return f.interruptNode(victim, absence)
@@ -132,7 +146,10 @@ func (f *faultInjector) interruptNode(victim *node, absence time.Duration) error
 	if err := c.checker.applyAction("kill", c.killNodes, victim); err != nil {
 		return err
 	}
-	_ = sleep(f.ctx, absence) // the end of the faults ends the absence too
+	// The end of the faults ends the absence too. Those returns are simultaneous, and have no clocks of their own.
+	if sleep(f.ctx, absence) == nil {
+		c.observer.noteReturn(victim)
+	}
 	defer f.admitWhenVoting(victim)
 	return c.checker.applyAction("return", func(nodes ...*node) error { return c.restartNodes(f.runContext, nodes...) }, victim)
 }

@@ -69,6 +69,12 @@ func (f FullSize) countRecords() int {
 	return cmp.Or(f.RecordCount, int(f.NodeBytes)*f.countNodes()/quorum.GroupSize/load.MeanFullSize)
 }
 
+func (f FullSize) computeNodeBytes() int64 {
+	return int64(f.countRecords()) * load.MeanFullSize * quorum.GroupSize / int64(max(f.countNodes(), 1))
+}
+
+func (f FullSize) computeCapacityBytes() int64 { return 4*int64(f.NodeBytes) + 2<<30 }
+
 func (f FullSize) getWarmUpDuration() time.Duration { return min(f.BaselineDuration, 10*time.Second) }
 
 func (f FullSize) getRates() Rates {
@@ -77,9 +83,8 @@ func (f FullSize) getRates() Rates {
 
 func (f FullSize) getHardware() emulation.Hardware {
 	const cacheDivisor, bytesPerMegabit = 10, 1e6 / 8
-	nodeBytes := int64(f.countRecords()) * load.MeanFullSize * quorum.GroupSize / int64(f.countNodes())
 	return emulation.Hardware{
-		Disk: emulation.DiskLimits{SeeksPerSecond: f.SeeksPerSecond, BytesPerSecond: f.DiskMegabytes * 1e6, CacheBytes: nodeBytes / cacheDivisor},
+		Disk: emulation.DiskLimits{SeeksPerSecond: f.SeeksPerSecond, BytesPerSecond: f.DiskMegabytes * 1e6, CacheBytes: f.computeNodeBytes() / cacheDivisor},
 		Link: emulation.LinkLimits{
 			UplinkBytesPerSecond: cmp.Or(f.UplinkMegabits, f.LinkMegabits) * bytesPerMegabit, DownlinkBytesPerSecond: f.LinkMegabits * bytesPerMegabit,
 			RoundTrip: f.RoundTrip, LossFraction: f.LossPercent / 100,
@@ -184,13 +189,15 @@ func (t *testbed) measureBaseline(ctx context.Context, prefix string) error {
 	return t.waitUntilSettled(ctx)
 }
 
-func (t *testbed) newTraffic() traffic {
-	entries := t.workload.Ledger.ListEntries()
+func (t *testbed) newTraffic() traffic { return t.newFullSizeTraffic(t.setup.getRates()) }
+
+func (s *session) newFullSizeTraffic(rates Rates) traffic {
+	entries := s.workload.Ledger.ListEntries()
 	sizes := make(map[record.Key]int, len(entries))
 	for _, entry := range entries {
 		sizes[entry.Key] = int(entry.Size)
 	}
-	return traffic{rates: t.setup.getRates(), sizes: load.DrawFullSize, selectKey: load.NewSkewedSelector(entries), readSizes: sizes}
+	return traffic{rates: rates, sizes: load.DrawFullSize, selectKey: load.NewSkewedSelector(entries), readSizes: sizes}
 }
 
 // measureRequests applies the load while phase runs, and reports the requests from the time that phase returns.
@@ -205,16 +212,21 @@ func (t *testbed) measureRequests(ctx context.Context, prefix string, phase func
 	})
 	reads, uploads = reads.SkipStart(skipped), uploads.SkipStart(skipped)
 	t.reportTraffic(prefix, reads, uploads)
-	smallReads, largeReads := reads.SplitBySize(smallReadSize)
-	t.report.Add(prefix+"small_read_p99_ms", smallReads.ComputeLatency(0.99))
-	t.report.Add(prefix+"large_read_p99_ms", largeReads.ComputeLatency(0.99))
-	t.report.Add(prefix+"worst_read_p99_ms", reads.ComputeWorstLatency(0.99, latencyWindow))
-	if prefix == "" {
-		t.report.promote("read_p99_ms", "small_read_p99_ms", "upload_p99_ms")
-		t.report.checkLatency("read_p99_ms", maxFullSizeReadMilliseconds)
-		t.report.checkLatency("small_read_p99_ms", maxSmallReadMilliseconds)
-	}
+	t.reportFullSizeReads(prefix, reads)
 	return err
+}
+
+// reportFullSizeReads follows reportTraffic. Without a prefix, reads above their bounds make the run void.
+func (s *session) reportFullSizeReads(prefix string, reads *load.Measurement) {
+	smallReads, largeReads := reads.SplitBySize(smallReadSize)
+	s.report.Add(prefix+"small_read_p99_ms", smallReads.ComputeLatency(0.99))
+	s.report.Add(prefix+"large_read_p99_ms", largeReads.ComputeLatency(0.99))
+	s.report.Add(prefix+"worst_read_p99_ms", reads.ComputeWorstLatency(0.99, latencyWindow))
+	if prefix == "" {
+		s.report.promote("read_p99_ms", "small_read_p99_ms", "upload_p99_ms")
+		s.report.checkLatency("read_p99_ms", maxFullSizeReadMilliseconds)
+		s.report.checkLatency("small_read_p99_ms", maxSmallReadMilliseconds)
+	}
 }
 
 // Preload uploads one part of the records of a FullSize benchmark, so that several machines can share that work.

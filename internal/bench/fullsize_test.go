@@ -23,11 +23,17 @@ func TestEmulatedBenchmarksCompleteAtTinySizes(t *testing.T) {
 		"return":   {"freed_mb_per_second", "read_seek_count", "roofline_ratio"},
 		"home":     {"freed_mb_per_second", "handoff_link_fraction", "link_roofline_seconds"},
 		"requests": {"small_read_p99_ms", "peer_bytes_per_byte_read", "entry_bytes_per_byte_uploaded"},
+		"churn":    {"departure_count", "fewest_live_copy_count", "small_read_p99_ms", "final_reclaim_scaled_minutes"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.Command(fenwickExecutable, "bench", name, "--json", "--dir", t.TempDir(), "--seed", "1", "--timeout", "3m",
-				"--nodes", "9", "--records", "200", "--baseline", "1s", "--round-trip", "10ms")
+				"--nodes", "9", "--records", "200", "--round-trip", "10ms")
+			if name == "churn" {
+				command.Args = append(command.Args, strings.Fields("--emulated --duration 3s --churn 0.4 --returning 0 --paused 0.1 --full 0.1 --repair-delay-bytes 1TB")...)
+			} else {
+				command.Args = append(command.Args, "--baseline", "1s")
+			}
 			command.Stderr = t.Output()
 			output, runError := command.Output()
 			var report struct {

@@ -127,7 +127,7 @@ func requireAll(conditions ...condition) condition {
 
 func checkSynchronized(_ *node, status api.Status) error {
 	if status.State != identity.StateActive || !status.Synchronized || len(status.Deferred) > 0 {
-		return fmt.Errorf("state %s, synchronized %t, %d records", status.State, status.Synchronized, status.RecordCount)
+		return fmt.Errorf("state %s, synchronized %t, %d records, %d deferred ranges", status.State, status.Synchronized, status.RecordCount, len(status.Deferred))
 	}
 	return nil
 }

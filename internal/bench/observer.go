@@ -1,0 +1,160 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/devnet"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+)
+
+const (
+	// A node is polled each observationInterval while it has surplus from a return, and otherwise each idleObservationInterval.
+	observationInterval, idleObservationInterval = 200 * time.Millisecond, time.Second
+	// The copies of a record count from newRecordSampleCount observation intervals after its acknowledgement, when every node has been polled.
+	newRecordSampleCount = int(3 * idleObservationInterval / observationInterval)
+)
+
+// copyObserver polls the nodes of a cluster for a copyTracker. A nil observer ignores returns.
+type copyObserver struct {
+	cluster *cluster
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+
+	mutex   sync.Mutex // protects tracker
+	tracker *copyTracker
+}
+
+// startObserver follows the copies in c, whose network has the time scale hour. full has the nodes without free space.
+func (c *cluster) startObserver(ctx context.Context, hour time.Duration, full []*node) *copyObserver {
+	network := identity.Network{Hour: identity.Duration(hour)}
+	o := &copyObserver{cluster: c, tracker: newCopyTracker(network.DepartureTimeout())}
+	ctx, o.cancel = context.WithCancel(ctx)
+	o.tracker.setStates(c.getStates(), time.Now())
+	for _, current := range full {
+		o.tracker.holders[current.position].isFull = true
+	}
+	o.tasks.Go(func() {
+		isPolled, recordCounts := map[*trackedHolder]bool{}, make([]int, newRecordSampleCount)
+		for ; ctx.Err() == nil; _ = sleep(ctx, observationInterval) {
+			o.mutex.Lock()
+			o.tracker.setEntries(c.session.workload.Ledger.ListEntries())
+			o.tracker.setStates(c.getStates(), time.Now())
+			o.tracker.countCopies(recordCounts[0])
+			recordCounts = append(recordCounts[1:], len(o.tracker.entries))
+			for _, holder := range o.tracker.holders {
+				if !isPolled[holder] {
+					isPolled[holder] = true
+					o.tasks.Go(func() { o.pollHolder(ctx, holder) })
+				}
+			}
+			o.mutex.Unlock()
+		}
+	})
+	return o
+}
+
+// pollHolder lists the keys of holder whenever its status shows a change, until ctx is done. A node that does not answer keeps its last list.
+func (o *copyObserver) pollHolder(ctx context.Context, holder *trackedHolder) {
+	var listed api.Status
+	for polledAt := (time.Time{}); ctx.Err() == nil; _ = sleep(ctx, observationInterval) {
+		o.mutex.Lock()
+		isDue := holder.state == devnet.ProcessRunning && (len(holder.surplus) > 0 || time.Since(polledAt) >= idleObservationInterval)
+		o.mutex.Unlock()
+		if !isDue {
+			continue
+		}
+		polledAt = time.Now()
+		status, err := holder.getStatus(ctx)
+		if err == nil && (status.RecordCount != listed.RecordCount || status.PrunedCount != listed.PrunedCount) {
+			if listed = status; !o.listKeys(ctx, holder) {
+				listed = api.Status{}
+			}
+			// Only a status from after the list covers the blocks of every deletion that the list shows.
+			status, err = holder.getStatus(ctx)
+		}
+		if err == nil && status.UnreclaimedBytes == 0 {
+			o.mutex.Lock()
+			holder.noteReclaimed(o.tracker.entries, time.Now())
+			o.mutex.Unlock()
+		}
+	}
+}
+
+// listKeys returns false if the keys of holder have to be listed again.
+func (o *copyObserver) listKeys(ctx context.Context, holder *trackedHolder) bool {
+	keys, err := holder.client.ListLocalKeys(ctx)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return err == nil && o.tracker.setKeys(holder, keys)
+}
+
+// noteReturn precedes the start of the process of returner, which the cluster then counts as running.
+func (o *copyObserver) noteReturn(returner *node) {
+	if o == nil {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.tracker.setStates(o.cluster.getStates(), time.Now())
+	o.cluster.setState(returner, devnet.ProcessRunning)
+	o.tracker.startReturn(returner, o.cluster.getStates(), time.Now())
+}
+
+// stopObserving first waits until the surplus of every return is freed, unless ctx is done.
+func (o *copyObserver) stopObserving(ctx context.Context) (err error) {
+	for pendingCount := 1; pendingCount > 0 && err == nil; {
+		o.mutex.Lock()
+		pendingCount = 0
+		for _, holder := range o.tracker.holders {
+			pendingCount += len(holder.surplus)
+		}
+		o.mutex.Unlock()
+		if pendingCount > 0 && sleep(ctx, observationInterval) != nil {
+			err = fmt.Errorf("%d copies that returns have displaced are not freed: %w", pendingCount, context.Cause(ctx))
+		}
+	}
+	o.cancel()
+	o.tasks.Wait()
+	return err
+}
+
+// reportCopies adds the figures of t. A large return frees at least half of nodeBytes, and a copy is late after deadline.
+func (t *copyTracker) reportCopies(report *Report, nodeBytes int64, deadline time.Duration) {
+	var copies, largeReturns []freedCopy
+	var freedBytes, lateBytes, untimedBytes float64
+	for index, current := range t.returns {
+		if untimedBytes += float64(current.untimedBytes); len(current.freed) == 0 {
+			continue
+		}
+		prefix, delay := fmt.Sprintf("return_%d_", index+1), current.freed[len(current.freed)-1].delay
+		report.Add(prefix+"absence_seconds", current.absence.Seconds())
+		report.Add(prefix+"freed_mb", float64(current.freedBytes)/1e6)
+		report.Add(prefix+"seconds", delay.Seconds())
+		if copies, freedBytes = append(copies, current.freed...), freedBytes+float64(current.freedBytes); 2*current.freedBytes >= nodeBytes {
+			largeReturns = append(largeReturns, freedCopy{delay, 1})
+		}
+	}
+	report.Add("return_count", float64(len(t.returns)))
+	report.Add("return_freed_mb", freedBytes/1e6)
+	report.Add("return_untimed_mb", untimedBytes/1e6)
+	if len(copies) > 0 {
+		report.AddHeadline("return_byte_p50_seconds", findDelayQuantile(copies, 0.5))
+		report.AddHeadline("return_byte_p99_seconds", findDelayQuantile(copies, 0.99))
+		report.AddHeadline("return_byte_max_seconds", findDelayQuantile(copies, 1))
+		for _, late := range slices.DeleteFunc(copies, func(freed freedCopy) bool { return freed.delay <= deadline }) {
+			lateBytes += float64(late.size)
+		}
+		report.AddHeadline("return_byte_late_percent", 100*lateBytes/freedBytes)
+	}
+	if report.AddHeadline("large_return_count", float64(len(largeReturns))); len(largeReturns) > 0 {
+		report.AddHeadline("large_return_p50_seconds", findDelayQuantile(largeReturns, 0.5))
+	}
+	report.AddHeadline("fewest_live_copy_count", float64(t.fewestLiveCount))
+	report.Add("fewest_running_copy_count", float64(t.fewestRunningCount))
+	report.Add("under_5_live_copies_percent", 100*float64(t.scarceCount)/float64(max(t.sampledCount, 1)))
+}
