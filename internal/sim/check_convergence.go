@@ -33,6 +33,10 @@ func (s *simulation) checkConvergence() {
 	if s.waitUntil(timeout+repairDelay, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
 		for _, m := range s.members {
 			m.converged.run, m.converged.incarnation = m.run, m.getIncarnation()
+			clear(m.disk.lostDuplicates)
+			if m.isStaying() && m.double == nil && m.run.node.GetStatus().DamagedCount > 0 {
+				s.useExemption(exemptIrreparableCopy)
+			}
 		}
 		s.logEvent("converged after %v", s.scheduler.Now()-startedAt)
 		if s.scheduler.Now()-max(startedAt, s.alarmRevokedAt) > s.networkFile.Scale(30*time.Minute)+repairDelay {
@@ -124,7 +128,7 @@ func (s *simulation) describeDivergence() string {
 		if !m.isServing() {
 			return fmt.Sprintf("%v has not started", m)
 		}
-		if status := m.run.node.GetStatus(); !status.Voting || !status.Synchronized || status.ActiveMemberCount != len(staying) || status.UnreclaimedBytes != 0 || status.DamagedCount != 0 {
+		if status := m.run.node.GetStatus(); !status.Voting || !status.Synchronized || status.ActiveMemberCount != len(staying) || status.UnreclaimedBytes != 0 || status.DamagedCount > s.countIrreparableCopies(m) {
 			return fmt.Sprintf("%v has status %+v, expected it to vote, synchronized, among %d members, with all space reclaimed and no damaged copy", m, status, len(staying))
 		}
 	}
@@ -134,6 +138,16 @@ func (s *simulation) describeDivergence() string {
 		}
 	}
 	return ""
+}
+
+// countIrreparableCopies returns the number of records that were never saved, whose copy on m a fault has destroyed, and that no disk has.
+func (s *simulation) countIrreparableCopies(m *member) (count int64) {
+	for _, tracked := range s.records {
+		if tracked.savedAt == 0 && m.destroyedAt[tracked.Key] != 0 && len(s.listHolders(tracked.Key)) == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // findUnreclaimed returns a record that m has deleted but whose bytes still occupy whole blocks, or nil.

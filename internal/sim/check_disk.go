@@ -45,7 +45,9 @@ func (s *simulation) inspectSyncedDisks() {
 		}
 		if m.disk.isStoreSynced {
 			for _, key := range s.inspectStore(m, durable) {
-				s.checkDeletion(m, key)
+				if !s.tryAttributeToFault(m, key) {
+					s.checkDeletion(m, key)
+				}
 			}
 		}
 		m.disk.isStoreSynced, m.disk.isLogSynced = false, false
@@ -100,12 +102,14 @@ func (s *simulation) inspectLog(m *member, durable vfs.FS) {
 // destroyData runs a fault that changes m's files, and records which copies it destroyed.
 func (s *simulation) destroyData(m *member, change func()) {
 	s.inspectSyncedDisks()
+	duplicateCounts := s.countDuplicates(m)
 	m.disk.fs.SetInterceptor(nil)
 	change()
 	s.attachDisk(m)
 	for _, key := range s.inspectStore(m, m.disk.fs.CloneDurable()) {
 		m.destroyedAt[key] = s.scheduler.Now()
 	}
+	s.noteLostDuplicates(m, duplicateCounts)
 	// A record whose tombstone was destroyed is back on the disk, and may disappear again under its old log entry.
 	for _, intents := range m.disk.intents {
 		for _, intent := range intents {

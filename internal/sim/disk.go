@@ -34,6 +34,8 @@ type disk struct {
 	// keys has the records that a restart would find intact, and intents the latest synced log entries that allow a deletion of each key.
 	keys    map[record.Key]bool
 	intents map[record.Key][]*loggedIntent
+	// lostDuplicates has the keys of which a fault has destroyed one synced copy, but not the last, since the last convergence.
+	lostDuplicates map[record.Key]bool
 	// hasDamagedLog is set once a fault has changed the prune log.
 	hasDamagedLog              bool
 	isStoreSynced, isLogSynced bool
@@ -42,7 +44,7 @@ type disk struct {
 func (s *simulation) newDisk() *disk {
 	return &disk{
 		fs: memfs.New(s.random.Uint64()), syncLatency: drawOne[time.Duration](s, 1, 5, 5, 30) * time.Millisecond,
-		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{},
+		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{}, lostDuplicates: map[record.Key]bool{},
 	}
 }
 

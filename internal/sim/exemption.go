@@ -6,23 +6,27 @@ import "math"
 type exemption string
 
 const (
-	exemptForgedReceipt exemption = "exemption: write quorum with a forged receipt"
-	exemptAbsentVote    exemption = "exemption: absent vote after a forged claim"
-	exemptNotFound      exemption = "exemption: not found after a forged claim"
-	exemptUnscaledDelay exemption = "exemption: convergence after 30 scaled minutes"
-	exemptOrphanRestart exemption = "exemption: new bootstrap peer for an orphan"
-	exemptRevocation    exemption = "exemption: revocation after an alarm"
+	exemptForgedReceipt   exemption = "exemption: write quorum with a forged receipt"
+	exemptAbsentVote      exemption = "exemption: absent vote after a forged claim"
+	exemptNotFound        exemption = "exemption: not found after a forged claim"
+	exemptUnscaledDelay   exemption = "exemption: convergence after 30 scaled minutes"
+	exemptOrphanRestart   exemption = "exemption: new bootstrap peer for an orphan"
+	exemptRevocation      exemption = "exemption: revocation after an alarm"
+	exemptLostDuplicate   exemption = "exemption: discard of a copy whose duplicate a fault has just destroyed"
+	exemptIrreparableCopy exemption = "exemption: damaged last copy of a failed write"
 )
 
 // maxExemptionRates has the highest fraction of random scenarios that may use each exemption.
 // A regression that an exemption would hide makes it more frequent.
 var maxExemptionRates = map[exemption]float64{
-	exemptForgedReceipt: 0.02,
-	exemptAbsentVote:    0.001,
-	exemptNotFound:      0.0002,
-	exemptUnscaledDelay: 0.004,
-	exemptOrphanRestart: 0.0002,
-	exemptRevocation:    0.037,
+	exemptForgedReceipt:   0.02,
+	exemptAbsentVote:      0.001,
+	exemptNotFound:        0.0002,
+	exemptUnscaledDelay:   0.004,
+	exemptOrphanRestart:   0.0002,
+	exemptRevocation:      0.037,
+	exemptLostDuplicate:   0.0002,
+	exemptIrreparableCopy: 0.0002,
 }
 
 // computeExemptionCeiling returns how many of seedCount scenarios may use an exemption with maxRate.

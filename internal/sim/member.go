@@ -137,6 +137,7 @@ func (s *simulation) startNode(m *member) {
 		return
 	}
 	s.logEvent("start %v", m)
+	s.expireLostDuplicates(m)
 	run := &nodeRun{process: s.scheduler.NewProcess(m.String()), catchUpStart: s.scheduler.Now(), summarySources: map[*member]bool{}}
 	run.transport = replaceableTransport{s.network.Attach(run.process, m.certificate.PublicKey, m.address), m}
 	m.run = run

@@ -15,7 +15,35 @@ const listBatchCount = 8192
 
 // ListIntactKeys calls visit, in ascending order, with each key in the store of filesystem whose bytes have that SHA-256.
 // It modifies nothing, and stops at the first error of visit. A data directory without a store has no keys.
-func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) (err error) {
+func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) error {
+	return loadReadOnly(filesystem, func(loader *segmentLoader) error {
+		loader.resolveDuplicates()
+		return loader.visitIntactKeys(visit)
+	})
+}
+
+// CountDuplicates returns, for each key with several intact copies that no tombstone covers, their number less one. It modifies nothing.
+func CountDuplicates(filesystem vfs.FS) (map[record.Key]int, error) {
+	counts := map[record.Key]int{}
+	return counts, loadReadOnly(filesystem, func(loader *segmentLoader) error {
+		copies, hasIntactCopy := map[location]indexEntry{}, map[record.Key]bool{}
+		for _, displaced := range loader.duplicates {
+			indexed, _ := loader.findCopy(displaced.key)
+			copies[indexed.location], copies[displaced.location] = indexed, displaced
+		}
+		for _, entry := range copies {
+			if _, err := loader.readCopy(loader.getSegment(entry.segment), entry, checkHash); err == nil && hasIntactCopy[entry.key] {
+				counts[entry.key]++
+			} else if err == nil {
+				hasIntactCopy[entry.key] = true
+			}
+		}
+		return nil
+	})
+}
+
+// loadReadOnly calls inspect, unless filesystem has no store, with a loader that has indexed every segment.
+func loadReadOnly(filesystem vfs.FS, inspect func(*segmentLoader) error) (err error) {
 	names, err := listDirectory(filesystem)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -39,7 +67,10 @@ func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) (err error)
 		}
 	}
 	loader.indexBatch()
-	loader.resolveDuplicates()
+	return inspect(&loader)
+}
+
+func (s *Store) visitIntactKeys(visit func(record.Key) error) error {
 	for bounds, hasMore := record.FullRange, true; hasMore; {
 		var keys []record.Key
 		for _, entry := range s.AppendEntries(nil, bounds, listBatchCount) {

@@ -1,11 +1,19 @@
 package mutation
 
+import "github.com/fenwick-commons/fenwick/internal/sim"
+
 func init() {
 	const voteTest = "TestVoteNeedsWorkingDiskAndLinkedFile/"
 	registerMutations("disk", []mutation{
 		{"proof without a disk check", detectByTest("sim", "TestVoteNeedsWorkingDevice/proof"), []edit{
 			{"prune/prover.go", "diskCheck.Finish() != nil", "false"},
 			{"prune/prover.go", "diskCheck.StartProbe()", "_ = diskCheck"},
+		}},
+		{"rewrite discards a copy without a synced duplicate", detectByCheck(sim.CheckLoggedFirst, "file lost while running"), []edit{
+			{"store/disk.go", "err := d.syncDirectory()\n", "err := error(nil)\n"},
+		}},
+		{"concurrent writes discard both copies", detectByCheck(sim.CheckLoggedFirst, "file lost while running"), []edit{
+			{"store/lane.go", "s.discardCopy(replaced.location)", "s.discardCopy(replaced.location)\ns.discardCopy(entries[index].location)"},
 		}},
 		{"duplicate receipt without a disk check", detectByTest("store", voteTest+"dead device/duplicate receipt"), []edit{
 			{"store/put.go", "return check.Finish()", "return nil"},
