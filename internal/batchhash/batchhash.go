@@ -1,5 +1,5 @@
 // Package batchhash computes the SHA-256 or HMAC-SHA256 of many messages at once. With AVX-512 it hashes 16 of them in parallel,
-// which is about three times as fast as the processor's SHA instructions. See journal/batch-hashing.md.
+// which is about three times as fast as crypto/sha256, and with the SHA instructions 2. See journal/batch-hashing.md.
 package batchhash
 
 import (
@@ -8,11 +8,6 @@ import (
 	"hash"
 	"math/bits"
 	"slices"
-)
-
-const (
-	// minBusyLaneCount is the mean number of lanes in use below which crypto/sha256 is about as fast.
-	minBusyLaneCount = 6
 )
 
 // Sum is a SHA-256 or an HMAC-SHA256.
@@ -37,7 +32,7 @@ func NewSHA256() *Hasher {
 // NewHMAC is NewSHA256 for the HMAC with key.
 func NewHMAC(key [32]byte) *Hasher {
 	hasher := &Hasher{serial: hmac.New(sha256.New, key[:])}
-	if hasLanes {
+	if len(kernels) > 0 {
 		hasher.inner, hasher.outer = hasher.newKeyPrefix(key, 0x36), hasher.newKeyPrefix(key, 0x5c)
 	}
 	return hasher
@@ -57,19 +52,31 @@ func (h *Hasher) newKeyPrefix(key [32]byte, pad byte) *prefix {
 func (h *Hasher) ComputeSums(messages [][]byte) []Sum {
 	h.sums = slices.Grow(h.sums[:0], len(messages))[:len(messages)]
 	order, remainingBytes := h.sortBySize(messages)
-	// Lanes finish together if they start with the longest messages, and if none of those is much more than its share.
-	for ; len(order) > 0 && (!hasLanes || minBusyLaneCount*getPaddedSize(messages[order[0]]) > remainingBytes); order = order[1:] {
-		h.hashSerially(messages[order[0]], &h.sums[order[0]])
-		remainingBytes -= getPaddedSize(messages[order[0]])
+	for _, current := range kernels {
+		// Lanes finish together if they start with the longest messages, and if none of those is much more than its share.
+		longCount, longBytes := 0, 0
+		for ; longCount < len(order); longCount++ {
+			size := getPaddedSize(messages[order[longCount]])
+			if current.minBusyLaneCount*float64(size) <= float64(remainingBytes-longBytes) {
+				break
+			}
+			longBytes += size
+		}
+		h.hashInLanes(current.laneCount, messages, order[longCount:])
+		order, remainingBytes = order[:longCount], longBytes
 	}
-	if len(order) == 0 {
-		return h.sums
+	for _, index := range order {
+		h.hashSerially(messages[index], &h.sums[index])
 	}
+	return h.sums
+}
+
+func (h *Hasher) hashInLanes(laneCount int, messages [][]byte, order []int) {
+	h.lanes.laneCount = laneCount
 	h.lanes.hashMessages(h.inner, order, func(index int) []byte { return messages[index] }, h.sums)
 	if h.outer != nil {
 		h.lanes.hashMessages(h.outer, order, func(index int) []byte { return h.sums[index][:] }, h.sums)
 	}
-	return h.sums
 }
 
 func getPaddedSize(message []byte) int { return len(message) + blockSize }

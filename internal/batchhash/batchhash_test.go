@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -43,10 +44,20 @@ func checkSums(t *testing.T, key [32]byte, messages [][]byte) {
 	}
 }
 
+// listKernelSets returns each subset of the supported kernels.
+func listKernelSets() [][]kernel {
+	sets := [][]kernel{nil}
+	for _, added := range listKernels() {
+		for _, set := range sets {
+			sets = append(sets, append(slices.Clone(set), added))
+		}
+	}
+	return sets
+}
+
 func TestSumsMatchStandardLibrary(t *testing.T) {
-	isSupported := hasLanes
-	defer func() { hasLanes = isSupported }()
-	for _, hasLanes = range []bool{false, isSupported} {
+	defer func() { kernels = listKernels() }()
+	for _, kernels = range listKernelSets() {
 		everySize, _ := drawMessages(0, 400, func(_ *rand.Rand, index int) int { return index })
 		checkSums(t, [32]byte{1}, everySize)
 		for count := range 70 {
@@ -92,16 +103,15 @@ func FuzzComputeSums(f *testing.F) {
 }
 
 func BenchmarkHMAC(b *testing.B) {
-	isSupported := hasLanes
-	defer func() { hasLanes = isSupported }()
+	defer func() { kernels = listKernels() }()
 	for _, size := range []int{0, 1 << 10, 4 << 10, 32 << 10, 256 << 10} {
 		name, count, drawSize := "mixed", 150, drawMixedSize
 		if size > 0 {
 			name, count, drawSize = fmt.Sprint(size), 512<<10/size, func(*rand.Rand, int) int { return size }
 		}
 		messages, byteCount := drawMessages(1, count, drawSize)
-		for _, hasLanes = range []bool{false, isSupported} {
-			b.Run(fmt.Sprintf("size=%s/lanes=%t", name, hasLanes), func(b *testing.B) {
+		for _, kernels = range listKernelSets() {
+			b.Run(fmt.Sprintf("size=%s/kernels=%v", name, kernels), func(b *testing.B) {
 				hasher := NewHMAC([32]byte{})
 				b.SetBytes(int64(byteCount))
 				for b.Loop() {

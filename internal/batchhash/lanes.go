@@ -7,16 +7,27 @@ import (
 )
 
 const (
-	laneCount = 16
-	blockSize = sha256.BlockSize
+	maxLaneCount = 16
+	blockSize    = sha256.BlockSize
 	// lengthSize is the size of the bit count that ends a padded message.
 	lengthSize = 8
+	// maxStepBytes bounds one call of a kernel for each lane, because Go cannot preempt assembly code.
+	maxStepBytes = 64 << 10
 )
+
+// kernel describes an implementation of compress.
+type kernel struct {
+	laneCount int
+	// minBusyLaneCount is the mean number of lanes in use below which a narrower kernel or crypto/sha256 is about as fast.
+	minBusyLaneCount float64
+}
+
+var kernels = listKernels()
 
 // hashState is the eight words of SHA-256, and laneState has each word for every lane.
 type (
 	hashState [8]uint32
-	laneState [8][laneCount]uint32
+	laneState [8][maxLaneCount]uint32
 )
 
 // prefix is the state after the bytes, a whole number of blocks, that precede every message.
@@ -30,16 +41,17 @@ var emptyPrefix = prefix{state: hashState{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0x
 
 // lanes hashes laneCount messages at a time. A lane reads the whole blocks of its message in place, and then a padded copy of the rest.
 type lanes struct {
-	state laneState
+	laneCount int
+	state     laneState
 	// position counts the bytes hashed in each lane. A lane reads its input while position goes from its start to its end.
-	inputs       [laneCount]*byte
-	starts, ends [laneCount]int
+	inputs       [maxLaneCount]*byte
+	starts, ends [maxLaneCount]int
 	position     int
 
-	messageIndexes [laneCount]int
-	tails          [laneCount][2 * blockSize]byte
+	messageIndexes [maxLaneCount]int
+	tails          [maxLaneCount][2 * blockSize]byte
 	// tailSizes is the size of the tail that a lane has yet to start, or zero.
-	tailSizes [laneCount]int
+	tailSizes [maxLaneCount]int
 }
 
 // idleEnd is the end of a lane without a message.
@@ -75,10 +87,10 @@ func (l *lanes) startTail(lane int) {
 	l.tailSizes[lane] = 0
 }
 
-// advance hashes until the first lane reaches its end, and returns false if every lane is idle.
+// advance hashes at most until the first lane reaches its end, and returns false if every lane is idle.
 func (l *lanes) advance() bool {
 	end, first := idleEnd, 0
-	for lane, laneEnd := range &l.ends {
+	for lane, laneEnd := range l.ends[:l.laneCount] {
 		if laneEnd < end {
 			end, first = laneEnd, lane
 		}
@@ -86,26 +98,27 @@ func (l *lanes) advance() bool {
 	if end == idleEnd {
 		return false
 	}
-	var offsets [laneCount]int
-	for lane := range laneCount {
+	var offsets [maxLaneCount]int
+	for lane := range l.laneCount {
 		if l.ends[lane] == idleEnd { // It must read valid memory too.
 			l.inputs[lane], l.starts[lane] = l.inputs[first], l.starts[first]
 		}
 		offsets[lane] = l.position - l.starts[lane]
 	}
-	compress(&l.state, &l.inputs, &offsets, (end-l.position)/blockSize)
+	end = min(end, l.position+maxStepBytes)
+	compress(l.laneCount, &l.state, &l.inputs, &offsets, (end-l.position)/blockSize)
 	l.position = end
 	return true
 }
 
 // hashMessages sets sums[index] to the SHA-256 of start and getMessage(index), for each index in order. A message may overlap its own sum.
 func (l *lanes) hashMessages(start *prefix, order []int, getMessage func(index int) []byte, sums []Sum) {
-	for lane := range laneCount {
+	for lane := range l.laneCount {
 		l.messageIndexes[lane], l.ends[lane] = -1, 0
 	}
 	l.position = 0
 	for isActive := true; isActive; isActive = l.advance() {
-		for lane := range laneCount {
+		for lane := range l.laneCount {
 			if l.ends[lane] != l.position {
 				continue
 			}
@@ -128,7 +141,8 @@ func (l *lanes) hashMessages(start *prefix, order []int, getMessage func(index i
 
 // computePrefix returns the prefix that consists of block.
 func (l *lanes) computePrefix(block *[blockSize]byte) prefix {
-	for lane := range laneCount {
+	l.laneCount = kernels[len(kernels)-1].laneCount
+	for lane := range l.laneCount {
 		l.setState(lane, &emptyPrefix.state)
 		l.setInput(lane, block[:])
 	}

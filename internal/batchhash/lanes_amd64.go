@@ -1,8 +1,17 @@
 package batchhash
 
-import "golang.org/x/sys/cpu"
+import "github.com/klauspost/cpuid/v2"
 
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+// listKernels returns the kernels that the processor supports, widest first.
+func listKernels() (supported []kernel) {
+	if cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW) {
+		supported = append(supported, kernel{laneCount: maxLaneCount, minBusyLaneCount: 6})
+	}
+	if cpuid.CPU.Supports(cpuid.SHA, cpuid.AVX) {
+		supported = append(supported, kernel{laneCount: 2, minBusyLaneCount: 1.5})
+	}
+	return supported
+}
 
 // roundConstants are the values K of FIPS 180-4, section 4.2.2.
 var roundConstants = [64]uint32{
@@ -17,9 +26,16 @@ var roundConstants = [64]uint32{
 }
 
 //go:noescape
-func compressAVX512(state *laneState, inputs *[laneCount]*byte, offsets *[laneCount]int, blockCount int, constants *[64]uint32)
+func compressAVX512(state *laneState, inputs *[maxLaneCount]*byte, offsets *[maxLaneCount]int, blockCount int, constants *[64]uint32)
 
-// compress applies to each lane of state blockCount blocks, at least one, from its offset in its input.
-func compress(state *laneState, inputs *[laneCount]*byte, offsets *[laneCount]int, blockCount int) {
-	compressAVX512(state, inputs, offsets, blockCount, &roundConstants)
+//go:noescape
+func compressPair(state *laneState, inputs *[maxLaneCount]*byte, offsets *[maxLaneCount]int, blockCount int, constants *[64]uint32)
+
+// compress applies to each of laneCount lanes of state blockCount blocks, at least one, from its offset in its input.
+func compress(laneCount int, state *laneState, inputs *[maxLaneCount]*byte, offsets *[maxLaneCount]int, blockCount int) {
+	if laneCount == maxLaneCount {
+		compressAVX512(state, inputs, offsets, blockCount, &roundConstants)
+	} else {
+		compressPair(state, inputs, offsets, blockCount, &roundConstants)
+	}
 }

@@ -2,8 +2,8 @@
 
 package batchhash
 
-var hasLanes = false
+func listKernels() []kernel { return nil }
 
-func compress(*laneState, *[laneCount]*byte, *[laneCount]int, int) {
+func compress(int, *laneState, *[maxLaneCount]*byte, *[maxLaneCount]int, int) {
 	panic("batchhash: compress called on an architecture without lanes")
 }
