@@ -37,6 +37,8 @@ type auditResult struct {
 	hasProgressed bool
 	// isBlocked reports that no retry can succeed until a member gains space or becomes available.
 	isBlocked bool
+	// provers are those of the round, if it was completed.
+	provers []*prover
 }
 
 func selectItems[Item any](items []Item, isSelected func(index int) bool) []Item {
@@ -99,7 +101,7 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 	}
 
 	proofs := r.listProofs()
-	result, provedCount := auditResult{isGroupFailed: len(proofs) < quorum.Proof}, proof.FindProvedKeys(len(keys), proofs).Count()
+	result, provedCount := auditResult{isGroupFailed: len(proofs) < quorum.Proof, provers: r.provers}, proof.FindProvedKeys(len(keys), proofs).Count()
 	if provedCount > 0 {
 		intent := prunelog.Intent{Nonce: nonce, ChallengedAt: challengedAt, Keys: keys, Digests: r.digests, Proofs: proofs}
 		for _, challenged := range r.provers {

@@ -29,6 +29,8 @@ type cellState struct {
 	halvingCount int
 	// needsInventory is set from a failed audit until a pass without one.
 	needsInventory bool
+	// isSmall reports that the latest batch needed no survey.
+	isSmall bool
 
 	// survey is set from the end of a survey until the scheduler acts on it. The next one starts no earlier than surveyAt.
 	survey      *survey
@@ -54,6 +56,9 @@ type passOutcome struct {
 	// isRetryUseful reports a failure that a further pass may avoid although no member's capacity changes.
 	isRetryUseful bool
 }
+
+// isBlocked reports that the latest survey or pass has failed.
+func (c *cellState) isBlocked() bool { return c.unavailableSince != 0 || c.needsInventory }
 
 func (c *cellState) backOff(runtime sched.Runtime) {
 	c.retryAt = runtime.Now().Add(sched.AddJitter(runtime, c.backoff.NextDelay()))

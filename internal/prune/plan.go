@@ -42,6 +42,9 @@ type prover struct {
 	// attempt numbers the member's challenges. After failureCount refusals it may be challenged again at retryAt.
 	attempt, failureCount int
 	retryAt               sched.Instant
+	// latency is the time from challengedAt to the proof or the withdrawal, or zero.
+	challengedAt sched.Instant
+	latency      time.Duration
 	// A challenged member expects to finish at finishAt. From dueAt, at twice its first estimate, it is no longer believed.
 	finishAt, dueAt sched.Instant
 	// Until movableUntil the challenge can be withdrawn before its first read. That shortens the whole queue, which ends at idleAt.

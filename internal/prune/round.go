@@ -175,7 +175,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 		estimate = target.getEstimate()
 	}
 	target.state, target.status, target.hasConfirmed, target.attempt = stateChallenged, nil, false, target.attempt+1
-	target.finishAt, target.dueAt, target.movableUntil = now.Add(estimate), now.Add(2*(estimate+r.pollInterval)), 0
+	target.challengedAt, target.finishAt, target.dueAt, target.movableUntil = now, now.Add(estimate), now.Add(2*(estimate+r.pollInterval)), 0
 	if maxDelay > 0 {
 		r.nextPollAt = now.Add(confirmationDelay)
 	}
@@ -184,7 +184,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 		switch reply, status := rpc.Decode[wire.ChallengeReply](message); {
 		case target.state == stateReplied || target.state == stateFailed:
 		case reply != nil: // It may have crossed a cancellation.
-			target.state, target.reply, target.reason = stateReplied, reply, ""
+			target.state, target.reply, target.reason, target.latency = stateReplied, reply, "", message.Elapsed
 			r.verifyReply(target)
 		case isCurrent && status == wire.StatusBusy && maxDelay > 0:
 			target.state = stateSpare
@@ -238,7 +238,7 @@ func (r *round) verifyReply(target *prover) {
 
 func (r *round) cancelChallenge(target *prover) {
 	request := r.query
-	request.Cancel = true
+	request.Cancel, target.latency = true, r.service.Runtime.Now().Sub(target.challengedAt)
 	target.state, target.status, target.wasCanceled, target.attempt = stateSpare, nil, true, target.attempt+1
 	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodQueryProver, &request), func(rpc.Reply, bool) {})
 }

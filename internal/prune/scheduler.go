@@ -24,6 +24,11 @@ const (
 	maxOverlappedAuditCount = 12
 	// maxAuditsPerCell keeps the members' queues filled while a batch waits for messages and log writes. A cell that is failing gets one.
 	maxAuditsPerCell = 4
+	// Up to maxSmallAuditBytes, a survey costs more than it saves, so a cell starts without one until an audit fails. See journal/small-audits.md.
+	maxSmallAuditBytes = 4 << 20
+	// More than minSmallAuditCount such audits, and one per smallAuditInterval of the round trip, would only wait in the members' queues.
+	minSmallAuditCount = 8
+	smallAuditInterval = 2 * time.Millisecond
 	// minQueueTime is the work, beyond one batch and two round trips, that they keep queued.
 	minQueueTime = 50 * time.Millisecond
 	// minSurveyInterval is the least time between two surveys of a cell that start no audit.
@@ -56,6 +61,9 @@ type scheduler struct {
 	scannedAt   sched.Instant
 	// hasDeleted reports a deletion since the node last had no surplus.
 	hasDeleted bool
+	// predictions belong to the running audits without a survey, oldest first. One that takes idleScanInterval no longer counts.
+	predictions []*survey
+	latencies   latencyTable
 }
 
 func (s *scheduler) run() {
@@ -70,6 +78,7 @@ func (s *scheduler) run() {
 			if now := s.service.Runtime.Now(); view != s.scannedView || s.runningCount == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.scannedView, s.scannedAt = view, now
 				s.findCells(view)
+				s.latencies.removeExpired(now)
 			}
 			timeout = s.startAudits(view)
 			s.reportBlockedCells()
@@ -147,8 +156,10 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 			s.applySurvey(state, surveyed)
 		}
 	}
+	now := s.service.Runtime.Now()
+	s.predictions = slices.DeleteFunc(s.predictions, func(old *survey) bool { return now.Sub(old.predictedAt) >= idleScanInterval })
 	for skippedCount := 0; skippedCount < len(candidates) && s.runningCount < maxAuditCount; s.nextIndex++ {
-		if delay := s.startSurvey(view, candidates[s.nextIndex%len(candidates)]); delay > 0 {
+		if delay := s.startBatch(view, candidates[s.nextIndex%len(candidates)], now); delay > 0 {
 			skippedCount, timeout = skippedCount+1, min(timeout, delay)
 		} else {
 			skippedCount = 0
@@ -170,8 +181,8 @@ func (s *scheduler) startTask(task func() (apply func())) {
 	})
 }
 
-// startSurvey asks the group whether it can take the next batch of state and returns zero, or returns how long to wait.
-func (s *scheduler) startSurvey(view *membership.View, state *cellState) time.Duration {
+// startBatch starts the survey for the next batch of state, or its audit if it is small, and returns zero. Otherwise it returns how long to wait.
+func (s *scheduler) startBatch(view *membership.View, state *cellState, now sched.Instant) time.Duration {
 	service := s.service
 	mayOverlap := state.runningCount < maxAuditsPerCell && s.runningCount < maxOverlappedAuditCount && state.failureCount == 0 && len(state.remainder) > 0
 	if state.isSurveying || state.runningCount > 0 && !mayOverlap {
@@ -180,8 +191,12 @@ func (s *scheduler) startSurvey(view *membership.View, state *cellState) time.Du
 	if len(state.remainder) == 0 {
 		state.startPass(service.Runtime)
 	}
-	if delay := max(state.retryAt, state.surveyAt).Sub(service.Runtime.Now()); delay > 0 {
+	if delay := max(state.retryAt, state.surveyAt).Sub(now); delay > 0 {
 		return delay
+	}
+	hasSmallSlot := len(s.predictions) < minSmallAuditCount+int(service.Client.GetBaseRoundTrip()/smallAuditInterval)
+	if state.isSmall && !hasSmallSlot {
+		return idleScanInterval
 	}
 	if !s.checkGroup(view, state) {
 		return stalledScanInterval
@@ -193,15 +208,30 @@ func (s *scheduler) startSurvey(view *membership.View, state *cellState) time.Du
 		}
 		return idleScanInterval // An audit from before a change of view covers the rest. Its result wakes the scheduler.
 	}
-	state.isSurveying = true
 	surveyed := newSurvey(view, state.cell.Group)
+	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked(); {
+	case !state.isSmall:
+		s.startSurvey(state, surveyed, keys, byteCount)
+	case !hasSmallSlot:
+		return idleScanInterval
+	default:
+		s.latencies.predictSurvey(service.Runtime, surveyed)
+		surveyed.roundTrip, state.reason, state.blockers = max(surveyed.roundTrip, service.Client.GetBaseRoundTrip()), "", nil
+		s.startAudit(state, surveyed)
+	}
+	return 0
+}
+
+// startSurvey asks the group whether it can take the next batch of state, which is from keys.
+func (s *scheduler) startSurvey(state *cellState, surveyed *survey, keys record.Range, byteCount int64) {
+	service := s.service
+	state.isSurveying = true
 	query := wire.QueryProver{Range: keys, Bytes: uint32(min(byteCount, int64(service.Options.BatchBytes>>state.halvingCount)))}
-	query.IsBlocked = state.unavailableSince != 0 || state.needsInventory
+	query.IsBlocked = state.isBlocked()
 	s.startTask(func() func() {
 		service.runSurvey(surveyed, query)
 		return func() { state.isSurveying, state.survey = false, surveyed }
 	})
-	return 0
 }
 
 // findNextRange returns the first part of the remainder that has records and no running audit. It drops the empty parts before that.
@@ -284,11 +314,13 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 		survey: surveyed, entries: entries, guarded: service.Guard.register(keys),
 		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
 	}
-	state.runningCount++
+	if state.runningCount++; surveyed.predictedAt != 0 {
+		s.predictions = append(s.predictions, surveyed)
+	}
 	s.startTask(func() func() {
 		result := service.runAudit(current)
 		service.Guard.unregister(current.guarded)
-		return func() { s.finishAudit(state, result) }
+		return func() { s.finishAudit(state, surveyed, result) }
 	})
 }
 
@@ -311,8 +343,11 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 	return false
 }
 
-func (s *scheduler) finishAudit(state *cellState, result auditResult) {
-	state.runningCount--
+func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result auditResult) {
+	if state.runningCount--; surveyed.predictedAt != 0 {
+		s.predictions = slices.DeleteFunc(s.predictions, func(other *survey) bool { return other == surveyed })
+		s.latencies.addSamples(s.service.Runtime.Now(), result.provers)
+	}
 	state.applyResult(s.service.Runtime, result)
 	if count, _ := s.service.Store.CountRange(state.cell.Range); count == 0 {
 		s.cells = slices.DeleteFunc(s.cells, func(other *cellState) bool { return other == state })

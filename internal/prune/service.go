@@ -70,7 +70,7 @@ type Config struct {
 	Governor   *qos.Governor
 	Guard      *Guard
 	Options    Options
-	// NoteRefusedChallenge is told of the keys in which this node could give no proof. It must not block.
+	// NoteRefusedChallenge is told of the keys in which a blocked pruner needs a proof that this node cannot give. It must not block.
 	NoteRefusedChallenge func(record.Range)
 	// sizeMultiplier, if set, lets a test model large records by small ones.
 	sizeMultiplier int
@@ -106,7 +106,7 @@ func (s *Service) getRoundTimeout() time.Duration { return s.Network.ProofLifeti
 
 // Start starts pruning.
 func (s *Service) Start() {
-	scheduler := &scheduler{service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime)}
+	scheduler := &scheduler{service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime), latencies: latencyTable{}}
 	s.Runtime.Go(scheduler.run)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -26,6 +27,8 @@ type survey struct {
 	// local has the status of the pruner's own queue.
 	local     prover
 	roundTrip time.Duration
+	// predictedAt is zero if the members were asked.
+	predictedAt sched.Instant
 }
 
 // newSurvey returns a survey in which no member has answered.
