@@ -65,6 +65,7 @@ type confirmationRound struct {
 	// replies has the answer of each member that has saved the record.
 	replies map[placement.Position]*wire.Gossip
 	// oldCells divides standing.Unconfirmed by the groups without the node, and without the keys that replies report as unconfirmed.
+	// It is nil from such a reply until the next call of applyConfirmations.
 	oldCells []placement.Cell
 }
 
@@ -80,7 +81,6 @@ func (s *Service) runConfirmationRound() bool {
 	} else if standing.IsActivationUnconfirmed {
 		round.surveyed = standing.listSurveyed()
 	}
-	round.findOldCells()
 	fanout, asked := s.client.NewFanout(transport.ClassControl, controlTimeout), map[placement.Position]bool{}
 	request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*standing.Self}, IsSaveRequired: true})
 	for !s.applyConfirmations(&round) {
@@ -91,7 +91,9 @@ func (s *Service) runConfirmationRound() bool {
 			}
 		}
 		if message, ok := fanout.ReceiveUnlessStalled(round.getReplyTimeout(fanout)); ok {
-			s.addConfirmation(&round, message)
+			for ; ok; message, ok = fanout.Receive(0) { // Each evaluation visits every cell, and writes wait for the last.
+				s.addConfirmation(&round, message)
+			}
 		} else if round.surveyed != nil || round.isActivationKnown() {
 			return false
 		} else if round.surveyed = standing.listSurveyed(); round.surveyed == nil {
@@ -120,7 +122,7 @@ func (s *Service) addConfirmation(round *confirmationRound, message rpc.Reply) {
 	}
 	wasKnown := round.isActivationKnown()
 	if round.replies[message.Peer.Position()] = reply; len(reply.Unconfirmed) > 0 {
-		round.findOldCells()
+		round.oldCells = nil
 	}
 	if round.affected != nil && !wasKnown {
 		// The reply has the replier's panel. A concurrent newcomer on it displaces a further member.
@@ -197,6 +199,9 @@ func (r *confirmationRound) isActivationKnown() bool {
 
 // applyConfirmations publishes what round has confirmed so far, and reports whether it has nothing left to confirm.
 func (s *Service) applyConfirmations(round *confirmationRound) bool {
+	if round.oldCells == nil && len(round.standing.Unconfirmed) > 0 {
+		round.findOldCells()
+	}
 	unaware, isActivationKnown := round.listUnawareKeys(), round.isActivationKnown()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
