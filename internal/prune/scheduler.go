@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -25,10 +26,12 @@ const (
 	// maxAuditsPerCell keeps the members' queues filled while a batch waits for messages and log writes. A cell that is failing gets one.
 	maxAuditsPerCell = 4
 	// Up to maxSmallAuditBytes, a survey costs more than it saves, so a cell starts without one until an audit fails. See journal/small-audits.md.
-	maxSmallAuditBytes = 4 << 20
+	maxSmallAuditBytes = qos.TurnBytes
 	// More than minSmallAuditCount such audits, and one per smallAuditInterval of the round trip, would only wait in the members' queues.
 	minSmallAuditCount = 8
 	smallAuditInterval = 2 * time.Millisecond
+	// takeOverDelay, less two round trips, keeps them from competing with the gossip and the confirmation of a take-over, for which writes wait.
+	takeOverDelay = 150 * time.Millisecond
 	// minQueueTime is the work, beyond one batch and two round trips, that they keep queued.
 	minQueueTime = 50 * time.Millisecond
 	// minSurveyInterval is the least time between two surveys of a cell that start no audit.
@@ -59,7 +62,10 @@ type scheduler struct {
 	// While audits run, the cells are listed only for a new view and once per idleScanInterval. A listing per audit would be quadratic.
 	scannedView *membership.View
 	scannedAt   sched.Instant
-	// hasDeleted reports a deletion since the node last had no surplus.
+	// latestView has been the view since viewChangedAt.
+	latestView    *membership.View
+	viewChangedAt sched.Instant
+	// hasDeleted reports a deletion since the node last had no surplus that it could prune.
 	hasDeleted bool
 	// predictions belong to the running audits without a survey, oldest first. One that takes idleScanInterval no longer counts.
 	predictions []*survey
@@ -72,10 +78,12 @@ func (s *scheduler) run() {
 		for apply, ok := s.events.Pop(0); ok; apply, ok = s.events.Pop(0) {
 			apply()
 		}
-		timeout := stalledScanInterval
+		timeout, view, now := stalledScanInterval, s.service.Membership.GetStanding().View, s.service.Runtime.Now()
+		if view != s.latestView {
+			s.latestView, s.viewChangedAt = view, now
+		}
 		if !s.isHeld() {
-			view := s.service.Membership.GetStanding().View
-			if now := s.service.Runtime.Now(); view != s.scannedView || s.runningCount == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
+			if view != s.scannedView || s.runningCount == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.scannedView, s.scannedAt = view, now
 				s.findCells(view)
 				s.latencies.removeExpired(now)
@@ -85,7 +93,7 @@ func (s *scheduler) run() {
 			if len(s.cells) == 0 {
 				timeout = emptyScanInterval
 			}
-			if s.hasDeleted && len(s.cells)+s.runningCount == 0 {
+			if s.hasDeleted && s.runningCount == 0 && !slices.ContainsFunc(s.cells, func(state *cellState) bool { return state.reason == "" }) {
 				s.hasDeleted = false
 				s.service.Store.EndRemovals()
 			}
@@ -136,6 +144,7 @@ func (s *scheduler) findCells(view *membership.View) {
 func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cellState {
 	state := &cellState{cell: cell, remainder: record.RangeSet{cell.Range}, halvingCount: firstHalvingCount}
 	state.backoff = sched.Backoff{First: firstBackoff, Max: max(s.service.Network.Scale(15*time.Second), 250*time.Millisecond)}
+	state.smallAuditAt = s.viewChangedAt.Add(takeOverDelay - 2*s.service.Client.GetBaseRoundTrip())
 	if isAboutToChange {
 		state.retryAt = s.service.Runtime.Now().Add(max(s.service.Network.Scale(settleDelay), minSettleDelay))
 	}
@@ -194,9 +203,12 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	if delay := max(state.retryAt, state.surveyAt).Sub(now); delay > 0 {
 		return delay
 	}
-	hasSmallSlot := len(s.predictions) < minSmallAuditCount+int(service.Client.GetBaseRoundTrip()/smallAuditInterval)
-	if state.isSmall && !hasSmallSlot {
-		return idleScanInterval
+	smallAuditDelay := state.smallAuditAt.Sub(now)
+	if len(s.predictions) >= minSmallAuditCount+int(service.Client.GetBaseRoundTrip()/smallAuditInterval) {
+		smallAuditDelay = idleScanInterval
+	}
+	if state.isSmall && smallAuditDelay > 0 {
+		return smallAuditDelay
 	}
 	if !s.checkGroup(view, state) {
 		return stalledScanInterval
@@ -212,8 +224,8 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked(); {
 	case !state.isSmall:
 		s.startSurvey(state, surveyed, keys, byteCount)
-	case !hasSmallSlot:
-		return idleScanInterval
+	case smallAuditDelay > 0:
+		return smallAuditDelay
 	default:
 		s.latencies.predictSurvey(service.Runtime, surveyed)
 		surveyed.roundTrip, state.reason, state.blockers = max(surveyed.roundTrip, service.Client.GetBaseRoundTrip()), "", nil
