@@ -21,6 +21,9 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	}
 	keys := record.Span(request.Keys...)
 	if _, status := s.checkStanding(keys, request.Group); status != wire.StatusOK {
+		if !request.IsUnsurveyed {
+			s.NoteRefusedChallenge(keys)
+		}
 		return status.NewReply()
 	}
 	byteCount := s.measureRecords(request.Keys)

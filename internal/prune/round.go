@@ -49,6 +49,7 @@ type round struct {
 	isLocalCopyDamaged, hasInvalidProof bool
 	// hasUnfinishedWork reports that a member was busy or did not finish in time.
 	hasUnfinishedWork bool
+	isUnsurveyed      bool
 }
 
 // newRound prepares the challenge of keys, which must be ascending, have byteCount bytes, and belong to the group of surveyed.
@@ -58,7 +59,7 @@ func (s *Service) newRound(surveyed *survey, nonce proof.Nonce, keys []record.Ke
 		service:         s,
 		challenge:       proof.Challenge{Network: s.Network.Authority, Pruner: surveyed.self, Group: surveyed.group, Nonce: nonce, Keys: keys},
 		query:           wire.QueryProver{Group: surveyed.group.ComputeID(), Range: record.Span(keys...), Bytes: uint32(byteCount), Nonce: nonce},
-		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime),
+		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.predictedAt != 0,
 		startedAt: now, deadline: now.Add(timeout), nextPollAt: now.Add(pollInterval), pollInterval: pollInterval, lastActiveAt: now,
 	}
 	for _, known := range surveyed.provers {
@@ -179,7 +180,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 	if maxDelay > 0 {
 		r.nextPollAt = now.Add(confirmationDelay)
 	}
-	request := &wire.Challenge{Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof, MaxDelay: maxDelay}
+	request := &wire.Challenge{Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof, MaxDelay: maxDelay, IsUnsurveyed: r.isUnsurveyed}
 	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodChallenge, request), func(message rpc.Reply, isCurrent bool) {
 		switch reply, status := rpc.Decode[wire.ChallengeReply](message); {
 		case target.state == stateReplied || target.state == stateFailed:

@@ -314,6 +314,8 @@ type Challenge struct {
 	VerifyHashes bool
 	// MaxDelay, if not zero, has the prover answer StatusBusy at once unless it expects to start within that time.
 	MaxDelay time.Duration
+	// IsUnsurveyed reports that the pruner has not asked who can give proofs, and so may not need this one.
+	IsUnsurveyed bool
 }
 
 // ChallengeReply is a possession proof.
