@@ -108,7 +108,7 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 	var missingReads *load.Measurement
 	reads, _, err := s.runTraffic(ctx, "", foreground, func() error {
 		_, err := c.measureUsage(ctx, "", func() (err error) {
-			missingReads, err = s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c) })
+			missingReads, err = s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c, full) })
 			lastFaultAt = time.Now()
 			return err
 		})
@@ -179,7 +179,7 @@ func (b Churn) uploadRecords(ctx context.Context, c *cluster) error {
 }
 
 // runFaults injects faults for Duration, and reports the highest surplus of each scaled hour. It returns with no node paused or due to return.
-func (b Churn) runFaults(ctx context.Context, c *cluster) error {
+func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 	s := c.session
 	initialStatuses, err := getStatuses(ctx, c.listRunning())
 	if err != nil {
@@ -188,7 +188,7 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 	processes := processStatuses{indexes: map[placement.Position]int{}}
 	processes.update(initialStatuses)
 	initialReadBytes := c.sumEmulatedReadBytes()
-	injector := startFaults(ctx, c, b)
+	injector := startFaults(ctx, c, b, full)
 	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
 	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
 	for startedAt, sampleIndex := time.Now(), 0; time.Since(startedAt) < b.Duration; sampleIndex++ {
@@ -224,7 +224,10 @@ func (b Churn) runFaults(ctx context.Context, c *cluster) error {
 		s.report.AddHeadline("store_bytes_read_per_byte_freed", work.storeReadBytes/work.prunedBytes)
 		s.report.Add("bytes_proved_per_byte_freed", work.provedBytes/work.prunedBytes)
 		if b.IsEmulated() {
-			s.report.AddHeadline("bytes_read_per_byte_freed", (c.sumEmulatedReadBytes()-initialReadBytes)/work.prunedBytes)
+			readBytes := c.sumEmulatedReadBytes() - initialReadBytes
+			baselineBytes := 1e6 * s.report.GetFigure(baselineReadFigure) * b.Duration.Seconds()
+			s.report.AddHeadline("bytes_read_per_byte_freed", readBytes/work.prunedBytes)
+			s.report.AddHeadline("net_bytes_read_per_byte_freed", (readBytes-baselineBytes)/work.prunedBytes)
 		}
 	}
 	s.report.Add("audit_count", work.auditCount)

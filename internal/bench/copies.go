@@ -49,7 +49,7 @@ type trackedReturn struct {
 	absence   time.Duration
 	// freed is in order of time.
 	freed []freedCopy
-	// untimedBytes is the copies that stay needed while nodes are full: the returner, or two members of the group.
+	// untimedBytes is the surplus in groups with two full members, which may lack records for as long as they are full.
 	freedBytes, untimedBytes int64
 }
 
@@ -119,8 +119,7 @@ func (t *copyTracker) startReturn(returner *node, states map[*node]devnet.Proces
 		}
 		group := t.ring.FindGroup(entry.Key)
 		displaced := slices.DeleteFunc(previousRing.FindGroup(entry.Key), group.Contains)
-		isTimed := !t.holders[returner.position].isFull &&
-			len(slices.DeleteFunc(group, func(member placement.Position) bool { return t.holders[member].isFull })) >= quorum.Proof
+		isTimed := len(slices.DeleteFunc(group, func(member placement.Position) bool { return t.holders[member].isFull })) >= quorum.Proof
 		for _, position := range displaced {
 			switch holder := t.holders[position]; {
 			case holder.state == devnet.ProcessStopped || !holder.isHeld(uint32(index)):

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/devnet"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 )
+
+// baselineReadFigure is what the disks read under the load by itself, for clients and the scrub.
+const baselineReadFigure = "baseline_disk_read_mb_per_second"
 
 // emulatedDevnet is a processControl for a devnet with one node on each emulated machine.
 type emulatedDevnet struct {
@@ -37,14 +41,13 @@ func (s *session) runOnEmulatedCluster(ctx context.Context, setup FullSize, spar
 			if err := t.preloadRecords(ctx); err != nil {
 				return err
 			}
-			if err := errors.Join(t.changeMachines(ctx, actionImposeLimits), c.updateProcessIDs(t.running)); err != nil {
+			if err := t.imposeLimits(ctx); err != nil {
 				return err
 			}
-			s.driver.CloseIdle()
-			if err := t.waitUntilSettled(ctx); err != nil {
-				return err
-			}
-			if _, _, err := t.applyTraffic(ctx, t.newTraffic(), func() error { return sleep(ctx, setup.getWarmUpDuration()) }); err != nil {
+			initialBytes, startedAt := c.sumEmulatedReadBytes(), time.Now()
+			err := t.measureRequests(ctx, "baseline_", func() (time.Time, error) { return time.Time{}, sleep(ctx, setup.BaselineDuration) })
+			s.report.Add(baselineReadFigure, (c.sumEmulatedReadBytes()-initialBytes)/1e6/time.Since(startedAt).Seconds())
+			if err := errors.Join(err, c.updateProcessIDs(t.running)); err != nil {
 				return err
 			}
 			if err := measure(c); err != nil {

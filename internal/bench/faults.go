@@ -26,6 +26,8 @@ const (
 type faultInjector struct {
 	cluster *cluster
 	sizes   Churn
+	// full has the nodes that never depart, because their lowered capacity is too small for a join.
+	full []*node
 	// ctx ends when faults must stop. Undoing a fault uses runContext, which lasts longer.
 	ctx, runContext context.Context
 	cancel          context.CancelFunc
@@ -39,8 +41,8 @@ type faultInjector struct {
 	candidates []*node
 }
 
-func startFaults(ctx context.Context, c *cluster, sizes Churn) *faultInjector {
-	injector := &faultInjector{cluster: c, sizes: sizes, runContext: ctx, candidates: c.listRunning(), random: rand.New(rand.NewPCG(c.session.options.Seed, 0))}
+func startFaults(ctx context.Context, c *cluster, sizes Churn, full []*node) *faultInjector {
+	injector := &faultInjector{cluster: c, sizes: sizes, full: full, runContext: ctx, candidates: c.listRunning(), random: rand.New(rand.NewPCG(c.session.options.Seed, 0))}
 	ctx, injector.cancel = context.WithCancel(ctx)
 	injector.tasks, injector.ctx = errgroup.WithContext(ctx)
 	for range int(math.Round(sizes.PausedFraction * float64(sizes.NodeCount))) {
@@ -70,13 +72,12 @@ func (b Churn) drawAbsenceMinutes(random *rand.Rand) float64 {
 	return minAbsenceMinutes + (maxAbsenceMinutes-minAbsenceMinutes)*random.Float64()
 }
 
-// takeCandidate returns a random candidate and the duration of the scaled minutes that drawMinutes returns, or nil once faults must stop.
+// takeCandidate returns a random candidate outside excluded, and the duration of the scaled minutes that drawMinutes returns, or nil once faults must stop.
 // It leaves one candidate as an entry node.
-func (f *faultInjector) takeCandidate(drawMinutes func(*rand.Rand) float64) (victim *node, duration time.Duration) {
+func (f *faultInjector) takeCandidate(excluded []*node, drawMinutes func(*rand.Rand) float64) (victim *node, duration time.Duration) {
 	for delay := time.Duration(0); victim == nil && sleep(f.ctx, delay) == nil && f.ctx.Err() == nil; delay = readyPollInterval {
 		f.mutex.Lock()
-		if len(f.candidates) > 1 {
-			index := f.random.IntN(len(f.candidates))
+		if index := f.random.IntN(len(f.candidates)); len(f.candidates) > 1 && !slices.Contains(excluded, f.candidates[index]) {
 			victim = f.candidates[index]
 			duration = time.Duration(drawMinutes(f.random) * float64(f.sizes.Hour) / 60)
 			f.candidates = slices.Delete(f.candidates, index, index+1)
@@ -105,7 +106,7 @@ func (f *faultInjector) admitWhenVoting(current *node) {
 // repeatPauses keeps one node paused at all times, a different one for each pause.
 func (f *faultInjector) repeatPauses() error {
 	for {
-		victim, duration := f.takeCandidate(drawPauseMinutes)
+		victim, duration := f.takeCandidate(nil, drawPauseMinutes)
 		if victim == nil {
 			return nil
 		}
@@ -125,7 +126,7 @@ func (f *faultInjector) repeatPauses() error {
 func (f *faultInjector) repeatDepartures() error {
 	interval := time.Duration(float64(f.sizes.Hour) / (f.sizes.ChurnFraction * float64(f.sizes.NodeCount)))
 	for startedAt, index := time.Now(), 0; index < f.sizes.countDepartures() && sleep(f.ctx, time.Until(startedAt.Add(time.Duration(index)*interval))) == nil; index++ {
-		victim, absence := f.takeCandidate(f.sizes.drawAbsenceMinutes)
+		victim, absence := f.takeCandidate(f.full, f.sizes.drawAbsenceMinutes)
 		if victim == nil {
 			break
 		}

@@ -169,8 +169,8 @@ func (t *testbed) waitUntilSettled(ctx context.Context) (err error) {
 	return err
 }
 
-// measureBaseline imposes the limits, and measures the load by itself once the nodes have connected again.
-func (t *testbed) measureBaseline(ctx context.Context, prefix string) error {
+// imposeLimits returns once the nodes have connected again, and have had a warm-up under load.
+func (t *testbed) imposeLimits(ctx context.Context) error {
 	if err := t.changeMachines(ctx, actionImposeLimits); err != nil {
 		return err
 	}
@@ -180,7 +180,13 @@ func (t *testbed) measureBaseline(ctx context.Context, prefix string) error {
 	}
 	rates := t.setup.getRates()
 	t.printProgress("%.0f reads/s and %.1f uploads/s for %v, after a warm-up", rates.Reads, rates.Uploads, t.setup.BaselineDuration)
-	if _, _, err := t.applyTraffic(ctx, t.newTraffic(), func() error { return sleep(ctx, t.setup.getWarmUpDuration()) }); err != nil {
+	_, _, err := t.applyTraffic(ctx, t.newTraffic(), func() error { return sleep(ctx, t.setup.getWarmUpDuration()) })
+	return err
+}
+
+// measureBaseline imposes the limits, and measures the load by itself.
+func (t *testbed) measureBaseline(ctx context.Context, prefix string) error {
+	if err := t.imposeLimits(ctx); err != nil {
 		return err
 	}
 	if err := t.measureRequests(ctx, prefix, func() (time.Time, error) { return time.Time{}, sleep(ctx, t.setup.BaselineDuration) }); err != nil {

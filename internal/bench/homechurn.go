@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 )
 
 const (
+	maxChurnBaseline = 30 * time.Second
 	// targetNodeBytes is the data on a node of the target network.
 	targetNodeBytes = 1.1e12
 	// scaledUploadsPerNode replaces uploadsPerNode, with which a store of 150 MB would grow sixfold in 24 minutes.
@@ -23,7 +25,7 @@ func (b Churn) IsEmulated() bool { return b.Machines != nil }
 // buildSetup returns Machines with the sizes of b. The default repair delay is that of the target network in scaled hours.
 func (b Churn) buildSetup(ringCount int) FullSize {
 	setup := *b.Machines
-	setup.NodeCount, setup.RecordCount, setup.Hour, setup.BaselineDuration = b.NodeCount, b.RecordCount, b.Hour, b.Duration
+	setup.NodeCount, setup.RecordCount, setup.Hour, setup.BaselineDuration = b.NodeCount, b.RecordCount, b.Hour, min(b.Duration, maxChurnBaseline)
 	setup.Rates = Rates{Reads: b.Rates.Reads, Uploads: cmp.Or(b.Rates.Uploads, scaledUploadsPerNode*float64(b.NodeCount))}
 	repairDelayBytes := cmp.Or(int64(b.RepairDelayBytes), int64(float64(setup.computeNodeBytes())*identity.DefaultRepairDelayBytes/targetNodeBytes))
 	setup.NetworkFlags = []string{fmt.Sprintf("--repair-delay-bytes=%dB", repairDelayBytes)}
