@@ -19,7 +19,7 @@ type PruneLogFile struct {
 	Size int64    `json:"size"`
 }
 
-// KeptLog identifies the copy of Pruner's log that a member received from Sender. The zero value stands for the member's own log.
+// KeptLog identifies the copy of Pruner's log that a member received from Sender.
 type KeptLog struct {
 	_      struct{}           `cbor:",toarray"`
 	Pruner placement.Position `json:"pruner"`
@@ -29,5 +29,6 @@ type KeptLog struct {
 // PruneLogAddress locates a log in the network.
 type PruneLogAddress struct {
 	Member placement.Position
-	Kept   KeptLog
+	// Kept is nil for the member's own log.
+	Kept *KeptLog
 }

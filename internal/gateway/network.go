@@ -38,6 +38,7 @@ func (g *Gateway) serveNetworkStatus(w http.ResponseWriter, _ *http.Request) err
 func parseLogAddress(r *http.Request) (address api.PruneLogAddress, err error) {
 	err = address.Member.UnmarshalText([]byte(r.PathValue("position")))
 	if query := r.URL.Query(); query.Has("pruner") {
+		address.Kept = &api.KeptLog{}
 		err = cmp.Or(err, address.Kept.Pruner.UnmarshalText([]byte(query.Get("pruner"))), address.Kept.Sender.UnmarshalText([]byte(query.Get("sender"))))
 	}
 	if err != nil {

@@ -23,14 +23,14 @@ const (
 // because the logs also stay on this node's disk.
 func (s *Service) HandOverLogs() {
 	self := s.GetView().Self.Position()
-	s.handOverLog(api.KeptLog{}, self, keeperCount)
+	s.handOverLog(nil, self, keeperCount)
 	logs, _ := s.listKeptLogs() // A failing disk has its own alarm.
 	for _, log := range logs {
-		s.handOverLog(log, log.Pruner, 1)
+		s.handOverLog(&log, log.Pruner, 1)
 	}
 }
 
-func (s *Service) handOverLog(log api.KeptLog, pruner placement.Position, copyCount int) {
+func (s *Service) handOverLog(log *api.KeptLog, pruner placement.Position, copyCount int) {
 	view, candidateCount := s.GetView(), 0
 	self := view.Self.Position()
 	files, err := s.listFiles(log)
@@ -51,7 +51,7 @@ func (s *Service) handOverLog(log api.KeptLog, pruner placement.Position, copyCo
 }
 
 // sendFiles reports whether keeper has all of files. It resumes after the bytes that keeper has already.
-func (s *Service) sendFiles(keeper *identity.Member, log api.KeptLog, pruner placement.Position, files []api.PruneLogFile) bool {
+func (s *Service) sendFiles(keeper *identity.Member, log *api.KeptLog, pruner placement.Position, files []api.PruneLogFile) bool {
 	age := s.getAge(log)
 	for _, file := range files {
 		for offset := int64(0); offset < file.Size; {

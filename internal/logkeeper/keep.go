@@ -27,7 +27,7 @@ const (
 
 // HandleKeep answers wire.MethodKeepLog. The bytes are durable before the reply.
 func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, data []byte) transport.Message {
-	log := api.KeptLog{Pruner: request.Pruner, Sender: sender}
+	log := &api.KeptLog{Pruner: request.Pruner, Sender: sender}
 	if !prunelog.IsFileName(request.Name) || len(data) == 0 {
 		return wire.StatusMalformed.NewReply()
 	}
@@ -76,7 +76,7 @@ func (s *Service) measureBlocks(names ...string) (totalBytes int64) {
 func (s *Service) measureKeptLogs() (totalBytes int64, _ error) {
 	logs, err := s.listKeptLogs()
 	for _, log := range logs {
-		files, listError := s.listFiles(log)
+		files, listError := s.listFiles(&log)
 		totalBytes, err = totalBytes+2*vfs.BlockSize, errors.Join(err, listError)
 		for _, file := range files {
 			totalBytes += vfs.RoundUp(file.Size)
@@ -85,7 +85,7 @@ func (s *Service) measureKeptLogs() (totalBytes int64, _ error) {
 	return totalBytes, err
 }
 
-func (s *Service) createLog(log api.KeptLog, age time.Duration) error {
+func (s *Service) createLog(log *api.KeptLog, age time.Duration) error {
 	for _, directory := range []string{Directory, getLogDirectory(log)} {
 		if err := errors.Join(s.FS.MakeDirectory(directory), s.FS.SyncDirectory(path.Dir(directory))); err != nil {
 			return err
@@ -112,7 +112,7 @@ func (s *Service) appendDurably(name string, size int64, data []byte) error {
 }
 
 // getAge returns for how long log has been kept, by this node and those before it. It is 0 if that is unknown.
-func (s *Service) getAge(log api.KeptLog) time.Duration {
+func (s *Service) getAge(log *api.KeptLog) time.Duration {
 	var departedAt time.Duration
 	content, _ := vfs.ReadFile(s.FS, path.Join(getLogDirectory(log), departureFile))
 	if _, err := fmt.Sscanf(string(content), departureFormat, &departedAt); err != nil {
@@ -126,8 +126,8 @@ func (s *Service) removeExpiredLogs() error {
 	defer s.writeLock.Unlock()
 	logs, err := s.listKeptLogs()
 	for _, log := range logs {
-		if s.getAge(log) >= s.Retention {
-			err = errors.Join(err, s.removeLog(getLogDirectory(log)))
+		if s.getAge(&log) >= s.Retention {
+			err = errors.Join(err, s.removeLog(getLogDirectory(&log)))
 		}
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
@@ -32,7 +33,7 @@ func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
 		{other, name, 0, "X", "abc"}, {pruner, "../../node.key", 0, "X", "abc"},
 	} {
 		reply := s.HandleKeep(step.sender, &wire.KeepLog{Pruner: pruner, Name: step.name, Offset: step.offset, Age: 8 * day}, []byte(step.data))
-		content := s.HandleRead(&wire.LogChunk{Log: api.KeptLog{Pruner: pruner, Sender: pruner}, Name: name}).Body
+		content := s.HandleRead(&wire.LogChunk{Log: &api.KeptLog{Pruner: pruner, Sender: pruner}, Name: name}).Body
 		if string(content) != step.expected || (wire.Status(reply.Kind) == wire.StatusOK) != (step.name == name) {
 			t.Errorf("after %+v, the status is %q and the file has %q", step, wire.Status(reply.Kind), content)
 		}
@@ -63,5 +64,20 @@ func TestKeptLogsTakeAFiftiethOfTheCapacity(t *testing.T) {
 	}
 	if keptBytes := account.GetUsedBytes() - emptyBytes; keptBytes > capacityBytes/50 || keptBytes < capacityBytes/60 {
 		t.Errorf("kept logs take %d bytes, expected just under %d", keptBytes, capacityBytes/50)
+	}
+}
+
+func TestLogOfTheMemberAtPositionZeroIsNotTheOwnLog(t *testing.T) {
+	scheduler, fs := simsched.New(1), memfs.New(1)
+	defer scheduler.Close()
+	account, err := quota.Open(fs, 1<<30)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := Start(Config{Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetUptime: scheduler.Now, CapacityBytes: 1 << 30})
+	s.HandleKeep(placement.Position{}, &wire.KeepLog{Name: "0000000000-0000000000000007.log"}, []byte("ab"))
+	ownNames, _ := fs.List(prunelog.Directory)
+	if logs, err := s.listKeptLogs(); len(logs) != 1 || len(ownNames) != 0 {
+		t.Errorf("the node keeps the logs %v (error %v) and has the own files %q, expected one kept log only", logs, err, ownNames)
 	}
 }

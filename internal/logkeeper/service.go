@@ -67,8 +67,9 @@ func Start(config Config) *Service {
 	return s
 }
 
-func getLogDirectory(log api.KeptLog) string {
-	if log == (api.KeptLog{}) {
+// getLogDirectory returns the directory of log, or that of the node's own log if log is nil.
+func getLogDirectory(log *api.KeptLog) string {
+	if log == nil {
 		return prunelog.Directory
 	}
 	return path.Join(Directory, log.Pruner.String()+"-"+log.Sender.String())
@@ -94,7 +95,7 @@ func (s *Service) listKeptLogs() (logs []api.KeptLog, _ error) {
 	return logs, err
 }
 
-func (s *Service) listFiles(log api.KeptLog) ([]api.PruneLogFile, error) {
+func (s *Service) listFiles(log *api.KeptLog) ([]api.PruneLogFile, error) {
 	names, err := s.listNames(getLogDirectory(log))
 	files := []api.PruneLogFile{}
 	for _, name := range names {
@@ -136,10 +137,10 @@ func classifyError(err error) wire.Status {
 }
 
 // HandleList answers wire.MethodListLog.
-func (s *Service) HandleList(log *api.KeptLog) transport.Message {
+func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 	var listing api.PruneLogListing
 	var err error
-	if listing.Files, err = s.listFiles(*log); err == nil && *log == (api.KeptLog{}) {
+	if listing.Files, err = s.listFiles(request.Log); err == nil && request.Log == nil {
 		listing.MissingCount = s.MissingCount
 		listing.Kept, err = s.listKeptLogs()
 	}
@@ -161,7 +162,7 @@ func (s *Service) HandleRead(chunk *wire.LogChunk) transport.Message {
 
 // ListPruneLog asks a member to list one of its logs.
 func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
-	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, &address.Kept))
+	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, &wire.ListLog{Log: address.Kept}))
 	if err != nil {
 		return api.PruneLogListing{}, err
 	}

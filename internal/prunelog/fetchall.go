@@ -44,7 +44,7 @@ func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFi
 			return nil, err
 		}
 		for _, file := range listing.Files {
-			if address.Kept == (client.KeptLog{}) || file.Size > files[file.Name].Size {
+			if address.Kept == nil || file.Size > files[file.Name].Size {
 				files[file.Name], l.addressByName[file.Name] = file, address
 			}
 		}
@@ -118,7 +118,7 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 	copies, census := map[placement.Position][]client.PruneLogAddress{}, Census{}
 	for index, member := range members {
 		for _, kept := range keptLogs[index] {
-			copies[kept.Pruner] = append(copies[kept.Pruner], client.PruneLogAddress{Member: member.Position, Kept: kept})
+			copies[kept.Pruner] = append(copies[kept.Pruner], client.PruneLogAddress{Member: member.Position, Kept: &kept})
 		}
 	}
 	for index, member := range members {

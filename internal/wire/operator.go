@@ -11,7 +11,7 @@ import (
 const (
 	MethodGetReport Method = iota + 64 // none, Report
 	MethodSurvey                       // Survey, SurveyReply
-	MethodListLog                      // api.KeptLog, api.PruneLogListing
+	MethodListLog                      // ListLog, api.PruneLogListing
 	MethodReadLog                      // LogChunk, a body
 	MethodKeepLog                      // KeepLog with a body, the new size of the file as an int64
 	MethodProbe                        // none, a Report that may be a few seconds old
@@ -47,10 +47,16 @@ type SurveyReply struct {
 	Reports []Report
 }
 
-// LogChunk locates bytes in a file of a prune log.
+// ListLog names a kept log, or the receiver's own if Log is nil.
+type ListLog struct {
+	_   struct{} `cbor:",toarray"`
+	Log *api.KeptLog
+}
+
+// LogChunk locates bytes in a file of a prune log, which it names as ListLog does.
 type LogChunk struct {
 	_      struct{} `cbor:",toarray"`
-	Log    api.KeptLog
+	Log    *api.KeptLog
 	Name   string
 	Offset int64
 }
