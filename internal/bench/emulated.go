@@ -152,7 +152,6 @@ func (m *emulatedMachines) restartWithLimits(ctx context.Context) error {
 	running := slices.DeleteFunc(slices.Clone(m.nodes), func(current *node) bool { return !m.hosts[slices.Index(m.nodes, current)].isRunning })
 	if err := visitNodes(m.nodes, maxParallelCalls, func(index int, current *node) error {
 		host, path := m.hosts[index], filepath.Join(current.dataDirectory, datadir.NetworkFile)
-		current.pid = 0
 		content, err := os.ReadFile(path)
 		if err := errors.Join(err, m.runDevnetCommand(index, "down")); err != nil {
 			return err

@@ -25,7 +25,7 @@ type emulatedDevnet struct {
 
 // runOnEmulatedCluster is runOnCluster for the preloaded machines of setup, with their limits imposed. The cluster can add spareCount nodes.
 func (s *session) runOnEmulatedCluster(ctx context.Context, setup FullSize, spareCount int, measure func(c *cluster) error) error {
-	return s.runOnEmulatedMachines(setup, spareCount, func(hosts machines, _ *identity.Network, _, _ []*node) error {
+	return s.runOnEmulatedMachines(setup, spareCount, func(hosts machines, _ *identity.Network, founders, _ []*node) error {
 		control := &emulatedDevnet{emulatedMachines: hosts.(*emulatedMachines)}
 		control.startedCount.Store(int64(setup.NodeCount))
 		for _, host := range control.hosts {
@@ -37,7 +37,7 @@ func (s *session) runOnEmulatedCluster(ctx context.Context, setup FullSize, spar
 		}
 		return s.runOnProcesses(ctx, control, func(c *cluster) error {
 			c.machines, c.capacityBytes = hosts, setup.computeCapacityBytes()
-			t := &testbed{session: s, machines: hosts, setup: setup, running: c.listRunning()}
+			t := &testbed{session: s, machines: hosts, setup: setup, running: founders}
 			if err := t.preloadRecords(ctx); err != nil {
 				return err
 			}
@@ -47,7 +47,7 @@ func (s *session) runOnEmulatedCluster(ctx context.Context, setup FullSize, spar
 			initialBytes, startedAt := c.sumEmulatedReadBytes(), time.Now()
 			err := t.measureRequests(ctx, "baseline_", func() (time.Time, error) { return time.Time{}, sleep(ctx, setup.BaselineDuration) })
 			s.report.Add(baselineReadFigure, (c.sumEmulatedReadBytes()-initialBytes)/1e6/time.Since(startedAt).Seconds())
-			if err := errors.Join(err, c.updateProcessIDs(t.running)); err != nil {
+			if err := errors.Join(err, c.updateProcessIDs(c.listRunning())); err != nil {
 				return err
 			}
 			if err := measure(c); err != nil {
