@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,8 +26,9 @@ type Applicant struct {
 const (
 	// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
 	pendingCertificateCount = 1000
-	// returnPeriod is how long after its eviction a member is expected to return with its disk.
-	returnPeriod = 24 * time.Hour
+	// ReturnPeriod is how long after its eviction a member is expected to return with its disk. A later returner finds one newcomer
+	// beside it on most rings, whose disk then limits every return of either. See journal/late-surplus.md.
+	ReturnPeriod = 7 * 24 * time.Hour
 	// balancedPrefixSize is the number of bytes of a position that balance decides. The rest are from the public key,
 	// so positions are distinct even if the ledger lacks some.
 	balancedPrefixSize = 8
@@ -42,9 +44,10 @@ func (a *Authority) Admit(applicants []Applicant) ([]identity.Admission, error) 
 	for _, certificate := range a.ledger.Certificates {
 		issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
 	}
-	positions, prefixes := a.listExpectedMembers()
-	planner, updated := placement.NewPlanner(a.network.GetRingCount(), prefixes), a.ledger
-	updated.Certificates = slices.Clone(updated.Certificates)
+	updated := a.ledger
+	updated.Certificates, updated.ReturnDeadlines = slices.Clone(updated.Certificates), a.findReturnDeadlines(time.Now())
+	positions, prefixes := a.listExpectedMembers(updated.ReturnDeadlines)
+	planner := placement.NewPlanner(a.network.GetRingCount(), prefixes)
 	var admissions []identity.Admission
 	for _, applicant := range applicants {
 		certificate, isAdmitted := issued[applicant.PublicKey]
@@ -83,19 +86,30 @@ func (a *Authority) issueCertificate(applicant Applicant, positions []placement.
 	return identity.IssueCertificate(a.key, applicant.PublicKey, *position).AssignRings(a.key, cmp.Or(applicant.Prefixes, prefixes))
 }
 
+// findReturnDeadlines returns those that are after now, from the imported table and, for members that it does not list, from the ledger.
+func (a *Authority) findReturnDeadlines(now time.Time) map[placement.Position]time.Time {
+	deadlines := maps.Collect(maps.All(a.ledger.ReturnDeadlines))
+	for _, member := range a.members {
+		if delete(deadlines, member.Position); member.EvictedSecondsAgo != nil {
+			deadlines[member.Position] = now.Add(a.network.Scale(ReturnPeriod) - time.Duration(*member.EvictedSecondsAgo)*time.Second)
+		}
+	}
+	maps.DeleteFunc(deadlines, func(_ placement.Position, deadline time.Time) bool { return deadline.Before(now) })
+	return deadlines
+}
+
 // listExpectedMembers returns the members that count for balance: those that are present, are about to start or may soon return.
-func (a *Authority) listExpectedMembers() (positions []placement.Position, prefixes []placement.RingPrefixes) {
+func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]time.Time) (positions []placement.Position, prefixes []placement.RingPrefixes) {
 	isExpected, isRevoked := make(map[placement.Position]bool, len(a.members)), a.findRevoked()
 	for _, member := range a.members {
-		mayReturn := member.EvictedSecondsAgo != nil && *member.EvictedSecondsAgo <= int64(a.network.Scale(returnPeriod).Seconds())
-		isExpected[member.Position] = member.State == identity.StateActive || member.State == identity.StateJoining || mayReturn
+		isExpected[member.Position] = member.State == identity.StateActive || member.State == identity.StateJoining
 	}
 	for index, certificate := range a.ledger.Certificates {
 		counts, isListed := isExpected[certificate.Position]
 		if !isListed { // A table lacks both the nodes that have not started yet and those that departed long ago.
 			counts = a.members == nil || index >= len(a.ledger.Certificates)-pendingCertificateCount
 		}
-		if counts && !isRevoked[certificate.Position] {
+		if _, mayReturn := returnDeadlines[certificate.Position]; (counts || mayReturn) && !isRevoked[certificate.Position] {
 			positions, prefixes = append(positions, certificate.Position), append(prefixes, certificate.RingPrefixes)
 		}
 	}

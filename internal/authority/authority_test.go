@@ -136,7 +136,7 @@ func TestOnlyRecentlyEvictedMembersKeepTheirGap(t *testing.T) {
 		name              string
 		evictedSecondsAgo *int64
 		isReplaced        bool
-	}{{"left", nil, true}, {"evicted a day ago", new(int64(86400)), false}, {"evicted earlier", new(int64(86401)), true}} {
+	}{{"left", nil, true}, {"evicted a week ago", new(int64(7 * 86400)), false}, {"evicted earlier", new(int64(7*86400 + 1)), true}} {
 		directory, network := createNetwork(t)
 		departed := describeMember(network.Founders[2].Certificate, identity.StateDeparted)
 		departed.EvictedSecondsAgo = testCase.evictedSecondsAgo
@@ -144,6 +144,23 @@ func TestOnlyRecentlyEvictedMembersKeepTheirGap(t *testing.T) {
 		isInGap := actual.Position[0] == departed.Position[0] && actual.RingPrefixes == departed.Certificate.RingPrefixes
 		if isInGap != testCase.isReplaced || actual.Position == departed.Position {
 			t.Errorf("%s: newcomer at %s is in the gaps of %s: %t, expected %t and a distinct position", testCase.name, actual.Position, departed.Position, isInGap, testCase.isReplaced)
+		}
+	}
+}
+
+func TestEvictionIsRememberedOnceTheTableOmitsIt(t *testing.T) {
+	directory, network := createNetwork(t)
+	departed := describeMember(network.Founders[2].Certificate, identity.StateDeparted)
+	departed.EvictedSecondsAgo = new(int64(86400))
+	mustAdmitKey(t, directory, Applicant{PublicKey: derivePublicKey(8)}, []api.Member{departed})
+	opened, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	for dayCount, expected := range map[int]bool{5: true, 7: false} {
+		if _, actual := opened.findReturnDeadlines(time.Now().AddDate(0, 0, dayCount))[departed.Position]; actual != expected {
+			t.Errorf("%d days later the member may return = %t, expected %t", dayCount, actual, expected)
 		}
 	}
 }

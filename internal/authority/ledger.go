@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -29,6 +30,8 @@ type ledger struct {
 	Certificates []identity.Certificate `json:"certificates"`
 	// Contacts are from the latest member table.
 	Contacts []identity.Contact `json:"contacts,omitempty"`
+	// ReturnDeadlines has the end of each evicted member's ReturnPeriod, because the table of a large network lists a departure for a shorter time.
+	ReturnDeadlines map[placement.Position]time.Time `json:"return_deadlines,omitempty"`
 }
 
 // loadLedger leaves the ledger without certificates if its file is missing.
@@ -65,7 +68,8 @@ func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err 
 	if members == nil {
 		return 0, nil
 	}
-	updated := ledger{Version: ledgerFormatVersion, Certificates: slices.Clone(a.ledger.Certificates), Contacts: a.ledger.Contacts}
+	updated := a.ledger
+	updated.Certificates = slices.Clone(updated.Certificates)
 	indexes := make(map[placement.Position]int, len(updated.Certificates))
 	for index, certificate := range updated.Certificates {
 		indexes[certificate.Position] = index

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/authority"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
 
@@ -16,8 +17,6 @@ const (
 	downtimeSigma = 2
 	// meanReplacementDelay is the time from a permanent departure to the join of a new node.
 	meanReplacementDelay = time.Hour
-	// gapRetention is how long the authority counts a node that has left as present.
-	gapRetention = 24 * time.Hour
 	// A pause has a uniformly distributed length.
 	minPause, maxPause = time.Minute, 8 * time.Minute
 )
@@ -141,14 +140,14 @@ func (m *model) evictNode(member *node) {
 	m.countMemberRecord(m.costs.memberRecordBytes + evictionBytes)
 	m.rankAround(member)
 	member.missing = nil
-	m.schedule(m.now+gapRetention.Seconds(), member, func() {
+	m.schedule(m.now+authority.ReturnPeriod.Seconds(), member, func() {
 		for ringIndex, removed := range member.positions {
 			m.rings[ringIndex].remove(removed)
 		}
 	})
 }
 
-// admitNode varies the low bits of each point, because a node that has been away for longer than gapRetention may have the same.
+// admitNode varies the low bits of each point, because a node that has been away for longer than authority.ReturnPeriod may have the same.
 func (m *model) admitNode() {
 	member, tally := &node{hash: m.random.Uint32()}, placement.NewNeighborTally[*node](m.rings[0].gaps.Len(), len(m.rings))
 	for ringIndex := range m.rings {
