@@ -166,61 +166,80 @@ func (r *Ring) FindResponsibility(position Position) record.RangeSet {
 	}
 	var keys record.RangeSet
 	for ringIndex := range r.index.rings {
-		neighborhood, isExact := r.findNeighborhood(slot, ringIndex)
-		for _, remainder := range neighborhood {
-			if isExact {
-				keys = record.AppendRange(keys, remainder)
-			}
-			for ok := !isExact; ok; {
-				run := r.findRun(remainder.First)
-				if run.limitTo(remainder.Last); slices.Contains(run.slots[:run.size], slot) {
-					keys = record.AppendRange(keys, record.Range{First: run.key, Last: run.last})
-				}
-				remainder, ok = remainder.After(run.last)
-			}
+		for _, part := range r.findRingResponsibility(slot, ringIndex) {
+			keys = record.AppendRange(keys, part)
 		}
 	}
 	return slices.Clip(keys)
 }
 
-// findNeighborhood returns, as ascending ranges, a superset of the responsibility of the holder at slot on ring ringIndex:
-// the arc between the GroupSize-th holders with an unlimited reach on either side. If no holder on that arc has a limited reach,
-// it returns the exact responsibility, which ends halfway to those two.
-func (r *Ring) findNeighborhood(slot uint32, ringIndex int) (_ []record.Range, isExact bool) {
+// findRingResponsibility returns the responsibility of the holder at slot on ring ringIndex.
+// It examines only the cells for which the limited reach of another holder decides.
+func (r *Ring) findRingResponsibility(slot uint32, ringIndex int) record.RangeSet {
+	ringRange, hasLimitedHolder := GetRingRange(ringIndex, r.GetRingCount()), false
+	upperBound := r.findArc(slot, ringIndex, func(other uint32) bool {
+		hasLimitedHolder = hasLimitedHolder || r.getReach(other).Overlaps(ringRange)
+		return r.reachIndexes[other] == unlimitedReach
+	})
+	if reach := r.getReach(slot); reach != nil {
+		upperBound = upperBound.Intersect(reach)
+	}
+	if !hasLimitedHolder {
+		return upperBound
+	}
+	lowerBound := upperBound.Intersect(r.findArc(slot, ringIndex, func(other uint32) bool {
+		return r.reachIndexes[other] == unlimitedReach || r.getReach(other).Overlaps(ringRange)
+	}))
+	var examined []record.Range
+	for _, remainder := range upperBound.Subtract(lowerBound) {
+		for ok := true; ok; {
+			run := r.findRun(remainder.First)
+			if run.limitTo(remainder.Last); slices.Contains(run.slots[:run.size], slot) {
+				examined = append(examined, record.Range{First: run.key, Last: run.last})
+			}
+			remainder, ok = remainder.After(run.last)
+		}
+	}
+	return lowerBound.Add(examined...)
+}
+
+// findArc returns the responsibility on ring ringIndex that the holder at slot would have, if it and those for which isCounted is true
+// were the only holders, and had an unlimited reach. That ends halfway to the GroupSize-th of them on either side.
+func (r *Ring) findArc(slot uint32, ringIndex int, isCounted func(slot uint32) bool) record.RangeSet {
 	order, ringCount := &r.index.rings[ringIndex], r.GetRingCount()
 	point := order.suffixes[slot]
 	if prefixes := r.index.prefixes[slot]; ringCount > 1 {
 		if prefixes.GetRingCount() != ringCount || !prefixes.HasRing(ringIndex) {
-			return nil, true
+			return nil
 		}
 		point = point.withPrefix(prefixes.getPrefix(ringIndex))
 	}
-	rank, isExact := order.findSuccessor(point), r.getReach(slot) == nil
-	findEnd := func(step int) int {
-		end := rank
-		for count := 0; count < quorum.GroupSize && (end-rank)*step < len(order.entries); {
-			if end += step; r.reachIndexes[order.getSlot(end)] == unlimitedReach {
+	rank, ringRange := order.findSuccessor(point), GetRingRange(ringIndex, ringCount)
+	findEnd := func(step int) (end int, found bool) {
+		end = rank
+		for count := 0; count < quorum.GroupSize; {
+			if end += step; order.getSlot(end) == slot {
+				return end, false
+			} else if isCounted(order.getSlot(end)) {
 				count++
 			}
-			isExact = isExact && r.getReach(order.getSlot(end)) == nil && order.getSlot(end) != slot
 		}
-		return end
+		return end, true
 	}
-	lowRank, highRank, ringRange := findEnd(-1), findEnd(1), GetRingRange(ringIndex, ringCount)
+	lowRank, found := findEnd(-1)
+	if !found {
+		return record.RangeSet{ringRange}
+	}
+	highRank, _ := findEnd(1)
 	// The arc has the points after low, up to high.
-	low, high := order.getPoint(lowRank), order.getPoint(highRank)
-	if isExact {
-		low, high = findBoundary(low, point), findBoundary(point, high)
-	} else if highRank-lowRank >= len(order.entries) {
-		return []record.Range{ringRange}, false
-	}
+	low, high := findBoundary(order.getPoint(lowRank), point), findBoundary(point, order.getPoint(highRank))
 	upToHigh := record.Range{First: ringRange.First, Last: toKey(high, ringIndex, ringCount)}
-	var arc []record.Range
+	var arc record.RangeSet
 	if high.isLess(low) {
 		arc, upToHigh = append(arc, upToHigh), ringRange
 	}
 	if afterLow, ok := upToHigh.After(toKey(low, ringIndex, ringCount)); ok {
-		arc = append(arc, afterLow)
+		arc = record.AppendRange(arc, afterLow)
 	}
-	return arc, isExact
+	return arc
 }
