@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -178,9 +179,27 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 			s.SyncTable(message.Peer)
 		}
 		if slices.Contains(panel, message.Peer) {
-			s.addPanelReply(round, message.Peer.Position(), reply)
+			s.addPanelReply(round, message.Peer.Position(), reply, false)
 		}
 	}
 	s.finishLeaseRound(round)
+	if fanout.CountPending() > 0 && s.mayExtendLease(round) {
+		s.runtime.Go(func() { s.addLateReplies(round, panel, fanout) })
+	}
 	return silent
+}
+
+// mayExtendLease reports whether the node has a lease that ends before one from round would.
+func (s *Service) mayExtendLease(round *lease.Round) bool {
+	return s.hasLease() && s.GetStanding().LeaseExpiry < round.SentAt.Add(s.network.LeaseDuration())
+}
+
+// addLateReplies takes over a finished round, so that a lease survives a panel that is slower than the heartbeat interval.
+func (s *Service) addLateReplies(round *lease.Round, panel []*identity.Member, fanout *rpc.Fanout) {
+	for s.mayExtendLease(round) && fanout.CountPending() > 0 {
+		message, _ := fanout.Receive(getHeartbeatInterval(s.network) / partialTimeoutDivisor)
+		if reply, _ := rpc.Decode[wire.HeartbeatReply](message); reply != nil && slices.Contains(panel, message.Peer) {
+			s.addPanelReply(round, message.Peer.Position(), reply, true)
+		}
+	}
 }

@@ -62,13 +62,17 @@ func (s *Service) beginLeaseRound(self *identity.Member, panel []*identity.Membe
 }
 
 // addPanelReply counts the reply of the member at position, and starts or extends the lease if round allows that.
-func (s *Service) addPanelReply(round *lease.Round, position placement.Position, reply *wire.HeartbeatReply) {
+// A reply that isLate follows finishLeaseRound. It starts no lease, because a later round may have replaced the basis of this one.
+func (s *Service) addPanelReply(round *lease.Round, position placement.Position, reply *wire.HeartbeatReply, isLate bool) {
 	round.AddReply(lease.Reply{
 		From: lease.MemberID{Position: position, Incarnation: reply.Incarnation}, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned,
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
+	if isLate && !standing.HasLease(now) {
+		return
+	}
 	if reply.IsInterleaved {
 		s.leases.duplicates.AddInterleaving(position, now)
 	}
