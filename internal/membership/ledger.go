@@ -65,32 +65,46 @@ func (s *Service) noteDeparture(member *identity.Member) {
 	}
 }
 
-// applyViewToLedger updates the ledger of standing, whose view next is about to replace. The caller holds mutex.
-func (s *Service) applyViewToLedger(standing *Standing, next *View) {
-	ledger := &standing.Ledger
+// nearbyDeparture is a member near the node that was evicted or began to leave.
+// Gossip can skip records, so it may have been in groups without the node's knowledge, and in its place.
+type nearbyDeparture struct {
+	member *identity.Member
+	// ring is that of the next view if member were active, and keys is the member's responsibility there.
+	ring *placement.Ring
+	keys record.RangeSet
+}
+
+func (c *viewChange) listNearbyDepartures() (nearby []nearbyDeparture) {
+	for _, member := range c.departures {
+		if slices.Contains(c.next.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), c.self.Position()) {
+			ring := c.next.withHolder(member)
+			nearby = append(nearby, nearbyDeparture{member, ring, ring.FindResponsibility(member.Position())})
+		}
+	}
+	return nearby
+}
+
+// applyViewToLedger updates the ledger of standing, whose view change is about to replace. The caller holds mutex.
+func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
+	ledger, next := &standing.Ledger, change.next
 	var evictedKeys, otherKeys record.RangeSet
-	for _, exit := range listGroupExits(standing.View, next) {
+	for _, exit := range change.exits {
 		s.addFormerHolder(ledger, exit.Tenure, exit.Keys)
-		if slices.ContainsFunc(s.departures, func(member *identity.Member) bool { return member.Position() == exit.Position && !member.IsPresent() }) {
+		if slices.ContainsFunc(change.departures, func(member *identity.Member) bool { return member.Position() == exit.Position && !member.IsPresent() }) {
 			evictedKeys = evictedKeys.Add(exit.Keys...)
 		} else {
 			otherKeys = otherKeys.Add(exit.Keys...)
 		}
 	}
-	// Gossip can skip records, so a departing member may have been in groups without this node's knowledge, and in its place.
-	for _, member := range s.departures {
-		if !slices.Contains(next.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), s.position) {
-			continue
-		}
-		ring := next.withHolder(member)
-		s.addFormerHolder(ledger, getTenure(member), ring.FindResponsibility(member.Position()))
+	for _, departure := range change.nearbyDepartures {
+		member, ring := departure.member, departure.ring
+		s.addFormerHolder(ledger, getTenure(member), departure.keys)
 		if !member.IsPresent() {
 			ledger.NoteEviction(getTenure(member))
 		} else if known := standing.GetMember(member.Position()); known == nil || known.State == identity.StateJoining {
 			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
 		}
 	}
-	s.departures = nil
 	s.applyPlannedDeferrals(ledger, next)
 	var delay time.Duration
 	if len(evictedKeys) > 0 && next.Self == standing.Self {
@@ -170,6 +184,8 @@ func (s *Service) IsNearer(key record.Key, a, b placement.Position) bool {
 
 // ApplyComparison records finished, and adds the former holders in adopted.
 func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.NamedHolder) {
+	s.comparisonMutex.Lock()
+	defer s.comparisonMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ledger := s.GetStanding().Ledger

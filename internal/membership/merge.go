@@ -83,7 +83,17 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 	return newer, firstErr
 }
 
+// storeMembers returns once the view has those of members that are near the node.
 func (s *Service) storeMembers(members []*identity.Member, from origin) {
+	if urgentVersion := s.updateTable(members, from); urgentVersion != 0 {
+		s.publishVersion(urgentVersion)
+	}
+}
+
+// updateTable returns the version that the caller must publish, or zero if the changes may wait for the view delay.
+func (s *Service) updateTable(members []*identity.Member, from origin) tableVersion {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var relayed []*identity.Member
@@ -105,14 +115,18 @@ func (s *Service) storeMembers(members []*identity.Member, from origin) {
 		}
 	}
 	if !isChanged {
-		return
+		return 0
 	}
+	s.tableVersion++
 	// With several rings, the targets of a relay are no nearer to a record's member than any others.
-	if s.gossip.relay(relayed, isUrgent && s.network.GetRingCount() == 1); isUrgent {
-		s.publishView()
-	} else {
-		s.deferView()
+	if s.gossip.relay(relayed, isUrgent && s.network.GetRingCount() == 1); !isUrgent {
+		s.viewSignal.Notify()
+		return 0
 	}
+	if s.urgentVersion = s.tableVersion; s.getSelf() != s.GetStanding().Self {
+		s.publishView()
+	}
+	return s.urgentVersion
 }
 
 // ApplyRevocations verifies, stores and spreads revocations.

@@ -66,6 +66,9 @@ func (s *savedState) checkAuthority(authority identity.PublicKey) error {
 func (s *Service) SaveTable() error { return s.state.rewriteTable() }
 
 func (s *Service) takeChanges(hasEveryMember bool) savedState {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	s.publishVersion(s.urgentVersion) // The saved ledger must name the former holders of the saved table.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropFormerGrantees()

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 // Building a view takes time in proportion to the table, and so does the rate of changes. Therefore only changes near the
@@ -20,28 +21,53 @@ const (
 	viewDelayPerMember = 50 * time.Microsecond
 )
 
-// buildView requires mutex.
-func (s *Service) buildView() *View {
-	present := make([]*identity.Member, 0, len(s.table.members))
-	var evicted []*identity.Member
+// tableVersion counts the changes of the table that were stored without a new view.
+type tableVersion uint64
+
+// viewChange is the step from one view to the next.
+type viewChange struct {
+	// These fields are a snapshot of the Service. previous is nil before the first view.
+	version                      tableVersion
+	previous                     *View
+	self                         *identity.Member
+	present, evicted, departures []*identity.Member
+
+	// compute sets these fields.
+	next             *View
+	exits            []voting.FormerHolder
+	nearbyDepartures []nearbyDeparture
+}
+
+// beginViewChange requires mutex.
+func (s *Service) beginViewChange() *viewChange {
+	change := &viewChange{version: s.tableVersion, self: s.getSelf(), present: make([]*identity.Member, 0, len(s.table.members)), departures: s.departures}
 	for _, member := range s.table.members {
 		if member.IsPresent() {
-			present = append(present, member)
+			change.present = append(change.present, member)
 		}
 		isReturning := member.IsPresent() && member.State != identity.StateActive && member.Incarnation > 1
 		if isReturning || member.GetState() == identity.StateDeparted && !s.table.entries[member.Position()].hasLeft {
-			evicted = append(evicted, member)
+			change.evicted = append(change.evicted, member)
 		}
 	}
-	var view *View
-	if self, standing := s.table.entries[s.position].member, s.GetStanding(); standing == nil {
-		view = newView(self, present, placement.NewRings(s.network.GetRingCount(), nil))
-	} else {
-		view = newView(self, present, standing.presentRing)
-		view.inheritPanels(standing.View)
+	if standing := s.GetStanding(); standing != nil {
+		change.previous = standing.View
 	}
-	view.evicted = evicted
+	return change
+}
+
+// buildView returns the view of the snapshot. base is as in newView.
+func (c *viewChange) buildView(base *placement.Ring) *View {
+	view := newView(c.self, c.present, base)
+	view.evicted = c.evicted
 	return view
+}
+
+// compute does nearly all the work of a change, and needs no lock.
+func (c *viewChange) compute() {
+	c.next = c.buildView(c.previous.presentRing)
+	c.next.inheritPanels(c.previous)
+	c.exits, c.nearbyDepartures = listGroupExits(c.previous, c.next), c.listNearbyDepartures()
 }
 
 // publishView publishes the table. The caller holds mutex.
@@ -49,11 +75,18 @@ func (s *Service) publishView() { s.publishViewWith(nil) }
 
 // publishViewWith is publishView, and withholds the votes in stale from the same instant.
 func (s *Service) publishViewWith(stale record.RangeSet) {
-	view := s.buildView()
-	s.isViewStale = false
+	change := s.beginViewChange()
+	change.compute()
+	s.applyViewChange(change, stale)
+}
+
+// applyViewChange publishes change.next in place of change.previous. The caller holds mutex.
+func (s *Service) applyViewChange(change *viewChange, stale record.RangeSet) {
+	view := change.next
+	s.viewVersion, s.departures = change.version, s.departures[len(change.departures):]
 	s.updateStanding(func(standing *Standing) {
 		s.markUnconfirmed(standing, view)
-		s.applyViewToLedger(standing, view)
+		s.applyViewToLedger(standing, change)
 		standing.Ledger.InterruptKeys(stale)
 		standing.View, standing.Unconfirmed = view, standing.Unconfirmed.Intersect(view.Responsibility)
 		if !view.Self.IsPresent() {
@@ -64,23 +97,35 @@ func (s *Service) publishViewWith(stale record.RangeSet) {
 
 // flushView publishes the deferred changes, if any. The caller holds mutex.
 func (s *Service) flushView() {
-	if s.isViewStale {
+	if s.viewVersion < s.tableVersion {
 		s.publishView()
 	}
 }
 
-// refreshView publishes and returns the view with every change of the table.
+// refreshView publishes and returns a view with every change of the table before the call.
 func (s *Service) refreshView() *View {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.flushView()
+	s.mutex.RLock()
+	version := s.tableVersion
+	s.mutex.RUnlock()
+	s.publishVersion(version)
 	return s.GetStanding().View
 }
 
-// deferView has the table published within the view delay. The caller holds mutex.
-func (s *Service) deferView() {
-	s.isViewStale = true
-	s.viewSignal.Notify()
+// publishVersion returns once the view has the changes up to version. Concurrent calls share a view, and compute it without mutex:
+// heartbeats need that, and must not wait for one view per record of a burst. See journal/congestion.md.
+func (s *Service) publishVersion(version tableVersion) {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.viewVersion < version {
+		change := s.beginViewChange()
+		s.mutex.Unlock()
+		change.compute()
+		if s.mutex.Lock(); s.GetStanding().View == change.previous {
+			s.applyViewChange(change, nil)
+		}
+	}
 }
 
 func (s *Service) getViewDelay() time.Duration {

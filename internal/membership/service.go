@@ -64,14 +64,21 @@ type Service struct {
 	// conflictingKey, if not nil, is another member with this node's position.
 	conflictingKey atomic.Pointer[identity.PublicKey]
 
+	// updateMutex precedes the other mutexes. It excludes changes to the records of other members, and protects urgentVersion,
+	// which is that of the latest change in the neighborhood.
+	updateMutex   sync.Mutex
+	urgentVersion tableVersion
+	// viewMutex and comparisonMutex precede mutex. They keep all but one call of publishVersion, and of ApplyComparison, out of its queue.
+	viewMutex, comparisonMutex sync.Mutex
+
 	mutex        sync.RWMutex // protects the fields below
 	table        table
 	leases       leaseState
 	confirmation confirmationState
 	addresses    []string
 	subscribers  []sched.Signal
-	// isViewStale is set while the view lacks changes of distant members.
-	isViewStale bool
+	// The view has the changes up to viewVersion.
+	tableVersion, viewVersion tableVersion
 	// departures has the members that were evicted or began to leave since the last view.
 	departures []*identity.Member
 	// plannedDeferrals has the arguments of DeferOnEntry, for keys that the node has not gained yet.
@@ -108,7 +115,7 @@ func New(config Config) (*Service, error) {
 		return nil, errors.New(describePositionConflict(s.position, own.member.Certificate.PublicKey))
 	}
 	s.repairSelf()
-	view := s.buildView()
+	view := s.beginViewChange().buildView(placement.NewRings(s.network.GetRingCount(), nil))
 	s.standing.Store(&Standing{
 		View: view, Ledger: s.restoreLedger(saved, view, own != nil), Unconfirmed: saved.Unconfirmed,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.table.entries[s.position].member.GetState() == identity.StateActive,

@@ -23,7 +23,7 @@ func init() {
 			{"voting/verdict.go", "s.IsNearbyCovered && ", ""},
 		}},
 		{"evicted newcomer is no former holder", detectByTest("sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
-			{"membership/ledger.go", "s.addFormerHolder(ledger, getTenure(member), ring.FindResponsibility(member.Position()))", ""},
+			{"membership/ledger.go", "s.addFormerHolder(ledger, getTenure(member), departure.keys)", ""},
 		}},
 		{"displaced member is no former holder", detectByTest("sim", "TestDisplacedMemberIsReportedAcrossARestart"), []edit{
 			{"membership/ledger.go", "s.addFormerHolder(ledger, exit.Tenure, exit.Keys)", "_ = exit"},

@@ -47,5 +47,11 @@ func init() {
 		{"edited founder loads", detectByTest("identity", "TestParseNetworkRejectsEditedRecords"), []edit{
 			{"identity/network.go", "\"founders\", network.Founders", "\"founders\", nil"},
 		}},
+		{"late reply starts a lease", detectByTest("membership", "TestLateRepliesExtendALeaseButStartNone"), []edit{
+			{"membership/lease.go", "isLate && !standing.HasLease(now)", "false"}, {"membership/heartbeat.go", "return s.hasLease() && s.GetStanding()", "return s.GetStanding()"},
+		}},
+		{"saved ledger lags behind the table", detectByTest("membership", "TestSavedLedgerIncludesAChangeThatIsBeingPublished"), []edit{
+			{"membership/persist.go", "s.publishVersion(s.urgentVersion)", ""},
+		}},
 	})
 }

@@ -21,7 +21,7 @@ func init() {
 		{"snapshot accounts for a later eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
 		{"unknown returner is ignored", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
 		{"report omits nearby evictions", detectByTest("sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/empty disks after a repair"), []edit{
-			{"membership/publish.go", "view.evicted = evicted", ""},
+			{"membership/publish.go", "view.evicted = c.evicted", ""},
 		}},
 		{"silent holder confirms a first tenure", detectByTest("voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
 		{"absent vote outlasts its lease", detectByTest("sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"replication/read.go", " || latest.LeasedAt != standing.LeasedAt", ""}}},
