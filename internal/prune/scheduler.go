@@ -69,6 +69,7 @@ type scheduler struct {
 	hasDeleted bool
 	// predictions belong to the running audits without a survey, oldest first. One that takes idleScanInterval no longer counts.
 	predictions []*survey
+	pacer       pacer
 	latencies   latencyTable
 }
 
@@ -82,8 +83,8 @@ func (s *scheduler) run() {
 		if view != s.latestView {
 			s.latestView, s.viewChangedAt = view, now
 		}
-		if !s.isHeld() {
-			if view != s.scannedView || s.runningCount == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
+		if s.pacer.congestion = s.service.Client.GetCongestion(); !s.isHeld() {
+			if view != s.scannedView || s.runningCount == 0 && s.pacer.getRetryDelay(now) <= 0 || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.scannedView, s.scannedAt = view, now
 				s.findCells(view)
 				s.latencies.removeExpired(now)
@@ -203,7 +204,10 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	if delay := max(state.retryAt, state.surveyAt).Sub(now); delay > 0 {
 		return delay
 	}
-	smallAuditDelay := state.smallAuditAt.Sub(now)
+	if delay := s.pacer.getRetryDelay(now); delay > 0 && state.isFailing() {
+		return delay
+	}
+	smallAuditDelay := max(state.smallAuditAt.Sub(now), s.pacer.getAttemptDelay(now))
 	if len(s.predictions) >= minSmallAuditCount+int(service.Client.GetBaseRoundTrip()/smallAuditInterval) {
 		smallAuditDelay = idleScanInterval
 	}
@@ -223,10 +227,13 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	surveyed := newSurvey(view, state.cell.Group)
 	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked(); {
 	case !state.isSmall:
-		s.startSurvey(state, surveyed, keys, byteCount)
+		if s.startSurvey(state, surveyed, keys, byteCount); state.isFailing() {
+			s.pacer.countRetry(now)
+		}
 	case smallAuditDelay > 0:
 		return smallAuditDelay
 	default:
+		s.pacer.countAttempt(now)
 		s.latencies.predictSurvey(service.Runtime, surveyed)
 		surveyed.roundTrip, state.reason, state.blockers = max(surveyed.roundTrip, service.Client.GetBaseRoundTrip()), "", nil
 		s.startAudit(state, surveyed)
@@ -364,7 +371,10 @@ func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result audit
 	if count, _ := s.service.Store.CountRange(state.cell.Range); count == 0 {
 		s.cells = slices.DeleteFunc(s.cells, func(other *cellState) bool { return other == state })
 	}
-	s.hasDeleted = s.hasDeleted || result.deletedCount > 0
+	if result.deletedCount > 0 {
+		s.hasDeleted = true
+		s.pacer.countSuccess()
+	}
 	if s.service.auditCount.Add(1); result.reason != "" {
 		s.service.failedAuditCount.Add(1)
 		s.service.Logger.Debug("audit left records", "first_key", state.cell.Range.First, "reason", result.reason, "members", result.blockers)

@@ -71,6 +71,7 @@ type peerHealth struct {
 	// baseRoundTrip is the shortest time to any reply since baseRoundTripSince.
 	baseRoundTrip      time.Duration
 	baseRoundTripSince sched.Instant
+	idleRoundTrip      idleRoundTrip
 	lastTransferAt     [transport.ClassCount]sched.Instant
 	suspectUntil       sched.Instant
 }
@@ -92,6 +93,8 @@ type Client struct {
 	baseRoundTrip time.Duration
 	// writeLatency is smoothed over the replies to wire.MethodWrite.
 	writeLatency time.Duration
+	// queueDelay is smoothed over all peers.
+	queueDelay time.Duration
 }
 
 // NewClient returns a client for the node with the key self.
@@ -211,6 +214,9 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	}
 	if class <= transport.ClassRead && !isDelayed && !isTransfer || elapsed < health.baseRoundTrip {
 		c.sampleBaseRoundTrip(health, elapsed, now)
+	}
+	if method == wire.MethodPing || method == wire.MethodHeartbeat {
+		c.sampleQueueDelay(health, elapsed, now)
 	}
 	if isTransfer {
 		health.lastTransferAt[class] = now
