@@ -13,8 +13,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// summaryGatherDelay is how long a query waits for those of the other cells that start at the same time.
-const summaryGatherDelay = time.Millisecond
+const (
+	// summaryGatherDelay is how long a query waits for those of the other cells that start at the same time.
+	summaryGatherDelay = time.Millisecond
+	// maxGatherDelay bounds the wait for the reply to the previous request. The slower a member answers, the fewer and larger are its requests.
+	maxGatherDelay = 500 * time.Millisecond
+)
 
 // summaryResult is the outcome of one query.
 type summaryResult struct {
@@ -37,7 +41,8 @@ type summaryBatcher struct {
 	// syncTable starts a comparison of the member tables.
 	syncTable func(*identity.Member)
 
-	mutex   sync.Mutex // protects pending
+	mutex sync.Mutex // protects pending
+	// pending has an entry, which may be empty, for each running call of sendQueries.
 	pending map[*identity.Member][]pendingQuery
 }
 
@@ -45,20 +50,39 @@ type summaryBatcher struct {
 func (b *summaryBatcher) request(member *identity.Member, query wire.SummaryQuery, deliver func(summaryResult)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.pending[member] = append(b.pending[member], pendingQuery{query, deliver}); len(b.pending[member]) == 1 {
-		b.runtime.Go(func() { b.flushQueries(member) })
+	queries, isSending := b.pending[member]
+	if b.pending[member] = append(queries, pendingQuery{query, deliver}); !isSending {
+		b.runtime.Go(func() { b.sendQueries(member) })
 	}
 }
 
-func (b *summaryBatcher) flushQueries(member *identity.Member) {
-	sched.Sleep(b.runtime, summaryGatherDelay)
-	b.mutex.Lock()
-	queries := b.pending[member]
-	delete(b.pending, member)
-	b.mutex.Unlock()
-	for batch := range slices.Chunk(queries, wire.MaxQueryCount) {
-		b.runtime.Go(func() { b.sendBatch(member, batch) })
+// sendQueries runs for as long as pending has member.
+func (b *summaryBatcher) sendQueries(member *identity.Member) {
+	for {
+		sched.Sleep(b.runtime, summaryGatherDelay)
+		queries, replied := b.takeQueries(member), b.runtime.NewSignal()
+		if len(queries) == 0 {
+			return
+		}
+		for batch := range slices.Chunk(queries, wire.MaxQueryCount) {
+			b.runtime.Go(func() {
+				b.sendBatch(member, batch)
+				replied.Notify()
+			})
+		}
+		replied.Wait(maxGatherDelay)
 	}
+}
+
+// takeQueries empties the queue of member, or removes it if it is empty already.
+func (b *summaryBatcher) takeQueries(member *identity.Member) []pendingQuery {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	queries := b.pending[member]
+	if b.pending[member] = nil; len(queries) == 0 {
+		delete(b.pending, member)
+	}
+	return queries
 }
 
 func (b *summaryBatcher) sendBatch(member *identity.Member, batch []pendingQuery) {

@@ -67,12 +67,14 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 
 // compareCell compares a cell of the node's range, and returns true if the comparison was complete.
 func (s *Service) compareCell(cell placement.Cell) bool {
+	defer s.comparisons.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
 	c := s.newCellSync(cell, transport.ClassRepair)
 	return c != nil && c.run() == voting.OutcomeComplete
 }
 
 // copyCell fetches a cell that the node is about to take over, and returns true if it may do so. Any number of calls may run at a time.
 func (s *Service) copyCell(cell placement.Cell) bool {
+	defer s.comparisons.admitComparison(voting.StateOutside)()
 	c := s.newCellSync(cell, transport.ClassHandoff)
 	if c == nil {
 		return false

@@ -175,7 +175,7 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 		r.missed.backoff.Reset()
 	}
 	if hinted = hinted.Add(r.missed.takeDueKeys(now)...); len(hinted) > 0 {
-		requested = append(requested, listTouchedCells(standing, hinted)...)
+		requested = append(requested, hinted...)
 		for part := range standing.Ring.SplitCells(hinted.Intersect(standing.Ledger.ListDeferredKeys())) {
 			r.startMissedWrites(part)
 		}
@@ -185,9 +185,9 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 		if !slices.ContainsFunc(holder.Keys, standing.Responsibility.Overlaps) {
 			continue
 		}
-		// A displaced member hands its records over itself. After a departure, the successors on those rings may hold records that no other member has.
+		// A displaced member hands its records over itself. After a departure, the successors may hold records that no other member has.
 		if hasFormerHolder = true; isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(standing.GetMember(holder.Position)) {
-			requested = append(requested, expandToRings(holder.Keys.Intersect(standing.Responsibility), standing.Ring.GetRingCount())...)
+			requested = append(requested, holder.Keys...)
 			if r.requestedAt < now && len(r.requested) == 0 {
 				maxDelay := min(time.Duration(standing.ActiveCount+1)*departureDelayPerMember, maxDepartureDelay)
 				r.requestedAt = now.Add(time.Duration(sched.DrawInt(s.Runtime, int(maxDelay))))
@@ -201,7 +201,7 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 	} else if r.resolveAt == 0 {
 		r.resolveAt = now.Add(sched.AddJitter(s.Runtime, s.Network.LeaseDuration()))
 	}
-	r.requested = r.requested.Add(requested...)
+	r.requested = r.requested.Add(listTouchedCells(standing, record.RangeSet(nil).Add(requested...))...)
 }
 
 // startMissedWrites fetches a hinted key of a deferred cell. A hint that names more than single keys needs the whole cell.

@@ -74,7 +74,10 @@ type Service struct {
 	// These bound the disk reads for clients.
 	recordReads, partReads, wholeReads *sched.Semaphore
 	summaries                          *summaryBatcher
-	slots                              transferSlots
+	comparisons                        *admissionWindow
+	// answerMutex lets one request for summaries use the CPU at a time.
+	answerMutex sched.Mutex
+	slots       transferSlots
 	// repairSignal wakes the repair task, missedWriteSignal the maintenance task, and pauseSignal the periodic check.
 	repairSignal, missedWriteSignal, pauseSignal sched.Signal
 	// hasFoundRunningGroup is set by newGroupProbe, and cleared by the repairScheduler during a catch-up.
@@ -82,6 +85,8 @@ type Service struct {
 
 	earlyRequestCount                 atomic.Int32
 	fetchedBytes, reconciliationBytes atomic.Int64
+	// bulkFetchedBytes is the part of fetchedBytes in transfers of a rank other than rankSmall.
+	bulkFetchedBytes atomic.Int64
 
 	mutex sync.Mutex // protects the fields below
 	// unfetchableKeys has the keys that a peer listed but no peer could supply.
@@ -104,7 +109,8 @@ func New(config Config) *Service {
 		recordReads: sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
-		pauseSignal: config.Runtime.NewSignal(),
+		pauseSignal: config.Runtime.NewSignal(), answerMutex: sched.NewMutex(config.Runtime),
+		comparisons: &admissionWindow{runtime: config.Runtime, getCongestion: config.Client.GetCongestion},
 	}
 	s.Stage = bulk.NewStage(config.Runtime, config.Store)
 	s.downloader = bulk.NewDownloader(bulk.Config{

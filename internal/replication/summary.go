@@ -116,6 +116,8 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	if s.Store.GetFailure() != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
+	s.answerMutex.Lock()
+	defer s.answerMutex.Unlock()
 	reply := wire.SummarizeReply{Answers: make([]wire.SummaryAnswer, len(request.Queries))}
 	for index := range request.Queries {
 		reply.Answers[index] = s.answerQuery(&request.Queries[index])
