@@ -84,7 +84,7 @@ func (f *fetcher) add(lister *identity.Member, entry record.Entry) {
 }
 
 func (f *fetcher) flush(lister *identity.Member) {
-	s, entries := f.service, f.queued
+	s, entries, isBulk := f.service, f.queued, f.rank != rankSmall
 	if f.queued, f.queuedBytes = nil, 0; len(entries) == 0 || f.isStopped() || f.hasFailed() {
 		return
 	}
@@ -93,7 +93,11 @@ func (f *fetcher) flush(lister *identity.Member) {
 		Class: f.class, Rank: f.rank, Entries: entries, Lister: lister,
 		ListSources: func() (responders, fallbacks []*identity.Member) { return f.listSources(lister) },
 		IsNeeded:    func(key record.Key) bool { return !s.Store.Has(key) },
-		CountBytes:  func(byteCount int) { s.fetchedBytes.Add(int64(byteCount)) },
+		CountBytes: func(byteCount int) {
+			if s.fetchedBytes.Add(int64(byteCount)); isBulk {
+				s.bulkFetchedBytes.Add(int64(byteCount))
+			}
+		},
 	}
 	f.tasks.Go(func() { f.applyResult(s.downloadEntries(job)) })
 }

@@ -81,9 +81,10 @@ type catchUpProgress struct {
 }
 
 // checkCatchUp steps back to joining if the node lacks more than it can fetch within the departure timeout,
-// so that its groups get a seventh voter in the meantime.
+// so that its groups get a seventh voter in the meantime. Small differences do not count: if those take that long, the network is overloaded,
+// and a step back would only add a copy of the node's range to its load.
 func (s *Service) checkCatchUp(progress *catchUpProgress) {
-	standing, fetchedBytes := s.Membership.GetStanding(), s.fetchedBytes.Load()
+	standing, fetchedBytes := s.Membership.GetStanding(), s.bulkFetchedBytes.Load()
 	if !standing.Ledger.IsCatchingUp() || standing.Self.GetState() != identity.StateActive {
 		progress.fetchingTime = 0
 	} else if fetchedBytes > progress.fetchedBytes {
@@ -91,6 +92,7 @@ func (s *Service) checkCatchUp(progress *catchUpProgress) {
 	}
 	progress.fetchedBytes = fetchedBytes
 	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.Ring.HasFullGroups(standing.Self.Position()) {
+		progress.fetchingTime = 0
 		s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack)
 	}
 }
