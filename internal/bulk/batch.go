@@ -90,7 +90,7 @@ func (d *Downloader) requestParts(now sched.Instant) {
 		d.parts, next.unrequested, held.source.lastSentAt = append(d.parts, sent), next.unrequested[1:], now
 		d.addInFlight(held.source, sent.size)
 		request := wire.Encode(wire.MethodFetchPart, &wire.FetchPart{ID: held.id, Offset: uint32(start - held.startOffset), Length: uint32(sent.size)})
-		request.BulkConnectionCount = d.countConnections(held.source)
+		request.ExtraConnectionCount = d.countConnections(held.source)
 		d.send(held.source, next.share.job.Class, request, func(reply rpc.Reply) { d.handlePartReply(sent, reply) })
 	}
 }

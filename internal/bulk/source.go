@@ -98,7 +98,7 @@ func (d *Downloader) countConnections(target *source) int {
 	}
 	if roundTrip >= minBulkRoundTrip {
 		partCount := target.recentPartCount + target.load.backlogBytes/d.partSize
-		useful := min(int(target.window.partCount)/connectionWindowPartCount+1, partCount/minConnectionPartCount, transport.MaxBulkConnectionCount)
+		useful := min(int(target.window.partCount)/connectionWindowPartCount+1, partCount/minConnectionPartCount, transport.MaxExtraConnectionCount)
 		target.connectionCount = max(target.connectionCount, useful)
 	}
 	return target.connectionCount

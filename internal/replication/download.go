@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -19,44 +18,15 @@ import (
 
 // journal/large-records.md has the measurements behind these constants.
 const (
-	// A part has minPartSize at distantRoundTrip. A connection's rate is inversely proportional to its round trip, and so is the part size.
-	minPartSize       = 32 << 10
-	maxPartSize       = 256 << 10
-	distantRoundTrip  = 60 * time.Millisecond
-	downloadWindow    = 4
-	minPartsPerSecond = 8
+	downloadWindow = 4
 	// A holder is worth its seek for minStripePartCount parts, and a handshake as well for minDialPartCount.
 	minStripePartCount = 3
 	minDialPartCount   = 6
-	// A read of minBulkPartCount parts outlasts a handshake, so it opens readConnectionCount further connections to each holder.
-	minBulkPartCount    = 52
-	readConnectionCount = 4
 	// minDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
 	minDownlinkBytes = 6 << 20
 	// admissionTimeout is the time within which a transfer must be expected to end. It leaves a margin to requestTimeout.
 	admissionTimeout = 18 * time.Second
 )
-
-// choosePartSize returns the size of a part, and the bytes that one connection carries in the same time as a distant one carries minPartSize.
-func (s *Service) choosePartSize() (partSize, scaledSize int) {
-	if s.Options.PartBytes > 0 {
-		return s.Options.PartBytes, s.Options.PartBytes
-	}
-	factor := int(distantRoundTrip / max(s.Client.GetBaseRoundTrip(), 100*time.Microsecond))
-	scaledSize = minPartSize * max(factor, 1)
-	return min(scaledSize, maxPartSize), scaledSize
-}
-
-// limitPartSize reduces partSize until link carries minPartsPerSecond, so that slow peers show progress and share a record even at a short round trip.
-func limitPartSize(partSize int, link *stripe.LinkQueue) int {
-	return min(partSize, minPartSize<<bits.Len(uint(link.GetRate()/(2*minPartsPerSecond*minPartSize))))
-}
-
-// getWholeSizeLimit returns the size of the largest record that is transferred in one message.
-func (s *Service) getWholeSizeLimit() int {
-	partSize, _ := s.choosePartSize()
-	return min(2*partSize, smallRecordSize)
-}
 
 // download is a large record as it was assembled, and the source of each part.
 type download struct {
@@ -96,9 +66,9 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	others, connectedCount := s.rankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
 		return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
 	}))
-	partSize, scaledSize := s.choosePartSize()
-	width := min(1+(size-1)/(minStripePartCount*scaledSize), max(1+connectedCount, size/(minDialPartCount*scaledSize)))
-	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(partSize, s.downlink)})
+	plan := s.planParts(r.view, size)
+	width := min(1+(size-1)/(minStripePartCount*plan.scaledSize), max(1+connectedCount, size/(minDialPartCount*plan.scaledSize)))
+	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(plan.partSize, s.downlink)})
 	if r.early != nil && r.early.peers[0] == holder {
 		peers = r.early.peers
 	}
@@ -107,10 +77,10 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 
 func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, link *stripe.Reservation) bool {
 	s, layout := r.service, result.Layout
-	hasOtherSize := map[*identity.Member]bool{}
+	plan, hasOtherSize := s.planParts(r.view, layout.Size), map[*identity.Member]bool{}
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline, Link: s.downlink, Congestion: &s.readCongestion,
-		Peers: peers, PartCount: layout.CountParts(), Width: width, Window: downloadWindow,
+		Peers: peers, PartCount: layout.CountParts(), Width: width, Window: downloadWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount,
 		BuildRequest: func(partIndex int) transport.Message {
 			start, end := layout.GetBounds(partIndex)
 			return wire.Encode(wire.MethodReadPart, &wire.ReadPart{Key: r.key, Size: uint32(layout.Size), Offset: uint32(start), Length: uint32(end - start), LastResort: r.isLastResort})
@@ -131,9 +101,6 @@ func (r *readAttempt) downloadParts(result download, peers []*identity.Member, w
 			return r.early.takeReplies(layout, peer, partIndex)
 		},
 		IsPartDone: func(partIndex int) bool { return result.sources[partIndex] != nil },
-	}
-	if _, scaledSize := s.choosePartSize(); layout.Size >= minBulkPartCount*scaledSize {
-		transfer.BulkConnectionCount = readConnectionCount
 	}
 	return transfer.Run()
 }

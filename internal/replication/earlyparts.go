@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -20,24 +21,24 @@ const maxEarlyReadCount = 16
 // which saves a large read one round trip. See journal/read-connections.md.
 type earlyParts struct {
 	// peers has the holder of each stripe. The first is asked for the size instead.
-	peers    []*identity.Member
-	partSize int
+	peers []*identity.Member
+	// A record of minSize bytes or more is read from the whole group.
+	partSize, minSize int
 	// replies is parallel to peers. An entry is nil once it has been taken.
 	replies [quorum.GroupSize]*sched.Queue[rpc.Reply]
 }
 
-// findEarlyPart returns the first part of a stripe, and false if the record is too small to be read from the whole group.
-func findEarlyPart(layout stripe.Layout, stripeIndex int) (partIndex int, found bool) {
-	partCount := layout.CountParts()
-	return stripe.FindFirstPart(stripeIndex, quorum.GroupSize, partCount), stripeIndex < quorum.GroupSize && partCount >= quorum.GroupSize*minStripePartCount
+// findEarlyPart returns the first part of a stripe, and false if the record has less than minSize bytes.
+func findEarlyPart(layout stripe.Layout, minSize, stripeIndex int) (partIndex int, found bool) {
+	return stripe.FindFirstPart(stripeIndex, quorum.GroupSize, layout.CountParts()), stripeIndex < quorum.GroupSize && layout.Size >= max(minSize, 1)
 }
 
 // requestEarlyParts returns nil unless the whole group is distant, connected and responsive.
-func (s *Service) requestEarlyParts(key record.Key, self *identity.Member, group []*identity.Member) *earlyParts {
-	partSize, scaledSize := s.choosePartSize()
-	if scaledSize > minPartSize || len(group) < quorum.GroupSize || slices.ContainsFunc(group, func(member *identity.Member) bool {
+func (s *Service) requestEarlyParts(key record.Key, view *membership.View, group []*identity.Member) *earlyParts {
+	plan := s.planParts(view, record.MaxSize)
+	if plan.scaledSize > minPartSize || len(group) < quorum.GroupSize || slices.ContainsFunc(group, func(member *identity.Member) bool {
 		health := s.Client.GetHealth(member)
-		return member.Position() == self.Position() || health.IsStalled || health.IsSuspect || !s.Client.IsConnected(member)
+		return member.Position() == view.Self.Position() || health.IsStalled || health.IsSuspect || !s.Client.IsConnected(member)
 	}) {
 		return nil
 	}
@@ -46,11 +47,11 @@ func (s *Service) requestEarlyParts(key record.Key, self *identity.Member, group
 		s.earlyRequestCount.Add(-requestCount)
 		return nil
 	}
-	early := &earlyParts{peers: group, partSize: partSize}
+	early := &earlyParts{peers: group, partSize: plan.partSize, minSize: (quorum.GroupSize-1)*minStripePartCount*plan.scaledSize + 1}
 	for stripeIndex := 1; stripeIndex < len(group); stripeIndex++ {
 		replies := sched.NewQueue[rpc.Reply](s.Runtime)
 		early.replies[stripeIndex] = replies
-		request := wire.Encode(wire.MethodReadFirstPart, &wire.ReadFirstPart{Key: key, PartSize: uint32(partSize), StripeIndex: uint8(stripeIndex)})
+		request := wire.Encode(wire.MethodReadFirstPart, &wire.ReadFirstPart{Key: key, PartSize: uint32(early.partSize), MinSize: uint32(early.minSize), StripeIndex: uint8(stripeIndex)})
 		s.Client.Send(group[stripeIndex], transport.ClassRead, request, requestTimeout, func(reply rpc.Reply) {
 			s.earlyRequestCount.Add(-1)
 			replies.Push(reply)
@@ -65,7 +66,7 @@ func (e *earlyParts) takeReplies(layout stripe.Layout, peer *identity.Member, pa
 		return nil
 	}
 	stripeIndex := slices.Index(e.peers, peer)
-	if earlyIndex, found := findEarlyPart(layout, stripeIndex); found && earlyIndex == partIndex {
+	if earlyIndex, found := findEarlyPart(layout, e.minSize, stripeIndex); found && earlyIndex == partIndex {
 		replies, e.replies[stripeIndex] = e.replies[stripeIndex], nil
 	}
 	return replies
@@ -78,7 +79,7 @@ func (s *Service) HandleReadFirstPart(request *wire.ReadFirstPart) transport.Mes
 	}
 	entry, _ := s.findEntry(request.Key)
 	layout := stripe.Layout{Size: int(entry.Size), PartSize: int(request.PartSize)}
-	partIndex, found := findEarlyPart(layout, int(request.StripeIndex))
+	partIndex, found := findEarlyPart(layout, int(request.MinSize), int(request.StripeIndex))
 	if !found {
 		return wire.StatusRefused.NewReply()
 	}

@@ -100,9 +100,11 @@ func (s *Service) waitForParts(assembly *stripe.Assembly, timeout time.Duration)
 func (s *Service) gatherParts(id uploadID, assembly *stripe.Assembly, elapsed time.Duration) (isComplete, isDeferred bool) {
 	view := s.Membership.GetStanding().View
 	peers, _ := s.rankMembers(listOtherMembers(view, view.Ring.FindGroup(id.key)))
+	plan := s.planParts(view, assembly.Size)
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: s.Runtime.Now().Add(requestTimeout),
-		Peers: peers, PartCount: assembly.CountParts(), Width: quorum.GroupSize, Window: gatherWindow, Link: s.uplink, Congestion: &s.writeCongestion,
+		Peers: peers, PartCount: assembly.CountParts(), Width: quorum.GroupSize, Link: s.uplink, Congestion: &s.writeCongestion,
+		Window: gatherWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount,
 		BuildRequest: func(partIndex int) transport.Message {
 			return wire.Encode(wire.MethodGatherPart, &wire.GatherPart{ID: wire.PartID{Key: id.key, Scatter: id.scatter, Index: uint32(partIndex)}, Elapsed: elapsed})
 		},

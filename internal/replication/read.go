@@ -167,7 +167,8 @@ func (r *readAttempt) readLocally() bool {
 }
 
 func (r *readAttempt) send(member *identity.Member) {
-	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(r.service.getWholeSizeLimit()), LastResort: r.isLastResort}
+	sizeLimit := min(2*r.service.planParts(r.view, smallRecordSize).partSize, smallRecordSize)
+	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(sizeLimit), LastResort: r.isLastResort}
 	r.fanout.Send(member, wire.Encode(wire.MethodRead, &request))
 }
 
@@ -202,7 +203,7 @@ func (r *readAttempt) askGroup() bool {
 	r.group, r.fanout = r.view.Ring.FindGroup(r.key), s.Client.NewFanout(transport.ClassRead, requestTimeout)
 	unasked, _ := s.rankMembers(r.view.GetMembers(r.group))
 	if !r.isBackground {
-		r.early = s.requestEarlyParts(r.key, r.view.Self, unasked)
+		r.early = s.requestEarlyParts(r.key, r.view, unasked)
 	}
 	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(), 2*s.Client.GetBaseRoundTrip()), 1
 	for len(unasked) > 0 {

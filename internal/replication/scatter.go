@@ -19,10 +19,12 @@ import (
 
 const (
 	// scatterWindow exceeds downloadWindow because a relay replies only after its own transfers.
-	scatterWindow = 6
+	scatterWindow = 4
 	// A record of more than minExtraRelayPartCount parts also has up to maxExtraRelayCount relays outside its group.
 	minExtraRelayPartCount = 2 * quorum.GroupSize
 	maxExtraRelayCount     = quorum.GroupSize
+	// maxScatterConnectionCount bounds the initial windows that an entry node sends at once.
+	maxScatterConnectionCount = 56
 	// maxRelayTargetCount covers a group and as many joining members.
 	maxRelayTargetCount = 2 * quorum.GroupSize
 )
@@ -33,8 +35,8 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 	view := s.Membership.GetStanding().View
 	group := view.Ring.FindGroup(item.Key)
 	relays, _ := s.rankMembers(listOtherMembers(view, group))
-	partSize, scaledSize := s.choosePartSize()
-	partSize = limitPartSize(partSize, s.uplink)
+	plan := s.planParts(view, len(item.Data))
+	partSize, scaledSize := limitPartSize(plan.partSize, s.uplink), plan.scaledSize
 	// A short record is spread over more relays, down to parts that fit in a connection's initial congestion window.
 	layout := stripe.Layout{Size: len(item.Data), PartSize: min(partSize, max(scaledSize/3, len(item.Data)/max(len(relays), 1)+1))}
 	scatter = wire.Scatter{Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt)), Size: uint32(layout.Size), PartSize: uint32(layout.PartSize)}
@@ -58,7 +60,8 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 	isDone := make([]bool, layout.CountParts())
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: deadline, Link: s.uplink, Congestion: &s.writeCongestion, IsRelayed: true,
-		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize + maxExtraRelayCount, Window: scatterWindow,
+		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize + maxExtraRelayCount,
+		Window: scatterWindow * plan.windowFactor, ExtraConnectionCount: min(plan.extraConnectionCount, maxScatterConnectionCount/max(len(relays), 1)-1),
 		BuildRequest: func(partIndex int) transport.Message {
 			header.ID.Index = uint32(partIndex)
 			request := wire.Encode(wire.MethodWritePart, &header)
@@ -91,7 +94,7 @@ func (s *Service) HandleWritePart(header *wire.WritePart, request transport.Mess
 		s.uploads.addPart(header.ID, request.Body)
 	}
 	if targets := listOtherMembers(view, header.Targets); len(targets) > 0 {
-		s.relayPart(header, request, targets)
+		s.relayPart(view, header, request, targets)
 	} else if request.Release != nil {
 		request.Release()
 	}
@@ -100,9 +103,9 @@ func (s *Service) HandleWritePart(header *wire.WritePart, request transport.Mess
 
 // relayPart sends the body of request to targets, and returns once header.AwaitedCount have it, or no more are expected to.
 // A congested node also waits for the others.
-func (s *Service) relayPart(header *wire.WritePart, request transport.Message, targets []*identity.Member) {
+func (s *Service) relayPart(view *membership.View, header *wire.WritePart, request transport.Message, targets []*identity.Member) {
 	relayed := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
-	relayed.Body = request.Body
+	relayed.Body, relayed.ExtraConnectionCount = request.Body, s.planParts(view, int(header.ID.Scatter.Size)).extraConnectionCount
 	if request.Release != nil {
 		// The transport releases each copy once it has been written. After a failed call the buffer is left to the garbage collector.
 		var writtenCount atomic.Int32

@@ -26,7 +26,7 @@ const (
 	// A peer's base round trip is its shortest in one baseRoundTripInterval.
 	baseRoundTripInterval = 10 * time.Second
 	// minTransferBytes is the size of a body whose latency depends on the link's rate.
-	minTransferBytes  = 16 << 10
+	minTransferBytes  = 12 << 10
 	suspicionDuration = 10 * time.Minute
 	// maxTrackedPeerCount bounds the health table, which is cleared when it is full.
 	maxTrackedPeerCount = 4096

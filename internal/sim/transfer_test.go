@@ -131,10 +131,10 @@ func TestLargeRead(t *testing.T) {
 		tracked, partCounts := f.saveLargeRecord(), map[wire.Method]int{}
 		f.useDistantLinks()
 		for _, method := range []wire.Method{wire.MethodReadFirstPart, wire.MethodReadPart} {
-			f.addFilter(method, func(packet *simnet.Packet, _, _ *member) { partCounts[method] += len(packet.Message.Body) / (32 << 10) })
+			f.addFilter(method, func(packet *simnet.Packet, _, _ *member) { partCounts[method] += min(len(packet.Message.Body), 1) })
 		}
 		f.requireDownload(tracked)
-		f.require(partCounts[wire.MethodReadFirstPart] == 6 && partCounts[wire.MethodReadPart] == 26, "parts by method are %v, expected 6 first parts and 26 others", partCounts)
+		f.require(partCounts[wire.MethodReadFirstPart] == 6 && partCounts[wire.MethodReadPart] == 73, "parts by method are %v, expected 6 first parts and 73 others", partCounts)
 	})
 	runGuardTest(t, "survives wrong first parts", guardMemberCount, func(f *guardFixture) {
 		tracked := f.saveLargeRecord()

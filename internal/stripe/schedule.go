@@ -60,9 +60,11 @@ type peerState struct {
 type schedule struct {
 	parts []partState
 	// peers are in order of preference. Each has at most window pending requests.
-	peers             []peerState
-	window            int
-	hedgeDelayPercent time.Duration
+	peers  []peerState
+	window int
+	// connectionCount is the number of connections to each peer.
+	connectionCount                  int
+	hedgeDelayPercent, minHedgeDelay time.Duration
 	// hedgesOnlySilence exempts a peer that has replied within the hedge delay.
 	hedgesOnlySilence bool
 	// queueDelay is the usual latency of a request while the links are congested, and otherwise zero.
@@ -81,7 +83,8 @@ func FindFirstPart(stripeIndex, stripeCount, partCount int) int {
 // newSchedule starts the stripes of the first width peers at equal distances.
 func newSchedule(partCount, peerCount, width, window int) *schedule {
 	s := &schedule{
-		parts: make([]partState, partCount), peers: make([]peerState, peerCount), window: window, hedgeDelayPercent: hedgeDelayPercent,
+		parts: make([]partState, partCount), peers: make([]peerState, peerCount), window: window, connectionCount: 1,
+		hedgeDelayPercent: hedgeDelayPercent, minHedgeDelay: minHedgeDelay,
 		remainingCount: partCount, remainingHedgeCount: 1 + partCount/hedgeDivisor,
 	}
 	for index := range s.peers {
@@ -146,7 +149,7 @@ func (s *schedule) choosePart(now sched.Instant, peerIndex int, responsive peerS
 			return partIndex, true
 		}
 	}
-	if pendingCount > 0 || s.successCount == 0 || s.remainingHedgeCount == 0 {
+	if pendingCount >= s.connectionCount || s.successCount == 0 || s.remainingHedgeCount == 0 {
 		return 0, false
 	}
 	if partIndex, found = s.findOverduePart(now, peerIndex, responsive); found {
@@ -176,13 +179,16 @@ func (s *schedule) findOpenPart(peerIndex int, owners peerSet) (partIndex int, f
 
 // findOverduePart returns the part that is furthest back in the queue of a peer whose oldest request has taken longer than usual.
 func (s *schedule) findOverduePart(now sched.Instant, peerIndex int, responsive peerSet) (partIndex int, found bool) {
-	maxDepth, hedgeDelay := -1, max(minHedgeDelay, s.getMeanLatency()*s.hedgeDelayPercent/100, congestedHedgeFactor*s.queueDelay)
+	maxDepth, hedgeDelay := -1, max(s.minHedgeDelay, s.getMeanLatency()*s.hedgeDelayPercent/100, congestedHedgeFactor*s.queueDelay)
 	requiresSilence := s.hedgesOnlySilence || s.remainingHedgeCount == 1
 	for otherIndex, other := range s.peers {
 		if len(other.requests) == 0 || now.Sub(other.requests[0].sentAt) < hedgeDelay || requiresSilence && now.Sub(other.progressAt) < hedgeDelay {
 			continue
 		}
 		for depth, pending := range other.requests {
+			if s.connectionCount > 1 && now.Sub(pending.sentAt) < hedgeDelay {
+				break // It has probably taken another connection than the overdue one.
+			}
 			part := s.parts[pending.partIndex]
 			if depth > maxDepth && !part.isDone && part.pending&responsive == 1<<otherIndex && part.asked&(1<<peerIndex) == 0 {
 				partIndex, maxDepth = pending.partIndex, depth

@@ -85,3 +85,16 @@ func TestAssemblyKeepsFirstCopyOfValidParts(t *testing.T) {
 		t.Errorf("data is %q, expected \"abcde\"", assembly.GetData())
 	}
 }
+
+func TestPeerWithAnIdleConnectionRepeatsOnlyOverdueParts(t *testing.T) {
+	start, overdueAt := sched.Instant(0), sched.Instant(minHedgeDelay)
+	plan := newSchedule(4, 2, 2, 4)
+	plan.connectionCount, plan.remainingHedgeCount = 3, 4
+	plan.finishRequest(start, plan.addRequest(request{1, 0, start}), PartDone)
+	for _, pending := range []request{{0, 1, start}, {0, 2, overdueAt}, {1, 3, overdueAt}} {
+		plan.addRequest(pending)
+	}
+	if actual, expected := plan.assignParts(overdueAt, 2), []request{{1, 1, overdueAt}}; !slices.Equal(actual, expected) {
+		t.Errorf("requests are %v, expected %v", actual, expected)
+	}
+}

@@ -21,8 +21,8 @@ const (
 	// A transfer uses one more peer after each minWidenInterval, or widenRoundTripCount round trips if that is longer.
 	minWidenInterval    = 100 * time.Millisecond
 	widenRoundTripCount = 4
-	// bulkWindow is what each further connection adds to a peer's window after the first of those intervals, which its handshake takes.
-	bulkWindow = 2
+	// A part on a connection of its own takes one round trip per hop, and is overdue this share of a round trip later at the earliest.
+	hedgeMarginPercent = 75
 	// Up to maxShortRoundTrip, TCP repairs a loss faster than a hedge, so a peer that makes progress keeps its parts.
 	maxShortRoundTrip = 30 * time.Millisecond
 )
@@ -50,8 +50,8 @@ type Transfer struct {
 	PartCount int
 	// Width is the number of peers in use at the start, and Window the most pending requests of each. Both are positive.
 	Width, Window int
-	// BulkConnectionCount is the number of further connections to open to each peer.
-	BulkConnectionCount int
+	// ExtraConnectionCount is the number of further connections to open to each peer.
+	ExtraConnectionCount int
 	// Link and Congestion delay repeated requests. Congestion gets the latency of each part.
 	Link       *LinkQueue
 	Congestion *CongestionMonitor
@@ -83,15 +83,15 @@ func (t *Transfer) Run() bool {
 	if t.IsRelayed {
 		hopCount++
 	}
+	if plan.connectionCount += t.ExtraConnectionCount; plan.connectionCount > 1 {
+		plan.minHedgeDelay = (hopCount*100 + hedgeMarginPercent) * t.Client.GetBaseRoundTrip() / 100
+	}
 	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
 	for {
 		now := t.Runtime.Now()
 		plan.queueDelay = max(t.Link.GetBacklogDelay(), hopCount*t.Congestion.GetQueueDelay(now))
 		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline {
 			return plan.remainingCount == 0
-		}
-		if now.Sub(startedAt) > widenInterval {
-			plan.window = t.Window + bulkWindow*t.BulkConnectionCount
 		}
 		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
 			t.sendRequest(next, func(reply rpc.Reply) { results.Push(result{next, reply}) })
@@ -130,7 +130,7 @@ func (t *Transfer) sendRequest(next request, done func(rpc.Reply)) {
 		}
 	}
 	message := t.BuildRequest(next.partIndex)
-	message.BulkConnectionCount = t.BulkConnectionCount
+	message.ExtraConnectionCount = t.ExtraConnectionCount
 	t.Client.Send(peer, t.Class, message, t.Deadline.Sub(next.sentAt), done)
 }
 

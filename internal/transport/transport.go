@@ -16,8 +16,8 @@ const (
 	MaxBodySize   = record.MaxSize
 )
 
-// MaxBulkConnectionCount bounds Message.BulkConnectionCount.
-const MaxBulkConnectionCount = 6
+// MaxExtraConnectionCount bounds Message.ExtraConnectionCount.
+const MaxExtraConnectionCount = 6
 
 // Errors that end a call without a reply. The peer may or may not have handled the request.
 var (
@@ -61,8 +61,8 @@ type Message struct {
 	// Release, if not nil, recycles the slices of a large message, which saves garbage collections. Whoever was handed
 	// the message may call it once, after its last use of them.
 	Release func()
-	// BulkConnectionCount, if positive, lets a request and its reply travel on one of that many further connections to the peer.
-	BulkConnectionCount int
+	// ExtraConnectionCount, if positive, lets a request and its reply travel on one of that many further connections to the peer.
+	ExtraConnectionCount int
 }
 
 // Handler answers one request. Each request runs in its own task, so a handler may block.

@@ -183,10 +183,11 @@ type Read struct {
 // RecordSize is the header of StatusTooLarge.
 type RecordSize uint32
 
-// ReadFirstPart asks for the first part of one of a group's stripes, before the sender knows the record's size. A small record gets StatusRefused.
+// ReadFirstPart asks for the first part of one of a group's stripes, before the sender knows the record's size. A record below MinSize gets StatusRefused.
 type ReadFirstPart struct {
 	_           struct{} `cbor:",toarray"`
 	Key         record.Key
+	MinSize     uint32
 	PartSize    uint32
 	StripeIndex uint8
 }

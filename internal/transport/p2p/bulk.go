@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -15,38 +16,62 @@ import (
 // a lossy link, and no read waits behind their bytes. The swarm neither dials nor uses it.
 
 const (
-	bulkProtocolSuffix = "/bulk"
-	bulkIdleTimeout    = 5 * time.Second
-	// bulkRedialDelay follows a failed dial. A peer that is reachable only by hole punching accepts none.
-	bulkRedialDelay = time.Minute
+	bulkIdleTimeout = 5 * time.Second
+	// extraRedialDelay follows a failed dial. A peer that is reachable only by hole punching accepts none.
+	extraRedialDelay = time.Minute
 )
 
-// chooseConnectionLocked returns the bulk connection with the fewest calls, or r.current if there is none or bulkCount is zero.
-// A read may use r.current as well. It starts the dials that bring the bulk connections to bulkCount.
-func (t *Transport) chooseConnectionLocked(r *remote, bulkCount int, class transport.Class, now instant) *connection {
-	chosen, count := r.current, r.bulkDialCount
-	if bulkCount <= 0 {
-		return chosen
+// connectionKind is the purpose of a connection, which its protocol's suffix announces.
+type connectionKind uint8
+
+const (
+	kindMain connectionKind = iota
+	kindBulk
+	kindParallel
+	kindCount
+)
+
+var (
+	protocolSuffixes = [kindCount]protocol.ID{kindBulk: "/bulk", kindParallel: "/parallel"}
+	idleTimeouts     = [kindCount]time.Duration{kindBulk: bulkIdleTimeout, kindParallel: idleTimeout}
+)
+
+// chooseConnectionLocked returns the connection for a call that may use extraCount connections besides r.current.
+func (t *Transport) chooseConnectionLocked(r *remote, extraCount int, class transport.Class, now instant) *connection {
+	switch extraCount = min(extraCount, transport.MaxExtraConnectionCount); {
+	case extraCount <= 0:
+		return r.current
+	case class == transport.ClassRead || class == transport.ClassWrite:
+		return t.chooseParallelLocked(r, extraCount, now)
 	}
+	return t.chooseBulkLocked(r, extraCount, now)
+}
+
+// chooseBulkLocked returns the bulk connection with the fewest calls, or r.current if there is none. It dials up to bulkCount.
+func (t *Transport) chooseBulkLocked(r *remote, bulkCount int, now instant) *connection {
+	chosen := r.current
 	for _, c := range r.connections {
-		if c.isOutboundBulk() && !c.isRetired.Load() {
-			if count++; !chosen.isBulk && class != transport.ClassRead || c.callCount < chosen.callCount {
+		if c.kind == kindBulk && !c.isServer && !c.isRetired.Load() {
+			if bulkCount--; chosen == r.current || c.callCount < chosen.callCount {
 				chosen = c
 			}
 		}
 	}
-	for ; count < min(bulkCount, transport.MaxBulkConnectionCount) && !r.current.isRelayed && now >= r.bulkRedialAt; count++ {
-		socket := &span{counter: &t.resources.bulkSockets}
-		if socket.reserve(1) != nil {
-			break
-		}
-		r.bulkDialCount++
-		go t.runBulkConnection(r, r.listDirectAddressesLocked(), socket)
-	}
+	t.startDialsLocked(r, kindBulk, bulkCount, now)
 	return chosen
 }
 
-func (c *connection) isOutboundBulk() bool { return c.isBulk && !c.isServer }
+// startDialsLocked brings the dials in progress for connections of kind to missingCount.
+func (t *Transport) startDialsLocked(r *remote, kind connectionKind, missingCount int, now instant) {
+	for r.extraDialCounts[kind] < missingCount && !r.current.isRelayed && now >= r.extraRedialAt {
+		socket := &span{counter: &t.resources.extraSockets[kind]}
+		if socket.reserve(1) != nil {
+			return
+		}
+		r.extraDialCounts[kind]++
+		go t.runExtraConnection(r, kind, r.listDirectAddressesLocked(), socket)
+	}
+}
 
 // listDirectAddressesLocked returns the peer's addresses without relays, first those at the host of the current connection.
 func (r *remote) listDirectAddressesLocked() (addresses []multiaddr.Multiaddr) {
@@ -61,17 +86,17 @@ func (r *remote) listDirectAddressesLocked() (addresses []multiaddr.Multiaddr) {
 	return addresses
 }
 
-// runBulkConnection dials r, and holds socket until the connection has closed. The caller has incremented r.bulkDialCount.
-func (t *Transport) runBulkConnection(r *remote, addresses []multiaddr.Multiaddr, socket *span) {
+// runExtraConnection dials r, and holds socket until the connection has closed. The caller has incremented r.extraDialCounts[kind].
+func (t *Transport) runExtraConnection(r *remote, kind connectionKind, addresses []multiaddr.Multiaddr, socket *span) {
 	defer socket.Done()
-	c, err := t.dialBulk(r, addresses)
+	c, err := t.dialExtra(r, kind, addresses)
 	r.mutex.Lock()
-	if r.bulkDialCount--; err != nil {
-		r.bulkRedialAt = readClock() + bulkRedialDelay
+	if r.extraDialCounts[kind]--; err != nil {
+		r.extraRedialAt = readClock() + extraRedialDelay
 	}
 	r.mutex.Unlock()
 	if err != nil {
-		t.logger.Debug("cannot open a bulk connection", "peer", r.key, "error", err)
+		t.logger.Debug("cannot open a further connection", "peer", r.key, "protocol", protocolSuffixes[kind], "error", err)
 		return
 	}
 	select {
@@ -81,12 +106,12 @@ func (t *Transport) runBulkConnection(r *remote, addresses []multiaddr.Multiaddr
 	}
 }
 
-func (t *Transport) dialBulk(r *remote, addresses []multiaddr.Multiaddr) (c *connection, err error) {
+func (t *Transport) dialExtra(r *remote, kind connectionKind, addresses []multiaddr.Multiaddr) (c *connection, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
 	err = errors.New("peer has no direct address")
 	for _, address := range addresses {
-		conn, dialError := t.bulkDialer.Dial(ctx, address, derivePeerID(r.key))
+		conn, dialError := t.extraDialers[kind].Dial(ctx, address, derivePeerID(r.key))
 		if err = dialError; err == nil && conn.As(&c) {
 			break
 		}
@@ -94,11 +119,11 @@ func (t *Transport) dialBulk(r *remote, addresses []multiaddr.Multiaddr) (c *con
 	return c, err
 }
 
-// retireBulkLocked makes later calls dial new bulk connections, because the peer may have lost the present ones.
-func (r *remote) retireBulkLocked() {
-	r.bulkRedialAt = 0
+// retireExtraLocked makes later calls dial new bulk and parallel connections, because the peer may have lost the present ones.
+func (r *remote) retireExtraLocked() {
+	r.extraRedialAt = 0
 	for _, c := range r.connections {
-		if c.isOutboundBulk() {
+		if c.kind == kindParallel || c.kind == kindBulk && !c.isServer {
 			c.retireLocked()
 		}
 	}

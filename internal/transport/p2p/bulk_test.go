@@ -9,7 +9,7 @@ import (
 )
 
 func startBulkCall(node *Transport, peer transport.Peer, connectionCount int) <-chan callResult {
-	return startTestCall(node, peer, transport.ClassHandoff, transport.Message{Body: generateBytes(1, 100_000), BulkConnectionCount: connectionCount}, testTimeout)
+	return startTestCall(node, peer, transport.ClassHandoff, transport.Message{Body: generateBytes(1, 100_000), ExtraConnectionCount: connectionCount}, testTimeout)
 }
 
 func expectBulkReply(t *testing.T, results <-chan callResult) {
@@ -31,14 +31,16 @@ func TestBulkCallsAreSpreadOverConnectionsOfTheirOwn(t *testing.T) {
 	expectError(t, callPeer(server, getPeer(client), testTimeout), nil)
 	waitUntil(t, "the client has adopted the connection", func() bool { return client.IsConnected(server.publicKey) })
 	expectBulkReply(t, startBulkCall(client, getPeer(server), 100))
-	waitUntilConnectionCount(t, 1+transport.MaxBulkConnectionCount, client, server)
+	waitUntilConnectionCount(t, 1+transport.MaxExtraConnectionCount, client, server)
 
 	release := blockHandler(t, server, transport.ClassHandoff)
 	var pending []<-chan callResult
-	for range 2 * transport.MaxBulkConnectionCount {
+	for range 2 * transport.MaxExtraConnectionCount {
 		pending = append(pending, startBulkCall(client, getPeer(server), 1))
 	}
-	if uneven := client.listConnections(func(c *connection) bool { return c.isBulk && c.callCount != 2 || !c.isBulk && c.callCount != 0 }); len(uneven) > 0 {
+	if uneven := client.listConnections(func(c *connection) bool {
+		return c.kind == kindBulk && c.callCount != 2 || c.kind == kindMain && c.callCount != 0
+	}); len(uneven) > 0 {
 		t.Errorf("%d connections have other loads than 2 calls on each bulk connection and none on the main one", len(uneven))
 	}
 	client.sweep(readClock() + 2*bulkIdleTimeout)
@@ -46,13 +48,13 @@ func TestBulkCallsAreSpreadOverConnectionsOfTheirOwn(t *testing.T) {
 	for _, results := range pending {
 		expectBulkReply(t, results)
 	}
-	if count := countConnections(client); count != 1+transport.MaxBulkConnectionCount {
+	if count := countConnections(client); count != 1+transport.MaxExtraConnectionCount {
 		t.Errorf("%d connections have survived a sweep while they were busy, expected all", count)
 	}
 	client.sweep(readClock() + 2*bulkIdleTimeout)
 	waitUntilConnectionCount(t, 1, client, server)
 	waitUntil(t, "the sockets are released", func() bool {
-		return client.resources.bulkSockets.used.Load() == 0 && server.resources.sockets.used.Load() == 0
+		return client.resources.extraSockets[kindBulk].used.Load() == 0 && server.resources.sockets.used.Load() == 0
 	})
 }
 
@@ -63,7 +65,7 @@ func TestBulkConnectionDoesNotReplaceTheMainOne(t *testing.T) {
 	waitUntil(t, "the server's swarm has accepted the bulk connection", func() bool {
 		return len(server.listConnections(func(c *connection) bool { return c.isHidden.Load() })) == 1
 	})
-	client.listConnections(func(c *connection) bool { return !c.isBulk })[0].retire()
+	client.listConnections(func(c *connection) bool { return c.kind == kindMain })[0].retire()
 	waitUntilConnectionCount(t, 1, client, server)
 	expectError(t, callPeer(server, getPeer(client), testTimeout), nil)
 	waitUntilConnectionCount(t, 2, client, server)
@@ -78,5 +80,5 @@ func TestBulkCallsUseTheMainConnectionToAPeerThatAcceptsNoOther(t *testing.T) {
 	for range 3 {
 		expectBulkReply(t, startBulkCall(client, getPeer(server), 4))
 	}
-	waitUntil(t, "the sockets are released", func() bool { return client.resources.bulkSockets.used.Load() == 0 })
+	waitUntil(t, "the sockets are released", func() bool { return client.resources.extraSockets[kindBulk].used.Load() == 0 })
 }

@@ -41,7 +41,7 @@ type connection struct {
 	// These are instants. incompleteSince is 0 unless a request is partly received.
 	lastReceivedAt, incompleteSince atomic.Int64
 	isRetired                       atomic.Bool
-	// isHidden is set once the swarm has accepted a bulk connection. Its listener would close one that appeared closed before.
+	// isHidden is set once the swarm has accepted a bulk or parallel connection. Its listener would close one that appeared closed before.
 	isHidden atomic.Bool
 	// streamCount counts the open yamux streams.
 	streamCount atomic.Int32
@@ -58,7 +58,8 @@ type connection struct {
 	callCount, requestCount, replyCount int
 	lastUsedAt                          instant
 	// isAdopted is set once the swarm has accepted the connection, which can then carry calls.
-	isAdopted, isRelayed, isBulk     bool
+	isAdopted, isRelayed             bool
+	kind                             connectionKind
 	address                          multiaddr.Multiaddr
 	hasSentGoAway, hasReceivedGoAway bool
 	tunnel                           *tunnel

@@ -32,7 +32,7 @@ func (r *remote) updateAddressesLocked(addresses []string) bool {
 	}
 	isRemoved := func(address string) bool { return !slices.Contains(addresses, address) }
 	if slices.ContainsFunc(r.addresses, isRemoved) {
-		if r.retireBulkLocked(); r.current != nil {
+		if r.retireExtraLocked(); r.current != nil {
 			r.current.probeLocked()
 		}
 	}
@@ -55,7 +55,7 @@ func (t *Transport) dial(r *remote, addresses []string) {
 		}
 		var failed []*call
 		// An inbound connection serves requests shortly before the swarm reports it. Its adoption assigns the waiting calls.
-		isAdoptionPending := slices.ContainsFunc(r.connections, func(c *connection) bool { return !c.isAdopted && !c.isBulk && c.lastReceivedAt.Load() != 0 })
+		isAdoptionPending := slices.ContainsFunc(r.connections, func(c *connection) bool { return !c.isAdopted && c.kind == kindMain && c.lastReceivedAt.Load() != 0 })
 		if r.dialCount--; err != nil && r.dialCount == 0 && !isAdoptionPending {
 			err = fmt.Errorf("%w: dial %s at %v: %w", transport.ErrUnreachable, r.key, addresses, err)
 			r.dialError, r.redialAt = err, readClock()+redialDelay

@@ -99,7 +99,7 @@ func (t *Transport) evictConnections(now instant, limit int) {
 	var candidates []candidate
 	neighbors := *t.neighbors.Load()
 	open := t.listConnections(func(c *connection) bool {
-		if c.isRetired.Load() || c.isBulk || neighbors[c.remote.key] && c == c.remote.current {
+		if c.isRetired.Load() || c.kind != kindMain || neighbors[c.remote.key] && c == c.remote.current {
 			return false
 		}
 		isNew := !c.isAdopted || c.lastUsedAt == c.createdAt && now-c.createdAt < firstUseTimeout
@@ -127,11 +127,14 @@ func (t *Transport) sweep(now instant) {
 	}) {
 		go c.closeWithCause(errRetired) // Closing a relayed connection can wait for the relay.
 	}
-	for _, c := range t.listConnections(func(c *connection) bool { return c.isBulk && c.isIdleLocked() && now-c.lastUsedAt > bulkIdleTimeout }) {
+	for _, c := range t.listConnections(func(c *connection) bool {
+		return c.kind != kindMain && c.isIdleLocked() && now-c.lastUsedAt > idleTimeouts[c.kind]
+	}) {
 		c.retire()
 	}
 	t.idleSweepCount.Add(1)
 	t.updateNeighbors()
+	t.evictParallel()
 	t.evictConnections(now, t.getConnectionLimit())
 	for _, r := range t.listRemotes() {
 		t.removeIfUnused(r)
@@ -141,7 +144,7 @@ func (t *Transport) sweep(now instant) {
 func (t *Transport) runSweeper() {
 	for {
 		interval := sweepInterval
-		if t.countRemotes() <= maxIdleConnections {
+		if t.countRemotes() <= maxIdleConnections && !t.hasDialedParallel() {
 			interval *= maxIdleSweepCount // Only the idle timeouts can apply.
 		}
 		select {

@@ -14,8 +14,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
-// maxPeerConnectionCount bounds the connections to one peer, which overlap while one replaces another, and likewise its bulk connections in each direction.
-const maxPeerConnectionCount = 2 * transport.MaxBulkConnectionCount
+// maxPeerConnectionCount bounds the connections to one peer, which overlap while one replaces another, and likewise its bulk and its parallel connections in each direction.
+const maxPeerConnectionCount = 2 * transport.MaxExtraConnectionCount
 
 // call is a request that awaits its reply.
 type call struct {
@@ -89,9 +89,9 @@ type remote struct {
 	// dialError is returned to calls until redialAt.
 	dialError error
 	redialAt  instant
-	// No bulk connection is dialed before bulkRedialAt.
-	bulkDialCount int
-	bulkRedialAt  instant
+	// No bulk or parallel connection is dialed before extraRedialAt.
+	extraDialCounts [kindCount]int
+	extraRedialAt   instant
 }
 
 func (r *remote) addCallLocked(call *call, now instant) {
@@ -187,12 +187,12 @@ func (r *remote) adoptLocked(c *connection, address multiaddr.Multiaddr, isArbit
 		return
 	}
 	for _, other := range r.connections {
-		if other == current || !other.isAdopted && !other.isBulk {
+		if other == current || !other.isAdopted && other.kind == kindMain {
 			continue
 		}
 		// If the peer has restarted, its kernel answers with a reset, which fails the calls on the stale connection.
 		other.queueSignalLocked(frameHeader{frameType: framePing})
-		if isArbiter && !other.isBulk && other.streamCount.Load() == 0 {
+		if isArbiter && other.kind == kindMain && other.streamCount.Load() == 0 {
 			other.retireLocked()
 		}
 	}

@@ -11,11 +11,12 @@ import (
 // maxExtraSocketCount is the number of inbound sockets above MaxConnections that may be in a handshake or be retiring.
 const maxExtraSocketCount = 1024
 
-// resourceManager bounds inbound sockets, outbound bulk sockets and yamux windows. It replaces libp2p's, whose limits scale with the
+// resourceManager bounds inbound sockets, outbound bulk and parallel sockets and yamux windows. It replaces libp2p's, whose limits scale with the
 // machine's memory and admit only 8 connections from one address.
 type resourceManager struct {
 	network.NullResourceManager
-	sockets, bulkSockets, tunnelBytes counter
+	sockets, tunnelBytes counter
+	extraSockets         [kindCount]counter
 }
 
 type counter struct {

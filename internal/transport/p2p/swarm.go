@@ -32,11 +32,14 @@ func convertPrivateKey(key identity.PrivateKey) crypto.PrivKey {
 	return converted
 }
 
-// newTCPTransport assembles libp2p's TCP and TLS for key, with this package's framing as the stream multiplexer of each of protocols.
-func (t *Transport) newTCPTransport(key identity.PrivateKey, protocols []protocol.ID, options ...tcp.Option) (*tcp.TcpTransport, libp2ptransport.Upgrader, error) {
+// newTCPTransport assembles libp2p's TCP and TLS for key, with this package's framing as the stream multiplexer of each of kinds.
+func (t *Transport) newTCPTransport(key identity.PrivateKey, kinds []connectionKind, options ...tcp.Option) (*tcp.TcpTransport, libp2ptransport.Upgrader, error) {
 	var muxers []upgrader.StreamMuxer
-	for _, id := range protocols {
-		muxers = append(muxers, upgrader.StreamMuxer{ID: id, Muxer: multiplexer{transport: t, isBulk: id != t.getProtocol()}})
+	var protocols []protocol.ID
+	for _, kind := range kinds {
+		id := t.getProtocol() + protocolSuffixes[kind]
+		protocols = append(protocols, id)
+		muxers = append(muxers, upgrader.StreamMuxer{ID: id, Muxer: multiplexer{transport: t, kind: kind}})
 	}
 	security, err := newSecurity(convertPrivateKey(key), derivePeerID(key.Public()), protocols...)
 	if err != nil {
@@ -50,10 +53,10 @@ func (t *Transport) newTCPTransport(key identity.PrivateKey, protocols []protoco
 	return tcpTransport, connectionUpgrader, err
 }
 
-// newSwarm returns libp2p's dialer and listener for key. The listener selects the bulk protocol only if a dialer offers no other.
+// newSwarm returns libp2p's dialer and listener for key. The listener selects kindMain whenever a dialer offers it.
 func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions ...tcp.Option) (*swarm.Swarm, libp2ptransport.Upgrader, error) {
 	privateKey, id := convertPrivateKey(key), derivePeerID(key.Public())
-	tcpTransport, connectionUpgrader, err := t.newTCPTransport(key, []protocol.ID{t.getProtocol(), t.getProtocol() + bulkProtocolSuffix}, tcpOptions...)
+	tcpTransport, connectionUpgrader, err := t.newTCPTransport(key, []connectionKind{kindMain, kindBulk, kindParallel}, tcpOptions...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -74,7 +77,7 @@ func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions 
 // multiplexer turns each connection that libp2p has authenticated into a connection of this package.
 type multiplexer struct {
 	transport *Transport
-	isBulk    bool
+	kind      connectionKind
 }
 
 func (m multiplexer) NewConn(conn net.Conn, isServer bool, _ network.PeerScope) (network.MuxedConn, error) {
@@ -85,12 +88,12 @@ func (m multiplexer) NewConn(conn net.Conn, isServer bool, _ network.PeerScope) 
 	}
 	r := m.transport.lockRemote(key)
 	defer r.mutex.Unlock()
-	sameKind := slices.DeleteFunc(slices.Clone(r.connections), func(c *connection) bool { return c.isBulk != m.isBulk || c.isBulk && c.isServer != isServer })
+	sameKind := slices.DeleteFunc(slices.Clone(r.connections), func(c *connection) bool { return c.kind != m.kind || c.kind != kindMain && c.isServer != isServer })
 	if len(sameKind) >= maxPeerConnectionCount {
 		go sameKind[0].closeWithCause(errRetired)
 	}
 	c := m.transport.startConnection(r, secured.Conn, secured.socket, isServer, secured.handshakeTime)
-	c.isBulk = m.isBulk
+	c.kind = m.kind
 	return muxedConn{c}, nil
 }
 
@@ -100,7 +103,7 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 	if !conn.As(&c) {
 		return
 	}
-	if c.isBulk {
+	if c.kind != kindMain {
 		c.isHidden.Store(true)
 		return
 	}

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-libp2p/core/protocol"
 	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
@@ -70,10 +69,10 @@ type Transport struct {
 	publicKey identity.PublicKey
 	logger    *slog.Logger
 	swarm     *swarm.Swarm
-	// bulkDialer never dials from the listening port, which allows only one connection per peer.
-	bulkDialer *tcp.TcpTransport
-	resources  resourceManager
-	budget     inboundBudget
+	// extraDialers never dial from the listening port, which allows only one connection per peer.
+	extraDialers [kindCount]*tcp.TcpTransport
+	resources    resourceManager
+	budget       inboundBudget
 	// limiter is nil without an upload limit.
 	limiter *uploadLimiter
 	// nat is nil without NATTraversal.
@@ -111,8 +110,11 @@ func New(config Config) (*Transport, error) {
 		publicKey: config.Key.Public(),
 		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		resources: resourceManager{
-			sockets:     counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxNeighborCount + maxExtraSocketCount)},
-			bulkSockets: counter{unit: "outbound bulk sockets", limit: int64(config.MaxConnections)},
+			sockets: counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxNeighborCount + maxExtraSocketCount)},
+			extraSockets: [kindCount]counter{
+				kindBulk:     {unit: "outbound bulk sockets", limit: int64(config.MaxConnections)},
+				kindParallel: {unit: "outbound parallel sockets", limit: int64(config.MaxConnections + maxParallelDialCount)},
+			},
 			tunnelBytes: counter{unit: "bytes of stream windows", limit: maxTunnelBytes},
 		},
 		closed:  make(chan struct{}),
@@ -144,8 +146,10 @@ func (t *Transport) start() error {
 	if t.swarm, upgrader, err = t.newSwarm(t.config.Key, bus, tcpOptions...); err != nil {
 		return fmt.Errorf("start libp2p: %w", err)
 	}
-	if t.bulkDialer, _, err = t.newTCPTransport(t.config.Key, []protocol.ID{t.getProtocol() + bulkProtocolSuffix}, tcp.DisableReuseport()); err != nil {
-		return fmt.Errorf("start libp2p: %w", err)
+	for _, kind := range []connectionKind{kindBulk, kindParallel} {
+		if t.extraDialers[kind], _, err = t.newTCPTransport(t.config.Key, []connectionKind{kind}, tcp.DisableReuseport()); err != nil {
+			return fmt.Errorf("start libp2p: %w", err)
+		}
 	}
 	t.swarm.Notify(&network.NotifyBundle{
 		ConnectedF:    func(_ network.Network, conn network.Conn) { t.adoptConnection(conn) },
@@ -205,7 +209,7 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 		r.addCallLocked(call, now)
 	case r.current != nil:
 		r.addCallLocked(call, now)
-		t.chooseConnectionLocked(r, request.BulkConnectionCount, class, now).assignCallLocked(call, now)
+		t.chooseConnectionLocked(r, request.ExtraConnectionCount, class, now).assignCallLocked(call, now)
 	case now < r.redialAt:
 		return r.dialError
 	default:

@@ -66,8 +66,8 @@ func (c *connection) openTunnel() (*tunnel, error) {
 	if c.closeCause != nil {
 		return nil, c.closeCause
 	}
-	if c.isBulk {
-		return nil, errors.New("a bulk connection carries no streams")
+	if c.kind != kindMain {
+		return nil, errors.New("only a main connection carries streams")
 	}
 	if c.tunnel != nil {
 		return c.tunnel, nil
@@ -149,7 +149,7 @@ func (m muxedConn) Close() error {
 
 func (m muxedConn) CloseWithError(network.ConnErrorCode) error { return m.Close() }
 
-// IsClosed is also true for a retired connection and for a bulk connection, so that the swarm dials a new one.
+// IsClosed is also true for a retired connection and for a bulk or parallel one, so that the swarm dials a new one.
 func (m muxedConn) IsClosed() bool {
 	return m.connection.isRetired.Load() || m.connection.isHidden.Load()
 }
