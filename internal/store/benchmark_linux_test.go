@@ -67,7 +67,7 @@ func ingestUploads(b *testing.B, s *Store, count int, drawSize func(*rand.Rand) 
 	b.ReportMetric(float64(stats.WrittenBytes)/float64(stats.RecordBytes), "ingest-written/stored")
 }
 
-func dropPageCache(b *testing.B, s *Store) {
+func dropPageCache(b testing.TB, s *Store) {
 	visitFiles(b, s, func(file vfs.File) {
 		requireNoError(b, file.Sync())
 		requireNoError(b, unix.Fadvise(int(file.(interface{ Fd() uintptr }).Fd()), 0, 0, unix.FADV_DONTNEED))
