@@ -14,8 +14,6 @@ const (
 	// or of up to the size of the second entry and maxReadGap, which passes a disk's head in a quarter of a seek.
 	minReadGap = 16 << 10
 	maxReadGap = 256 << 10
-	// maxSpanBytes bounds one read, for which a client's read may have to wait: 28 ms on a hard disk.
-	maxSpanBytes = 4 << 20
 	// minVisitCount is the number of records that keeps 16 hash lanes busy.
 	minVisitCount = 64
 	// A batch of up to maxUnstreamedBytes whose records average under minStreamedRecordSize is usually cached,
@@ -50,6 +48,7 @@ type batchReader struct {
 	keys []record.Key
 	// unread ascends by disk order.
 	unread []batchItem
+	ahead  readahead
 	// indexes and contents are the arguments of the next visit.
 	indexes  []int
 	contents [][]byte
@@ -91,6 +90,7 @@ func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents
 		return
 	}
 	var next chunk
+	reader.ahead.unrequested = reader.unread
 	readNext := func() {
 		s.streamMutex.Lock()
 		defer s.streamMutex.Unlock()
@@ -154,7 +154,7 @@ func takeSpan(items []batchItem, maxBytes int64) span {
 func (r *batchReader) readChunk(maxBytes int64) (filled chunk) {
 	var byteCount int64
 	for len(r.unread) > 0 {
-		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount))
+		next := takeSpan(r.unread, min(bufferSize, maxBytes-byteCount))
 		if byteCount > 0 && byteCount+next.getLength() > maxBytes {
 			break
 		}
@@ -199,17 +199,18 @@ func (r *batchReader) visitChunk(current chunk, visit func(indexes []int, conten
 }
 
 // readFirstSegment reads those of spans that share the segment of the first, verifies its path, and returns their number.
-func (s *Store) readFirstSegment(spans []span) (count int) {
+func (r *batchReader) readFirstSegment(spans []span) (count int) {
 	owner := spans[0].items[0].owner
 	for count < len(spans) && spans[count].items[0].owner == owner {
 		count++
 	}
 	// After an error, the records of a span are read one by one. A lost path is a sticky failure.
-	_ = s.files.useFile(owner, func(file vfs.File) error {
+	_ = r.files.useFile(owner, func(file vfs.File) error {
 		for index := range spans[:count] {
-			spans[index].isRead = s.disk.read(file, spans[index].content, spans[index].start) == nil
+			r.prefetchBeyond(spans[index])
+			spans[index].isRead = r.disk.read(file, spans[index].content, spans[index].start) == nil
 		}
-		return s.disk.fs.VerifyPath(owner.name)
+		return r.disk.fs.VerifyPath(owner.name)
 	})
 	return count
 }

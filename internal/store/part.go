@@ -41,10 +41,11 @@ func (s *Store) readPartOfCopy(owner *segment, entry indexEntry, offset int, par
 	var err error
 	readBlocks := func(blocks []byte) {
 		err = s.files.useFile(owner, func(file vfs.File) error {
-			if remainingBytes := int64(entry.getSize()) - int64(end); remainingBytes > 0 { // Further parts are about to be requested.
-				defer file.Prefetch(int64(entry.getExtent().end)-remainingBytes, remainingBytes)
+			fileOffset := entry.offset + entryHeaderSize + uint32(start)
+			if end < int(entry.getSize()) { // Further parts are about to be requested, and can share this seek.
+				file.Prefetch(int64(fileOffset), int64(entry.getExtent().end-fileOffset))
 			}
-			return s.disk.read(file, blocks, entry.offset+entryHeaderSize+uint32(start))
+			return s.disk.read(file, blocks, fileOffset)
 		})
 	}
 	if end-start == len(part) {

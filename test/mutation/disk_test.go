@@ -37,7 +37,7 @@ func init() {
 			{"diskhealth/file.go", "return m.verifyLink(f.link, m.FS.Stat)", "return nil"},
 		}},
 		{"no path check after a read", detectByTest("store", voteTest+"unlinked/proof"), []edit{
-			{"store/batch.go", "return s.disk.fs.VerifyPath(owner.name)", "return nil"},
+			{"store/batch.go", "return r.disk.fs.VerifyPath(owner.name)", "return nil"},
 		}},
 		{"replaced file passes", detectByTest("store", voteTest+"replaced"), []edit{
 			{"diskhealth/link.go", "actual.ID != e.id", "false"},
