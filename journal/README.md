@@ -39,6 +39,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 - [Voting rules per cell](voting-rules.md)
 - [Evictions that no ledger remembers](forgotten-evictions.md)
+- [Which faulty holders can have been one write quorum](faulty-holders.md)
 - [A partition during a take-over](take-over-cut.md)
 - [The list of absent holders is saved](absent-holders.md)
 - [A wrong "not found" after joins during a partition](join-confirmation.md)
@@ -113,6 +114,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 - [Simulator](simulator.md)
 - [100,000 seeds on each ring count](seed-campaigns.md)
+- [Two checks that blamed a node for a fault](unavoidable-results.md)
 - [A page cache and failing devices in the simulator](simulated-devices.md)
 - [A direct test and a mutation for each guard](guard-tests.md)
 - [Fault tests on real processes](fault-tests.md)
