@@ -104,6 +104,7 @@ func New(config Config) *Gateway {
 	}
 	g.server = &http.Server{
 		Handler:        g,
+		ConnContext:    attachConnection,
 		ReadTimeout:    headerTimeout,
 		WriteTimeout:   responseTimeout,
 		IdleTimeout:    idleTimeout,
@@ -148,7 +149,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	stop := make(chan struct{})
 	defer close(stop)
 	go g.dashboard.sampleUntil(stop)
-	if err := g.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := g.server.Serve(coalescingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve gateway on %s: %w", listener.Addr(), err)
 	}
 	return nil

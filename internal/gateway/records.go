@@ -82,7 +82,7 @@ func (g *Gateway) serveRecord(w *download, r *http.Request, key record.Key, cont
 		return nil
 	}
 	header["Accept-Ranges"], header["Content-Length"] = byteRanges, values[2:]
-	_, _ = w.Write(data)
+	writeCoalesced(w, r, data)
 	return nil
 }
 
