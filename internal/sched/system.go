@@ -11,13 +11,25 @@ import (
 // System is the Runtime of a real process.
 type System struct{}
 
+var (
+	processStart = time.Now()
+	systemClock  offsetClock
+)
+
 // Now implements Runtime.
-func (System) Now() Instant {
+func (System) Now() Instant { return systemClock.getInstant(readGoClocks, readSuspendAwareClock) }
+
+func readGoClocks() (monotonic, wall int64) {
+	now := time.Now()
+	return int64(now.Sub(processStart)), now.UnixNano()
+}
+
+func readSuspendAwareClock() int64 {
 	var reading unix.Timespec
 	if err := unix.ClockGettime(suspendAwareClock, &reading); err != nil {
 		panic(fmt.Errorf("read clock %d: %w", suspendAwareClock, err))
 	}
-	return Instant(reading.Nano())
+	return reading.Nano()
 }
 
 // WallTime implements Runtime.

@@ -5,6 +5,9 @@ func init() {
 		{"lease on 3 leased grants", detectByTest("lease", "TestLeaseAndEvictionQuorumsIntersect"), []edit{
 			{"lease/rules.go", "t.LeasedCount >= ", "t.LeasedCount+1 >= "},
 		}},
+		{"clock misses a suspend", detectByTest("sched", "TestOffsetClockCountsSuspend"), []edit{
+			{"sched/clock.go", "age >= 0 && ", ""},
+		}},
 		{"eviction on 5 witnesses", detectByTest("lease", "TestLeaseAndEvictionQuorumsIntersect"), []edit{
 			{"lease/rules.go", "t.WitnessCount >= quorum.Over", "t.WitnessCount+1 >= quorum.Over"},
 		}},
