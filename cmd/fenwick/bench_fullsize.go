@@ -41,7 +41,7 @@ var emulatedChurnDefaults = map[string]string{
 }
 
 func addBenchChurnFlags(flags *pflag.FlagSet) benchmarkBuilder {
-	churn, machines := bench.Churn{}, bench.FullSize{NodeBytes: 150e6}
+	churn, machines := bench.Churn{}, bench.FullSize{NodeBytes: 100e6}
 	addFaultFlags(flags, &churn, bench.Churn{Rates: standardRates, Duration: 10 * time.Minute, IdleDuration: 30 * time.Second})
 	isEmulated := flags.Bool("emulated", false, "use full-size records on emulated home machines, and time each return; "+
 		"implies --nodes 200 --hour 1m --duration 24m --returning 0.9 --full 0.02, and enables the 7 flags below")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,8 +22,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/textfile"
 )
 
-// preparationHour is the time scale until the limits are imposed, so that an eviction takes 20 s instead of 10 minutes.
+// preparationHour is the longest time scale until the limits are imposed, so that an eviction takes 20 s instead of 10 minutes.
 const preparationHour = 2 * time.Minute
+
+// Above maxHostsPerCore, nodes get crowdedNiceValue, or a burst of their work would delay every packet and disk request.
+const maxHostsPerCore, crowdedNiceValue = 6, "15"
 
 // emulatedMachines runs one node on each emulated host, through the devnet commands of the nodes' own executable.
 type emulatedMachines struct {
@@ -75,7 +79,7 @@ func (m *emulatedMachines) createDevnet(setup FullSize, newcomerCount int) (*ide
 	template := filepath.Join(s.directory, "devnet")
 	arguments := []string{
 		"devnet", "create", "--dir", template, "--hosts", strings.Join(addresses, ","), "--nodes", strconv.Itoa(setup.NodeCount),
-		"--spares", strconv.Itoa(newcomerCount), "--hour", preparationHour.String(), "--capacity", fmt.Sprint(capacityBytes, "B"),
+		"--spares", strconv.Itoa(newcomerCount), "--hour", min(m.hour, preparationHour).String(), "--capacity", fmt.Sprint(capacityBytes, "B"),
 		"--env", "GOMAXPROCS=2", "--tuning", s.options.Tuning,
 	}
 	if output, err := exec.Command(s.options.Executable, append(arguments, setup.NetworkFlags...)...).CombinedOutput(); err != nil {
@@ -118,11 +122,29 @@ func (h emulatedHost) copyDevnet(template, name string) error {
 func (m *emulatedMachines) runDevnetCommand(index int, arguments ...string) error {
 	host := m.hosts[index]
 	_, err := host.RunCommand(m.session.options.Executable, append([]string{"devnet", "--dir", host.devnetDirectory}, arguments...)...)
+	if err == nil && (arguments[0] == "start" || arguments[0] == "restart") && len(m.hosts) > maxHostsPerCore*runtime.NumCPU() {
+		return host.lowerPriority()
+	}
+	return err
+}
+
+// lowerPriority lets the emulator run before the node of h. Linux shares the cores equally among sessions, and each node has its own.
+func (h emulatedHost) lowerPriority() error {
+	share, err := devnet.Open(h.devnetDirectory)
+	if err != nil {
+		return err
+	}
+	nodes, err := share.ListNodes()
+	for _, current := range nodes {
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", current.PID), []byte(crowdedNiceValue), 0) // A kernel without this file does not group by session.
+	}
 	return err
 }
 
 func (m *emulatedMachines) applyAction(ctx context.Context, action machineAction, nodes ...*node) (time.Time, error) {
-	if action == actionImposeLimits {
+	if action == actionImposeLimits && m.hour <= preparationHour {
+		return time.Now(), m.restartInTurnWithLimits(ctx)
+	} else if action == actionImposeLimits {
 		return time.Now(), m.restartWithLimits(ctx)
 	} else if len(nodes) == 0 {
 		nodes = m.nodes
@@ -145,6 +167,24 @@ func (m *emulatedMachines) applyAction(ctx context.Context, action machineAction
 		return m.hosts[index].SetHardware(hardware)
 	})
 	return appliedAt, err
+}
+
+// restartInTurnWithLimits is restartWithLimits for a network that keeps its time scale. Its leases may be shorter than a start of all nodes on few cores.
+func (m *emulatedMachines) restartInTurnWithLimits(ctx context.Context) error {
+	const concurrentRestartDivisor = 20
+	if _, err := m.applyAction(ctx, actionRestoreDisk); err != nil {
+		return err
+	}
+	return visitNodes(m.nodes, 1+len(m.nodes)/concurrentRestartDivisor, func(index int, current *node) error {
+		if !m.hosts[index].isRunning {
+			return nil
+		}
+		if err := errors.Join(emulation.EvictPageCache(m.hosts[index].devnetDirectory), m.runDevnetCommand(index, "restart", current.name)); err != nil {
+			return err
+		}
+		_, err := m.session.waitUntil(ctx, "a restarted node votes", []*node{current}, checkVoting)
+		return err
+	})
 }
 
 // restartWithLimits restarts the running nodes with the measured time scale, empty caches and no TCP state from the links without limits.

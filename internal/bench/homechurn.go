@@ -15,8 +15,10 @@ const (
 	maxChurnBaseline = 30 * time.Second
 	// targetNodeBytes is the data on a node of the target network.
 	targetNodeBytes = 1.1e12
-	// scaledUploadsPerNode replaces uploadsPerNode, with which a store of 150 MB would grow sixfold in 24 minutes.
+	// scaledUploadsPerNode replaces uploadsPerNode, with which a store of 100 MB would grow ninefold in 24 minutes.
 	scaledUploadsPerNode = 0.01
+	// scaledReadsPerNode replaces readsPerNode, so that 200 machines fit 20 cores.
+	scaledReadsPerNode = 0.5
 )
 
 // IsEmulated reports whether the nodes hold full-size records on emulated machines.
@@ -26,7 +28,7 @@ func (b Churn) IsEmulated() bool { return b.Machines != nil }
 func (b Churn) buildSetup(ringCount int) FullSize {
 	setup := *b.Machines
 	setup.NodeCount, setup.RecordCount, setup.Hour, setup.BaselineDuration = b.NodeCount, b.RecordCount, b.Hour, min(b.Duration, maxChurnBaseline)
-	setup.Rates = Rates{Reads: b.Rates.Reads, Uploads: cmp.Or(b.Rates.Uploads, scaledUploadsPerNode*float64(b.NodeCount))}
+	setup.Rates = Rates{Reads: cmp.Or(b.Rates.Reads, scaledReadsPerNode*float64(b.NodeCount)), Uploads: cmp.Or(b.Rates.Uploads, scaledUploadsPerNode*float64(b.NodeCount))}
 	repairDelayBytes := cmp.Or(int64(b.RepairDelayBytes), int64(float64(setup.computeNodeBytes())*identity.DefaultRepairDelayBytes/targetNodeBytes))
 	setup.NetworkFlags = []string{fmt.Sprintf("--repair-delay-bytes=%dB", repairDelayBytes)}
 	if ringCount != 0 {
