@@ -121,21 +121,38 @@ func (b *blockedRange) findBlockedSurplus(current *node) record.RangeSet {
 	return b.keys.Subtract(b.finalRing.FindResponsibility(current.position))
 }
 
+// countReported returns the records of those blocked cells of status that lie in the blocked range.
+func (b *blockedRange) countReported(status api.Status) (count int64) {
+	for _, cell := range status.BlockedCells {
+		if b.keys.Covers(cell.Range) {
+			count += cell.RecordCount
+		}
+	}
+	return count
+}
+
 // requireProvableReclaimed returns the condition that a node's only surplus is in the blocked range.
 func (b *blockedRange) requireProvableReclaimed(ctx context.Context) condition {
+	const listingDelay = time.Second
 	type listing struct {
-		blockedCount int64
-		expiresAt    time.Time
+		surplusCount, blockedCount int64
+		dueAt                      time.Time
 	}
-	var listings sync.Map // by *node. Listing keys is expensive, and the count changes only by a write that was in flight.
+	var listings sync.Map // by *node
 	return func(current *node, status api.Status) error {
 		if status.SurplusCount == 0 || len(b.keys) == 0 {
 			return checkSurplus(status, 0)
 		}
+		if reportedCount := b.countReported(status); status.SurplusCount <= reportedCount {
+			return checkSurplus(status, reportedCount)
+		}
+		// A status may not name every blocked cell. Listing the keys delays reads, so it waits until the node has stopped pruning.
 		cached, _ := listings.LoadOrStore(current, &listing{})
 		latest := cached.(*listing)
-		if time.Now().After(latest.expiresAt) {
-			*latest = listing{expiresAt: time.Now().Add(2 * time.Second)}
+		if status.SurplusCount != latest.surplusCount {
+			latest.surplusCount, latest.dueAt = status.SurplusCount, time.Now().Add(listingDelay)
+		} else if time.Now().After(latest.dueAt) {
+			latest.blockedCount, latest.dueAt = 0, time.Now().Add(2*listingDelay)
 			surplus := b.findBlockedSurplus(current)
 			if err := current.client.VisitLocalKeys(ctx, func(key record.Key) error {
 				if surplus.Contains(key) {
