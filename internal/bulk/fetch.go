@@ -6,8 +6,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
+
+// maxWholePartCount bounds the share that a source returns without staging it.
+const maxWholePartCount = 8
 
 // fetch is a pending request that source reads a batch from share.
 type fetch struct {
@@ -31,7 +35,7 @@ func (d *Downloader) sendFetch(sent *fetch, now sched.Instant) {
 			return
 		}
 	}
-	if sent.share.byteCount <= d.partSize {
+	if sent.share.byteCount <= d.partSize || sent.batch == nil && d.canFetchWhole(sent.source, sent.share.byteCount) {
 		sent.inlineBytes = sent.share.byteCount
 		d.addInFlight(sent.source, sent.inlineBytes)
 	} else if !sent.source.isProbing && sent.source.window.inFlightBytes == 0 {
@@ -41,9 +45,16 @@ func (d *Downloader) sendFetch(sent *fetch, now sched.Instant) {
 	keys, _ := record.TakeBatch(sent.share.entries, sent.share.byteCount)
 	request := wire.Fetch{Keys: keys, MaxBytes: uint32(min(sent.share.byteCount, MaxBatchBytes))}
 	if sent.batch == nil {
-		request.MaxInlineBytes = uint32(d.partSize)
+		request.MaxInlineBytes = uint32(max(d.partSize, sent.inlineBytes))
 	}
 	d.send(sent.source, sent.share.job.Class, wire.Encode(wire.MethodFetch, &request), func(reply rpc.Reply) { d.handleFetchReply(sent, reply) })
+}
+
+// canFetchWhole reports whether all parts of byteCount bytes would be requested from target at once, and on one connection.
+// One reply then replaces the staging, a probe, the parts and the release. See journal/small-audits.md.
+func (d *Downloader) canFetchWhole(target *source, byteCount int) bool {
+	return byteCount <= min(maxWholePartCount*d.partSize, transport.MaxBodySize) && d.Client.GetBaseRoundTrip() < minBulkRoundTrip &&
+		target.window.fits(d.partSize, byteCount) && d.window.fits(d.partSize, byteCount+max(d.GetForegroundBytes(), d.getDrainedBytes()))
 }
 
 // withdrawFetch stops the wait for pending, and returns what is left of its share to the job.

@@ -42,6 +42,11 @@ func (w *window) hasRoom(partSize, yieldedBytes int) bool {
 	return w.inFlightBytes < max(limit-yieldedBytes, limit/4)
 }
 
+// fits reports whether byteCount more bytes in flight would be within the window.
+func (w *window) fits(partSize, byteCount int) bool {
+	return w.inFlightBytes+byteCount <= w.getBytes(partSize)
+}
+
 // adjust moves the window towards the size at which a path that now has queueingDelay, in a total of roundTrip, would have targetDelay.
 func (w *window) adjust(queueingDelay, roundTrip time.Duration) {
 	factor := 1 + windowGain*float64(targetDelay-queueingDelay)/float64(max(roundTrip, targetDelay))
