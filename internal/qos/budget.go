@@ -23,7 +23,7 @@ const (
 	maxLatencyInterval = time.Second
 	minReadCount       = 10
 	// latencySlack is added to twice the idle latency to give the threshold of a slow read.
-	latencySlack = 8 * time.Millisecond
+	latencySlack = 20 * time.Millisecond
 	// Up to maxIdleFactor times the idle latency is never slow: a small record takes up to 3 round trips, and a lost packet one more.
 	maxIdleFactor = 4
 	// maxTurnSlack bounds what the duration of a turn adds to that threshold.
