@@ -80,7 +80,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		cause := api.ErrUnavailable
 		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
 			cause = api.ErrGroupFull
-		} else if retries.waitToRetry(current) {
+		} else if s.hasGroupChanged(current, item.Key) || retries.waitToRetry(current) {
 			continue
 		}
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
@@ -91,6 +91,11 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		result.Replicas[index] = receipts[index].Signer
 	}
 	return result, nil
+}
+
+// hasGroupChanged reports whether failed ended in time, and key has another group by now. A retry then needs no delay.
+func (s *Service) hasGroupChanged(failed *attempt, key record.Key) bool {
+	return s.Runtime.Now() < failed.deadline && !slices.Equal(failed.group, s.Membership.GetStanding().Ring.FindGroup(key))
 }
 
 // buildWrite returns the request for member. It has data as its body unless member has been sent the parts.
@@ -123,12 +128,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	var wholeReceivers []*identity.Member
 	receipts := make([]wire.Receipt, 0, quorum.Write)
 	for len(receipts) < quorum.Write {
-		reply, ok := fanout.ReceiveUnlessStalled(current.deadline.Sub(s.Runtime.Now()))
-		if !ok && current.tableSync == nil && len(receipts)+current.countStatus(wire.StatusNotVoting) < quorum.Write {
-			// A member may only look stalled, and a retry in the same view would queue the same bytes behind these.
-			// A newcomer, however, starts to give receipts a few round trips after its take-over.
-			reply, ok = fanout.Receive(min(time.Second, current.deadline.Sub(s.Runtime.Now())))
-		}
+		reply, ok := s.receiveWriteReply(fanout, current, len(receipts))
 		if !ok {
 			break
 		}
@@ -155,6 +155,20 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 		receipts = append(receipts, receipt)
 	}
 	return receipts
+}
+
+// receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.
+func (s *Service) receiveWriteReply(fanout *rpc.Fanout, current *attempt, receiptCount int) (rpc.Reply, bool) {
+	timeout := current.deadline.Sub(s.Runtime.Now())
+	// Views converge, and a newcomer starts to give receipts, a few round trips after a take-over.
+	if current.tableSync != nil || receiptCount+current.countStatus(wire.StatusNotVoting) >= quorum.Write {
+		return fanout.ReceiveUnlessStalled(fanout.LimitOptionalWait(timeout))
+	}
+	if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+		return reply, true
+	}
+	// A member may only look stalled, and a retry in the same view would queue the same bytes behind these.
+	return fanout.Receive(min(time.Second, current.deadline.Sub(s.Runtime.Now())))
 }
 
 // listJoiners returns the joining members that are about to take key over from group.
