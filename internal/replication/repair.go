@@ -14,6 +14,9 @@ import (
 
 const (
 	firstSyncRetryDelay = 20 * time.Millisecond
+	// maxConfirmationWait, less 5 round trips, bounds how long the keys of a take-over wait for its confirmation before they are compared.
+	// A distant node is limited by its round trips instead of its CPU, and does not wait.
+	maxConfirmationWait = 400 * time.Millisecond
 	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
 	minComparisonInterval = time.Second
 	// After a departure, a node waits for up to departureDelayPerMember for each member, and at most maxDepartureDelay,
@@ -81,6 +84,8 @@ type repairScheduler struct {
 	missed retryQueue
 	// resolveAt is the time of the next comparison of the cells with displaced members, or zero.
 	resolveAt sched.Instant
+	// confirmationDueAt ends the wait for a confirmation. It is zero while every key is confirmed.
+	confirmationDueAt sched.Instant
 }
 
 // runRepair completes the keys that the node has gained, and compares the others on hints and after departures.
@@ -138,7 +143,7 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	r.firstRetries.takeDueKeys(now)
 	r.undecidedRetries.takeDueKeys(now)
 	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
-	due = due.Subtract(waiting)
+	due = due.Subtract(waiting).Subtract(r.listAwaitingConfirmation(standing, now))
 	r.window.roundTrip, r.incompleteWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
 	if !standing.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
@@ -165,6 +170,20 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	if len(r.running)+len(r.requested)+len(r.completeRetries.keys) == 0 {
 		r.completeRetries.backoff.Reset()
 	}
+}
+
+// listAwaitingConfirmation returns the gained keys while a take-over is being confirmed. Their comparisons would delay that, and with it writes,
+// and would fail at the members that lack the new view.
+func (r *repairScheduler) listAwaitingConfirmation(standing *membership.Standing, now sched.Instant) record.RangeSet {
+	if len(standing.Unconfirmed) == 0 {
+		r.confirmationDueAt = 0
+	} else if r.confirmationDueAt == 0 {
+		r.confirmationDueAt = now.Add(maxConfirmationWait - 5*r.service.Client.GetBaseRoundTrip())
+	}
+	if now >= r.confirmationDueAt {
+		return nil
+	}
+	return standing.Ledger.ListKeys(voting.StateFetching)
 }
 
 // collectRequests adds the cells that have a reason for another comparison to requested.
@@ -237,6 +256,9 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	}
 	if r.window.isWithholding || r.incompleteWindow.isWithholding {
 		next = min(next, now.Add(minSlotDuration/2))
+	}
+	if r.confirmationDueAt > now {
+		next = min(next, r.confirmationDueAt)
 	}
 	if r.resolveAt != 0 {
 		next = min(next, r.resolveAt)
