@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -36,12 +37,19 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	if job == nil {
 		return wire.StatusBusy.NewReply()
 	}
-	if byteCount <= qos.TurnBytes { // A probe would interrupt a longer read, during which some other write usually replaces it.
+	var probeAt sched.Instant
+	if request.IsUnsurveyed {
+		probeAt = s.probes.reserveProbe(s.Runtime.Now())
+	}
+	if byteCount <= qos.TurnBytes && s.Runtime.Now() >= probeAt { // A probe would interrupt a longer read, during which some other write usually replaces it.
 		diskCheck.StartProbe()
 	}
 	held, digests, isFinished := s.readDigests(job, request.Keys, request.VerifyHashes)
 	if !isFinished {
 		return wire.StatusBusy.NewReply()
+	}
+	if delay := probeAt.Sub(s.Runtime.Now()); delay > 0 {
+		sched.Sleep(s.Runtime, delay)
 	}
 	if diskCheck.Finish() != nil {
 		return wire.StatusDiskFailed.NewReply()

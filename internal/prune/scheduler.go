@@ -27,12 +27,9 @@ const (
 	maxAuditsPerCell = 4
 	// Up to maxSmallAuditBytes, a survey costs more than it saves, so a cell starts without one until an audit fails. See journal/small-audits.md.
 	maxSmallAuditBytes = qos.TurnBytes
-	// More than minSmallAuditCount such audits, and one per smallAuditInterval of the round trip, would only wait in the members' queues.
-	minSmallAuditCount = 8
-	smallAuditInterval = 2 * time.Millisecond
-	// takeOverDelay, less two round trips, keeps them from competing with the gossip and the confirmation of a take-over, for which writes wait.
+	// takeOverDelay, less two round trips, keeps such audits from competing with the gossip and the confirmation of a take-over, for which writes wait.
 	takeOverDelay = 150 * time.Millisecond
-	// minQueueTime is the work, beyond one batch and two round trips, that they keep queued.
+	// minQueueTime is the work, beyond one batch and two round trips, that a cell's audits keep queued.
 	minQueueTime = 50 * time.Millisecond
 	// minSurveyInterval is the least time between two surveys of a cell that start no audit.
 	minSurveyInterval = 5 * time.Millisecond
@@ -67,10 +64,9 @@ type scheduler struct {
 	viewChangedAt sched.Instant
 	// hasDeleted reports a deletion since the node last had no surplus that it could prune.
 	hasDeleted bool
-	// predictions belong to the running audits without a survey, oldest first. One that takes idleScanInterval no longer counts.
-	predictions []*survey
-	pacer       pacer
-	latencies   latencyTable
+	window     auditWindow
+	pacer      pacer
+	latencies  latencyTable
 }
 
 func (s *scheduler) run() {
@@ -95,7 +91,7 @@ func (s *scheduler) run() {
 				timeout = emptyScanInterval
 			}
 			if s.hasDeleted && s.runningCount == 0 && !slices.ContainsFunc(s.cells, func(state *cellState) bool { return state.reason == "" }) {
-				s.hasDeleted = false
+				s.hasDeleted, s.window.size = false, firstWindowSize
 				s.service.Store.EndRemovals()
 			}
 		}
@@ -167,7 +163,6 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 		}
 	}
 	now := s.service.Runtime.Now()
-	s.predictions = slices.DeleteFunc(s.predictions, func(old *survey) bool { return now.Sub(old.predictedAt) >= idleScanInterval })
 	for skippedCount := 0; skippedCount < len(candidates) && s.runningCount < maxAuditCount; s.nextIndex++ {
 		if delay := s.startBatch(view, candidates[s.nextIndex%len(candidates)], now); delay > 0 {
 			skippedCount, timeout = skippedCount+1, min(timeout, delay)
@@ -208,7 +203,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 		return delay
 	}
 	smallAuditDelay := max(state.smallAuditAt.Sub(now), s.pacer.getAttemptDelay(now))
-	if len(s.predictions) >= minSmallAuditCount+int(service.Client.GetBaseRoundTrip()/smallAuditInterval) {
+	if !s.window.hasRoom(now, service.Client.GetBaseRoundTrip()) {
 		smallAuditDelay = idleScanInterval
 	}
 	if state.isSmall && smallAuditDelay > 0 {
@@ -334,7 +329,7 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
 	}
 	if state.runningCount++; surveyed.predictedAt != 0 {
-		s.predictions = append(s.predictions, surveyed)
+		s.window.addAudit(surveyed)
 	}
 	s.startTask(func() func() {
 		result := service.runAudit(current)
@@ -364,7 +359,7 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 
 func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result auditResult) {
 	if state.runningCount--; surveyed.predictedAt != 0 {
-		s.predictions = slices.DeleteFunc(s.predictions, func(other *survey) bool { return other == surveyed })
+		s.window.removeAudit(surveyed, s.service.Runtime.IsOverloaded())
 		s.latencies.addSamples(s.service.Runtime.Now(), result.provers)
 	}
 	state.applyResult(s.service.Runtime, result)

@@ -80,6 +80,7 @@ type Config struct {
 type Service struct {
 	Config
 	queue    readQueue
+	probes   probeSchedule
 	prepared preparedAudits
 
 	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
@@ -107,6 +108,7 @@ func (s *Service) getRoundTimeout() time.Duration { return s.Network.ProofLifeti
 // Start starts pruning.
 func (s *Service) Start() {
 	scheduler := &scheduler{service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime), latencies: latencyTable{}}
+	scheduler.window.size = firstWindowSize
 	s.Runtime.Go(scheduler.run)
 }
 
