@@ -86,6 +86,7 @@ type Downloader struct {
 	sourcesByKey       map[identity.PublicKey]*source
 	window             window
 	partSize           int
+	isLinkFast         bool
 	adjustmentCount    int
 	polledAt, adjustAt sched.Instant
 }
@@ -156,7 +157,12 @@ func (d *Downloader) advance(now sched.Instant) {
 // send calls handle in the downloader's task.
 func (d *Downloader) send(target *source, class transport.Class, request transport.Message, handle func(rpc.Reply)) {
 	d.Client.Send(target.member, class, request, requestTimeout, func(reply rpc.Reply) {
-		d.events.Push(func() { handle(reply) })
+		d.events.Push(func() {
+			if len(reply.Body) >= d.partSize {
+				d.isLinkFast = reply.Elapsed < maxFastReplyTime
+			}
+			handle(reply)
+		})
 	})
 }
 

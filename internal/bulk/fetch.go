@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -10,8 +11,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// maxWholePartCount bounds the share that a source returns without staging it.
-const maxWholePartCount = 8
+const (
+	// maxWholePartCount bounds the share that a source returns without staging it.
+	maxWholePartCount = 8
+	// Such a reply is lost as a whole if it is overdue. So the latest reply with a part's bytes must have come within maxFastReplyTime.
+	maxFastReplyTime = 100 * time.Millisecond
+)
 
 // fetch is a pending request that source reads a batch from share.
 type fetch struct {
@@ -53,7 +58,7 @@ func (d *Downloader) sendFetch(sent *fetch, now sched.Instant) {
 // canFetchWhole reports whether all parts of byteCount bytes would be requested from target at once, and on one connection.
 // One reply then replaces the staging, a probe, the parts and the release. See journal/small-audits.md.
 func (d *Downloader) canFetchWhole(target *source, byteCount int) bool {
-	return byteCount <= min(maxWholePartCount*d.partSize, transport.MaxBodySize) && d.Client.GetBaseRoundTrip() < minBulkRoundTrip &&
+	return d.isLinkFast && byteCount <= min(maxWholePartCount*d.partSize, transport.MaxBodySize) && d.Client.GetBaseRoundTrip() < minBulkRoundTrip &&
 		target.window.fits(d.partSize, byteCount) && d.window.fits(d.partSize, byteCount+max(d.GetForegroundBytes(), d.getDrainedBytes()))
 }
 
