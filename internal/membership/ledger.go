@@ -179,7 +179,7 @@ func (s *Service) IsNearer(key record.Key, a, b placement.Position) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	first, second := s.table.findMember(a), s.table.findMember(b)
-	return first != nil && second != nil && first.Certificate.GetRingPositions().IsNearer(key, second.Certificate.GetRingPositions())
+	return first != nil && second != nil && first.Certificate.ToHolder().IsNearer(key, second.Certificate.ToHolder())
 }
 
 // ApplyComparison records finished, and adds the former holders in adopted.

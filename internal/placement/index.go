@@ -129,13 +129,8 @@ func (o *ringOrder) findSuccessor(point uint256) int {
 
 // isNearer reports whether the member at rank a ranks before that at rank b for point.
 func (o *ringOrder) isNearer(point uint256, a, b int) bool {
-	// The distance between two prefixes differs from the exact one by less than 1.
-	estimateDistance := func(rank int) int64 {
-		offset := int64(int32(o.entries[wrapRank(rank, len(o.entries))].prefix - point.getPrefix()))
-		return max(offset, -offset)
-	}
-	if difference := estimateDistance(a) - estimateDistance(b); difference <= -2 || difference >= 2 {
-		return difference < 0
+	if order := compareByPrefix(point, o.entries[wrapRank(a, len(o.entries))].prefix, o.entries[wrapRank(b, len(o.entries))].prefix); order != 0 {
+		return order < 0
 	}
 	return isNearer(point, o.getPoint(a), o.getPoint(b))
 }

@@ -131,3 +131,10 @@ func isNearer(point, a, b uint256) bool {
 	}
 	return distanceA.isLess(distanceB)
 }
+
+// compareByPrefix is negative if every point with prefix a is nearer to point than those with prefix b, and positive in the opposite case.
+// The distance between two prefixes differs from the exact one by less than 1.
+func compareByPrefix(point uint256, a, b uint32) int64 {
+	offsetA, offsetB := int64(int32(a-point.getPrefix())), int64(int32(b-point.getPrefix()))
+	return (max(offsetA, -offsetA) - max(offsetB, -offsetB)) / 2
+}

@@ -16,6 +16,17 @@ type Holder struct {
 	Reach record.RangeSet
 }
 
+// IsNearer is RingPositions.IsNearer, but hashes the identities only if the prefixes do not decide.
+func (h Holder) IsNearer(key record.Key, other Holder) bool {
+	ringCount := h.Prefixes.GetRingCount()
+	if index := FindRingIndex(key, ringCount); ringCount > 1 && other.Prefixes != "" && h.Prefixes.HasRing(index) && other.Prefixes.HasRing(index) {
+		if order := compareByPrefix(toPoint(key, ringCount), h.Prefixes.getPrefix(index), other.Prefixes.getPrefix(index)); order != 0 {
+			return order < 0
+		}
+	}
+	return NewRingPositions(h.Position, h.Prefixes).IsNearer(key, NewRingPositions(other.Position, other.Prefixes))
+}
+
 // Ring is an immutable set of holders on all the rings of a network. Its methods take keys and key ranges, and name holders by identity.
 type Ring struct {
 	index       *positionIndex

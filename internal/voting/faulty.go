@@ -31,7 +31,8 @@ func (r *Report) listContinuousKeys(cell record.Range) record.RangeSet {
 // Those receipts are for one key, and from one group. A group contains every member that is nearer than one of its own,
 // so one with a holder behind quorum.Intersecting continuous sources has saved no record without them.
 func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
-	if len(faulty) < quorum.Write {
+	isQuorum := func(count int) bool { return count >= quorum.Write }
+	if !isQuorum(len(faulty)) {
 		return false
 	}
 	var holders, continuous []placement.Position
@@ -49,8 +50,12 @@ func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 				}
 			}
 		}
-		if len(slices.DeleteFunc(holders, func(holder placement.Position) bool { return s.isBehindSources(part, holder, continuous) })) >= quorum.Write {
-			return true
+		for count, remaining := 0, holders; isQuorum(count + len(remaining)); remaining = remaining[1:] {
+			if isQuorum(count) {
+				return true
+			} else if !s.isBehindSources(part, remaining[0], continuous) {
+				count++
+			}
 		}
 	}
 	return false
@@ -76,8 +81,10 @@ func (s *Survey) isBehindSources(keys record.Range, holder placement.Position, s
 	samples, nearerCount := []record.Key{keys.First, keys.Interpolate(1, 3), keys.Interpolate(2, 3), keys.Last}, 0
 	for _, source := range sources {
 		if !slices.ContainsFunc(samples, func(key record.Key) bool { return !s.IsNearer(key, source, holder) }) {
-			nearerCount++
+			if nearerCount++; nearerCount >= quorum.Intersecting {
+				return true
+			}
 		}
 	}
-	return nearerCount >= quorum.Intersecting
+	return false
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
+// typicalHolderCount is the capacity of the lists that are built on the stack.
+const typicalHolderCount = 16
+
 // Tenure names a member up to one of its incarnations.
 type Tenure struct {
 	_           struct{} `cbor:",toarray"`
@@ -52,47 +55,47 @@ func appendHolder(holders HolderList, next *NamedHolder) HolderList {
 	if len(holders) == 0 || holders[len(holders)-1].Tenure.Position != next.Tenure.Position {
 		return append(holders, *next)
 	}
-	if known := &holders[len(holders)-1]; *known != *next {
-		known.Tenure.Incarnation = max(known.Tenure.Incarnation, next.Tenure.Incarnation)
-		if next.Keys.First.Compare(known.Keys.First) < 0 {
-			known.Keys.First = next.Keys.First
-		}
-		if next.Keys.Last.Compare(known.Keys.Last) > 0 {
-			known.Keys.Last = next.Keys.Last
-		}
-	}
+	holders[len(holders)-1].extendTo(next)
 	return holders
 }
 
-// mergeHolders returns the union of a and b, which may be one of them.
-func mergeHolders(a, b HolderList) HolderList {
-	if len(a) == 0 {
-		return b
-	} else if len(b) == 0 || slices.Equal(a, b) {
-		return a
+// extendTo makes h include the tenure and the keys of other, which names the same member.
+func (h *NamedHolder) extendTo(other *NamedHolder) {
+	h.Tenure.Incarnation = max(h.Tenure.Incarnation, other.Tenure.Incarnation)
+	if record.IsLess(&other.Keys.First, &h.Keys.First) {
+		h.Keys.First = other.Keys.First
 	}
-	union := make(HolderList, 0, max(len(a), len(b))+1)
-	for len(a)+len(b) > 0 {
-		if len(a) == 0 || len(b) > 0 && b[0].Tenure.Position.Compare(a[0].Tenure.Position) < 0 {
-			a, b = b, a
+	if record.IsLess(&h.Keys.Last, &other.Keys.Last) {
+		h.Keys.Last = other.Keys.Last
+	}
+}
+
+// mergeHolders adds additions to holders, which it modifies as append does.
+func mergeHolders(holders, additions HolderList) HolderList {
+	index := 0
+	for ; len(additions) > 0 && index < len(holders); index++ {
+		switch known, added := &holders[index], &additions[0]; {
+		case known.Tenure.Position == added.Tenure.Position:
+			known.extendTo(added)
+			additions = additions[1:]
+		case added.Tenure.Position.Compare(known.Tenure.Position) < 0:
+			holders, additions = slices.Insert(holders, index, *added), additions[1:]
 		}
-		union, a = appendHolder(union, &a[0]), a[1:]
 	}
-	return union
+	return append(holders, additions...)
 }
 
 // spanOverlap returns the smallest range with every key that is in both set and bounds, and false if there is none.
 func spanOverlap(set record.RangeSet, bounds record.Range) (span record.Range, found bool) {
-	for _, part := range set[set.Search(bounds.First):] {
-		overlap, overlaps := part.Intersect(bounds)
-		if !overlaps {
-			break
-		} else if !found {
-			span.First = overlap.First
-		}
-		span.Last, found = overlap.Last, true
+	first := set.Search(bounds.First)
+	end := first
+	for end < len(set) && !record.IsLess(&bounds.Last, &set[end].First) {
+		end++
 	}
-	return span, found
+	if end == first {
+		return span, false
+	}
+	return bounds.Intersect(record.Range{First: set[first].First, Last: set[end-1].Last})
 }
 
 // FormerHolder is a member that has left the groups of Keys, and may have records there that this node lacks.
@@ -161,13 +164,14 @@ func (l *Ledger) updateFormerHolders(change func(FormerHolder) record.RangeSet) 
 func (l *Ledger) WalkFormerHolders() iter.Seq[FormerHolder] { return slices.Values(l.formerHolders) }
 
 // ListFormerHolders returns the former holders of any of keys, each with its latest tenure.
-func (l *Ledger) ListFormerHolders(keys record.Range) (holders HolderList) {
+func (l *Ledger) ListFormerHolders(keys record.Range) HolderList {
+	holders := make(HolderList, 0, typicalHolderCount)
 	for index := range l.formerHolders {
 		if span, overlaps := spanOverlap(l.formerHolders[index].Keys, keys); overlaps {
 			holders = appendHolder(holders, &NamedHolder{Tenure: l.formerHolders[index].Tenure, Keys: span})
 		}
 	}
-	return holders
+	return append(HolderList(nil), holders...)
 }
 
 // HasFormerHolder reports whether the ledger has named, or a later tenure, for all of its keys.

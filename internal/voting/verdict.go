@@ -124,7 +124,7 @@ func (v *Verdict) RulesOutFormerHolder(position placement.Position) bool {
 
 // Evaluate returns the verdict on the sources so far.
 func (s *Survey) Evaluate() (verdict Verdict) {
-	var named HolderList
+	named := make(HolderList, 0, typicalHolderCount)
 	for index := range s.Sources {
 		named = mergeHolders(named, s.Sources[index].Report.FormerHolders)
 	}
@@ -159,7 +159,10 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		}
 		verdict.FormerHolders = append(verdict.FormerHolders, holder)
 	}
-	counts.silentCount, counts.hasFaultyQuorum = len(verdict.Silent), s.containsWriteQuorum(faulty)
+	// The search for a faulty quorum is expensive, and most outcomes are complete even with one.
+	if counts.silentCount, counts.hasFaultyQuorum = len(verdict.Silent), true; counts.decide() != OutcomeComplete {
+		counts.hasFaultyQuorum = s.containsWriteQuorum(faulty)
+	}
 	// Where the other rules fail, the group may have lost every ledger that named a former holder.
 	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)

@@ -7,7 +7,7 @@ func init() {
 		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
 		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{
-			{"voting/faulty.go", "< quorum.Write", "< quorum.Write-1"}, {"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
+			{"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
 		}},
 		{"2 nearer sources dismiss a holder", byLapses, []edit{{"voting/faulty.go", "nearerCount >=", "nearerCount+1 >="}}},
 		{"farther sources dismiss a holder", byLapses, []edit{{"voting/faulty.go", "key, source, holder", "key, holder, source"}}},
