@@ -9,9 +9,11 @@ import (
 const (
 	// Beyond a burst of retryBurstCount, the failing cells of a node together get one attempt per retryInterval.
 	retryBurstCount = 32
-	retryInterval   = 100 * time.Millisecond
-	// Each successful audit allows retryRefundCount more, so the rate doubles with every round once the cause is gone.
-	retryRefundCount = 2
+	retryInterval   = 200 * time.Millisecond
+	// A failed audit counts as failedAuditCost further attempts, because its members have read and synced in vain.
+	failedAuditCost = 10
+	// Each successful audit allows retryRefundCount more, so the rate grows with every round once the cause is gone.
+	retryRefundCount = 4
 	// During a congestion, attempts are congestionFactor times its delay apart, and at most maxPacedInterval.
 	congestionFactor = 8
 	maxPacedInterval = 2 * time.Second
@@ -41,6 +43,11 @@ func (p *pacer) countAttempt(now sched.Instant) { p.attemptedAt = now }
 
 func (p *pacer) countRetry(now sched.Instant) {
 	p.attemptedAt, p.refilledAt = now, max(p.refilledAt, now).Add(retryInterval)
+}
+
+// countFailure delays the next retry by at most failedAuditCost intervals, however many audits fail together.
+func (p *pacer) countFailure(now sched.Instant) {
+	p.refilledAt = min(max(p.refilledAt, now).Add(failedAuditCost*retryInterval), now.Add((retryBurstCount+failedAuditCost)*retryInterval))
 }
 
 func (p *pacer) countSuccess() { p.refilledAt = p.refilledAt.Add(-retryRefundCount * retryInterval) }

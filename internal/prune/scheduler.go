@@ -369,6 +369,8 @@ func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result audit
 	if result.deletedCount > 0 {
 		s.hasDeleted = true
 		s.pacer.countSuccess()
+	} else if result.isGroupFailed || result.hasWastedReads {
+		s.pacer.countFailure(s.service.Runtime.Now())
 	}
 	if s.service.auditCount.Add(1); result.reason != "" {
 		s.service.failedAuditCount.Add(1)
