@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -14,10 +15,12 @@ import (
 )
 
 const (
-	// summaryGatherDelay is how long a query waits for those of the other cells that start at the same time.
+	// summaryGatherDelay is how long a query waits for those of the other cells that start at the same time. A congestion adds to it.
 	summaryGatherDelay = time.Millisecond
 	// maxGatherDelay bounds the wait for the reply to the previous request. The slower a member answers, the fewer and larger are its requests.
 	maxGatherDelay = 500 * time.Millisecond
+	// syncSpacingFactor times the congestion is the least time between two exchanges of tables.
+	syncSpacingFactor = 4
 )
 
 // summaryResult is the outcome of one query.
@@ -38,8 +41,11 @@ type pendingQuery struct {
 type summaryBatcher struct {
 	runtime sched.Runtime
 	call    func(*identity.Member, transport.Message) rpc.Reply
+	// getCongestion is rpc.Client.GetCongestion.
+	getCongestion func() time.Duration
 	// syncTable starts a comparison of the member tables.
-	syncTable func(*identity.Member)
+	syncTable  func(*identity.Member)
+	nextSyncAt atomic.Int64 // a sched.Instant
 
 	mutex sync.Mutex // protects pending
 	// pending has an entry, which may be empty, for each running call of sendQueries.
@@ -59,7 +65,7 @@ func (b *summaryBatcher) request(member *identity.Member, query wire.SummaryQuer
 // sendQueries runs for as long as pending has member.
 func (b *summaryBatcher) sendQueries(member *identity.Member) {
 	for {
-		sched.Sleep(b.runtime, summaryGatherDelay)
+		sched.Sleep(b.runtime, min(summaryGatherDelay+b.getCongestion(), maxGatherDelay))
 		queries, replied := b.takeQueries(member), b.runtime.NewSignal()
 		if len(queries) == 0 {
 			return
@@ -101,7 +107,9 @@ func (b *summaryBatcher) sendBatch(member *identity.Member, batch []pendingQuery
 		}
 		pending.deliver(result)
 	}
-	if hasDisagreed {
+	// During a congestion most members disagree for a while, and one exchange brings the same records as all.
+	if now := b.runtime.Now(); hasDisagreed && now >= sched.Instant(b.nextSyncAt.Load()) {
+		b.nextSyncAt.Store(int64(now.Add(syncSpacingFactor * b.getCongestion())))
 		b.syncTable(member)
 	}
 }

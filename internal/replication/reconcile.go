@@ -97,7 +97,9 @@ func (c *cellSync) run() voting.Outcome {
 	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group))
 	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() {
 		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
-		if len(members) == 0 && (c.hasAskedNearby || verdict.Outcome == voting.OutcomeFailed) {
+		// The nearby members cannot replace a silent or evicted holder, and the comparison after the take-over fetches their records.
+		isCopyFinished := c.isCopy && len(verdict.Silent)+len(verdict.Evicted) > 0
+		if len(members) == 0 && (c.hasAskedNearby || isCopyFinished || verdict.Outcome == voting.OutcomeFailed) {
 			break
 		} else if len(members) == 0 {
 			members, c.hasAskedNearby = slices.Concat(c.standing.ListNearby(c.cell.Range.First, nil), c.standing.ListNearby(c.cell.Range.Last, nil)), true

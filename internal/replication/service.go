@@ -121,7 +121,7 @@ func New(config Config) *Service {
 		},
 	})
 	s.summaries = &summaryBatcher{
-		runtime: config.Runtime, call: s.callForComparison, pending: map[*identity.Member][]pendingQuery{},
+		runtime: config.Runtime, call: s.callForComparison, getCongestion: config.Client.GetCongestion, pending: map[*identity.Member][]pendingQuery{},
 		syncTable: func(member *identity.Member) { config.Membership.SyncTable(member) },
 	}
 	return s
