@@ -127,7 +127,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.replication = replication.New(replication.Config{
 		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
 		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
-		IsTooSmall: n.checkCapacity() != nil,
+		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes,
 	})
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,

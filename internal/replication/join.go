@@ -63,6 +63,9 @@ type join struct {
 	pollCount int
 	// waitUntil is when the node stops waiting for other joining members to take the rest of its range, or zero.
 	waitUntil sched.Instant
+	// restartAt, unless zero, is when a node that is too small for its share measures that again.
+	restartAt     sched.Instant
+	hasCheckedFit bool
 }
 
 // runJoin takes over the node's range step by step whenever the node is joining.
@@ -73,7 +76,7 @@ func (s *Service) runJoin() {
 		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
 		if standing.Self.GetState() != identity.StateJoining {
 			current = nil
-		} else if current == nil || current.incarnation != standing.Self.Incarnation {
+		} else if current == nil || current.incarnation != standing.Self.Incarnation || current.restartAt != 0 && now >= current.restartAt {
 			current = &join{
 				service: s, incarnation: standing.Self.Incarnation, startedAt: now, changed: changed,
 				results: sched.NewQueue[pieceResult](s.Runtime), plan: joinPlan{fixedStepBytes: s.Options.StepBytes},
@@ -111,7 +114,9 @@ func (s *Service) isReachable(elapsed time.Duration) bool {
 // advance starts further pieces, and publishes the node's progress.
 func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	s, view, self := j.service, standing.View, standing.Self
-	j.collectResults(now)
+	if j.collectResults(now); !j.checkFit(self, now) {
+		return
+	}
 	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(standing.Ledger.ListKeys(voting.StateCatchingUp)))
 	if j.copied = j.copied.Add(self.Reach.Subtract(j.stale)...); len(view.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
 		s.Membership.ApplyEvent(self, lifecycle.EventActivate)

@@ -55,7 +55,8 @@ type Config struct {
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node.
 	CheckReachable func() error
 	// IsTooSmall reports that the capacity cannot hold the share of the certificate. A joining node then takes over nothing.
-	IsTooSmall bool
+	IsTooSmall    bool
+	CapacityBytes int64
 }
 
 // Service is one node's part in replication.
@@ -143,6 +144,7 @@ const (
 	alarmPossibleLoss alarmKind = iota
 	alarmUnreachable
 	alarmFull
+	alarmTooSmall
 	alarmKindCount
 )
 

@@ -1,0 +1,42 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+)
+
+// estimateShareBytes returns the size of the uncopied pieces, but no more than the median piece implies,
+// so that one member's false sizes cannot keep a newcomer out.
+func (p *joinPlan) estimateShareBytes() int64 {
+	pieces := slices.Concat(p.queued, p.running)
+	if len(pieces) == 0 {
+		return 0
+	}
+	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.bytes, b.bytes) })
+	totalBytes, _ := sumPieces(pieces)
+	return min(totalBytes, pieces[(len(pieces)-1)/2].bytes*int64(len(pieces)))
+}
+
+// checkFit reports whether the join may go on. In a network that states no standard capacity, a node whose measured share exceeds
+// its capacity enters no group: it could never become active, and would refuse every write in the groups that it had entered.
+func (j *join) checkFit(self *identity.Member, now sched.Instant) bool {
+	s := j.service
+	if s.Network.StandardCapacityBytes > 0 || j.hasCheckedFit || len(self.Reach) > 0 || j.view == nil || len(j.measuring) > 0 {
+		return j.restartAt == 0
+	}
+	text := ""
+	if shareBytes := j.plan.estimateShareBytes(); shareBytes > s.CapacityBytes {
+		text = fmt.Sprintf(`capacity of %s is too small for the node's certificate, whose share of the archive is %s: raise the capacity, or have a new key admitted with "fenwick admit --capacity"`,
+			humanize.Bytes(uint64(s.CapacityBytes)), humanize.Bytes(uint64(shareBytes)))
+		j.restartAt = now.Add(s.Network.LeaseDuration()) // Further newcomers make the share smaller.
+	}
+	s.setAlarm(alarmTooSmall, text)
+	j.hasCheckedFit = true
+	return text == ""
+}
