@@ -54,6 +54,9 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Segment layout: key order freed by range, against arrival order with compaction](storage-layout.md)
 - [Sequential reads for records of every size](sequential-layout.md)
 - [Space and failures during a sort](sort-accounting.md)
+- [Sorts during a return](sorts-during-returns.md)
+- [The kernel's readahead](readahead.md)
+- [Who reads what in a join](join-reads.md)
 - [Compaction during a join, without holes](join-without-holes.md)
 - [The disk's part in a join wave](disk-operations.md)
 - [Freeing space on real filesystems, whatever has run out](filesystems.md)
