@@ -39,8 +39,8 @@ type planner struct {
 	planned []*fetch
 }
 
-// startFetches keeps just enough batches staged to fill the node's window. Within a rank it prefers what costs the fewest seeks:
-// a whole share, then half of another source's share, then a second copy of a batch.
+// startFetches keeps just enough batches staged to fill the node's window. Within a rank it prefers what costs the fewest reads and seeks:
+// a whole share from its preferred source, then from any source, then half of another source's share, then a second copy of a batch.
 func (d *Downloader) startFetches(now sched.Instant) {
 	p := planner{Downloader: d, now: now}
 	for jobs := d.jobs; len(jobs) > 0; {
@@ -49,7 +49,7 @@ func (d *Downloader) startFetches(now sched.Instant) {
 			count++
 		}
 		p.measureLoad(jobs[0].Rank)
-		for _, assign := range [...]func(*job){p.assignShares, p.splitShares, p.addHolders} {
+		for _, assign := range [...]func(*job){p.assignPreferred, p.assignShares, p.splitShares, p.addHolders} {
 			for index := 0; index < count && !p.isSupplied(); index++ {
 				assign(jobs[index])
 			}
@@ -159,6 +159,14 @@ func (p *planner) chooseSource(candidates []*source) (chosen *source) {
 		}
 	}
 	return chosen
+}
+
+func (p *planner) assignPreferred(current *job) {
+	for _, waiting := range slices.Clone(current.shares) {
+		if candidates := p.listCandidates(waiting); len(candidates) > 0 && p.canFetch(candidates[0]) && !p.isSupplied() {
+			p.planShare(waiting, candidates[0])
+		}
+	}
 }
 
 func (p *planner) assignShares(current *job) {
