@@ -37,7 +37,7 @@ run_seeds() {
   chunk_size=$((chunk_size < 100 ? chunk_size : 100))
   for ((offset = 0; offset < count; offset += chunk_size)); do
     echo "-sim.first $((first + offset)) -sim.count $((count - offset < chunk_size ? count - offset : chunk_size))"
-  done | GOMAXPROCS=1 GOGC=off GOMEMLIMIT=400MiB GODEBUG=gcshrinkstackoff=1 xargs -L 1 -P "$worker_count" \
+  done | GOMAXPROCS=1 GODEBUG=gcshrinkstackoff=1 xargs -L 1 -P "$worker_count" \
     nice -n 19 "$(realpath "$binary")" -test.run TestSeeds -test.v -sim.failures "$chunk_size" "${@:4}" 2>&1 | tee "${LOG:-/dev/null}" | print_summary "$count"
 }
 

@@ -40,9 +40,7 @@ func getSeedCount() uint64 {
 }
 
 func TestSeeds(t *testing.T) {
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes per worker.
-	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap of most seeds is a few megabytes.
 	var (
 		nextIndex   atomic.Uint64
 		workers     sync.WaitGroup

@@ -16,8 +16,8 @@ import (
 
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Encode returns the message of the given method or status with header. The bytes are those of cbor.Marshal, which takes
-// several times as long: see journal/simulator-speed.md.
+// Encode returns the message of the given method or status with header. The bytes are those of cbor.Marshal, which is
+// slower: see journal/simulator-speed.md.
 func Encode[Kind Method | Status, Header any](kind Kind, header *Header) transport.Message {
 	buffer := encodeBuffers.Get().(*[]byte)
 	defer encodeBuffers.Put(buffer)

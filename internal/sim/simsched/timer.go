@@ -52,7 +52,7 @@ func (e timerEntry) precedes(other timerEntry) bool {
 // heapArity makes the children of an entry as large as a cache line.
 const heapArity = 4
 
-// timerHeap is a min-heap, ordered by deadline and then by start. container/heap takes twice as long.
+// timerHeap is a min-heap, ordered by deadline and then by start.
 type timerHeap []timerEntry
 
 func (h timerHeap) setEntry(index int, entry timerEntry) {
