@@ -80,6 +80,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Less work in a join wave](join-wave-cpu.md)
 - [Thread wake-ups per foreground request](wake-ups.md)
 - [Back to the plain Go runtime](plain-runtime.md)
+- [The CPU cost of small reads and uploads](request-cost.md)
 - [Garbage collector settings](daemon-memory.md)
 
 ## Large networks
@@ -116,6 +117,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Tests and checks
 
 - [Simulator](simulator.md)
+- [The CPU cost of a simulator seed](simulator-speed.md)
 - [100,000 seeds on each ring count](seed-campaigns.md)
 - [Two checks that blamed a node for a fault](unavoidable-results.md)
 - [A page cache and failing devices in the simulator](simulated-devices.md)

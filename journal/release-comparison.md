@@ -58,3 +58,5 @@ The 11% by which `deep` had seemed slower at 500,000 records did not recur: four
 | Small reads | The [plain runtime](plain-runtime.md) explains 14%. At 4 KiB through `http` the loss is 25 to 27%, and the rest is **not explained**. |
 | Large uploads' p99 | Probably their [parts](large-records.md), which take 13 to 24% more processor time and spare the entry node's uplink. |
 | Small uploads' p99, `cli` uploads, reads of 256 KiB through `client` and `cli`, `deep`'s memory, and its time at 3,000,000 records | **Not explained** |
+
+[request-cost.md](request-cost.md) has later profiles of the small reads and uploads.
