@@ -17,7 +17,7 @@ A read of 4 KiB cost the nodes 176 µs against 138. `net/http` buffers 4 KiB, so
 | Nodes in `bench read`, through `client`; edc7aa7 had 216, 212, 227 | 292, 280, 258 | 279, 265, 254 |
 | The same through `http`; edc7aa7 had 177, 158, 160 | 216, 256, 216 | 219, 210, 213 |
 
-So the nodes still use a quarter to a third more than edc7aa7 did. The profile shows no new work, only ordinary system calls and a goroutine for each handler and writer: the price of the plain runtime, which a hung disk cannot stop.
+So the nodes still use a quarter to a third more than edc7aa7 did. The profile shows no large new item, only ordinary system calls and a goroutine for each handler and writer. So that is probably the price of the plain runtime, which a hung disk cannot stop.
 
 ## Uploads
 
@@ -48,5 +48,6 @@ The 6.2 ms of [upload-cost.md](upload-cost.md) stand.
 
 ## Others
 
-- `deep` at 500,000 records peaked at 137 MiB against 127, in one pair. After the restart it had 100 against 125, so the excess arises during the join. It was not attributed further.
+- `deep` peaked at 137 MiB against 127 with 500,000 records, and at 170 against 252 with 1,000,000, in one pair each. The peak includes up to 64 MiB of the collector's headroom,
+  so it depends on when collections fall. These pairs show no consistent loss. 3,000,000 records were not run again.
 - Every command initializes the FUSE library of the emulated disks, which took about 0.5 ms. `fenwick get` of one record pays that each time.
