@@ -28,7 +28,7 @@ const (
 	// Up to maxSmallAuditBytes, a survey costs more than it saves, so a cell starts without one until an audit fails. See journal/small-audits.md.
 	maxSmallAuditBytes = qos.TurnBytes
 	// takeOverDelay, less two round trips, keeps such audits from competing with the gossip and the confirmation of a take-over, for which writes wait.
-	takeOverDelay = 150 * time.Millisecond
+	takeOverDelay = 100 * time.Millisecond
 	// minQueueTime is the work, beyond one batch and two round trips, that a cell's audits keep queued.
 	minQueueTime = 50 * time.Millisecond
 	// minSurveyInterval is the least time between two surveys of a cell that start no audit.

@@ -14,7 +14,7 @@ const (
 	// On Linux, CLOCK_MONOTONIC stops while the system is suspended, which would extend a lease.
 	suspendAwareClock = unix.CLOCK_BOOTTIME
 	// maxRunnablePercent of the processors is well above 100 because the kernel also counts threads that have just blocked. See journal/small-audits.md.
-	maxRunnablePercent = 550
+	maxRunnablePercent = 650
 )
 
 // countProcessors covers the whole machine, as /proc/loadavg does.
