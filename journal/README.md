@@ -23,6 +23,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Deferred repair](deferred-repair.md)
 - [Bulk transfer over lossy home links](bulk-transfer.md)
 - [The small-record join wave with 32 rings](small-record-wave.md)
+- [Small audits, and the burst at a take-over](small-audits.md)
 - [The join wave on home links and hard-disk operation rates](home-links.md)
 
 ## Membership

@@ -34,3 +34,17 @@ Go code refills a lane when its message ends. Messages start longest first, so t
 22% of the mixed bytes are in large records, which get no lanes, and the copy from the page cache and the CRC take as long as the lanes do. `docs/benchmarks.md` has the figure for `prune`, where hashing dominates.
 
 The tests compare both paths with the standard library for every size up to 400 bytes and for seeded batches, and put messages before an unmapped page to catch a read past their end.
+
+## Two lanes with the SHA instructions
+
+A later benchmark machine had no AVX-512 (AMD family 25), and spent 17.5 of a wave's 130 CPU-seconds on serial digests. Most home machines have none either.
+A second kernel interleaves two messages. It takes whatever the 16 lanes leave, unless one message is over two thirds of those bytes. The same benchmark, on a busier machine:
+
+| Records | `crypto/sha256` | 2 lanes | 16 lanes, then 2 |
+| --- | --- | --- | --- |
+| Mixed | 0.88 | 1.71 | 2.39 |
+| 4 KiB | 1.23 | 1.70 | 2.44 |
+| 256 KiB | 1.12 | 1.91 | 1.90 |
+
+In the wave without AVX-512, hashing for proofs fell from 17.5 to 10.2 CPU-seconds, and all work on digests from 25.6 and 28.5 to 20.5 and 19.0.
+2.8 s remain serial: a record that fills a read buffer by itself has no partner.

@@ -49,6 +49,7 @@ They landed together, and were not timed apart.
 
 Hashing is only 3.1 of these. A cell has under 1 MB, so 3,800 audits replace 310, each with 7 queries, 6 challenges, 6 signatures and several fsyncs.
 Pruning then keeps all cores busy for 2.3 s. Next would be one survey per peer for all small cells, and then one signature for several cells, which changes the log format.
+[small-audits.md](small-audits.md) has what was built instead.
 
 ## A misleading setup
 

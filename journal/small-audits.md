@@ -1,0 +1,61 @@
+# Small audits, and the burst at a take-over
+
+## Problem
+
+With 32 rings, `fenwick bench reclaim` took 5.1 to 6.1 s and was void: read p99 was 63 to 83 ms, and upload p99 350 to 510 ms. [The first profile](small-record-wave.md) blamed the fixed cost of 3,800 audits.
+
+I traced every call, fsync and request in steps of 250 ms, beside `perf record -a -g`, on a dedicated VM with 32 cores and no AVX-512. That showed two separate problems.
+
+**Surveys and polls were half of all calls.** 960 audits ran at once, so a challenge waited 300 ms, and each audit then polled its 7 members. A call costs about 155 µs of CPU before any handler runs.
+
+**The slow requests came from the 750 ms in which all 16 newcomers take over.** The 95th percentile of reads was 9 ms while they copied, 20 ms while the others pruned, and 110 ms in between.
+Newcomers stayed unconfirmed for up to 500 ms, and writes failed up to 6 times with "not voting".
+
+| | 1 ring | 32 rings | 32 rings with changes 1 to 7 |
+| --- | --- | --- | --- |
+| Surveys and polls; challenges | 6,700; 1,900 | 63,600; 23,400 | 700; 23,000 |
+| Calls for transfers; for summaries | 14,800; 1,100 | 27,600; 23,900 | 7,700; 20,000 |
+| CPU-seconds: sockets, TLS, Go's scheduler and stacks | 25 | 44 | 30 |
+| Digests | 25 | 26 | 19 |
+| Comparisons, joins and membership | 3 | 12 | 8 |
+| Signatures of proofs | 0.7 | 3.5 | 4.0 |
+| Other pruning, with the log and probes | 2 | 13 | 8 |
+| The whole machine | 87 | 133 | 97 |
+
+## Changes
+
+**Single runs**, mostly with `--baseline 4s`, in five series on different hosts. Equal settings differed by 0.4 s. Faster header encoding and view building landed in the same hour, and are part of these figures.
+
+| Change, on top of those above | Time, s | Read p99, ms | Upload p99, ms | Its own evidence |
+| --- | --- | --- | --- | --- |
+| 1. No survey for a small cell, and 16 such audits per node | | | | 63,600 queries fell to 3,000 or fewer |
+| 2. [Two hash lanes](batch-hashing.md#two-lanes-with-the-sha-instructions) | | | | 7 CPU-seconds |
+| 3. A confirmation evaluates all waiting replies together | 4.5 | 51 | 183 | "Not voting" was in most failed attempts, and then in few |
+| 4. Small audits start 150 ms after the take-over; 8 per node | 4.3 | 28 | 87 | With 250 ms: 4.9 s, 27 and 51 ms |
+| 5. A read is slow from 20 ms, not 8; 12 per node | 4.2 | 43 | 98 | 2,300 audits/s instead of 1,900 |
+| 6. Comparisons wait for the confirmation | | | | The median confirmation took 70 ms instead of 130 to 170 |
+| 7. A share of up to 8 parts comes in one reply | 3.9 | 37 | 78 | 20,000 fewer calls |
+| 8. A write retries at once; the window follows the run queue, with 4 threads per core; probes are 20 ms apart | 4.6 | 20 | 48 | A write with two attempts took 50 ms instead of 90; 4,500 probes instead of 8,200 |
+| 9. 6.5 threads per core (measured with 7), and 100 ms after the take-over | 3.9 | 24 | 48 | |
+
+The benchmark itself added to the burst. To count the surplus that the paused nodes block, it listed 2 million keys just after the hand-off, and the load generator was 12 to 14 ms late at p99 in the faster runs.
+From row 8 it reads that count from the status, and was 5 to 6 ms late.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Steps 600 or 900 ms apart, to prune during the copy | 4.6 and 4.5 s, with upload p99 at 159 and 237 ms. The copy leaves only 7 cores idle, and each further take-over is another burst. |
+| Provers sleep while over 56 or 72 threads are runnable, as in the [first release](run-queue-limit.md) | Read p99 of 13 to 17 ms, but 6.9 to 8.3 s, on a host where 5.4 to 5.8 s was usual. With the [plain runtime](plain-runtime.md), 130 threads count as runnable when 25 cores are busy. |
+| 32 small audits per node | No faster than 12, and void at 60 ms |
+| 16 comparisons at a time after a take-over | No clear gain, and 7,000 more calls |
+| A refused challenge never ends a deferral | A simulator test caught the change of a documented rule. Only a challenge without a survey is exempt now. |
+| Whole shares on every link with a short round trip | A simulator test on a slow link never finished, because an overdue reply is discarded. A fast reply must now come first. |
+
+## Not built
+
+I had expected to need one request and one signature for many cells. By the profile, a request per peer would save about 4 more CPU-seconds, and a shared signature 3.5, or 0.3 s together.
+The first needs all audits of a node to run at once, and the second a new log format.
+
+Twice the roofline, 2.5 s, is out of reach even with both. The newcomers start for 0.35 s and copy for 1.6 s at 2.1 GB/s, and pruning then takes 1.6 s on all cores.
+92 CPU-seconds are 2.9 s on 32 cores however the phases overlap.
