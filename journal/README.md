@@ -99,6 +99,9 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Where an upload's CPU time goes among many nodes](upload-cost.md)
 - [The capacity model, and the 30-minute promise on hard disks](capacity.md)
 - [Rings and deferred repair in the capacity model](model-rings.md)
+- [Making the capacity model follow the daemon](model-fidelity.md)
+- [Which surplus is late under churn](late-surplus.md)
+- [Churn among 200 emulated home machines](emulated-churn.md)
 
 ## Commands and operation
 

@@ -28,7 +28,8 @@ const (
 	indexSecondsPerRecord = 4e-6
 	// auditLatencySeconds is the part of an audit that occupies no disk for long: round trips and the commit.
 	auditLatencySeconds = 0.3
-	comparisonSeconds   = 0.45
+	// comparisonSeconds is for a lease and a comparison of identical cells, at round trips of 80 ms.
+	comparisonSeconds = 0.45
 )
 
 // Properties of the protocol.

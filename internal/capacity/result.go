@@ -56,7 +56,7 @@ type Result struct {
 	LostShare        float64 `json:"lost_share"`
 
 	// ReclaimTime is from a range becoming surplus, or from the return that causes that, to its deletion.
-	// ProofTime leaves out the wait for 6 group
+	// ProofTime leaves out the wait for the take-over and for 6 group
 	// members to hold the range, so it depends on disks and not on links.
 	ReclaimTime Distribution `json:"reclaim_time"`
 	ProofTime   Distribution `json:"proof_time"`
