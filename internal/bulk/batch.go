@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"slices"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
@@ -89,10 +90,30 @@ func (d *Downloader) requestParts(now sched.Instant) {
 		sent := &partRequest{batch: next, holder: held, index: next.unrequested[0], size: end - start, sentAt: now, deadline: now.Add(held.source.getOverdueTimeout())}
 		d.parts, next.unrequested, held.source.lastSentAt = append(d.parts, sent), next.unrequested[1:], now
 		d.addInFlight(held.source, sent.size)
-		request := wire.Encode(wire.MethodFetchPart, &wire.FetchPart{ID: held.id, Offset: uint32(start - held.startOffset), Length: uint32(sent.size)})
+		request := wire.Encode(wire.MethodFetchPart, &wire.FetchPart{ID: held.id, Offset: uint32(start - held.startOffset), Length: uint32(sent.size), IsDistant: d.isDistant(held.source)})
 		request.ExtraConnectionCount = d.countConnections(held.source)
-		d.send(held.source, next.share.job.Class, request, func(reply rpc.Reply) { d.handlePartReply(sent, reply) })
+		d.sendPart(sent, request)
 	}
+}
+
+// sendPart sends request once the downlink has room for the reply.
+func (d *Downloader) sendPart(part *partRequest, request transport.Message) {
+	send := func() {
+		d.send(part.holder.source, part.batch.share.job.Class, request, func(reply rpc.Reply) { d.handlePartReply(part, reply) })
+	}
+	var delay time.Duration
+	if d.isDistant(part.holder.source) {
+		delay = d.pacer.addPart(part.sentAt, part.size)
+	}
+	if delay == 0 {
+		send()
+		return
+	}
+	part.deadline = part.deadline.Add(delay)
+	d.Runtime.Go(func() {
+		sched.Sleep(d.Runtime, delay)
+		d.events.Push(send)
+	})
 }
 
 // chooseHolder serves the lowest rank first. Within it the sources take turns, each with its oldest batch.

@@ -75,6 +75,7 @@ type Config struct {
 type Downloader struct {
 	Config
 	events *sched.Queue[func()]
+	pacer  linkPacer
 
 	// The task that applies the events owns the fields below, and everything that they refer to.
 	jobs    []*job // ascending by rank

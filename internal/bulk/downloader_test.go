@@ -13,14 +13,17 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
+// The smallest windows keep a queue above targetDelay on the slowest links.
+const maxDownlinkDelay, maxUplinkDelay = 60 * time.Millisecond, 80 * time.Millisecond
+
 func TestDownlinkIsFilledWithAShortQueue(t *testing.T) {
 	for _, rate := range []int{testLinkRate / 10, testLinkRate, 5 * testLinkRate} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			f := newFixture(t, 7, repeatSize(6000, 20*rate/6000)...)
 			f.downlink.bytesPerSecond = rate
 			f.requireComplete(12, f.computeTransferTime(rate, 0.85))
-			if delay := f.downlink.getSettledDelay(); delay > 3*targetDelay || f.receivedBytes > record.SumSizes(f.entries)*101/100 {
-				t.Errorf("the queueing delay is %v and %d bytes have arrived, expected at most %v and 1%% of repeated bytes", delay, f.receivedBytes, 3*targetDelay)
+			if delay := f.downlink.getSettledDelay(); delay > maxDownlinkDelay || f.receivedBytes > record.SumSizes(f.entries)*101/100 {
+				t.Errorf("the queueing delay is %v and %d bytes have arrived, expected at most %v and 1%% of repeated bytes", delay, f.receivedBytes, maxDownlinkDelay)
 			}
 			f.scheduler.RunFor(testRoundTrip)
 			for index, holder := range f.sources {
@@ -40,8 +43,8 @@ func TestUnequalUplinksAreFilledWithShortQueues(t *testing.T) {
 	}
 	f.requireComplete(1, f.computeTransferTime(totalRate, 0.85))
 	for index, holder := range f.sources {
-		if delay := holder.uplink.getSettledDelay(); delay > 4*targetDelay {
-			t.Errorf("the queueing delay of uplink %d is %v, expected at most %v", index, delay, 4*targetDelay)
+		if delay := holder.uplink.getSettledDelay(); delay > maxUplinkDelay {
+			t.Errorf("the queueing delay of uplink %d is %v, expected at most %v", index, delay, maxUplinkDelay)
 		}
 	}
 }

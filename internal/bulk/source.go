@@ -90,13 +90,17 @@ func (s *source) notePart(latency time.Duration) {
 	s.recentPartCount++
 }
 
-// countConnections never lowers its result while the source is in use, so that the last parts also use warm connections.
-func (d *Downloader) countConnections(target *source) int {
+func (d *Downloader) isDistant(target *source) bool {
 	roundTrip := target.path.roundTrip.getMinimum()
 	if target.path.sampleCount < delaySampleCount {
 		roundTrip = d.Client.GetBaseRoundTrip()
 	}
-	if roundTrip >= minBulkRoundTrip {
+	return roundTrip >= minBulkRoundTrip
+}
+
+// countConnections never lowers its result while the source is in use, so that the last parts also use warm connections.
+func (d *Downloader) countConnections(target *source) int {
+	if d.isDistant(target) {
 		partCount := target.recentPartCount + target.load.backlogBytes/d.partSize
 		useful := min(int(target.window.partCount)/connectionWindowPartCount+1, partCount/minConnectionPartCount, transport.MaxExtraConnectionCount)
 		target.connectionCount = max(target.connectionCount, useful)

@@ -40,6 +40,7 @@ type Stage struct {
 
 	runtime sched.Runtime
 	reader  BatchReader
+	pacer   linkPacer
 
 	mutex      sync.Mutex // protects the fields below and those of each batch
 	batches    []*stagedBatch
@@ -178,8 +179,16 @@ func (b *stagedBatch) dropReferenceLocked() {
 	}
 }
 
-// HandlePart answers wire.MethodFetchPart. It never blocks, so its latency is that of the network.
+// HandlePart answers wire.MethodFetchPart. It waits for no disk, so its latency is that of the network.
 func (s *Stage) HandlePart(peer placement.Position, request *wire.FetchPart) transport.Message {
+	reply := s.findPart(peer, request)
+	if request.IsDistant {
+		s.waitForUplink(len(reply.Body))
+	}
+	return reply
+}
+
+func (s *Stage) findPart(peer placement.Position, request *wire.FetchPart) transport.Message {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := slices.IndexFunc(s.batches, func(staged *stagedBatch) bool { return staged.id == request.ID && staged.peer == peer })

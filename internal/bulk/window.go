@@ -9,7 +9,7 @@ import (
 
 const (
 	// targetDelay is the queueing delay that bulk transfers add to a path, and so to each round trip of a read.
-	targetDelay = 20 * time.Millisecond
+	targetDelay = 10 * time.Millisecond
 	// windowGain is the part of the error that one adjustment corrects. The effect shows two adjustments later, so 0.6 would oscillate.
 	windowGain                       = 0.3
 	minWindowFactor, maxWindowFactor = 0.7, 1.25

@@ -303,6 +303,8 @@ type FetchPart struct {
 	_              struct{} `cbor:",toarray"`
 	ID             BatchID
 	Offset, Length uint32
+	// IsDistant has the part yield the source's uplink to requests of clients.
+	IsDistant bool
 }
 
 // Challenge asks for a possession proof of ascending keys that all have the close group Group.
