@@ -27,11 +27,13 @@ var (
 // A connection is retired before it is closed: it takes no new calls, each side sends frameGoAway once
 // its own calls have ended, and the side that has both sent and received one closes the socket.
 type connection struct {
-	transport    *Transport
-	remote       *remote
-	secured      io.ReadWriter
-	socket       *socket
-	isServer     bool
+	transport *Transport
+	remote    *remote
+	secured   io.ReadWriter
+	socket    *socket
+	isServer  bool
+	// isNear reports a round trip below minParallelRoundTrip.
+	isNear       bool
 	probeTimeout time.Duration
 	createdAt    instant
 	// retryTimer restarts the writer after the upload limiter has held it back.
@@ -74,7 +76,8 @@ func (t *Transport) startConnection(remote *remote, secured io.ReadWriter, socke
 		probeTimeout: max(minProbeTimeout, 2*handshakeTime), closed: make(chan struct{}), tunnelOpened: make(chan struct{}),
 		batchSize: minBatchSize, createdAt: readClock(),
 	}
-	c.lastUsedAt = c.createdAt
+	state, isKnown := t.getTCPState(socket)
+	c.lastUsedAt, c.isNear = c.createdAt, isKnown && state.minRoundTrip < minParallelRoundTrip
 	c.retryTimer = time.AfterFunc(time.Hour, func() {
 		remote.mutex.Lock()
 		defer remote.mutex.Unlock()

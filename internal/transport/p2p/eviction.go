@@ -132,7 +132,9 @@ func (t *Transport) sweep(now instant) {
 	}) {
 		c.retire()
 	}
-	t.idleSweepCount.Add(1)
+	if t.idleSweepCount.Add(1) == 1 {
+		t.retireSlowParallel()
+	}
 	t.updateNeighbors()
 	t.evictParallel()
 	t.evictConnections(now, t.getConnectionLimit())

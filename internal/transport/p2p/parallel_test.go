@@ -1,10 +1,18 @@
 package p2p
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
+
+// startDistantNode starts a node whose kernel seems to report long round trips.
+func startDistantNode(t *testing.T, index int, config Config) *Transport {
+	node := startNode(t, index, config)
+	node.getTCPState = func(*socket) (tcpState, bool) { return tcpState{initialWindow, minParallelRoundTrip}, true }
+	return node
+}
 
 func startParallelCall(node, peer *Transport, extraCount int) <-chan callResult {
 	return startTestCall(node, getPeer(peer), transport.ClassRead, transport.Message{ExtraConnectionCount: extraCount}, testTimeout)
@@ -22,17 +30,17 @@ func connectInParallel(t *testing.T, client, server *Transport, extraCount int) 
 }
 
 func TestBothEndsSpreadCallsOverTheSameParallelConnections(t *testing.T) {
-	const openCount, usedCount = 4, 3
-	client, server := startNode(t, 1, Config{}), startNode(t, 2, Config{})
-	connectInParallel(t, client, server, openCount)
+	const usedCount = 3
+	client, server := startDistantNode(t, 1, Config{}), startDistantNode(t, 2, Config{})
+	connectInParallel(t, client, server, usedCount)
 	for _, pair := range [][2]*Transport{{client, server}, {server, client}} {
 		caller, release := pair[0], blockHandler(t, pair[1], transport.ClassRead)
 		var pending []<-chan callResult
-		for range 2 * (1 + usedCount) {
+		for range 2 * usedCount {
 			pending = append(pending, startParallelCall(caller, pair[1], usedCount))
 		}
-		if count := len(caller.listConnections(func(c *connection) bool { return c.callCount == 2 })); count != 1+usedCount {
-			t.Errorf("%d connections have 2 calls, expected %d", count, 1+usedCount)
+		if count := len(caller.listConnections(func(c *connection) bool { return c.kind == kindParallel && c.callCount == 2 })); count != usedCount {
+			t.Errorf("%d parallel connections have 2 calls, expected %d", count, usedCount)
 		}
 		release()
 		for _, results := range pending {
@@ -45,7 +53,7 @@ func TestBothEndsSpreadCallsOverTheSameParallelConnections(t *testing.T) {
 }
 
 func TestBulkCallsAvoidParallelConnections(t *testing.T) {
-	client, server := startNode(t, 1, Config{}), startNode(t, 2, Config{})
+	client, server := startDistantNode(t, 1, Config{}), startDistantNode(t, 2, Config{})
 	connectInParallel(t, client, server, 2)
 	release := blockHandler(t, server, transport.ClassHandoff)
 	results := startBulkCall(client, getPeer(server), 2)
@@ -58,7 +66,7 @@ func TestBulkCallsAvoidParallelConnections(t *testing.T) {
 }
 
 func TestParallelConnectionsLastWhileTheNodeHasRequests(t *testing.T) {
-	client, older, newer := startNode(t, 1, Config{MaxConnections: 3}), startNode(t, 2, Config{}), startNode(t, 3, Config{})
+	client, older, newer := startDistantNode(t, 1, Config{MaxConnections: 3}), startDistantNode(t, 2, Config{}), startDistantNode(t, 3, Config{})
 	connectInParallel(t, client, older, 3)
 	connectInParallel(t, client, newer, 3)
 	client.sweep(readClock() + 2*bulkIdleTimeout)
@@ -71,4 +79,27 @@ func TestParallelConnectionsLastWhileTheNodeHasRequests(t *testing.T) {
 	}
 	waitUntilConnectionCount(t, 1, older, newer)
 	waitUntil(t, "the sockets are released", func() bool { return !client.hasDialedParallel() })
+}
+
+func TestParallelConnectionWithASmallWindowIsReplaced(t *testing.T) {
+	client, server := startDistantNode(t, 1, Config{}), startNode(t, 2, Config{})
+	server.getTCPState = func(*socket) (tcpState, bool) { return tcpState{initialWindow - 1, minParallelRoundTrip}, true }
+	connectInParallel(t, client, server, 2)
+	server.sweep(readClock())
+	waitUntilConnectionCount(t, 1, client, server)
+	expectError(t, (<-startParallelCall(client, server, 2)).err, nil)
+	waitUntilConnectionCount(t, 3, client, server)
+}
+
+func TestNearPeerGetsNoParallelConnection(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the round trip")
+	}
+	client, server := startNode(t, 1, Config{}), startNode(t, 2, Config{})
+	for range 2 {
+		expectError(t, (<-startParallelCall(client, server, 2)).err, nil)
+	}
+	if client.hasDialedParallel() {
+		t.Error("the client has dialed parallel connections on loopback")
+	}
 }

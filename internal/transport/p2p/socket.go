@@ -27,13 +27,31 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	// A relayed connection has no descriptor. The options affect only latency, so a connection is used even if one is refused.
-	if direct, isDirect := conn.(syscall.Conn); isDirect {
+	created := &socket{Conn: conn}
+	// The options affect only latency, so a connection is used even if one is refused.
+	created.useDescriptor(func(descriptor int) { _ = tuneSocket(descriptor) })
+	return created
+}
+
+// useDescriptor calls use, unless the connection is relayed or closed.
+func (s *socket) useDescriptor(use func(descriptor int)) {
+	if direct, isDirect := s.Conn.(syscall.Conn); isDirect {
 		if raw, err := direct.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { _ = tuneSocket(int(descriptor)) })
+			_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
 		}
 	}
-	return &socket{Conn: conn}
+}
+
+// tcpState is the kernel's view of a connection.
+type tcpState struct {
+	// congestionWindow is in segments.
+	congestionWindow int
+	minRoundTrip     time.Duration
+}
+
+func (s *socket) getTCPState() (state tcpState, isKnown bool) {
+	s.useDescriptor(func(descriptor int) { state, isKnown = readTCPState(descriptor) })
+	return state, isKnown
 }
 
 func (s *socket) startBuffering() {

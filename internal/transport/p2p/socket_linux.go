@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,4 +13,12 @@ func tuneSocket(descriptor int) error {
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds())),
 		// With a short send queue, BBR never leaves its startup phase and overflows the bottleneck's queue. See journal/transport.md.
 		unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic"))
+}
+
+func readTCPState(descriptor int) (state tcpState, isKnown bool) {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return tcpState{}, false
+	}
+	return tcpState{int(info.Snd_cwnd), time.Duration(info.Min_rtt) * time.Microsecond}, true
 }

@@ -73,6 +73,8 @@ type Transport struct {
 	extraDialers [kindCount]*tcp.TcpTransport
 	resources    resourceManager
 	budget       inboundBudget
+	// getTCPState is replaced by tests.
+	getTCPState func(*socket) (tcpState, bool)
 	// limiter is nil without an upload limit.
 	limiter *uploadLimiter
 	// nat is nil without NATTraversal.
@@ -117,8 +119,9 @@ func New(config Config) (*Transport, error) {
 			},
 			tunnelBytes: counter{unit: "bytes of stream windows", limit: maxTunnelBytes},
 		},
-		closed:  make(chan struct{}),
-		remotes: map[identity.PublicKey]*remote{},
+		getTCPState: (*socket).getTCPState,
+		closed:      make(chan struct{}),
+		remotes:     map[identity.PublicKey]*remote{},
 	}
 	t.updateNeighbors()
 	if config.UploadBytesPerSecond > 0 {
