@@ -22,6 +22,8 @@ const (
 	// A holder is worth its seek for minStripePartCount parts, and a handshake as well for minDialPartCount.
 	minStripePartCount = 3
 	minDialPartCount   = 6
+	// Above minBalancedBacklog, the holders' queues matter more than their round trips.
+	minBalancedBacklog = time.Second
 	// minDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
 	minDownlinkBytes = 6 << 20
 	// admissionTimeout is the time within which a transfer must be expected to end. It leaves a margin to requestTimeout.
@@ -69,10 +71,24 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	plan := s.planParts(r.view, size)
 	width := min(1+(size-1)/(minStripePartCount*plan.scaledSize), max(1+connectedCount, size/(minDialPartCount*plan.scaledSize)))
 	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(plan.partSize, s.downlink)})
-	if r.early != nil && r.early.peers[0] == holder {
+	if s.downlink.GetBacklogDelay() > minBalancedBacklog {
+		s.sortByPendingParts(peers)
+	} else if r.early != nil && r.early.peers[0] == holder {
 		peers = r.early.peers
 	}
 	return r.downloadParts(result, peers, width, r.startedAt.Add(requestTimeout), link) && (r.verifyDownload(result) || r.replaceWrongParts(result, peers, link))
+}
+
+// sortByPendingParts puts first the connected peers that owe this node the fewest parts. A ping overtakes queued parts,
+// so the round trip does not show which holder's uplink has the longest queue.
+func (s *Service) sortByPendingParts(peers []*identity.Member) {
+	counts := make(map[*identity.Member]int, len(peers))
+	for _, peer := range peers {
+		if counts[peer] = s.Client.GetHealth(peer).PendingPartCount; !s.Client.IsConnected(peer) {
+			counts[peer] += minDialPartCount
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b *identity.Member) int { return counts[a] - counts[b] })
 }
 
 func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, link *stripe.Reservation) bool {
@@ -80,9 +96,11 @@ func (r *readAttempt) downloadParts(result download, peers []*identity.Member, w
 	plan, hasOtherSize := s.planParts(r.view, layout.Size), map[*identity.Member]bool{}
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline, Link: s.downlink, Congestion: &s.readCongestion,
-		Peers: peers, PartCount: layout.CountParts(), Width: width, Window: downloadWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount,
+		Peers: peers, PartCount: layout.CountParts(), Width: width,
+		Window: downloadWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount, PartInterval: plan.partInterval,
 		BuildRequest: func(partIndex int) transport.Message {
 			start, end := layout.GetBounds(partIndex)
+			s.downloader.YieldDownlink(end - start)
 			return wire.Encode(wire.MethodReadPart, &wire.ReadPart{Key: r.key, Size: uint32(layout.Size), Offset: uint32(start), Length: uint32(end - start), LastResort: r.isLastResort})
 		},
 		HandleReply: func(partIndex int, reply rpc.Reply) stripe.Outcome {

@@ -104,7 +104,7 @@ func (s *Service) gatherParts(id uploadID, assembly *stripe.Assembly, elapsed ti
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: s.Runtime.Now().Add(requestTimeout),
 		Peers: peers, PartCount: assembly.CountParts(), Width: quorum.GroupSize, Link: s.uplink, Congestion: &s.writeCongestion,
-		Window: gatherWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount,
+		Window: gatherWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount, PartInterval: plan.partInterval,
 		BuildRequest: func(partIndex int) transport.Message {
 			return wire.Encode(wire.MethodGatherPart, &wire.GatherPart{ID: wire.PartID{Key: id.key, Scatter: id.scatter, Index: uint32(partIndex)}, Elapsed: elapsed})
 		},

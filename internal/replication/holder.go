@@ -42,10 +42,18 @@ func (s *Service) HandleReadPart(request *wire.ReadPart) transport.Message {
 	s.partReads.Acquire()
 	defer s.partReads.Release()
 	part := pool.Get(int(request.Length))
-	if err := s.Store.ReadPart(request.Key, int(request.Offset), part); err != nil {
+	if err := s.readPart(entry, int(request.Offset), part); err != nil {
 		return wire.StatusNotHeld.NewReply()
 	}
+	s.Stage.YieldUplink(len(part))
 	return transport.Message{Kind: uint8(wire.StatusOK), Body: part, Release: func() { pool.Put(part) }}
+}
+
+func (s *Service) readPart(entry record.Entry, offset int, part []byte) error {
+	if len(part) <= parallelPartSize && offset+len(part) < int(entry.Size) { // The last of larger parts can be small too.
+		return s.blocks.readPart(entry, offset, part)
+	}
+	return s.Store.ReadPart(entry.Key, offset, part)
 }
 
 // HandleDigestParts answers wire.MethodDigestParts. Unlike a read of a part, it verifies the copy, and flags it if it is damaged.

@@ -21,7 +21,10 @@ const (
 	// parallelWindowFactor is the number of such parts that take the place of one of minPartSize in a window.
 	parallelWindowFactor = 3
 	// With parallelConnectionCount further connections to each holder, a group's second round trip fills 100 Mbit/s at 80 ms.
-	parallelConnectionCount = 5
+	parallelConnectionCount = 6
+	// Nothing in TCP spaces the initial windows of different connections, which together overflow a router's queue.
+	// So one transfer sends at most parallelRate bytes per second, which fits in 100 Mbit/s.
+	parallelRate = 10_500_000
 	// A transfer of minDialSize bytes outlasts a handshake.
 	minDialSize = 1 << 20
 )
@@ -54,6 +57,7 @@ type partPlan struct {
 	// windowFactor multiplies the number of parts that a peer has pending.
 	windowFactor         int
 	extraConnectionCount int
+	partInterval         time.Duration
 }
 
 // planParts spreads a record of size bytes over parallel connections if the peers are distant, and if the handshakes pay off:
@@ -63,5 +67,5 @@ func (s *Service) planParts(view *membership.View, size int) partPlan {
 	if scaledSize != minPartSize || size < minDialSize && view.Ring.Len() > forwardingMemberCount {
 		return partPlan{partSize: partSize, scaledSize: scaledSize, windowFactor: 1}
 	}
-	return partPlan{parallelPartSize, scaledSize, parallelWindowFactor, parallelConnectionCount}
+	return partPlan{parallelPartSize, scaledSize, parallelWindowFactor, parallelConnectionCount, parallelPartSize * time.Second / parallelRate}
 }

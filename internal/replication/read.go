@@ -87,7 +87,9 @@ func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Me
 
 // ReadRecord implements api.Node.
 func (s *Service) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
-	return s.readRecord(key, admit, false)
+	data, err := s.readRecord(key, admit, false)
+	s.Stage.YieldUplink(len(data))
+	return data, err
 }
 
 // ReadForCheck is ReadRecord for a check or a repair of copies, whose latency must not slow other background work.
@@ -167,9 +169,11 @@ func (r *readAttempt) readLocally() bool {
 }
 
 func (r *readAttempt) send(member *identity.Member) {
-	sizeLimit := min(2*r.service.planParts(r.view, smallRecordSize).partSize, smallRecordSize)
-	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(sizeLimit), LastResort: r.isLastResort}
-	r.fanout.Send(member, wire.Encode(wire.MethodRead, &request))
+	plan := r.service.planParts(r.view, smallRecordSize)
+	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(min(2*plan.partSize, smallRecordSize)), LastResort: r.isLastResort}
+	message := wire.Encode(wire.MethodRead, &request)
+	message.ExtraConnectionCount = plan.extraConnectionCount
+	r.fanout.Send(member, message)
 }
 
 // accept takes a small record from reply, or downloads a large one that it announces.
@@ -310,6 +314,7 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 	}
 	data, err := s.readStore(request.Key)
 	if err == nil {
+		s.Stage.YieldUplink(len(data))
 		return transport.Message{Kind: uint8(wire.StatusOK), Body: data}
 	}
 	if !errors.Is(err, store.ErrNotFound) || s.isUnfetchable(request.Key) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
@@ -19,12 +20,12 @@ import (
 
 const (
 	// scatterWindow exceeds downloadWindow because a relay replies only after its own transfers.
-	scatterWindow = 4
+	scatterWindow = 6
 	// A record of more than minExtraRelayPartCount parts also has up to maxExtraRelayCount relays outside its group.
 	minExtraRelayPartCount = 2 * quorum.GroupSize
 	maxExtraRelayCount     = quorum.GroupSize
-	// maxScatterConnectionCount bounds the initial windows that an entry node sends at once.
-	maxScatterConnectionCount = 56
+	// relayLoadPercent is the share of parallelRate that the copies of one upload may take of a relay's uplink.
+	relayLoadPercent = 60
 	// maxRelayTargetCount covers a group and as many joining members.
 	maxRelayTargetCount = 2 * quorum.GroupSize
 )
@@ -57,11 +58,12 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 		}))
 		relays = append(relays, neighbors[:min(len(neighbors), maxExtraRelayCount)]...)
 	}
+	relayInterval := plan.partInterval * time.Duration(100*len(header.Targets)) / time.Duration(relayLoadPercent*max(len(relays), 1))
 	isDone := make([]bool, layout.CountParts())
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: deadline, Link: s.uplink, Congestion: &s.writeCongestion, IsRelayed: true,
 		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize + maxExtraRelayCount,
-		Window: scatterWindow * plan.windowFactor, ExtraConnectionCount: min(plan.extraConnectionCount, maxScatterConnectionCount/max(len(relays), 1)-1),
+		Window: max(scatterWindow, downloadWindow*plan.windowFactor), ExtraConnectionCount: plan.extraConnectionCount, PartInterval: max(plan.partInterval, relayInterval),
 		BuildRequest: func(partIndex int) transport.Message {
 			header.ID.Index = uint32(partIndex)
 			request := wire.Encode(wire.MethodWritePart, &header)
@@ -89,6 +91,7 @@ func (s *Service) HandleWritePart(header *wire.WritePart, request transport.Mess
 		return wire.StatusMalformed.NewReply()
 	}
 	view := s.Membership.GetStanding().View
+	s.downloader.YieldDownlink(len(request.Body))
 	isTarget := len(header.Targets) == 0 || slices.Contains(header.Targets, view.Self.Position())
 	if entry, isStored := s.findEntry(header.ID.Key); isTarget && (!isStored || entry.Damaged) {
 		s.uploads.addPart(header.ID, request.Body)
@@ -115,6 +118,7 @@ func (s *Service) relayPart(view *membership.View, header *wire.WritePart, reque
 			}
 		}
 	}
+	s.Stage.YieldUplink(len(targets) * len(request.Body))
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Quorum = min(int(header.AwaitedCount), len(targets))
 	fanout.Observe = func(reply rpc.Reply) {

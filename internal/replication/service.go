@@ -69,6 +69,7 @@ type Service struct {
 	cache            *recordCache
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
+	blocks           blockCache
 	uplink, downlink *stripe.LinkQueue
 	// These observe the parts of uploads and of reads.
 	writeCongestion, readCongestion stripe.CongestionMonitor
@@ -113,6 +114,7 @@ func New(config Config) *Service {
 		pauseSignal: config.Runtime.NewSignal(), answerMutex: sched.NewMutex(config.Runtime),
 		comparisons: &admissionWindow{runtime: config.Runtime, getCongestion: config.Client.GetCongestion},
 	}
+	s.blocks = blockCache{runtime: config.Runtime, readStore: config.Store.ReadPart, blocks: map[blockID]*cachedBlock{}}
 	s.Stage = bulk.NewStage(config.Runtime, config.Store)
 	s.downloader = bulk.NewDownloader(bulk.Config{
 		Runtime: config.Runtime, Client: config.Client, GetForegroundBytes: s.downlink.GetActiveBytes,

@@ -53,6 +53,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %w", item.Key, api.ErrBusy, err)
 	}
 	defer link.Release()
+	s.Stage.YieldUplink(sentBytes)
 	header := wire.Write{Key: item.Key}
 	var receipts []wire.Receipt
 	if !needsScatter {

@@ -74,6 +74,7 @@ type peerHealth struct {
 	idleRoundTrip      idleRoundTrip
 	lastTransferAt     [transport.ClassCount]sched.Instant
 	suspectUntil       sched.Instant
+	pendingPartCount   int
 }
 
 // Client sends requests. A request to the local node goes directly to its handler.
@@ -167,6 +168,9 @@ func (c *Client) Send(peer *identity.Member, class transport.Class, request tran
 	if health.waitingSince == 0 {
 		health.waitingSince = sentAt
 	}
+	if wire.Method(request.Kind) == wire.MethodReadPart {
+		health.pendingPartCount++
+	}
 	needsProbe := c.startProbe(health, class, sentAt, health.waitingSince)
 	c.mutex.Unlock()
 	if needsProbe {
@@ -184,6 +188,9 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {
 		now := c.runtime.Now()
 		c.mutex.Lock()
+		if method == wire.MethodReadPart {
+			health.pendingPartCount--
+		}
 		switch {
 		case err == nil:
 			c.receivedBytes.Add(measureMessage(message))
@@ -317,6 +324,8 @@ type Health struct {
 	IsSuspect bool
 	// LastTransferAt is the time of the last reply in the class for which a large body was sent or received.
 	LastTransferAt sched.Instant
+	// PendingPartCount counts the unanswered requests of wire.MethodReadPart.
+	PendingPartCount int
 	// Delay is the round-trip time, or the age of an unanswered ping if that is longer.
 	Delay time.Duration
 }
@@ -333,7 +342,7 @@ func (c *Client) CheckHealth(peer *identity.Member, class transport.Class, waiti
 	}
 	c.mutex.Lock()
 	health := c.getHealth(peer)
-	result, needsProbe := Health{Delay: health.roundTrip, LastTransferAt: health.lastTransferAt[class]}, false
+	result, needsProbe := Health{Delay: health.roundTrip, LastTransferAt: health.lastTransferAt[class], PendingPartCount: health.pendingPartCount}, false
 	result.IsSuspect = health.suspectUntil != 0 && c.runtime.Now() < health.suspectUntil
 	if waitingSince != 0 || health.unansweredSince != 0 {
 		now := c.runtime.Now()

@@ -22,6 +22,12 @@ const (
 	readHedgeDivisor = 6
 	// A part is overdue after this share of the mean latency.
 	hedgeDelayPercent, readHedgeDelayPercent = 125, 75
+	// A connection that loses its whole window needs about 7 round trips. So with several connections, up to one more part
+	// in retryDivisor is repeated after retryDelayPercent of the hedge delay.
+	retryDivisor, readRetryDivisor           = 6, 2
+	retryDelayPercent, readRetryDelayPercent = 150, 200
+	// maxBurstPartCount is the number of paced requests that may leave at once.
+	maxBurstPartCount = 8
 	// Shorter delays come from busy processors, on which a hedge only adds work.
 	minHedgeDelay = 200 * time.Millisecond
 	// On congested links, a part is overdue only after this multiple of the queueing delay.
@@ -63,16 +69,21 @@ type schedule struct {
 	peers  []peerState
 	window int
 	// connectionCount is the number of connections to each peer.
-	connectionCount                  int
-	hedgeDelayPercent, minHedgeDelay time.Duration
+	connectionCount                                     int
+	hedgeDelayPercent, retryDelayPercent, minHedgeDelay time.Duration
 	// hedgesOnlySilence exempts a peer that has replied within the hedge delay.
 	hedgesOnlySilence bool
 	// queueDelay is the usual latency of a request while the links are congested, and otherwise zero.
 	queueDelay time.Duration
 
-	remainingCount, remainingHedgeCount int
-	totalLatency                        time.Duration
-	successCount                        int
+	// partInterval, unless zero, is the mean time between two requests. nextSendAt is the earliest time of the next.
+	partInterval time.Duration
+	nextSendAt   sched.Instant
+
+	// remainingRetryCount is for parts that are long overdue.
+	remainingCount, remainingHedgeCount, remainingRetryCount int
+	totalLatency                                             time.Duration
+	successCount                                             int
 }
 
 // FindFirstPart returns the index of the part at which one of stripeCount stripes starts.
@@ -93,8 +104,17 @@ func newSchedule(partCount, peerCount, width, window int) *schedule {
 	return s
 }
 
+// useConnections gives each peer connectionCount connections, on which a part is overdue after minHedgeDelay at the earliest.
+func (s *schedule) useConnections(connectionCount int, minHedgeDelay time.Duration) {
+	s.connectionCount, s.minHedgeDelay = connectionCount, minHedgeDelay
+	s.remainingRetryCount, s.retryDelayPercent = 2+len(s.parts)/retryDivisor, retryDelayPercent
+}
+
 func (s *schedule) useReadHedging() {
 	s.remainingHedgeCount, s.hedgeDelayPercent = 1+len(s.parts)/readHedgeDivisor, readHedgeDelayPercent
+	if s.connectionCount > 1 {
+		s.remainingRetryCount, s.retryDelayPercent = 2+len(s.parts)/readRetryDivisor, readRetryDelayPercent
+	}
 }
 
 func (s *schedule) getMeanLatency() time.Duration {
@@ -121,14 +141,17 @@ func (s *schedule) assignParts(now sched.Instant, width int) (requests []request
 			responsive |= 1 << index
 		}
 	}
-	for isAnyAssigned := true; isAnyAssigned; {
-		isAnyAssigned = false
+	// Each pass raises the peers' pending requests to depth, so paced requests too go to the least busy peer.
+	for depth := 1; depth <= s.window; depth++ {
 		for peerIndex, busyCount := 0, 0; peerIndex < len(s.peers) && busyCount < width; peerIndex++ {
+			if now < s.nextSendAt {
+				return requests
+			}
 			if responsive&(1<<peerIndex) == 0 {
 				continue
 			}
-			if partIndex, found := s.choosePart(now, peerIndex, responsive); found {
-				requests, isAnyAssigned = append(requests, s.addRequest(request{peerIndex, partIndex, now})), true
+			if partIndex, found := s.choosePart(now, peerIndex, depth, responsive); found {
+				requests = append(requests, s.addRequest(request{peerIndex, partIndex, now}))
 			}
 			if len(s.peers[peerIndex].requests) > 0 {
 				busyCount++
@@ -138,10 +161,10 @@ func (s *schedule) assignParts(now sched.Instant, width int) (requests []request
 	return requests
 }
 
-// choosePart prefers a part that is not in transfer, then one that only late peers have, then a hedge.
-func (s *schedule) choosePart(now sched.Instant, peerIndex int, responsive peerSet) (partIndex int, found bool) {
+// choosePart prefers a part that is not in transfer, then one that only late peers have, then a hedge. It finds none for a peer with depth requests.
+func (s *schedule) choosePart(now sched.Instant, peerIndex, depth int, responsive peerSet) (partIndex int, found bool) {
 	pendingCount := len(s.peers[peerIndex].requests)
-	if pendingCount >= s.window {
+	if pendingCount >= depth {
 		return 0, false
 	}
 	for _, owners := range [...]peerSet{^peerSet(0), responsive} {
@@ -149,11 +172,20 @@ func (s *schedule) choosePart(now sched.Instant, peerIndex int, responsive peerS
 			return partIndex, true
 		}
 	}
-	if pendingCount >= s.connectionCount || s.successCount == 0 || s.remainingHedgeCount == 0 {
+	if pendingCount >= s.connectionCount {
 		return 0, false
 	}
-	if partIndex, found = s.findOverduePart(now, peerIndex, responsive); found {
-		s.remainingHedgeCount--
+	hedgeDelay := max(s.minHedgeDelay, s.getMeanLatency()*s.hedgeDelayPercent/100, congestedHedgeFactor*s.queueDelay)
+	if s.successCount > 0 && s.remainingHedgeCount > 0 {
+		if partIndex, found = s.findOverduePart(now, peerIndex, responsive, hedgeDelay, s.hedgesOnlySilence || s.remainingHedgeCount == 1); found {
+			s.remainingHedgeCount--
+			return partIndex, true
+		}
+	}
+	if s.remainingRetryCount > 0 {
+		if partIndex, found = s.findOverduePart(now, peerIndex, responsive, max(hedgeDelay, s.getMeanLatency())*s.retryDelayPercent/100, false); found {
+			s.remainingRetryCount--
+		}
 	}
 	return partIndex, found
 }
@@ -177,10 +209,9 @@ func (s *schedule) findOpenPart(peerIndex int, owners peerSet) (partIndex int, f
 	return partIndex, maxLength > 0
 }
 
-// findOverduePart returns the part that is furthest back in the queue of a peer whose oldest request has taken longer than usual.
-func (s *schedule) findOverduePart(now sched.Instant, peerIndex int, responsive peerSet) (partIndex int, found bool) {
-	maxDepth, hedgeDelay := -1, max(s.minHedgeDelay, s.getMeanLatency()*s.hedgeDelayPercent/100, congestedHedgeFactor*s.queueDelay)
-	requiresSilence := s.hedgesOnlySilence || s.remainingHedgeCount == 1
+// findOverduePart returns the part that is furthest back in the queue of a peer whose oldest request has taken hedgeDelay.
+func (s *schedule) findOverduePart(now sched.Instant, peerIndex int, responsive peerSet, hedgeDelay time.Duration, requiresSilence bool) (partIndex int, found bool) {
+	maxDepth := -1
 	for otherIndex, other := range s.peers {
 		if len(other.requests) == 0 || now.Sub(other.requests[0].sentAt) < hedgeDelay || requiresSilence && now.Sub(other.progressAt) < hedgeDelay {
 			continue
@@ -204,6 +235,7 @@ func (s *schedule) addRequest(added request) request {
 		peer.progressAt = added.sentAt
 	}
 	peer.requests, peer.nextPartIndex = append(peer.requests, added), added.partIndex+1
+	s.nextSendAt = max(s.nextSendAt, added.sentAt.Add(-(maxBurstPartCount-1)*s.partInterval)).Add(s.partInterval)
 	part.asked |= 1 << added.peerIndex
 	part.pending |= 1 << added.peerIndex
 	return added

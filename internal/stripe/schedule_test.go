@@ -98,3 +98,28 @@ func TestPeerWithAnIdleConnectionRepeatsOnlyOverdueParts(t *testing.T) {
 		t.Errorf("requests are %v, expected %v", actual, expected)
 	}
 }
+
+func TestPacedRequestsGoToTheLeastBusyPeer(t *testing.T) {
+	plan := newSchedule(100, 3, 3, 12)
+	plan.partInterval = time.Millisecond
+	now, sentCount := sched.Instant(time.Hour), 0
+	for _, expectedCount := range []int{maxBurstPartCount, 1, 1, 1} {
+		requests := plan.assignParts(now, 3)
+		if len(requests) != expectedCount || requests[0].peerIndex != sentCount%3 {
+			t.Fatalf("after %d requests the next are %v, expected %d that start at peer %d", sentCount, requests, expectedCount, sentCount%3)
+		}
+		now, sentCount = now.Add(plan.partInterval), sentCount+len(requests)
+	}
+}
+
+func TestLongOverduePartIsRepeatedWithoutHedges(t *testing.T) {
+	plan := newSchedule(1, 2, 1, 4)
+	plan.useConnections(2, minHedgeDelay)
+	plan.remainingHedgeCount = 0
+	plan.assignParts(0, 1)
+	for expectedCount, elapsed := range []time.Duration{minHedgeDelay, minHedgeDelay * retryDelayPercent / 100} {
+		if requests := plan.assignParts(sched.Instant(elapsed), 2); len(requests) != expectedCount {
+			t.Errorf("after %v the new requests are %v, expected %d", elapsed, requests, expectedCount)
+		}
+	}
+}

@@ -52,6 +52,8 @@ type Transfer struct {
 	Width, Window int
 	// ExtraConnectionCount is the number of further connections to open to each peer.
 	ExtraConnectionCount int
+	// PartInterval, unless zero, is the mean time between two requests.
+	PartInterval time.Duration
 	// Link and Congestion delay repeated requests. Congestion gets the latency of each part.
 	Link       *LinkQueue
 	Congestion *CongestionMonitor
@@ -76,15 +78,15 @@ func (t *Transfer) Run() bool {
 	}
 	plan, results := newSchedule(t.PartCount, len(t.Peers), t.Width, t.Window), sched.NewQueue[result](t.Runtime)
 	plan.hedgesOnlySilence = t.Client.GetBaseRoundTrip() <= maxShortRoundTrip
-	if t.Class == transport.ClassRead && !plan.hedgesOnlySilence {
-		plan.useReadHedging()
-	}
 	hopCount := time.Duration(1)
 	if t.IsRelayed {
 		hopCount++
 	}
-	if plan.connectionCount += t.ExtraConnectionCount; plan.connectionCount > 1 {
-		plan.minHedgeDelay = (hopCount*100 + hedgeMarginPercent) * t.Client.GetBaseRoundTrip() / 100
+	if t.ExtraConnectionCount > 1 {
+		plan.useConnections(t.ExtraConnectionCount, (hopCount*100+hedgeMarginPercent)*t.Client.GetBaseRoundTrip()/100)
+	}
+	if plan.partInterval = t.PartInterval; t.Class == transport.ClassRead && !plan.hedgesOnlySilence {
+		plan.useReadHedging()
 	}
 	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
 	for {
@@ -97,10 +99,14 @@ func (t *Transfer) Run() bool {
 			t.sendRequest(next, func(reply rpc.Reply) { results.Push(result{next, reply}) })
 		}
 		next, ok := results.Pop(0)
-		if !ok && !plan.canProgress() {
-			return false
-		} else if !ok {
+		switch {
+		case ok:
+		case now < plan.nextSendAt:
+			next, ok = results.Pop(plan.nextSendAt.Sub(now) + t.PartInterval)
+		case plan.canProgress():
 			next, ok = results.Pop(pollInterval)
+		default:
+			return false
 		}
 		for ; ok; next, ok = results.Pop(0) {
 			outcome := t.HandleReply(next.partIndex, next.reply)
