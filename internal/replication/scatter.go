@@ -57,6 +57,10 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 			return group.Contains(member.Position()) || member.Position() == view.Self.Position() || member.State != identity.StateActive
 		}))
 		relays = append(relays, neighbors[:min(len(neighbors), maxExtraRelayCount)]...)
+		// A joining member's downlink is full.
+		if others := slices.DeleteFunc(slices.Clone(relays), func(relay *identity.Member) bool { return relay.State == identity.StateJoining }); len(others) >= quorum.GroupSize {
+			relays = others
+		}
 	}
 	relayInterval := plan.partInterval * time.Duration(100*len(header.Targets)) / time.Duration(relayLoadPercent*max(len(relays), 1))
 	isDone := make([]bool, layout.CountParts())
