@@ -24,6 +24,10 @@ const (
 	EventReturn
 )
 
+// IsExit reports whether e takes the node out of its groups. The new record must then be durable before any peer learns of it:
+// a node that forgot it in a power loss could give receipts in the old group while its successor votes absent in the new one.
+func (e Event) IsExit() bool { return e == EventLeave || e == EventStepBack }
+
 type transition struct {
 	from  identity.State
 	event Event

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -22,37 +23,61 @@ func (s *Service) SetAddresses(addresses []string) {
 	}
 }
 
-// ApplyEvent publishes the node's record after event, and returns true, if that record is still expected and allows event.
-func (s *Service) ApplyEvent(expected *identity.Member, event lifecycle.Event) bool {
+// ErrStaleEvent means that the node's record has changed, or does not allow the event.
+var ErrStaleEvent = errors.New("the event does not apply to the node's record")
+
+// ApplyEvent publishes the node's record after event, if that record is still expected and allows event.
+func (s *Service) ApplyEvent(expected *identity.Member, event lifecycle.Event) error {
 	return s.changeSelf(expected, event, nil, nil)
 }
 
-// TakeOver is ApplyEvent for lifecycle.EventTakeOver. The node has not copied the keys in stale, and votes there only after a comparison.
+// TakeOver reports whether it has applied lifecycle.EventTakeOver. The node has not copied the keys in stale, and votes there only after a comparison.
 func (s *Service) TakeOver(expected *identity.Member, reach, stale record.RangeSet) bool {
-	return s.changeSelf(expected, lifecycle.EventTakeOver, reach, stale)
+	return s.changeSelf(expected, lifecycle.EventTakeOver, reach, stale) == nil
 }
 
-func (s *Service) changeSelf(expected *identity.Member, event lifecycle.Event, reach, stale record.RangeSet) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *Service) changeSelf(expected *identity.Member, event lifecycle.Event, reach, stale record.RangeSet) error {
 	next, isAllowed := lifecycle.ApplyEvent(*expected, event)
-	if s.getSelf() != expected || !isAllowed {
-		return false
+	if !isAllowed || s.FindMember(s.position) != expected {
+		return ErrStaleEvent
 	}
-	if next.Reach = reach; next.State != expected.State {
-		s.logger.Info("changed state", "from", expected.State, "to", next.State)
+	next.Reach = reach
+	signed := s.signSuccessor(next)
+	publish := func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.getSelf() != expected {
+			return ErrStaleEvent
+		}
+		if signed.State != expected.State {
+			s.logger.Info("changed state", "from", expected.State, "to", signed.State)
+		}
+		s.storeSelf(signed)
+		s.publishViewWith(stale)
+		return nil
 	}
-	s.signSelf(next)
-	s.publishViewWith(stale)
-	return true
+	if event.IsExit() {
+		return s.state.saveBefore(savedMember{Member: signed, StoredAtUnix: s.runtime.WallTime().Unix()}, publish)
+	}
+	return publish()
 }
 
-// signSelf stores and announces next as the node's record. The caller holds mutex and then calls publishView.
+// signSuccessor signs next with the following sequence number.
+func (s *Service) signSuccessor(next identity.Member) *identity.Member {
+	next.Incarnation, next.Sequence = max(next.Incarnation, 1), next.Sequence+1
+	return new(next.Sign(s.network.Authority, s.key))
+}
+
+// signSelf is storeSelf for next with the current addresses.
 func (s *Service) signSelf(next identity.Member) {
-	next.Incarnation, next.Sequence, next.Addresses = max(next.Incarnation, 1), next.Sequence+1, s.addresses
-	signed := next.Sign(s.network.Authority, s.key)
-	s.storeMember(&signed)
-	s.gossip.announce(&signed)
+	next.Addresses = s.addresses
+	s.storeSelf(s.signSuccessor(next))
+}
+
+// storeSelf stores and announces the node's record. The caller holds mutex and then calls publishView.
+func (s *Service) storeSelf(signed *identity.Member) {
+	s.storeMember(signed)
+	s.gossip.announce(signed)
 	s.state.requestSave()
 }
 

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -106,12 +107,23 @@ func (s *stateStore) rewriteTable() error {
 	return s.saveState(true)
 }
 
-// saveState appends the changes to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
+// saveBefore makes a record that is not in the table durable, and then calls publish, before a rewrite can drop the record.
+func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.saveState(false, unpublished); err != nil {
+		return fmt.Errorf("save the member table: %w", err)
+	}
+	return publish()
+}
+
+// saveState appends the changes and unpublished to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
 // a failure, so that no entry ever follows a torn one. The caller holds mutex.
-func (s *stateStore) saveState(shouldRewrite bool) error {
+func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) error {
 	changeCount := s.changeCount.Load()
 	if !shouldRewrite && s.generation != 0 {
 		state := s.source.takeChanges(false)
+		state.Members = append(state.Members, unpublished...)
 		if state.Generation = s.generation; s.logFile.appendEntry(state) == nil {
 			s.savedChangeCount.Store(changeCount)
 			return nil
@@ -120,7 +132,7 @@ func (s *stateStore) saveState(shouldRewrite bool) error {
 	s.generation = 0
 	archiveErr := s.source.retireTombstones()
 	state := s.source.takeChanges(true)
-	state.Generation = drawID(s.runtime)
+	state.Members, state.Generation = append(state.Members, unpublished...), drawID(s.runtime)
 	if err := s.tableFile.replaceState(state); err != nil {
 		return errors.Join(err, archiveErr)
 	}

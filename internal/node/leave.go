@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -26,17 +28,9 @@ func (n *Node) StartLeave() error {
 		if !standing.Ring.HasFullGroups(standing.Self.Position()) {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
 		}
-		if n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave) {
-			n.saveLeaveState()
-			return nil
+		if err := n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave); !errors.Is(err, membership.ErrStaleEvent) {
+			return err
 		}
-	}
-}
-
-// saveLeaveState only logs a failure: peers return the record to a node that has lost it.
-func (n *Node) saveLeaveState() {
-	if err := n.membership.SaveTable(); err != nil {
-		n.config.Logger.Warn("cannot save the member table", "error", err)
 	}
 }
 
@@ -50,21 +44,23 @@ func (n *Node) runLeave() {
 			changed.Wait(sched.Forever)
 		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
-			n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave)
+			_ = n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave) // The next iteration has the newer record.
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
 		case handedOverCount != n.log.GetDeletionCount():
 			handedOverCount = n.log.GetDeletionCount()
 			n.logKeeper.HandOverLogs()
 		case !n.replication.Store.CloseIf(func() bool {
-			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(standing.Self, lifecycle.EventDepart)
+			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(standing.Self, lifecycle.EventDepart) == nil
 		}):
 			changed.Wait(leavePollInterval)
 		default:
 			if n.store.HasUnreadableData() {
 				n.config.Logger.Warn("left without handing over the unreadable data, which stays on the disk", "files", n.store.ListLosses())
 			}
-			n.saveLeaveState()
+			if err := n.membership.SaveTable(); err != nil { // Peers return the record to a node that has lost it.
+				n.config.Logger.Warn("cannot save the member table", "error", err)
+			}
 			n.membership.AnnounceSelf()
 			n.departed.Notify()
 			return

@@ -119,7 +119,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	}
 	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(standing.Ledger.ListKeys(voting.StateCatchingUp)))
 	if j.copied = j.copied.Add(self.Reach.Subtract(j.stale)...); len(view.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
-		s.Membership.ApplyEvent(self, lifecycle.EventActivate)
+		_ = s.Membership.ApplyEvent(self, lifecycle.EventActivate) // If the record has changed, the join is planned again.
 		return
 	}
 	missing := j.listMissingKeys(view, now).Subtract(j.stale)

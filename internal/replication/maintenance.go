@@ -93,7 +93,9 @@ func (s *Service) checkCatchUp(progress *catchUpProgress) {
 	progress.fetchedBytes = fetchedBytes
 	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.Ring.HasFullGroups(standing.Self.Position()) {
 		progress.fetchingTime = 0
-		s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack)
+		if err := s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack); err != nil {
+			s.Logger.Warn("cannot step back to joining", "error", err)
+		}
 	}
 }
 

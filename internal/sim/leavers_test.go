@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// forgetLeavers asks 3 members of a group to leave, and then cuts their successors off with 2 members of the group.
+// The other founders have finished no save of their tables. They lose power, and save a record in the old group.
+func (s *simulation) forgetLeavers(shouldLapse bool) {
+	s.startNetworkAt(placement.SpreadPositions(24), time.Hour)
+	tracked := s.createRecordNear(s.members[:groupSize])
+	nearest := s.listNearest(tracked.Key, s.members)
+	side, others := slices.Concat(nearest[:2], nearest[7:10]), slices.Concat(nearest[2:7], nearest[10:])
+	s.callThrough(side[0], s.writeRecord, s.createRecordNear(s.members[:groupSize]))
+	for _, m := range others {
+		m.disk.trigger = func(operation memfs.Operation, name string) {
+			if operation == memfs.OperationWrite && strings.HasPrefix(name, "membership") {
+				sched.Sleep(m.run.process, time.Hour)
+			}
+		}
+	}
+	s.dropPackets(func(packet *simnet.Packet, _, _ *member) bool { return getMethod(packet) == wire.MethodChallenge })
+	s.askToLeave(others[:3])
+	s.sleep(10 * time.Second)
+	s.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+		return slices.Contains(side, sender) != slices.Contains(side, receiver)
+	})
+	s.sleep(time.Second)
+	for _, m := range others {
+		m.disk.trigger, m.isLeaving = nil, false
+	}
+	s.restartMembers(others)
+	if s.sleep(30 * time.Second); shouldLapse {
+		s.sleep(s.networkFile.LeaseDuration())
+	}
+	if s.callThrough(others[0], s.writeRecord, tracked); tracked.savedAt == 0 {
+		s.fail(checkScript, "the old group did not save the record")
+	}
+	if shouldLapse {
+		for _, m := range others[:writeQuorum] {
+			s.stopNode(m, false)
+		}
+		s.round.filters = nil
+		s.sleep(time.Minute)
+	}
+	s.callThrough(side[0], s.readRecord, tracked)
+}
+
+func TestForgottenLeaversGiveNoAbsentVote(t *testing.T) {
+	for _, shouldLapse := range []bool{false, true} {
+		runPlan(t, fmt.Sprint("lapse ", shouldLapse), 1, (*simulation).forgetLeavers, shouldLapse)
+	}
+}
