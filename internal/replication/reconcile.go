@@ -236,7 +236,8 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed {
 		return voting.OutcomeFailed
 	}
-	if c.fetcher.isFull {
+	// Before the confirmation of a take-over, the sources can restart without it, and then save records in the old group.
+	if c.fetcher.isFull || c.standing.Unconfirmed.Overlaps(keys) {
 		finished.Outcome = voting.OutcomeIncomplete
 	}
 	var adopted []voting.NamedHolder

@@ -86,6 +86,8 @@ type repairScheduler struct {
 	resolveAt sched.Instant
 	// confirmationDueAt ends the wait for a confirmation. It is zero while every key is confirmed.
 	confirmationDueAt sched.Instant
+	// unconfirmed has the keys whose comparison began before their confirmation, and so is repeated as soon as that arrives.
+	unconfirmed record.RangeSet
 }
 
 // runRepair completes the keys that the node has gained, and compares the others on hints and after departures.
@@ -159,9 +161,13 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 		due = due.Add(startable.Intersect(standing.Ledger.ListKeys(voting.StateComplete))...)
 		r.requested, r.requestedAt = r.requested.Subtract(startable), now.Add(minComparisonInterval)
 	}
-	due = due.Subtract(r.running)
+	confirmed := r.unconfirmed.Subtract(standing.Unconfirmed).Subtract(r.running)
+	due, r.unconfirmed = due.Add(confirmed.Intersect(incomplete)...).Subtract(r.running), r.unconfirmed.Subtract(confirmed)
 	r.running, r.previous = r.running.Add(due...), standing
 	for cell := range standing.Ring.SplitCells(due) {
+		if standing.Unconfirmed.Overlaps(cell.Range) {
+			r.unconfirmed = r.unconfirmed.Add(cell.Range)
+		}
 		s.Runtime.Go(func() {
 			r.results.Push(comparisonResult{keys: cell.Range, isComplete: s.compareCell(cell)})
 			s.repairSignal.Notify()

@@ -28,6 +28,9 @@ func init() {
 		{"nearby members revive a resolved holder", detectByTest("sim", "TestResolvedHolderIsNotAdoptedFromNearbyMembers"), []edit{
 			{"replication/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
 		}},
+		{"unconfirmed newcomer completes a cell", detectByTest("sim", "TestForgottenNewcomersGiveNoAbsentVote/lapse false"), []edit{
+			{"replication/reconcile.go", " || c.standing.Unconfirmed.Overlaps(keys)", ""},
+		}},
 		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
