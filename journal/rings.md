@@ -78,7 +78,7 @@ A network with one ring still writes version 1, and the first release verifies t
 
 The Python verifier took minutes for the 4,000 small batches of one scenario. It now keeps a table of multiples for each public key.
 
-## Open: churn without enough CPU
+## Churn without enough CPU
 
 Three `stale-founder` scenarios at once (180 processes on 8 cores, leases of 5 s, 20 joins and 24 leaves each) do not converge at 32 rings. Leases lapse, the nodes are evicted or assume so,
 and each then joins again. One run of three networks per row; a network has 60 nodes, and the counts were read at different times.
@@ -91,3 +91,4 @@ and each then joins again. One run of three networks per row; a network has 60 n
 
 The first change is kept: the simulator's step counts are identical, and view builds fell from 15% of a profile to under 3%. The second was dropped.
 In the profile after the first change, the comparisons of joins took 24% and the answers to comparisons 24%. Most of both was the merging of long lists of former holders.
+[congestion.md](congestion.md) has the causes and their fixes.

@@ -1,0 +1,55 @@
+# Churn without enough CPU
+
+## Problem
+
+On 32 rings, `stale-founder` (40 to 60 processes, leases of 5 s, 20 joins and 24 leaves in 17 s) did not converge in 5 of 10 runs alone on 8 cores, and a restart of all nodes did not help.
+The profile blamed the answers to comparisons, and in them the lists of former holders ([rings.md](rings.md#churn-without-enough-cpu)).
+
+**Wrong guess: the cost of an answer.** With sorted lists, a faster codec and cached groups, the scenario collapsed on 3 cores as before, and the profile was flat.
+Counting requests by method and comparisons by outcome, and logging each slow round of heartbeats, showed five cycles. Each hid the next.
+
+| Cycle | Evidence |
+| --- | --- |
+| A change of the view starts hundreds of comparisons on every node. Heartbeats wait behind them, and each lapse starts hundreds more. With few complete members, each asks dozens of members instead of 6. | 249 leases for 99 starts |
+| A catch-up counted any fetched byte as a second of fetching. Slow nodes stepped back to joining, which gave their ranges to the others. | So few stayed active that all 24 leaves were cancelled |
+| Each of 200 blocked cells of a pruner polled its group on its own backoff, of at most 250 ms. | 8,000 of 14,000 requests a second |
+| Each received record built a view under the mutex that heartbeats need. | Replies that had arrived after 0.4 s were counted after 4 s |
+| Replies after one heartbeat interval, a quarter of a lease, were dropped. | Rounds that ended with 3 to 5 of 14 replies |
+
+The lists of former holders are a symptom. Only a complete comparison shortens them, while each step of a join, each step back and each assumed eviction adds to them.
+
+## Changes
+
+One run per row on 3 cores, each with the changes above it. Other work shared the disk, and other changes landed in between, so only large differences mean anything.
+Lapses are the lease acquisitions beyond the process starts. The first two rows cover a whole run, the others the 50 to 60 s from the joins on.
+
+| Change | Lapses | Assumed evictions | Its own effect |
+| --- | --- | --- | --- |
+| Sorted lists of former holders | 150 | 147 | Merging fell from 4.2% to 2.6% of the profile |
+| A window of 8 to 512 comparisons, halved when answers are late; one answer computed at a time | 33 | 4 | Answers fell from 21% to 4 to 13% |
+| One request per member in flight; no step back for small differences; a departure compares only its cells | 13 | 0 | No step back, instead of 7 |
+| 10 retries of audits per second and node | 7 | 0 | Half as many polls, but 7 times as many challenges, which timed out |
+| One signal, the queueing delay of pings and heartbeats, for a wider window and for small audits | 50 | 17 | Requests of audits fell from 232,000 to 21,000. The wider window exposed the mutex. |
+| Views outside the mutex; late replies extend a lease | 31 | 4 | |
+| A save waits for the shared view instead of building one; `FindResponsibility` examines only margins | 1 | 0 | Views fell from 15% to 3.5% |
+| A failed audit costs 10 retries, of 5 per second | | | Three networks on 8 cores: polls fell from 10,000 to 3,000 a second in one with a member down |
+| Queries wait for the congestion; fewer exchanges of tables; a copy skips nearby members that cannot complete it | 3 | 0 | All 22 joins finished within 60 s, and none before. Exchanges fell from 16,000 to 6,700. |
+
+`TestChurnOnASlowProcessorTakesBoundedWork` sends all packets of 16 simulated nodes through one queue, and adds up their cost. Before these changes it had not converged after 300 s of that processor's time.
+It took 92 s without the last two rows, and takes 64 s with them.
+
+## What did not work
+
+- **A window that follows the comparisons' own latency.** It shrank to 8 and left the CPU to the audits, so 20 joins made no progress. A request then had about 2 queries. All work that can wait must yield to one signal.
+- **A window and a gather delay three times as large.** A quarter fewer requests, but 60% more failed comparisons, because the view changed under them.
+- **Slower retries of reads.** Reads of missing keys multiply by 10 while cells are incomplete. A delay did not visibly lower that, so clients' requests stay unpaced.
+- **Runs on 5 cores.** The devnet gave its first 40 nodes a session each and all later ones one session together, so the kernel starved the newcomers. That was a fault of the devnet.
+
+Refusing comparisons with "busy" was not built. A refusal costs about as much as a small answer, and fails a comparison whose other answers were paid for.
+
+## Cost
+
+- A query that just misses a request to the same member waits for its reply, which is up to one more round trip.
+- A node whose own link delays pings by over 60 ms also counts as congested. Its complete cells are then compared one at a time, and its small audits are spaced.
+- With 200 blocked cells, each is tried every 40 s until one succeeds.
+- The simulator never interleaves two changes of a view, so `internal/membership/publish_test.go` does that with goroutines.
