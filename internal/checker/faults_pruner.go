@@ -15,6 +15,8 @@ import (
 const (
 	interceptTimeout  = 5 * time.Second
 	maxInterceptJoins = 4
+	// A node that was missed is stopped again at each write to its log, for followTimeout.
+	followTimeout = 200 * time.Millisecond
 )
 
 // interceptPruner adds a node, which gives its neighbours surplus, and watches the logs and stores of all members.
@@ -64,7 +66,7 @@ func (i *injection) interceptPruner(ctx context.Context, isTrigger func(node Has
 				continue
 			}
 			if node.PID > 0 && syscall.Kill(node.PID, syscall.SIGSTOP) == nil {
-				if isCaught(node) {
+				if i.followPruner(ctx, node, isCaught) {
 					return i.deriveInjection(node), nil
 				}
 				i.recordIncident(ctx, syscall.Kill(node.PID, syscall.SIGCONT))
@@ -72,6 +74,17 @@ func (i *injection) interceptPruner(ctx context.Context, isTrigger func(node Has
 			i.pool.releaseNode(position)
 		}
 	}
+}
+
+// followPruner reports whether isCaught accepts node, which is stopped, now or at one of its next writes to its log.
+func (i *injection) followPruner(ctx context.Context, node process, isCaught func(process) bool) bool {
+	for deadline := time.Now().Add(followTimeout); !isCaught(node); {
+		isStopped, err := resumeUntilWrite(node.PID, filepath.Join(node.DataDirectory, logDirectoryName), time.Until(deadline))
+		if i.recordIncident(ctx, err); !isStopped {
+			return false
+		}
+	}
+	return true
 }
 
 // interceptCommit catches a node between logging an intent and logging its outcome, and returns the intent's provers.
