@@ -45,6 +45,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [A partition during a take-over](take-over-cut.md)
 - [The list of absent holders is saved](absent-holders.md)
 - [A wrong "not found" after joins during a partition](join-confirmation.md)
+- [A comparison before the confirmation of a take-over](unconfirmed-comparison.md)
 - [Recognizing a restored snapshot](progress-mark.md)
 - [Four or more lost disks at one key](lost-disks.md)
 - [Losses that a restart reported falsely](false-losses.md)
