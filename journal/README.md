@@ -72,6 +72,8 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Large records on home links](large-records.md)
 - [Large records when every uplink is full](saturated-uplinks.md)
 - [Large reads among 80 machines](read-connections.md)
+- [Parallel connections for reads and uploads](parallel-connections.md)
+- [Requests during a join wave](hand-off-yield.md)
 - [Bounding the allocation of a message](message-allocation.md)
 - [Connections with a wrong wall clock](wall-clock.md)
 
