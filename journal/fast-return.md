@@ -54,3 +54,22 @@ A wave on 32 rings still makes about 4,100 audits, against 200 on one.
 
 Two faults of the first version were found by tests. Joiners that wait for each other's reach stalled on its rounded ends, so the last step is exact.
 And one silent member kept a poll open, which held back every step; a mutation that survived showed that.
+
+## A return that is bound by its link
+
+A node of 8 GB misses 85 MB, which take 7.6 s of its link. `bench return --nodes 32 --node-size 130MB --missed-percent 65 --seed 1` has that much on one machine.
+The build had its steps scaled down to those of 8 GB, and further log lines. Seconds after "node started", in one run:
+
+| Lease | First step | Link full | Last piece | Active | Last deletion |
+| --- | --- | --- | --- | --- | --- |
+| 0.38 | 0.66 | About 1.1 | 9.38 | 9.53 | 9.88 |
+
+From the start of the process it took 10.2 s, and 10.4 s before [the store's own readahead](readahead.md), which cells of this size do not show. With a paused and a slow peer that earlier build took 12.2 s, and was void by its read latency.
+Its last deletions, 4 s later, were the slow node's own surplus, which the clock leaves out. That is probably also why the last deletion on 80 machines came at 25 s.
+The later build took 10.0 s with those peers, in one valid run. Its disks had a fortieth of the work of 8 GB, so that says little about the full-size run.
+
+| Tried and dropped | Result |
+| --- | --- |
+| Growing the download window by 25% per round trip until the first queueing delay | The link filled sooner, but the run took 10.35 s against 10.16, and one uplink's queue exceeded its bound in a test. |
+| Steps of a quarter of the size once every piece has started | 62 steps instead of 32 in the plan's test, for about 0.2 s by arithmetic. |
+| 64 emulated nodes | Two such runs at once overloaded the machine, and have no result. |

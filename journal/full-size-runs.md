@@ -37,7 +37,7 @@ For each run the nodes restarted with `hour` = 2m for the eviction and repair, a
 | 8a09f1b, `--impaired` | 73 | 53.8 | 164 | 975 | Valid |
 
 In the impaired run the proofs were 99% done after 13 s, and the last record was deleted after 25 s. One healthy node then reported 56 to 91 MB as unreclaimed.
-That fits the store's wait before it compacts large records, which I have not confirmed. Sorts also ran during that return, and wrote 0.64 bytes per byte freed.
+I took that for the store's wait before it compacts large records, [wrongly](sorts-during-returns.md). Sorts ran during that return, and wrote 0.64 bytes per byte freed.
 
 ## Each change's share
 

@@ -30,6 +30,9 @@ One prover's share of a return on 80 machines: 45 challenges with 886 MB from a 
 That store has two sorted runs. With one, the kernel's waste would be about half as large.
 On an emulated disk with the default window, 450 MB in challenges of 70 MB beside uploads took 3.55 s and 43 seeks, against 3.74 s and 49.
 
+Whole runs of `bench return --rings 1` shared a busy machine, and do not separate the two. The kernel's readahead gave 101 MB/s at 3.3 MB per seek in one run.
+The store's gave 120 MB/s at 4.0 in the one run whose load generator was on time, and 96 to 103 MB/s at 2.4 to 2.7 in three others. All five were void by their read latency.
+
 ## The start from a cold disk
 
 A returner on those VMs took 2 to 2.5 s to start. I suspected the executable, the footer cache and unsealed segments, but a trace showed only about 100 requests.
