@@ -100,14 +100,20 @@ type slowCatchUp struct {
 }
 
 func (s *simulation) countStepBacks(plan slowCatchUp) {
-	const transferTime = 10 * time.Second
+	// The link has a finite buffer, because the downloader cannot measure a queue that its probes overtake.
+	const transferTime, bufferBytes = 10 * time.Second, 160 << 10
+	byteTime := transferTime / time.Duration(plan.recordCount*plan.recordSize)
 	s.startRingNetwork(plan.ringCount, 8, 24*time.Second)
 	returner, busyUntil := s.members[1], time.Duration(0)
 	s.stopNode(returner, false)
 	s.writeRandomRecords(plan.recordCount, plan.recordSize)
 	s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
-		if size := len(packet.Message.Body); size > 0 && s.membersByKey[packet.To] == returner {
-			busyUntil = max(busyUntil, packet.SentAt) + transferTime*time.Duration(size)/time.Duration(plan.recordCount*plan.recordSize)
+		switch size := len(packet.Message.Body); {
+		case size == 0 || s.membersByKey[packet.To] != returner:
+		case busyUntil > packet.SentAt+bufferBytes*byteTime:
+			packet.IsDropped = true
+		default:
+			busyUntil = max(busyUntil, packet.SentAt) + time.Duration(size)*byteTime
 			packet.Delay += busyUntil - packet.SentAt
 		}
 	}}}
