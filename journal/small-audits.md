@@ -50,6 +50,7 @@ From row 8 it reads that count from the status, and was 5 to 6 ms late.
 | 32 small audits per node | No faster than 12, and void at 60 ms |
 | 16 comparisons at a time after a take-over | No clear gain, and 7,000 more calls |
 | A refused challenge never ends a deferral | A simulator test caught the change of a documented rule. Only a challenge without a survey is exempt now. |
+| No survey on distant links either | Emulated returns on 40 nodes of 400 MB took 9.4 and 11.5 s, against 7.3 and 12.3 with surveys, but their hand-off took 7.6 and 9.7 s, against 4.3 and 7.2. All four were void on a busy machine. Unsurveyed challenges may load the returner, so the survey stays from 10 ms. |
 | Whole shares on every link with a short round trip | A simulator test on a slow link never finished, because an overdue reply is discarded. A fast reply must now come first. |
 
 ## Not built

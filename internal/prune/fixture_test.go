@@ -124,6 +124,10 @@ type testNetwork struct {
 }
 
 func startTestNetwork(t *testing.T, seed uint64, nodeCount, ringCount int) *testNetwork {
+	return startNetworkWithRoundTrip(t, seed, nodeCount, ringCount, roundTrip)
+}
+
+func startNetworkWithRoundTrip(t *testing.T, seed uint64, nodeCount, ringCount int, roundTrip time.Duration) *testNetwork {
 	n := &testNetwork{T: t, scheduler: simsched.New(seed), random: rand.New(rand.NewPCG(seed, 0)), surplus: map[record.Key]*testNode{}}
 	t.Cleanup(n.scheduler.Close)
 	authority, links := identity.DeriveKey(identity.Seed{1}), simnet.New(n.scheduler)

@@ -27,7 +27,9 @@ const (
 	maxAuditsPerCell = 4
 	// Up to maxSmallAuditBytes, a survey costs more than it saves, so a cell starts without one until an audit fails. See journal/small-audits.md.
 	maxSmallAuditBytes = qos.TurnBytes
-	// takeOverDelay, less two round trips, keeps such audits from competing with the gossip and the confirmation of a take-over, for which writes wait.
+	// From maxUnsurveyedRoundTrip on, disks and links limit pruning instead of the CPU, and a survey keeps challenges away from a returning node.
+	maxUnsurveyedRoundTrip = 10 * time.Millisecond
+	// takeOverDelay, less two round trips, keeps small audits from competing with the gossip and the confirmation of a take-over, for which writes wait.
 	takeOverDelay = 100 * time.Millisecond
 	// minQueueTime is the work, beyond one batch and two round trips, that a cell's audits keep queued.
 	minQueueTime = 50 * time.Millisecond
@@ -227,6 +229,9 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 		}
 	case smallAuditDelay > 0:
 		return smallAuditDelay
+	case service.Client.GetBaseRoundTrip() >= maxUnsurveyedRoundTrip:
+		s.pacer.countAttempt(now)
+		s.startSurvey(state, surveyed, keys, byteCount)
 	default:
 		s.pacer.countAttempt(now)
 		s.latencies.predictSurvey(service.Runtime, surveyed)

@@ -22,21 +22,24 @@ func (n *testNetwork) pruneSmallCells(auditCount int) {
 	}
 }
 
-func TestSmallAuditSendsOnlyChallenges(t *testing.T) {
-	n, requestCounts := startTestNetwork(t, 1, quorum.GroupSize+1, 1), map[wire.Method]int{}
-	for _, node := range n.nodes {
-		node.intercept = func(request transport.Message) (transport.Message, bool) {
-			requestCounts[wire.Method(request.Kind)]++
-			return transport.Message{}, false
+func TestSmallAuditSurveysOnlyDistantMembers(t *testing.T) {
+	for linkRoundTrip, expectedQueryCount := range map[time.Duration]int{time.Millisecond: 0, roundTrip: 3 * quorum.GroupSize} {
+		n, requestCounts := startNetworkWithRoundTrip(t, 1, quorum.GroupSize+1, 1, linkRoundTrip), map[wire.Method]int{}
+		for _, node := range n.nodes {
+			node.intercept = func(request transport.Message) (transport.Message, bool) {
+				requestCounts[wire.Method(request.Kind)]++
+				return transport.Message{}, false
+			}
 		}
-	}
-	if n.pruneSmallCells(3); requestCounts[wire.MethodChallenge] != 3*quorum.Proof || requestCounts[wire.MethodQueryProver] != 0 {
-		t.Errorf("3 audits sent %d challenges and %d queries, expected %d and 0", requestCounts[wire.MethodChallenge], requestCounts[wire.MethodQueryProver], 3*quorum.Proof)
+		if n.pruneSmallCells(3); requestCounts[wire.MethodChallenge] != 3*quorum.Proof || requestCounts[wire.MethodQueryProver] != expectedQueryCount {
+			t.Errorf("at %v, 3 audits sent %d challenges and %d queries, expected %d and %d",
+				linkRoundTrip, requestCounts[wire.MethodChallenge], requestCounts[wire.MethodQueryProver], 3*quorum.Proof, expectedQueryCount)
+		}
 	}
 }
 
 func TestSmallAuditEndsADeferralOnlyIfItIsBlocked(t *testing.T) {
-	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	n := startNetworkWithRoundTrip(t, 1, quorum.GroupSize+1, 1, time.Millisecond)
 	n.nodes[0].Membership.ReportLostRecords(record.RangeSet{record.FullRange})
 	if n.pruneSmallCells(3); n.nodes[0].refusalCount != 0 {
 		t.Errorf("with 6 other provers, refusalCount = %d, expected 0", n.nodes[0].refusalCount)
@@ -73,7 +76,7 @@ func TestAuditWindow(t *testing.T) {
 	}{
 		{"idle machine", false, 0, maxWindowSize},
 		{"overloaded machine", true, 0, minWindowSize},
-		{"overloaded machine with distant members", true, 10 * windowInterval, minWindowSize + 10},
+		{"overloaded machine with a longer round trip", true, 4 * windowInterval, minWindowSize + 4},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			window, now := auditWindow{size: firstWindowSize}, sched.Instant(1)
