@@ -40,7 +40,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 - [Voting rules per cell](voting-rules.md)
 - [Evictions that no ledger remembers](forgotten-evictions.md)
-- [A leave that a power loss undoes](durable-exits.md)
+- [A leave or eviction that a power loss undoes](durable-exits.md)
 - [Which faulty holders can have been one write quorum](faulty-holders.md)
 - [A partition during a take-over](take-over-cut.md)
 - [The list of absent holders is saved](absent-holders.md)

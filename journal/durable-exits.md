@@ -1,4 +1,4 @@
-# A leave that a power loss undoes
+# A leave or eviction that a power loss undoes
 
 ## Problem
 
@@ -14,3 +14,10 @@ A node announced a leave or a step back first, and saved it afterwards. The [ind
 - **Save the record before it enters the table.** Chosen. Any message can carry a record of the table, so delaying only the announcement would not do. The publication holds the lock of the saves, or a rewrite of the table could drop the record in between.
 
 It costs one fsync, which a leave already had. A leave now fails if the table cannot be saved; such a node could not have logged a deletion either, and is evicted once it stops.
+
+## Evictions
+
+The same script then failed with 3 evictions, in 2 of 2 runs. The signers save their votes, but everyone saved the resulting record up to a second later, and the evicted members restart without it.
+The safety argument assumes that a source keeps the view in which it answered. So a source now saves its evictions and revocations before its answer counts. A node that cannot save them still lists its records.
+
+Saving every change before an answer would be one rule for all three cases, but would put an fsync into each comparison of a join wave. This rule costs one for each eviction, on the nodes that are asked before their own next save. I did not measure either.

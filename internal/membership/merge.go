@@ -28,6 +28,10 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	if standing == nil { // The table is being loaded.
 		return true
 	}
+	// Gossip can skip an eviction, and deliver only the return that follows it.
+	if previous != nil && previous.IsPresent() && member.GetState() != identity.StateActive && (!member.IsPresent() || member.Incarnation > previous.Incarnation) {
+		s.state.noteRemoval()
+	}
 	s.gossip.recent.noteReceived(member)
 	if !s.table.entries[member.Position()].hasLeft {
 		s.noteDeparture(member)

@@ -65,6 +65,12 @@ func (s *savedState) checkAuthority(authority identity.PublicKey) error {
 // SaveTable expires and archives old tombstones, writes the table and empties the log.
 func (s *Service) SaveTable() error { return s.state.rewriteTable() }
 
+// SaveRemovals returns once every eviction and revocation in the table is durable. The removed members may not know of them,
+// so a node that forgot them in a power loss could acknowledge writes with those members in a group that has been replaced.
+func (s *Service) SaveRemovals() error {
+	return s.state.saveFirstChanges(s.state.lastRemovalChangeCount.Load())
+}
+
 func (s *Service) takeChanges(hasEveryMember bool) savedState {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()

@@ -36,6 +36,8 @@ type stateStore struct {
 	signal  sched.Signal
 	// changeCount counts the changes of the source, of which the first savedChangeCount are durable.
 	changeCount, savedChangeCount atomic.Int64
+	// lastRemovalChangeCount is changeCount after the latest change that ended an incarnation.
+	lastRemovalChangeCount atomic.Int64
 
 	mutex              sched.Mutex // protects the three fields below
 	tableFile, logFile *stateFile
@@ -73,6 +75,9 @@ func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
 // noteChange makes the next periodic save or saveChanges write. The caller holds the lock under which takeChanges reads the change.
 func (s *stateStore) noteChange() { s.changeCount.Add(1) }
 
+// noteRemoval marks the latest change as the end of an incarnation.
+func (s *stateStore) noteRemoval() { s.lastRemovalChangeCount.Store(s.changeCount.Load()) }
+
 // requestSave starts a save within minSaveInterval.
 func (s *stateStore) requestSave() { s.signal.Notify() }
 
@@ -91,8 +96,13 @@ func (s *stateStore) run(period time.Duration) {
 }
 
 // saveChanges returns once every earlier change is durable. Concurrent calls share a save.
-func (s *stateStore) saveChanges() error {
-	requiredCount := s.changeCount.Load()
+func (s *stateStore) saveChanges() error { return s.saveFirstChanges(s.changeCount.Load()) }
+
+// saveFirstChanges returns once requiredCount changes are durable.
+func (s *stateStore) saveFirstChanges(requiredCount int64) error {
+	if s.savedChangeCount.Load() >= requiredCount { // A save of later changes may hold mutex.
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.savedChangeCount.Load() >= requiredCount {

@@ -116,13 +116,23 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	if s.Store.GetFailure() != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
+	answers := s.answerQueries(request.Queries)
+	if s.Membership.SaveRemovals() != nil {
+		for index := range answers {
+			answers[index].Agrees = false
+		}
+	}
+	return wire.Encode(wire.StatusOK, &wire.SummarizeReply{Answers: answers})
+}
+
+func (s *Service) answerQueries(queries []wire.SummaryQuery) []wire.SummaryAnswer {
 	s.answerMutex.Lock()
 	defer s.answerMutex.Unlock()
-	reply := wire.SummarizeReply{Answers: make([]wire.SummaryAnswer, len(request.Queries))}
-	for index := range request.Queries {
-		reply.Answers[index] = s.answerQuery(&request.Queries[index])
+	answers := make([]wire.SummaryAnswer, len(queries))
+	for index := range queries {
+		answers[index] = s.answerQuery(&queries[index])
 	}
-	return wire.Encode(wire.StatusOK, &reply)
+	return answers
 }
 
 // answerQuery reads the standing before the index: every write that this node confirmed in an earlier view is then in the summary.

@@ -260,7 +260,7 @@ type SummarizeReply struct {
 // SummaryAnswer has the summaries, and the replier's state in the range just before it computed them.
 type SummaryAnswer struct {
 	_ struct{} `cbor:",toarray"`
-	// Agrees reports that the replier has the requested group for the whole range, and has had a lease since its start.
+	// Agrees reports that the replier has the requested group for the whole range, has saved the evictions behind it, and has had a lease since its start.
 	Agrees bool
 	Report voting.Report
 	// IsDeferred reports that the replier lacks the older records of the range.
