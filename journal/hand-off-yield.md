@@ -38,6 +38,19 @@ Seed 1 is a hard case: 9 of its 210 uploads exceed 2.5 MB, where 1.5 are expecte
 - I tried to win link share back with 16 ms, and gave relays 18 parts instead of 12. Retransmissions nearly doubled: reads had 804 and 666 ms and uploads 2,085 and 1,984, for a share of 0.845.
 - The first pacing restarted at the first peer for every part, and so filled one relay after the other.
 
+## Slow uplinks
+
+A part takes 13 ms at 20 Mbit/s, so a queue of 10 ms cost such a join an eighth of its rate. The target is now 1.4 times a part's time, from 10 to 20 ms.
+`bench home --nodes 16 --node-size 300MB --uplink-mbit 20 --seed 1`, emulated on a busy host, one run each. No request failed, and all three runs were void by read latency.
+
+| Target | MB/s while copying | Share of the link | Read p99 | Through the newcomer | Upload p99 |
+| --- | --- | --- | --- | --- | --- |
+| 10 ms | 9.0 | 0.71 | 2,164 | 1,420 | 2,550 |
+| 20 ms | 10.4 | 0.83 | 1,547 | 1,988 | 2,472 |
+| **By the part's time** | 10.5 | 0.79 | 1,674 | 3,412 | 2,598 |
+
+I did not repeat the wave on capped machines with this change. In an emulated wave at 100 Mbit/s, whose latencies the busy host spoiled, the target was 10 ms in 90% of the adjustments.
+
 ## What remains
 
 Records over 2.5 MB miss the bounds: with seed 1 the median of such reads was 1,150 ms, and of such uploads 1,570. An upload spends about 300 ms on the client, 1,130 on parts and 170 on receipts.

@@ -202,7 +202,7 @@ func (d *Downloader) handlePartReply(answered *partRequest, reply rpc.Reply) {
 		}
 		return
 	}
-	sender.notePart(reply.Elapsed)
+	sender.notePart(d.Runtime.Now(), reply.Elapsed, answered.size == current.layout.PartSize)
 	isNew := len(current.holders) > 0 && !current.hasPart[answered.index]
 	if current.hasPart[answered.index] = true; !d.withdrawPart(answered) {
 		current.unrequested = removeItem(current.unrequested, answered.index)

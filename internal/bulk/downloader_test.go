@@ -13,17 +13,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// The smallest windows keep a queue above targetDelay on the slowest links.
-const maxDownlinkDelay, maxUplinkDelay = 60 * time.Millisecond, 80 * time.Millisecond
-
 func TestDownlinkIsFilledWithAShortQueue(t *testing.T) {
 	for _, rate := range []int{testLinkRate / 10, testLinkRate, 5 * testLinkRate} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			f := newFixture(t, 7, repeatSize(6000, 20*rate/6000)...)
 			f.downlink.bytesPerSecond = rate
 			f.requireComplete(12, f.computeTransferTime(rate, 0.85))
-			if delay := f.downlink.getSettledDelay(); delay > maxDownlinkDelay || f.receivedBytes > record.SumSizes(f.entries)*101/100 {
-				t.Errorf("the queueing delay is %v and %d bytes have arrived, expected at most %v and 1%% of repeated bytes", delay, f.receivedBytes, maxDownlinkDelay)
+			if delay := f.downlink.getSettledDelay(); delay > 3*maxTargetDelay || f.receivedBytes > record.SumSizes(f.entries)*101/100 {
+				t.Errorf("the queueing delay is %v and %d bytes have arrived, expected at most %v and 1%% of repeated bytes", delay, f.receivedBytes, 3*maxTargetDelay)
 			}
 			f.scheduler.RunFor(testRoundTrip)
 			for index, holder := range f.sources {
@@ -43,8 +40,8 @@ func TestUnequalUplinksAreFilledWithShortQueues(t *testing.T) {
 	}
 	f.requireComplete(1, f.computeTransferTime(totalRate, 0.85))
 	for index, holder := range f.sources {
-		if delay := holder.uplink.getSettledDelay(); delay > maxUplinkDelay {
-			t.Errorf("the queueing delay of uplink %d is %v, expected at most %v", index, delay, maxUplinkDelay)
+		if delay := holder.uplink.getSettledDelay(); delay > 4*maxTargetDelay {
+			t.Errorf("the queueing delay of uplink %d is %v, expected at most %v", index, delay, 4*maxTargetDelay)
 		}
 	}
 }
@@ -182,5 +179,18 @@ func TestFailedStoreEndsAJobWithoutDenials(t *testing.T) {
 	f.isStoreFailing, f.sources[1].uplink.bytesPerSecond = true, testLinkRate/20
 	if result, _ := f.runJobs(1); len(result.Denied) > 0 || f.receivedBytes > record.SumSizes(f.entries)*3/4 {
 		t.Errorf("%d keys were denied and %d bytes have arrived, expected none and little more than the first batch", len(result.Denied), f.receivedBytes)
+	}
+}
+
+func TestTargetDelayFollowsThePartTime(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	for partTime, expected := range map[time.Duration]time.Duration{3 * time.Millisecond: minTargetDelay, 10 * time.Millisecond: 14 * time.Millisecond, time.Second: maxTargetDelay} {
+		var sender source
+		sender.path.roundTrip.observe(1, roundTrip)
+		sender.notePart(1, roundTrip, false)
+		sender.notePart(1, roundTrip+partTime, true)
+		if actual := sender.getTargetDelay(); actual != expected {
+			t.Errorf("a part takes %v: the target delay is %v, expected %v", partTime, actual, expected)
+		}
 	}
 }

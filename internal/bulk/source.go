@@ -37,6 +37,8 @@ type source struct {
 	member *identity.Member
 	window window
 	path   path
+	// partLatency exceeds the base round trip by the time that a part takes on the link.
+	partLatency baseline
 	// latency is smoothed over the parts. shortestLatency is that of the fastest one since the last adjustment, or zero.
 	latency, shortestLatency time.Duration
 	isProbing                bool
@@ -82,12 +84,19 @@ func (s *source) noteTimeout(sentAt, now sched.Instant) {
 	}
 }
 
-func (s *source) notePart(latency time.Duration) {
+func (s *source) notePart(now sched.Instant, latency time.Duration, isFullSize bool) {
+	if isFullSize {
+		s.partLatency.observe(now, latency)
+	}
 	if s.shortestLatency == 0 || latency < s.shortestLatency {
 		s.shortestLatency = latency
 	}
 	s.latency, s.timeoutCount = s.latency+(latency-s.latency)/8, 0
 	s.recentPartCount++
+}
+
+func (s *source) getTargetDelay() time.Duration {
+	return min(max((s.partLatency.getMinimum()-s.path.roundTrip.getMinimum())*targetPartPercent/100, minTargetDelay), maxTargetDelay)
 }
 
 func (d *Downloader) isDistant(target *source) bool {
@@ -118,13 +127,13 @@ func (d *Downloader) adjustWindows(now sched.Instant) {
 	d.adjustAt, d.adjustmentCount = now.Add(minAdjustInterval), d.adjustmentCount+1
 	var sharedDelay time.Duration
 	if len(sampled) > 0 {
-		typical := sampled[len(sampled)/4].path
+		typical, targetDelay := sampled[len(sampled)/4].path, sampled[len(sampled)/4].getTargetDelay()
 		sharedDelay, d.adjustAt = typical.getQueueingDelay(), now.Add(max(minAdjustInterval, min(typical.latestRoundTrip, typical.roundTrip.getMinimum()+maxBurstDelay)+2*targetDelay))
-		d.window.adjust(sharedDelay, typical.latestRoundTrip)
+		d.window.adjust(targetDelay, sharedDelay, typical.latestRoundTrip)
 	}
 	for _, current := range sampled {
 		sendDelay := current.shortestLatency - current.path.latestRoundTrip*5/4
-		current.window.adjust(max(current.path.getQueueingDelay()-sharedDelay, sendDelay), current.path.latestRoundTrip+max(sendDelay, 0))
+		current.window.adjust(current.getTargetDelay(), max(current.path.getQueueingDelay()-sharedDelay, sendDelay), current.path.latestRoundTrip+max(sendDelay, 0))
 		current.path.isFresh, current.shortestLatency = false, 0
 	}
 	for _, current := range d.sources {

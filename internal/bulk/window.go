@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// targetDelay is the queueing delay that bulk transfers add to a path, and so to each round trip of a read.
-	targetDelay = 10 * time.Millisecond
+	// The target is the queueing delay that bulk transfers add to a path, and so to each round trip of a read.
+	// Within these bounds it is targetPartPercent of the time that one part takes on the link, because a shorter queue runs empty.
+	minTargetDelay, maxTargetDelay = 10 * time.Millisecond, 20 * time.Millisecond
+	targetPartPercent              = 140
 	// windowGain is the part of the error that one adjustment corrects. The effect shows two adjustments later, so 0.6 would oscillate.
 	windowGain                       = 0.3
 	minWindowFactor, maxWindowFactor = 0.7, 1.25
@@ -48,7 +50,7 @@ func (w *window) fits(partSize, byteCount int) bool {
 }
 
 // adjust moves the window towards the size at which a path that now has queueingDelay, in a total of roundTrip, would have targetDelay.
-func (w *window) adjust(queueingDelay, roundTrip time.Duration) {
+func (w *window) adjust(targetDelay, queueingDelay, roundTrip time.Duration) {
 	factor := 1 + windowGain*float64(targetDelay-queueingDelay)/float64(max(roundTrip, targetDelay))
 	if factor < 1 || w.wasFull {
 		w.partCount = min(max(w.partCount*min(max(factor, minWindowFactor), maxWindowFactor), w.minPartCount), w.maxPartCount)
