@@ -29,7 +29,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		return true
 	}
 	// Gossip can skip an eviction, and deliver only the return that follows it.
-	if previous != nil && previous.IsPresent() && member.GetState() != identity.StateActive && (!member.IsPresent() || member.Incarnation > previous.Incarnation) {
+	if previous != nil && previous.IsPresent() && (!member.IsPresent() || member.State == identity.StateJoining && member.Incarnation > previous.Incarnation) {
 		s.state.noteRemoval()
 	}
 	s.gossip.recent.noteReceived(member)
