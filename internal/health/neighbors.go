@@ -18,6 +18,8 @@ const (
 	downFailureCount = 2
 	// suspectInterval is the number of rounds between two probes of a member of a degraded cell.
 	suspectInterval = 2
+	// isolationSampleCount random neighbors are all down with a chance of 1 in a million if half of the network is.
+	isolationSampleCount = 20
 )
 
 type neighbor struct {
@@ -148,21 +150,28 @@ type Coverage struct {
 	NeighborCount   int
 	// Down is in ascending order.
 	Down []placement.Position
-	// IsIsolated reports that neighbors are down, and that none answered in the last round.
+	// IsIsolated reports that neighbors are down, and that all of them or isolationSampleCount have failed since the last round with an answer.
 	IsIsolated bool
 }
 
 // ComputeCoverage describes the cells of a node that has the records of held.
 func (t *Tracker) ComputeCoverage(held Spans) Coverage {
-	coverage, totalShare, hasAnswer := Coverage{NeighborCount: len(t.order)}, 0.0, false
+	coverage, totalShare, answeredRound := Coverage{NeighborCount: len(t.order)}, 0.0, 0
 	for _, member := range t.order {
 		if member.failureCount >= downFailureCount {
 			coverage.Down = append(coverage.Down, member.position)
+		} else if member.failureCount == 0 {
+			answeredRound = max(answeredRound, member.probedRound)
 		}
-		hasAnswer = hasAnswer || member.probedRound == t.round && member.failureCount == 0
+	}
+	silentCount := 0
+	for _, member := range t.order {
+		if member.probedRound > answeredRound {
+			silentCount++
+		}
 	}
 	slices.SortFunc(coverage.Down, placement.Position.Compare)
-	coverage.IsIsolated = len(coverage.Down) > 0 && !hasAnswer
+	coverage.IsIsolated = len(coverage.Down) > 0 && silentCount >= min(len(t.order), isolationSampleCount)
 	for _, cell := range t.cells {
 		workingCount, shares := cell.countMembers(held)
 		for copyCount, share := range shares {
