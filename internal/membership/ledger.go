@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/voting"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 // This file reports the changes of the member table to the voting.Ledger of the standing.
@@ -199,6 +200,11 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.N
 	if isChanged {
 		s.changeLedger(func(current *voting.Ledger) { *current = ledger })
 	}
+}
+
+// GetDiskEpoch returns the node's current wire.DiskEpoch.
+func (s *Service) GetDiskEpoch() wire.DiskEpoch {
+	return wire.DiskEpoch(s.heartbeats.processID) + wire.DiskEpoch(s.GetStanding().Ledger.GetDistrustEpoch())
 }
 
 // ReportLostRecords stops the node's votes in keys until it has compared them again. It must precede any answer from an index

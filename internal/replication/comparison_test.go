@@ -86,7 +86,9 @@ func TestDifferenceSearchFindsTheMissingKeysInFewRequests(t *testing.T) {
 			remote, local, requestCount := newStoreService(runtime, records[:testCase.recordCount]), newStoreService(runtime, records[testCase.missingCount:]), 0
 			local.summaries = newTestBatcher(runtime, func(request transport.Message) transport.Message {
 				if requestCount++; wire.Method(request.Kind) == wire.MethodList {
-					return wire.Handle(request, remote.HandleList)
+					return wire.Handle(request, func(keys *record.RangeSet) transport.Message {
+						return wire.Encode(wire.StatusOK, &wire.ListReply{Entries: remote.listEntries(*keys)})
+					})
 				}
 				return wire.Handle(request, func(header *wire.Summarize) transport.Message {
 					var reply wire.SummarizeReply

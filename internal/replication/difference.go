@@ -18,7 +18,7 @@ const (
 )
 
 // coverMember returns true once every key that member has in the cell is stored, or is known to be unfetchable.
-func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary) bool {
+func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, diskEpoch wire.DiskEpoch) bool {
 	if remote.Count == 0 || slices.Contains(c.covered, remote.Fingerprint) || c.fetcher.isStopped() {
 		return true
 	}
@@ -29,7 +29,7 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary) boo
 		return true
 	}
 	defer c.acquireSlot(remote, local)()
-	search := differenceSearch{service: s, member: member, fetcher: c.fetcher}
+	search := differenceSearch{service: s, member: member, diskEpoch: diskEpoch, fetcher: c.fetcher}
 	remote.Last = c.cell.Range.Last
 	isListed := search.compareParts(c.cell.Range, []wire.Summary{remote}, 0) && search.fetchUnlisted()
 	isFetched := c.fetcher.finishMember(member)
@@ -50,6 +50,8 @@ type differenceSearch struct {
 	service *Service
 	member  *identity.Member
 	fetcher fetchQueue
+	// diskEpoch is that of the member's report, which says nothing about the replies of another epoch.
+	diskEpoch wire.DiskEpoch
 	// unlisted has the ranges that differ and whose list has not been requested yet.
 	unlisted record.RangeSet
 	// comparedCount is the number of records that member has shown so far, in matching summaries or in lists.
@@ -84,7 +86,7 @@ func (d *differenceSearch) compareParts(keys record.Range, parts []wire.Summary,
 		s.summaries.request(d.member, wire.SummaryQuery{Range: part, PartCount: splitCount}, results.Push)
 	}
 	for range differing {
-		if result, _ := results.Pop(sched.Forever); result.answer == nil || !d.compareParts(result.keys, result.answer.Parts, depth+1) {
+		if result, _ := results.Pop(sched.Forever); result.answer == nil || result.answer.DiskEpoch != d.diskEpoch || !d.compareParts(result.keys, result.answer.Parts, depth+1) {
 			return false
 		}
 	}
@@ -95,12 +97,12 @@ func (d *differenceSearch) compareParts(keys record.Range, parts []wire.Summary,
 func (d *differenceSearch) fetchUnlisted() bool {
 	s, keys := d.service, d.unlisted
 	for d.unlisted = nil; len(keys) > 0 && !d.fetcher.isStopped(); {
-		page, _ := rpc.Decode[wire.EntryList](s.summaries.call(d.member, wire.Encode(wire.MethodList, &keys)))
-		if page == nil || d.fetcher.hasFailed() {
+		page, _ := rpc.Decode[wire.ListReply](s.summaries.call(d.member, wire.Encode(wire.MethodList, &keys)))
+		if page == nil || page.DiskEpoch != d.diskEpoch || d.fetcher.hasFailed() {
 			return false
 		}
-		d.comparedCount += int64(len(*page))
-		for _, entry := range *page {
+		d.comparedCount += int64(len(page.Entries))
+		for _, entry := range page.Entries {
 			if !keys.Contains(entry.Key) {
 				return false
 			}
@@ -108,10 +110,10 @@ func (d *differenceSearch) fetchUnlisted() bool {
 				d.fetcher.add(d.member, entry)
 			}
 		}
-		if len(*page) < wire.MaxListCount {
+		if len(page.Entries) < wire.MaxListCount {
 			break
 		}
-		keys = keys.Subtract(record.RangeSet{{Last: (*page)[wire.MaxListCount-1].Key}})
+		keys = keys.Subtract(record.RangeSet{{Last: page.Entries[wire.MaxListCount-1].Key}})
 	}
 	return true
 }

@@ -154,7 +154,7 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 			break
 		}
 		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.member })
-		if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0]) && answer.Agrees {
+		if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0], answer.DiskEpoch) && answer.Agrees {
 			// The nearby members matter only all together.
 			if c.answers = append(c.answers, result); !c.hasAskedNearby && outcome != voting.OutcomeComplete {
 				outcome = c.evaluateOutcome()

@@ -139,12 +139,13 @@ func (s *Service) answerQueries(queries []wire.SummaryQuery) []wire.SummaryAnswe
 func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
 	answer.IsDeferred = s.Membership.GetStanding().Ledger.GetState(query.Range).IsDeferred()
 	if !query.IsReportRequested() {
-		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, Parts: s.summarizeParts(query)}
+		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, Parts: s.summarizeParts(query), DiskEpoch: s.Membership.GetDiskEpoch()}
 	}
 	standing, report := s.buildReport(query.Range)
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)
+	answer.DiskEpoch = s.Membership.GetDiskEpoch()
 	if query.PartCount == 0 && answer.IsDeferred {
 		answer.RepairDelay = max(standing.Ledger.GetDeadline(query.Range.First), standing.Ledger.GetDeadline(query.Range.Last)).Sub(s.Runtime.Now())
 	} else if query.PartCount == 0 {
@@ -181,11 +182,14 @@ func (s *Service) HandleList(keys *record.RangeSet) transport.Message {
 	if !keys.IsValid() || len(*keys) > wire.MaxRangeCount {
 		return wire.StatusMalformed.NewReply()
 	}
-	var entries wire.EntryList
-	for _, part := range *keys {
+	return wire.Encode(wire.StatusOK, &wire.ListReply{Entries: s.listEntries(*keys), DiskEpoch: s.Membership.GetDiskEpoch()})
+}
+
+func (s *Service) listEntries(keys record.RangeSet) (entries wire.EntryList) {
+	for _, part := range keys {
 		if len(entries) < wire.MaxListCount {
 			entries = append(entries, s.Store.AppendEntries(nil, part, wire.MaxListCount-len(entries))...)
 		}
 	}
-	return wire.Encode(wire.StatusOK, &entries)
+	return entries
 }

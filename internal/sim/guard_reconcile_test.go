@@ -146,7 +146,11 @@ func TestMissedRecordIsNotVotedAbsent(t *testing.T) {
 	// Each function keeps voter from obtaining a record that the summaries of its sources include.
 	for name, obstruct := range map[string]func(f *guardFixture, voter *member){
 		"list is shorter than the summary": func(f *guardFixture, voter *member) {
-			f.replaceReplies(wire.MethodList, voter, wire.Encode(wire.StatusOK, &wire.EntryList{}))
+			f.addFilter(wire.MethodList, func(packet *simnet.Packet, _, receiver *member) {
+				if packet.Request != nil && receiver == voter {
+					packet.Message = wire.Encode(wire.StatusOK, &wire.ListReply{DiskEpoch: decodeReply[wire.ListReply](f, packet.Message).DiskEpoch})
+				}
+			})
 		},
 		"list fails":  func(f *guardFixture, voter *member) { f.limitResponders(wire.MethodList, voter) },
 		"fetch fails": func(f *guardFixture, voter *member) { f.limitResponders(wire.MethodFetch, voter) },
@@ -293,4 +297,46 @@ func TestSummaryReportsSourceState(t *testing.T) {
 			f.require(actual == testCase.expected, "summary claims %+v, expected %+v", actual, testCase.expected)
 		})
 	}
+}
+
+// The restored sources have as many records as in their summaries, and 2 further complete sources have missed the write.
+func TestListFromARestoredDiskDoesNotCoverASource(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		leaver, restored, stopped, lacking, voter := f.nearest[0], f.nearest[1:3], f.nearest[3:5], f.nearest[5:groupSize], f.nearest[groupSize]
+		createRecord := func() *trackedRecord {
+			for {
+				if created := f.createRecordInGroup(); f.listNearest(created.Key, f.nearest)[groupSize] == voter {
+					return created
+				}
+			}
+		}
+		missed, later := createRecord(), createRecord()
+		snapshots := []*memfs.FS{restored[0].disk.fs.CloneDurable(), restored[1].disk.fs.CloneDurable()}
+		for _, m := range lacking {
+			f.limitResponders(wire.MethodSummarize, m)
+		}
+		for _, m := range f.nearest[:writeQuorum] {
+			f.requireVoteInReply(f.callHandler(f.getFarthest(), m, f.buildWrite(missed.Record)), true, receiptVote)
+		}
+		for _, m := range stopped {
+			f.stopNode(m, false)
+		}
+		f.addFilter(wire.MethodList, func(packet *simnet.Packet, sender, _ *member) {
+			if packet.Request == nil && sender == voter {
+				packet.Delay = time.Second
+			}
+		})
+		f.announceState(leaver, identity.StateLeaving, f.nearest...)
+		f.sleep(300 * time.Millisecond)
+		f.requireVoteInReply(f.callHandler(f.getFarthest(), lacking[0], f.buildWrite(later.Record)), true, receiptVote)
+		for index, m := range restored {
+			f.restoreSnapshot(m, snapshots[index])
+			f.startNode(m)
+		}
+		f.sleep(2 * settleDuration)
+		f.requireVoteInReply(f.callHandler(f.getFarthest(), voter, f.buildRead(missed.Key)), false, absentVote)
+		f.removeFilters()
+		f.restartAndSettle(stopped...)
+		f.require(f.waitUntil(time.Minute, time.Second, func() bool { return voter.disk.keys[missed.Key] }), "%v lacks %.8s after the return of its holders", voter, missed.Key)
+	})
 }

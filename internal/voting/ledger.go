@@ -94,6 +94,9 @@ func (l *Ledger) DistrustDisk(keys record.RangeSet) {
 	l.unverified, l.suspect, l.distrustEpoch = l.unverified.Add(keys...), l.suspect.Add(keys...), l.epoch
 }
 
+// GetDistrustEpoch returns a value that each call of DistrustDisk raises.
+func (l *Ledger) GetDistrustEpoch() Epoch { return l.distrustEpoch }
+
 // IsDistrustedSince reports whether DistrustDisk was called after GetEpoch returned epoch.
 func (l *Ledger) IsDistrustedSince(epoch Epoch) bool { return epoch < l.distrustEpoch }
 

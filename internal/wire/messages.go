@@ -257,12 +257,23 @@ type SummarizeReply struct {
 	Answers []SummaryAnswer
 }
 
+// DiskEpoch changes whenever a node may have lost records: at each start, and at each loss that it detects. It is read after the index.
+type DiskEpoch uint64
+
+// ListReply has the first MaxListCount entries of the requested keys.
+type ListReply struct {
+	_         struct{} `cbor:",toarray"`
+	Entries   EntryList
+	DiskEpoch DiskEpoch
+}
+
 // SummaryAnswer has the summaries, and the replier's state in the range just before it computed them.
 type SummaryAnswer struct {
 	_ struct{} `cbor:",toarray"`
 	// Agrees reports that the replier has the requested group for the whole range, has saved the evictions behind it, and has had a lease since its start.
-	Agrees bool
-	Report voting.Report
+	Agrees    bool
+	Report    voting.Report
+	DiskEpoch DiskEpoch
 	// IsDeferred reports that the replier lacks the older records of the range.
 	IsDeferred bool
 	// RepairDelay is what remains of that deferral, or the delay of a new one. It is set only with a report and a PartCount of zero.

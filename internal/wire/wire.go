@@ -27,7 +27,7 @@ const (
 	MethodReadFirstPart                    // ReadFirstPart, a body
 	MethodDigestParts                      // DigestParts, a body with each part's SHA-256
 	MethodSummarize                        // Summarize, SummarizeReply
-	MethodList                             // record.RangeSet, EntryList
+	MethodList                             // record.RangeSet, ListReply
 	MethodFetch                            // Fetch, a record batch or StagedBatch with StatusTooLarge
 	MethodFetchPart                        // FetchPart, a body
 	MethodReleaseBatch                     // BatchID, none

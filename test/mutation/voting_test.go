@@ -31,6 +31,9 @@ func init() {
 		{"unconfirmed newcomer completes a cell", detectByTest("sim", "TestForgottenNewcomersGiveNoAbsentVote/lapse false"), []edit{
 			{"replication/reconcile.go", " || c.standing.Unconfirmed.Overlaps(keys)", ""},
 		}},
+		{"list from a restored disk covers a source", detectByTest("sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
+			{"replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
+		}},
 		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
