@@ -129,6 +129,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [The CPU cost of a simulator seed](simulator-speed.md)
 - [100,000 seeds on each ring count](seed-campaigns.md)
 - [Two checks that blamed a node for a fault](unavoidable-results.md)
+- [Fresh seeds between two large campaigns](background-seeds.md)
 - [A page cache and failing devices in the simulator](simulated-devices.md)
 - [A direct test and a mutation for each guard](guard-tests.md)
 - [Fault tests on real processes](fault-tests.md)

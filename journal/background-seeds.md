@@ -1,0 +1,29 @@
+# Fresh seeds between two large campaigns
+
+Campaigns from seed 93,000,000 on followed the code from 6ac09d0 to 1c66dc2: 55,400 seeds with one ring, about 1,850 with 32, and 8,700 with faults forced towards earlier failures.
+Those included 3,100 with the three faults of [seed 79400217](forgotten-evictions.md), which had failed once in about 10,000, so its absence shows little. Three seeds failed, all with one ring.
+
+| Seed | Check | Cause | Result |
+| --- | --- | --- | --- |
+| 93001909 | `convergence` | The only copy of a failed write was damaged. | [The check was wrong.](unavoidable-results.md) |
+| 93014013 | `proof-quorum` | A member at position zero left. The name of its kept log was the zero value, which stood for the keeper's own log, so its files went into that directory. | The own log is now a nil name. I first blamed the check, for reading kept logs, which it does not. |
+| 93705431 | `catch-up` | **A wrong absent vote**, described below | Fixed |
+
+## A key list from another disk than the report
+
+Two sources reported themselves complete, with 6 records. They restarted from snapshots that lacked one, fetched another, and 0.7 s later listed 6 keys. The asker compared only the counts, and took them as covered.
+With the 2 members that had missed the write, that made 4 complete sources without the record. The 200,800 earlier seeds had not met the case.
+
+| Option | Verdict |
+| --- | --- |
+| Require that the lists reproduce the summary's fingerprint | Every concurrent write would fail the comparison. Not built. |
+| Ask for the report again after the lists | One more round trip, and it misses a source that has completed again by then. Not built. |
+| Summaries and lists carry a value that changes at each start and each detected loss | Chosen: 9 bytes per answer. |
+
+`TestListFromARestoredDiskDoesNotCoverASource` gives the wrong vote on 8 of 8 seeds without it, and on none with it. The comparison of counts stays, for a member that leaves the group and prunes meanwhile.
+
+## The seven failures of the first campaign
+
+Three were [alarms that rule 2 now avoids](faulty-holders.md), and three [discards that no store can avoid](unavoidable-results.md).
+In 92023209 a slow catch-up that fetched 1,309 bytes counted as 11 s of fetching. The node stepped back to `joining`, and was active again before the next check could reset that time, so it repeated the step every second.
+`TestOnlyALargeCatchUpStepsBack` covers [the new rule](congestion.md).
