@@ -47,6 +47,32 @@ It took 92 s without the last two rows, and takes 64 s with them.
 
 Refusing comparisons with "busy" was not built. A refusal costs about as much as a small answer, and fails a comparison whose other answers were paid for.
 
+## Result
+
+| Run | Result |
+| --- | --- |
+| `stale-founder` alone on 8 cores, f363feb | 6 of 6 passed, and converged in 4 to 5 s |
+| All 30 scenarios with `-jobs 4` on 8 cores, f181c04 | Passed |
+| On 3 cores, twice | Converged 48 s after the last fault, with 0 and 1 lapses. P6 allows 30 s. |
+| Three at once on 8 cores | Converged in 48, 60 and 62 s, with 9 to 15 lapses |
+| On 2 cores | 7 newcomers did not vote for 2 minutes. After 150 s no promise was violated on the disks, but rewrites remained. |
+
+The last three rows ran on tmpfs, with a checker that waits 150 s. Three at once on a disk that other work also used had fsyncs of 0.2 to 5 s, against a proof lifetime of 2 s.
+All active members voted again, but surplus remained 90 s after the last fault.
+
+**Open: a possible-loss alarm can outlast the congestion.** In those runs it named the two destroyed founders, which had been evicted before the churn, and it had not cleared when they were stopped.
+My reading, which I have not verified: nearby nodes still remember the eviction when leaves move them into the group. Founders that passed through the group without completing it are unverified since their start,
+so rule 2 finds 5 faulty holders, and the evicted one blocks rule 3.
+
+### A wide network
+
+`bench churn --nodes 250 --records 10000 --read-rate 500 --upload-rate 125 --idle 0 --duration 45s` on 8 cores, once, with request counters and 58 profilers running:
+5.4 node cores and a read p99 of 405 ms, or 677 ms with missing keys. The longer run in [many-neighbors.md](many-neighbors.md) had 5.7, 692 and 977. **The bound of 100 ms is still missed.**
+
+Answers to comparisons now take 2.6% of the CPU time and views 2.3%. The largest parts are sending (15%), receiving (11%) and the scheduler (9%), so only fewer messages would help.
+Of about 8,000 requests a second, 2,400 were for summaries, with 2 queries each. Heartbeats, reads, probes and writes were about 1,100 each.
+Half of the comparisons were of complete cells, to resolve a former holder. Not tried: asking 3 members for those instead of 6.
+
 ## Cost
 
 - A query that just misses a request to the same member waits for its reply, which is up to one more round trip.

@@ -95,3 +95,9 @@ These ran on 8-core machines with no other work:
 
 That run also showed that a possible-loss alarm can last for good in a network that never revokes its destroyed members, because a node settles evictions only while its range is complete.
 Reads of unwritten keys there are "unavailable". That is not fixed.
+
+## Catching a pruner on 32 rings
+
+The commit of a tiny audit often ended before the checker had seen the write to the log and sent SIGSTOP: in one run of all scenarios, 3 faults caught no pruner.
+After a miss, the checker now makes that node the owner of an inotify descriptor whose signal is SIGSTOP, so the kernel stops it at its next write to the log.
+Two runs each of `crash-in-commit` and `frozen-pruner`, all at once on 8 cores, then caught 16 of 16.
