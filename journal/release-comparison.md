@@ -60,3 +60,21 @@ The 11% by which `deep` had seemed slower at 500,000 records did not recur: four
 | Small uploads' p99, `cli` uploads, reads of 256 KiB through `client` and `cli`, `deep`'s memory, and its time at 3,000,000 records | **Not explained** |
 
 [request-cost.md](request-cost.md) has later profiles of the small reads and uploads.
+
+## After the small audits
+
+Three alternating runs on 32 cores, all valid, with `--duration 1s --no-scenarios --records 20000`. 4 KiB is from ac722cf, and the other sizes from f363feb with `--max-bytes 300MB`.
+With [small audits](small-audits.md) and two hash lanes, `prune` makes 1.24 times the deletions per CPU-second of edc7aa7. The hosts that I checked lack AVX-512; with it, the lanes would gain less.
+
+| Per second: edc7aa7; now | `http` | `client` | `cli` | p99 of `http`, ms |
+| --- | --- | --- | --- | --- |
+| Upload 1 KiB | 38,800 (25,500); 35,700 (32,700) | 31,300 (30,200); 32,000 (26,000) | 20,000 (18,200); 17,800 (16,500) | 28.7 (68.5); 47.2 (56.2) |
+| Upload 4 KiB | 30,800 (30,700); 31,300 (28,000) | 28,800 (27,500); 28,900 (27,300) | 17,300 (17,200); 16,300 (15,800) | 31 (32.8); 57 (61.6) |
+| Upload 256 KiB | 1,020 (774); 907 (865) | 1,060 (965); 915 (887) | 928 (922); 894 (856) | 592 (835); 724 (814) |
+| Upload 4 MiB | 68.6 (67.7); 59.2 (57.8) | 65 (63.6); 60.1 (56.6) | 59.8 (58.3); 53.5 (53.3) | 607 (660); 868 (920) |
+| Read 1 KiB | 209,000 (203,000); 178,000 (177,000) | 103,000 (103,000); 93,200 (91,500) | 1,330 (1,310); 1,350 (1,230) | 14.3 (15.1); 17.4 (19.4) |
+| Read 4 KiB | 180,000 (177,000); 171,000 (170,000) | 94,100 (87,400); 92,500 (90,700) | 1,320 (1,310); 1,310 (1,180) | 16.8 (17); 18.1 (18.2) |
+| Read 256 KiB | 31,000 (30,700); 30,300 (29,700) | 17,500 (17,100); 17,200 (15,300) | 1,180 (1,120); 1,100 (996) | 86.7 (87); 77.4 (78) |
+| Read 4 MiB | 1,430 (1,410); 1,380 (1,360) | 1,130 (1,080); 1,080 (1,050) | 310 (274); 300 (254) | 55.3 (57.8); 65 (65.3) |
+
+Large uploads are up to 14% slower, and so are reads of 1 KiB through `http` by 15%. I profiled neither these nor the uploads' p99.

@@ -60,3 +60,27 @@ The first needs all audits of a node to run at once, and the second a new log fo
 
 Twice the roofline, 2.5 s, is out of reach even with both. The newcomers start for 0.35 s and copy for 1.6 s at 2.1 GB/s, and pruning then takes 1.6 s on all cores.
 92 CPU-seconds are 2.9 s on 32 cores however the phases overlap.
+
+## Final runs
+
+Default settings, in this order, on one host. Every run was valid.
+
+| Build and `fenwick bench` | Time, s | Hand-off, s | Read p99, ms | Upload p99, ms | Deletions per CPU-second |
+| --- | --- | --- | --- | --- | --- |
+| edc7aa7 `reclaim` | 3.48 | 3.35 | 7.1 | 30 | 9,450 |
+| 1c66dc2 `reclaim` | **7.35** | 5.28 | 17.7 | **543** | 5,520 |
+| `reclaim --rings 1` | **4.33** | 3.77 | 15.1 | **371** | 9,330 |
+| `starvation` | 4.36 | 3.00 | 25.8 | 63 | 6,530 |
+| edc7aa7 `reclaim` | 3.59 | 3.39 | 6.5 | 64 | 9,250 |
+| 1c66dc2 `reclaim` | **10.86** | 9.83 | 14.6 | **706** | 4,610 |
+| `reclaim --rings 1` | 3.57 | 2.67 | 20.1 | 63 | 9,580 |
+| `reclaim --paused 0` | **9.81** | 7.30 | 30.8 | **1,347** | 4,760 |
+| edc7aa7 `reclaim` | **5.82** | 5.75 | 6.9 | **624** | 8,170 |
+| 1c66dc2 `reclaim` | 5.08 | 3.01 | 22.4 | 80 | 6,240 |
+| `reclaim --rings 1` | 3.49 | 2.60 | 20.8 | 59 | 10,130 |
+
+The bold runs look like five earlier, traced ones, in which the copy fell to 400 MB/s, fsyncs took hundreds of milliseconds and most cores were idle. **These were not traced, so a slow virtual disk is an inference.**
+If it is right, a short baseline is [not the only cause](small-record-wave.md#a-misleading-setup). It hit 3 of 5 runs with 32 rings and 2 of 6 with one, which are too few to tell whether the rings matter.
+Two traced runs of 7c24b4b on another host, without the final checks, copied at 2 GB/s and took 4.15 and 4.37 s, with read p99 at 24 and 23 ms, and upload p99 at 46 and 61.
+
+**A host that withholds the cores still makes a run void.** With 450 to 800 s withheld per run, earlier settings had read p99 at 53 to 74 ms, and edc7aa7 at 65.
