@@ -27,3 +27,12 @@ With the 2 members that had missed the write, that made 4 complete sources witho
 Three were [alarms that rule 2 now avoids](faulty-holders.md), and three [discards that no store can avoid](unavoidable-results.md).
 In 92023209 a slow catch-up that fetched 1,309 bytes counted as 11 s of fetching. The node stepped back to `joining`, and was active again before the next check could reset that time, so it repeated the step every second.
 `TestOnlyALargeCatchUpStepsBack` covers [the new rule](congestion.md).
+
+## A successor that lies
+
+Seed 97084295 of the next large campaign, with one ring at 1c66dc2, failed `not-found`. A record was on exactly 5 members, which were all stopped. After 2 evictions a test double entered the group, and claimed to be complete with an empty store.
+With the 2 honest members that had missed the write, rule 1 completed the cell.
+
+The threat model counts a liar among the 2 members that may lack a record, but the exemption expressed that as "fewer than 5 honest holders", which assumes that the liar was in the group of the write.
+It now also subtracts each liar that was outside that group and can have entered it. **The check has become looser**, the seed counts as a failure at 1c66dc2, and the wrong answer remains possible with a dishonest member.
+Requiring 4 complete sources would stop one liar but not two, and would end rule 1 for a group with 4 restarts. It was not built.

@@ -18,6 +18,8 @@ type trackedRecord struct {
 	record.Record
 	// savedAt is the time of the first acknowledgement, or zero.
 	savedAt time.Duration
+	// nearestAtSave has the staying members at savedAt, nearest first.
+	nearestAtSave []*member
 }
 
 func (r *trackedRecord) isSavedBefore(limit time.Duration) bool {
@@ -111,7 +113,7 @@ func (s *simulation) writeRecord(entry *member, tracked *trackedRecord) {
 	}
 	s.counts["acknowledged writes"]++
 	if tracked.savedAt == 0 {
-		tracked.savedAt = s.scheduler.Now()
+		tracked.savedAt, tracked.nearestAtSave = s.scheduler.Now(), s.listNearest(tracked.Key, s.selectMembers((*member).isStaying))
 	}
 	s.inspectSyncedDisks()
 	copies := s.selectMembers(func(m *member) bool { return m.hasHeldSince(tracked.Key, startedAt) })
@@ -145,17 +147,33 @@ func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 	}
 }
 
-// reportNotFound fails the run, except in the one case that the threat model excludes: a member has lied about the record,
+// isHiddenByForgery reports the one case that the threat model excludes: a member has lied about the record,
 // it and the members that lack the record are more than 2 of the group, and every honest holder is impaired.
+func (s *simulation) isHiddenByForgery(tracked *trackedRecord) bool {
+	honestHolders := slices.DeleteFunc(s.listHolders(tracked.Key), func(m *member) bool { return m.forgedKeys.Contains(tracked.Key) })
+	return s.hasForgedClaim(tracked.Key) && len(honestHolders) > 0 && len(honestHolders)-s.countForgingSuccessors(tracked) < writeQuorum &&
+		!slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] })
+}
+
+// countForgingSuccessors returns how many members have forged a claim about tracked, were outside the group that saved it, and can have replaced an impaired member there.
+func (s *simulation) countForgingSuccessors(tracked *trackedRecord) (forgerCount int) {
+	unimpairedCount := 0
+	for rank, m := range tracked.nearestAtSave {
+		if rank >= groupSize && unimpairedCount < groupSize && m.forgedKeys.Contains(tracked.Key) {
+			forgerCount++
+		} else if !s.round.isImpaired[m] {
+			unimpairedCount++
+		}
+	}
+	return forgerCount
+}
+
 func (s *simulation) reportNotFound(entry *member, tracked *trackedRecord) {
-	holders := s.listHolders(tracked.Key)
-	honestHolders := slices.DeleteFunc(slices.Clone(holders), func(m *member) bool { return m.forgedKeys.Contains(tracked.Key) })
-	if s.hasForgedClaim(tracked.Key) && len(honestHolders) > 0 && len(honestHolders) < writeQuorum &&
-		!slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] }) {
+	if s.isHiddenByForgery(tracked) {
 		s.useExemption(exemptNotFound)
 		return
 	}
-	s.fail(CheckNotFound, "%v did not find %.8s, which was saved at %v and is on %v", entry, tracked.Key, tracked.savedAt, holders)
+	s.fail(CheckNotFound, "%v did not find %.8s, which was saved at %v and is on %v", entry, tracked.Key, tracked.savedAt, s.listHolders(tracked.Key))
 }
 
 // countCopies has entry challenge the group of tracked, and checks each prover that it reports.

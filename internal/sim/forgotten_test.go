@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 )
 
@@ -69,4 +70,32 @@ func TestLossOfAWholeGroupDoesNotHideEvictedHolders(t *testing.T) {
 	} {
 		runPlan(t, name, 1, (*simulation).loseGroupAfterEviction, plan)
 	}
+}
+
+func TestForgedClaimExcusesNotFoundOnlyAsAThirdMemberWithoutTheRecord(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		for _, testCase := range []struct {
+			name                                   string
+			holderCount, impairedCount, forgerRank int
+			expected                               bool
+		}{
+			{"successor, 7 holders", 7, 7, 7, false},
+			{"successor, 6 holders", 6, 6, 7, false},
+			{"successor, 5 holders", 5, 5, 7, true},
+			{"successor, an unimpaired holder", 5, 4, 7, false},
+			{"member that missed the write", 5, 5, 6, false},
+			{"one of the 5 holders", 5, 5, 0, true},
+		} {
+			f.startRound()
+			f.impair(f.nearest[:testCase.impairedCount]...)
+			for rank, m := range f.nearest {
+				if m.forgedKeys = nil; rank >= testCase.holderCount {
+					delete(m.disk.keys, f.saved.Key)
+				}
+			}
+			f.nearest[testCase.forgerRank].forgedKeys = record.RangeSet{record.FullRange}
+			actual := f.isHiddenByForgery(f.saved)
+			f.require(actual == testCase.expected, "%s: isHiddenByForgery = %t, expected %t", testCase.name, actual, testCase.expected)
+		}
+	})
 }
