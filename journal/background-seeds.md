@@ -36,3 +36,11 @@ With the 2 honest members that had missed the write, rule 1 completed the cell.
 The threat model counts a liar among the 2 members that may lack a record, but the exemption expressed that as "fewer than 5 honest holders", which assumes that the liar was in the group of the write.
 It now also subtracts each liar that was outside that group and can have entered it. **The check has become looser**, the seed counts as a failure at 1c66dc2, and the wrong answer remains possible with a dishonest member.
 Requiring 4 complete sources would stop one liar but not two, and would end rule 1 for a group with 4 restarts. It was not built.
+
+## A simulated disk with more blocks than its size
+
+Seed 98010489, with 32 rings at 1c66dc2, failed `convergence`: a node on a full filesystem could not log an intent even after it had given up all its ballast.
+It had truncated its membership log of 884,736 bytes without an fsync. The fault then set the filesystem's size to the 659,456 bytes in use, and a power loss undid the truncation, which left 1,175,552 bytes allocated.
+
+A journaling filesystem reuses blocks only after their release is committed, so no real disk reaches that state. Where a power loss exceeds the simulated size, the size now grows by the restored blocks.
+No check and no node code changed, but the fault is milder in that case, and the seed counts as a failure at 1c66dc2.

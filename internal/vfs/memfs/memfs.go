@@ -109,6 +109,10 @@ func (m *FS) Kill() {
 func (m *FS) Crash() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	previousBytes := map[*inode]int64{}
+	for _, target := range m.entries {
+		previousBytes[target] = target.allocatedBytes
+	}
 	keep := m.drawSurvival()
 	for _, change := range m.pendingChanges {
 		if keep() {
@@ -125,7 +129,13 @@ func (m *FS) Crash() {
 		}
 	}
 	m.entries = maps.Clone(m.durableEntries)
-	m.closeFiles()
+	// A real filesystem gives freed blocks to other programs only once their release is durable, so the restored ones were never theirs.
+	if m.closeFiles(); m.allocatedBytes > m.limitBytes {
+		for _, target := range m.entries {
+			m.limitBytes += max(0, target.allocatedBytes-previousBytes[target])
+			previousBytes[target] = target.allocatedBytes
+		}
+	}
 }
 
 // Clone returns an independent copy with no open file and no interceptor. Unsynced data is copied as unsynced.

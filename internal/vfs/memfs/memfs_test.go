@@ -77,3 +77,23 @@ func TestLimitCountsRemovedFilesUntilClosed(t *testing.T) {
 		t.Errorf("Close = %v with %d bytes allocated, expected 0", err, m.GetAllocatedBytes())
 	}
 }
+
+func TestCrashDoesNotExceedTheLimit(t *testing.T) {
+	restoredCount := 0
+	for seed := range uint64(20) {
+		m := New(seed)
+		replaceErr := vfs.ReplaceFile(m, "a", syncedContent)
+		if _, err := m.Create("a"); errors.Join(replaceErr, err) != nil {
+			t.Fatal(replaceErr, err)
+		}
+		m.SetLimit(m.GetAllocatedBytes())
+		if m.Crash(); m.allocatedBytes != m.limitBytes {
+			t.Errorf("seed %d: %d bytes are allocated, expected the limit of %d bytes", seed, m.allocatedBytes, m.limitBytes)
+		} else if m.allocatedBytes > 0 {
+			restoredCount++
+		}
+	}
+	if restoredCount == 0 {
+		t.Error("no crash undid the truncation, expected at least one")
+	}
+}
