@@ -137,6 +137,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Power loss on real machines](power-loss.md)
 - [Independent checks of the promises before the first release](promise-checks.md)
 - [An independent check of the rewritten safety rules](independent-check.md)
+- [An independent check of the promises at 1c66dc2](promise-check-1c66dc2.md)
 - [Whether changed fault tests stayed as strict](changed-tests.md)
 - [Reviews of changed code, and the tests that cover it](code-reviews.md)
 - [Using the product from its docs alone](usage-checks.md)
