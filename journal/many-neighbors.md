@@ -56,3 +56,32 @@ A node still sends 32 requests a second: 8.4 summaries, 5.2 gossip messages, 5.0
 The next steps would be to compare only a departed member's cells instead of its rings, and to rebuild only the changed rings of a view.
 
 The last row ended 2,607 deferrals early for lack of 6 holders, after only 13 departures. Paused members count as missing, so with 5% paused few deferrals last.
+
+## Against the first release
+
+`timeout -s INT 300 fenwick bench churn --records 40000 --idle 20s --duration 45s`, with 1,000 nodes on a dedicated VM with 32 cores. Each build ran its own benchmark, in the order of the columns.
+That of edc7aa7 reads no missing keys. The sizes were chosen for a run of under 270 s. **edc7aa7 was valid 3 times, and 1c66dc2 never.**
+
+| | edc7aa7 | 1c66dc2 | edc7aa7 | 1c66dc2 | edc7aa7 | 1c66dc2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Result | Valid | **Timeout** | Valid | **Timeout** | Valid | **Void** |
+| Wall time, s | 165 | Killed at 340 | 156 | Killed at 340 | 152 | 233 |
+| CPU-seconds of the VM, measured by its host | 2,139 | 8,776 | 1,919 | 8,874 | 1,830 | 5,231 |
+| CPU-seconds that the host withheld | 186 | 205 | 7 | 9 | 2 | 3 |
+| Start, s | 13.0 | | 11.7 | | 8.8 | 66.1 |
+| Idle and empty: MiB, % of a core | 11.4, 0.19 | | 11.3, 0.14 | | 11.1, 0.15 | 27.7, 0.45 |
+| Idle after the upload | 12.9, 0.27 | | 13.0, 0.17 | | 13.1, 0.17 | 29.4, 0.45 |
+| Node cores | 14.8 | | 12.9 | | 12.9 | 27.1 |
+| Read p99, ms: stored / any key | 42.6 | | 36.8 | | 36.7 | 433 / 483 |
+| Upload p99, ms | 654 | | 591 | | 490 | 6,203 |
+| Failed reads of stored records; failed uploads | 0; 63 | | 0; 48 | | 0; 33 | 0; 8 |
+| Missing keys unavailable | | | | | | 3 of 2,921; at the end 0 of 114 |
+| After the faults: read p99; upload p99, ms | 7.3; 11.3 | | 6.2; 9.6 | | 6.3; 9.6 | 98; 4,324 |
+| Final reclaim, scaled minutes | 11.1 | | 11.2 | | 11.0 | 11.0 |
+| Departures; deletions | 20; 4,374 | | 20; 3,028 | | 20; 3,119 | 19; 1,604 |
+
+The void run passed the final checks of 80,196 records and the prune logs. Its only violations were the two read bounds.
+
+**The two timeouts are unexplained, and no result of their final checks is known.** Neither had exited 40 s after the SIGINT was due. My wrapper printed the output only after the exit, so even the phase is lost; a repeat should stream the progress lines.
+Each used about 3,600 more CPU-seconds than the finished run in 107 more seconds, which is the whole machine. That suggests an overload rather than an idle wait, but does not show whether it would have ended.
+The host withheld only 9 s from the second, so CPU contention on the host does not explain it.

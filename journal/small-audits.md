@@ -84,3 +84,19 @@ If it is right, a short baseline is [not the only cause](small-record-wave.md#a-
 Two traced runs of 7c24b4b on another host, without the final checks, copied at 2 GB/s and took 4.15 and 4.37 s, with read p99 at 24 and 23 ms, and upload p99 at 46 and 61.
 
 **A host that withholds the cores still makes a run void.** With 450 to 800 s withheld per run, earlier settings had read p99 at 53 to 74 ms, and edc7aa7 at 65.
+
+## A second series
+
+Because the series above looked disturbed, I repeated `fenwick bench reclaim` once on a fresh VM of the same kind. Both series count. The runs are in order; all were valid, and no request failed.
+
+| Build | Time, s | Hand-off, s | Disk, MB/s | Roofline, s | Over the roofline | Read p99, ms | Upload p99, ms | Deletions per CPU-second | Bytes moved per byte freed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| edc7aa7 | 3.51 | 3.51 | 2,229 | 1.40 | 2.50 | 6.8 | 47 | 8,868 | 1.064 |
+| 1c66dc2 | 4.06 | 2.48 | 2,479 | 1.22 | 3.33 | 22.8 | 64 | 6,892 | 1.084 |
+| edc7aa7 | 3.58 | 3.43 | 2,709 | 1.18 | 3.05 | 6.7 | 48 | 8,892 | 1.066 |
+| 1c66dc2 | 4.33 | 2.52 | 2,580 | 1.24 | 3.50 | 23.3 | 65 | 6,470 | 1.089 |
+| edc7aa7 | 3.78 | 3.47 | 2,539 | 1.31 | 2.89 | 7.1 | 119 | 8,533 | 1.058 |
+| 1c66dc2 | 4.45 | 2.82 | 2,475 | 1.29 | 3.45 | 20.5 | 68 | 6,428 | 1.087 |
+
+By the medians, 1c66dc2 takes 1.21 times as long, and it misses the targets for the roofline and for upload p99 in every run.
+No long hand-off recurred. That fits a slow disk in the first series, but does not prove it: the benchmark measures the disk's rate after the wave, not during it.
