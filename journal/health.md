@@ -54,3 +54,8 @@ At the target's churn a member stays for about 200 hours, far less than the rete
 A copy belongs to its sender, and is only appended to. With one directory per pruner, any member could have appended invalid bytes to another's log.
 
 A first-time auditor has no earlier copy to compare with. The node's own count of deletions exposes a lost or restored log. Exposing a dishonest operator would need peers to remember each log's head, which is not built.
+
+## A false "isolated"
+
+`TestHealthAfterLossOfNineOfTwenty` failed twice, and I first blamed the machine's load. The second log showed a connected node that reported reaching nobody for 5 s.
+The rule was a round without an answer, and an early round has only 8 probes, which can all go to stopped nodes. The verdict now needs 20 neighbours, or all, to have failed since the last answer.
