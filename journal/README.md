@@ -95,6 +95,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Idle cost: skipped comparisons and rounds of 6](idle-events.md)
 - [The collapse at 1,000 nodes](overload-collapse.md)
 - [Churn without enough CPU](congestion.md)
+- [Open: an overload of 1,000 nodes that sustains itself](wide-overload.md)
 - [Read latency under churn](churn-read-latency.md)
 - [Uploads that fail under churn](failed-uploads.md)
 - [Runs of the churn benchmark before the first release](churn-runs.md)

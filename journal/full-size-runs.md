@@ -56,3 +56,35 @@ With one ring a return involves 15 disks however many machines there are. Rings 
 - I first measured with `hour` = 2m. Proofs then expire before a hard disk has finished them.
 - Twice my script was late: once for the prompt to start the returner, and once (returner 3 at 8a09f1b) for the start of the benchmark. Neither run has a result.
 - Returners 66 and 56 have no result either. My fixed schedule started the first before the stores had finished sorting, and was already in the past for the second.
+
+## The series at 1c66dc2
+
+The same limits, on new VMs. A simulator campaign ran on them at idle priority, and was stopped on the measured machines from before each arrival; it overlapped parts of the baselines.
+The preload ran unthrottled with that campaign, and 18 of its 80 parts ended with a 503 from groups with several slow VMs. I repeated their ends. The caps were lifted during each eviction and repair.
+
+| Returner | Missed, MB | Fetched after 4, 6, 8 and 10 s | Hand-off, s | Total, s | Over the roofline | MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11 | 89.8 | 12, 36, 59, 82 | 12.2 | 12.9 | 1.76 | 619 |
+| 30 | 94.6 | 15, 30, 47, 70 | 13.8 | 14.4 | 1.82 | 554 |
+| 52 | 75.3 | 19, 40, 64, 75 | 10.7 | 11.5 | 1.82 | 704 |
+| 72, `--impaired` | 72.3 | 10, 31, 53, 72 | 11.1 | 20.3 | 3.18 | 388 |
+
+I expected 680 MB/s from [the store's readahead](readahead.md). The disks are no longer the limit: 91 to 94% was freed after 10.7 s in each plain run. The time now follows the missed bytes.
+The earlier series also freed 8.6 to 8.9 GB per run and this one 8.0, which weighs the fixed costs more.
+
+The slowest run spent 1.5 s on the start and 0.6 until its first step. It then fetched only 7 to 8 MB/s for 6 s, and became active 0.9 s after it had all but 1 MB.
+Those first pieces are the smallest, from many sources on cold connections. Whether the node's window or its 10 ms of queue held them back was not traced, and I tried no change.
+
+**The impaired run is bound by the returner's disk, by arithmetic.** The other nodes had finished their proofs after 13 s, and those were 1.63 GB short of six for each freed byte.
+That remainder is the returner's share, as the sixth prover wherever a group has the paused or the slow member. Deletions went on at 100 MB/s on about 25 nodes until 20 s.
+Taking those cells over first would start that disk sooner, but it needs 11 s even at its cap.
+
+| Other run | Seconds | Read p99; up to 64 KiB, ms | The same before the event | Verdict |
+| --- | --- | --- | --- | --- |
+| `return --rings 1`, 20 of 4 GB | 27.9 | 692; 354 | 625; 269 | Valid. 2.16 bytes written per byte uploaded |
+| `home`, one newcomer | 120.0 | 843; 450 | 735; 472 | Valid |
+| `home`, wave of 16 | 113.1 | 895; 502 | 1,161; 559 | Void |
+| The same on other VMs | 112.0 | 627; 345 | 581; 343 | Valid |
+
+I repeated the wave because its baseline was already over the bounds, and 5 of its 20 founders ran simulator seeds at half the usual speed or less. [hand-off-yield.md](hand-off-yield.md) has a wave's profile.
+Joins read 8.7 to 8.9 bytes per byte freed in the background, against [7.67 under emulation](join-reads.md). Proofs account for 6.01 to 6.04; the rest was not attributed.
