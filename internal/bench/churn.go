@@ -108,7 +108,7 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 	var missingReads *load.Measurement
 	reads, _, err := s.runTraffic(ctx, "", foreground, func() error {
 		_, err := c.measureUsage(ctx, "", func() (err error) {
-			missingReads, err = s.readMissingKeys(ctx, "", func() error { return b.runFaults(ctx, c, full) })
+			missingReads, err = s.readMissingKeys(ctx, "", b.getMissingReadRate(), func() error { return b.runFaults(ctx, c, full) })
 			lastFaultAt = time.Now()
 			return err
 		})
@@ -142,7 +142,7 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 	if err != nil {
 		return err
 	}
-	_, err = s.readMissingKeys(ctx, "final_", func() error { return sleep(ctx, b.Duration/20) })
+	_, err = s.readMissingKeys(ctx, "final_", b.getMissingReadRate(), func() error { return sleep(ctx, b.Duration/20) })
 	return errors.Join(err, c.checker.finishLoad())
 }
 
@@ -187,7 +187,7 @@ func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 	}
 	processes := processStatuses{indexes: map[placement.Position]int{}}
 	processes.update(initialStatuses)
-	initialReadBytes := c.sumEmulatedReadBytes()
+	initialReadBytes, measuredFrom := c.sumEmulatedReadBytes(), time.Now()
 	injector := startFaults(ctx, c, b, full)
 	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
 	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
@@ -225,7 +225,7 @@ func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 		s.report.Add("bytes_proved_per_byte_freed", work.provedBytes/work.prunedBytes)
 		if b.IsEmulated() {
 			readBytes := c.sumEmulatedReadBytes() - initialReadBytes
-			baselineBytes := 1e6 * s.report.GetFigure(baselineReadFigure) * b.Duration.Seconds()
+			baselineBytes := 1e6 * s.report.GetFigure(baselineReadFigure) * time.Since(measuredFrom).Seconds()
 			s.report.AddHeadline("bytes_read_per_byte_freed", readBytes/work.prunedBytes)
 			s.report.AddHeadline("net_bytes_read_per_byte_freed", (readBytes-baselineBytes)/work.prunedBytes)
 		}

@@ -16,10 +16,11 @@ type copyTracker struct {
 	departureTimeout time.Duration
 	holders          map[placement.Position]*trackedHolder
 	// ring has the nodes that run, are paused, or stopped less than departureTimeout ago.
-	ring    *placement.Ring
-	entries []record.Entry
-	indexes map[record.Key]uint32 // into entries
-	returns []*trackedReturn
+	ring      *placement.Ring
+	entries   []record.Entry
+	indexes   map[record.Key]uint32 // into entries
+	isCounted []bool                // parallel to entries
+	returns   []*trackedReturn
 	// A live copy is on a node that runs or is paused.
 	fewestLiveCount, fewestRunningCount int
 	// scarceCount of the sampledCount samples of a record had fewer live copies than a write quorum.
@@ -68,7 +69,7 @@ func newCopyTracker(departureTimeout time.Duration) *copyTracker {
 // setEntries replaces the records with entries, of which they are a prefix.
 func (t *copyTracker) setEntries(entries []record.Entry) {
 	for index := len(t.entries); index < len(entries); index++ {
-		t.indexes[entries[index].Key] = uint32(index)
+		t.indexes[entries[index].Key], t.isCounted = uint32(index), append(t.isCounted, false)
 	}
 	t.entries = entries
 }
@@ -156,12 +157,12 @@ func (h *trackedHolder) noteReclaimed(entries []record.Entry, now time.Time) {
 	})
 }
 
-// countCopies samples the copies of the first recordCount records.
-func (t *copyTracker) countCopies(recordCount int) {
-	counts := make([]struct{ live, running int }, len(t.entries))
+// countCopies samples the copies of each record, from when the lists first show those of its receipts, because a list may be older than an upload.
+func (t *copyTracker) countCopies() {
+	counts := make([]struct{ listed, live, running int }, len(t.entries))
 	for holder := range maps.Values(t.holders) {
 		for _, index := range holder.held {
-			if holder.state != devnet.ProcessStopped {
+			if counts[index].listed++; holder.state != devnet.ProcessStopped {
 				counts[index].live++
 			}
 			if holder.state == devnet.ProcessRunning {
@@ -169,7 +170,10 @@ func (t *copyTracker) countCopies(recordCount int) {
 			}
 		}
 	}
-	for _, count := range counts[:recordCount] {
+	for index, count := range counts {
+		if t.isCounted[index] = t.isCounted[index] || count.listed >= quorum.Write; !t.isCounted[index] {
+			continue
+		}
 		t.fewestLiveCount, t.fewestRunningCount = min(t.fewestLiveCount, count.live), min(t.fewestRunningCount, count.running)
 		if t.sampledCount++; count.live < quorum.Write {
 			t.scarceCount++

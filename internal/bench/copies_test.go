@@ -34,7 +34,7 @@ func newReturnFixture(fullCount int) returnFixture {
 	f.returner = f.holders[group[0]]
 	f.states[f.returner.node] = devnet.ProcessStopped
 	f.setStates(f.states, time.Unix(0, 0))
-	f.countCopies(1)
+	f.countCopies()
 	f.setStates(f.states, time.Unix(10, 0))
 	f.successor = f.holders[slices.DeleteFunc(slices.Clone(f.ring.FindGroup(key)), group.Contains)[0]]
 	f.setKeys(f.successor, []record.Key{key})
@@ -76,4 +76,16 @@ func TestCopyThatIsNeededAgainLeavesTheClock(t *testing.T) {
 
 func TestSurplusBehindTwoFullMembersIsNotTimed(t *testing.T) {
 	newReturnFixture(2).requireFigures(t, map[string]float64{"return_untimed_mb": 2, "return_freed_mb": 0})
+}
+
+func TestRecordCountsOnceItsReceiptsAreListed(t *testing.T) {
+	f := newReturnFixture(0)
+	f.setEntries(append(f.entries, record.Entry{Key: record.Key{2}}))
+	f.countCopies()
+	f.requireFigures(t, map[string]float64{"fewest_live_copy_count": 6})
+	for _, holder := range f.holders {
+		f.setKeys(holder, nil)
+	}
+	f.countCopies()
+	f.requireFigures(t, map[string]float64{"fewest_live_copy_count": 0})
 }

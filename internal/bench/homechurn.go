@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -18,7 +20,12 @@ const (
 	// scaledUploadsPerNode replaces uploadsPerNode, with which a store of 100 MB would grow ninefold in 24 minutes.
 	scaledUploadsPerNode = 0.01
 	// scaledReadsPerNode replaces readsPerNode, so that 200 machines fit 20 cores.
-	scaledReadsPerNode = 0.5
+	scaledReadsPerNode = 0.25
+	// scaledMissingReadsPerSecond replaces missingReadsPerSecond for the same reason.
+	scaledMissingReadsPerSecond = 2
+	// The FUSE server of each disk pools buffers for every Go processor and request size. Without these limits, 224 disks take over 45 GB.
+	maxEmulatorThreadCount                 = 8
+	emulatorBytesPerHost, minEmulatorBytes = 64 << 20, 2 << 30
 )
 
 // IsEmulated reports whether the nodes hold full-size records on emulated machines.
@@ -39,6 +46,8 @@ func (b Churn) buildSetup(ringCount int) FullSize {
 
 // runEmulated measures the faults on emulated machines, and follows every copy meanwhile.
 func (b Churn) runEmulated(ctx context.Context, s *session) error {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.NumCPU(), maxEmulatorThreadCount)))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(max(int64(b.NodeCount)*emulatorBytesPerHost, minEmulatorBytes)))
 	setup := b.buildSetup(s.options.RingCount)
 	departureCount := b.countDepartures()
 	return s.runOnEmulatedCluster(ctx, setup, departureCount-b.countReturns(departureCount), func(c *cluster) error {
@@ -55,6 +64,13 @@ func (b Churn) runEmulated(ctx context.Context, s *session) error {
 		c.observer.tracker.reportCopies(s.report, setup.computeNodeBytes(), b.Hour/2)
 		return err
 	})
+}
+
+func (b Churn) getMissingReadRate() float64 {
+	if b.IsEmulated() {
+		return scaledMissingReadsPerSecond
+	}
+	return missingReadsPerSecond
 }
 
 // countDepartures returns the number of nodes that are killed in Duration.

@@ -10,12 +10,12 @@ import (
 const missingReadsPerSecond = 50
 
 // readMissingKeys reads unwritten keys while phase runs, and reports their latency and the share that got no 404.
-func (s *session) readMissingKeys(ctx context.Context, prefix string, phase func() error) (*load.Measurement, error) {
+func (s *session) readMissingKeys(ctx context.Context, prefix string, readsPerSecond float64, phase func() error) (*load.Measurement, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var reads *load.Measurement
 	var loop sync.WaitGroup
 	loop.Go(func() {
-		reads = load.RunOpenLoop(ctx, missingReadsPerSecond, func() error { return s.workload.ReadMissingKey(s.driver) })
+		reads = load.RunOpenLoop(ctx, readsPerSecond, func() error { return s.workload.ReadMissingKey(s.driver) })
 	})
 	err := phase()
 	cancel()

@@ -15,8 +15,6 @@ import (
 const (
 	// A node is polled each observationInterval while it has surplus from a return, and otherwise each idleObservationInterval.
 	observationInterval, idleObservationInterval = 200 * time.Millisecond, time.Second
-	// The copies of a record count from newRecordSampleCount observation intervals after its acknowledgement, when every node has been polled.
-	newRecordSampleCount = int(3 * idleObservationInterval / observationInterval)
 )
 
 // copyObserver polls the nodes of a cluster for a copyTracker. A nil observer ignores returns.
@@ -39,13 +37,12 @@ func (c *cluster) startObserver(ctx context.Context, hour time.Duration, full []
 		o.tracker.holders[current.position].isFull = true
 	}
 	o.tasks.Go(func() {
-		isPolled, recordCounts := map[*trackedHolder]bool{}, make([]int, newRecordSampleCount)
+		isPolled := map[*trackedHolder]bool{}
 		for ; ctx.Err() == nil; _ = sleep(ctx, observationInterval) {
 			o.mutex.Lock()
 			o.tracker.setEntries(c.session.workload.Ledger.ListEntries())
 			o.tracker.setStates(c.getStates(), time.Now())
-			o.tracker.countCopies(recordCounts[0])
-			recordCounts = append(recordCounts[1:], len(o.tracker.entries))
+			o.tracker.countCopies()
 			for _, holder := range o.tracker.holders {
 				if !isPolled[holder] {
 					isPolled[holder] = true
