@@ -31,3 +31,19 @@ On a busy machine. Both were void by read latency alone.
 | 200 of 40 MB, repair delay of 24 minutes | 2 | 13.1 | 4.6; 11.7 | 1.74 | 4 | 1,015; 723 before the faults |
 
 **Wrong guess: only absences of over 4 hours cause surplus.** In the first trial, returns after 31 scaled minutes freed 80% of a node. Of 3,825 early ends of a deferral, 2,745 were for a silent member: [pauses defeat the delay](late-surplus.md#what-remains).
+
+## Full runs
+
+The nodes ran 1c66dc2 on 20 cores, one of which also ran the capacity model.
+
+**The first was stopped in its tenth scaled hour.** The emulator had grown to 47 GB, presumably in the buffer pools of its FUSE servers: with fewer Go processors and a memory limit it stayed at 12.
+With 100 reads and 50 missing keys a second, read p99 was 22 s, and large returns had a median of 33 s. It reported a record with 0 live copies, and its disks were not checked.
+Records then counted from 3 s after their upload, while status replies took longer, which would explain that. They now count once the lists show their receipts.
+
+**The second** is in [docs/benchmarks.md](../docs/benchmarks.md#churn-on-200-emulated-machines). **Wrong guess: fewer reads would make it fit.** The nodes took 4 cores under the load alone, and 11 with the faults.
+A profile of 30 s had no dominant cost. TLS handshakes were the largest avoidable one, at 13%: a node had 780 connections, and had opened 5,100 in 8 minutes.
+The first 12 large returns had a median of 17 s. The seconds to the last freed byte of each return that displaced copies, in order:
+
+10, 17, 9, 12, 10, 15, 8, 9, 8, 9, 18, 21, 17, 24, 25, 16, 16, 19, 17, 18, 24, 23, 23, 25, 19, 14, 24, 15, 0, 27, 20, 10, 3, 24, 16, 23, 21, 21, 20, 21, 13, 14, 18, 17, 16, 22, 16, 20, 28, 18, 23, 20, 12, 15, 15, 17, 23, 25, 19, 29, 22, 7, 20, 20, 19, 19, 8, 14, 14, 16, 12, 5, 16, 5, 8, 13, 14, 13, 18, 17, 16, 14, 14, 19, 18, 16, 23, 15, 52, 11, 49, 44, 43, 43, 26, 22, 21, 37, 32, 40, 37, 36, 25, 22, 19, 17, 19, 21, 31, 31, 32, 48, 33, 40, 33, 32, 26, 30, 37, 30, 15, 27, 29, 24, 23, 21, 20, 18, 18, 10, 80
+
+A run of 60 nodes on 12 shared cores failed during the preload, when members lost their leases.

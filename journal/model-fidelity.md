@@ -34,4 +34,5 @@ CPU seconds per simulated day of 40,000 nodes, on a machine whose other cores we
 | Not kept: huge pages for the whole heap, which Go offers only through a raw system call | 15% less |
 | Not kept: reading nodes and ring neighbours ahead | 8% less |
 
+These are for the first two days. Later ones take about 80 s, because list neighbours no longer lie together in memory, so 30 days took 40 CPU-minutes against a goal of 20.
 Fewer and larger ranges would be faster, but a download cannot be interrupted in the model, and one of 4 GB already takes 8 minutes.

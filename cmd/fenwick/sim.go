@@ -16,7 +16,7 @@ func newSimCommand() *cobra.Command {
 		Use:   "sim",
 		Short: "Model disk fill, bandwidth and time to reclaim in a large network under churn",
 		Long: "Model a network by key range, to find what churn given links and disks sustain. The results are simulated, not\n" +
-			"measured. The default of 40,000 nodes for 30 days takes about half an hour on one core.",
+			"measured. The default of 40,000 nodes for 30 days takes about 40 minutes on one core.",
 		Example: "  fenwick sim --nodes 2000 --duration 240h --link 50 --returning 0.5\n" +
 			"  fenwick sim --nodes 1000 --duration 0 --outages 1 --downtime 12h",
 		Args: cobra.NoArgs,
