@@ -59,3 +59,8 @@ None is weaker.
 
 The first versions of the five-prover test and of the store's model were never committed, so they were rebuilt from their descriptions.
 The second check reviewed the two replacements and the new test.
+
+## A hung disk that also hung sysfs
+
+`TestHeartbeatsAndStatusContinueWithHungDisk` sometimes froze its node on 2 cores. Every suspended `openat` that I read was of `/sys/devices/system/cpu/online`, which glibc's allocator opens in a new thread of a cgo build.
+A real disk cannot block that. The test now sets `MALLOC_ARENA_MAX`, and passed 192 of 192 runs. A model that had not written the change found it as strict.

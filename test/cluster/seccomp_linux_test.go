@@ -63,8 +63,9 @@ func (c *testCluster) restartFiltered(node devnet.Node, filter []bpf.RawInstruct
 	requireNoError(c.t, c.Kill(node.Name))
 	process := exec.CommandContext(c.t.Context(), binaryPath, "node", "--data-dir", node.DataDirectory)
 	process.Stderr = c.t.Output()
-	// The Go runtime otherwise rereads its control group's files, which a filter cannot tell from those on the node's disk.
-	process.Env = append(os.Environ(), "GODEBUG=updatemaxprocs=0")
+	// The Go runtime otherwise rereads its control group's files, and glibc reads the processor count in a new thread.
+	// A filter cannot tell those files from the ones on the node's disk.
+	process.Env = append(os.Environ(), "GODEBUG=updatemaxprocs=0", "MALLOC_ARENA_MAX=8")
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread ends with this goroutine.
