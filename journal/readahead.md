@@ -45,3 +45,7 @@ The cap counts each block of ext4's inode readahead before the kernel merges the
 | Warm | 0.14 | | |
 
 The start is unchanged: a node must see every segment's inode before it votes, to notice a truncated file.
+
+## One ring on an idle machine
+
+The void runs above left a regression open. One emulated `bench return --rings 1` of 1c66dc2, alone on the machine, was valid: 127.5 MB/s, 4.77 MB per seek and 7.08 disk bytes per byte freed.
