@@ -3,9 +3,11 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"reflect"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -59,6 +61,35 @@ func listSubstitutions(t *testing.T, item, replacement cbor.RawMessage) []cbor.R
 	return substitutions
 }
 
+// measureAllocatedBytes returns what the deterministic function run allocates. The counter also includes the runtime's own
+// allocations, such as new threads and garbage collector workers, so it returns the minimum of several calls on one processor.
+func measureAllocatedBytes(run func()) uint64 {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	allocatedBytes := uint64(math.MaxUint64)
+	for range 3 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		run()
+		runtime.ReadMemStats(&after)
+		allocatedBytes = min(allocatedBytes, after.TotalAlloc-before.TotalAlloc)
+	}
+	return allocatedBytes
+}
+
+var allocationSink []byte
+
+func TestMeasureAllocatedBytesExcludesSporadicAllocations(t *testing.T) {
+	const expectedBytes = 64 << 10
+	allocateSporadically := sync.OnceFunc(func() { allocationSink = make([]byte, expectedBytes) })
+	actualBytes := measureAllocatedBytes(func() {
+		allocateSporadically()
+		allocationSink = make([]byte, expectedBytes)
+	})
+	if actualBytes != expectedBytes {
+		t.Errorf("measured %d bytes, expected %d", actualBytes, expectedBytes)
+	}
+}
+
 // checkAllocation replaces each value in header with long lists of short elements, and measures Decode.
 func checkAllocation[Header any](t *testing.T, header *Header) {
 	const elementCount, maxAllocationFactor = 4000, 16
@@ -66,11 +97,9 @@ func checkAllocation[Header any](t *testing.T, header *Header) {
 	for _, element := range [][]byte{{cborNull}, {0}, {0xf5}, {0x40}, {0x60}, {0x80}, {0x44, 1, 2, 3, 4}, {0x81, cborNull}, {0x82, 0x40, 0x40}, shortestMember} {
 		list := append(binary.BigEndian.AppendUint32([]byte{0x9a}, elementCount), bytes.Repeat(element, elementCount)...)
 		for index, input := range listSubstitutions(t, Encode(StatusOK, header).Header, list) {
-			var before, after runtime.MemStats
-			runtime.ReadMemStats(&before)
-			_, err := Decode[Header](transport.Message{Header: input})
-			runtime.ReadMemStats(&after)
-			if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocationFactor*uint64(len(input)) {
+			var err error
+			allocatedBytes := measureAllocatedBytes(func() { _, err = Decode[Header](transport.Message{Header: input}) })
+			if allocatedBytes > maxAllocationFactor*uint64(len(input)) {
 				t.Errorf("%T with elements %x as value %d: %d bytes of input allocated %d bytes (error %v), expected at most %d times as many",
 					header, element, index, len(input), allocatedBytes, err, maxAllocationFactor)
 			}
