@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -128,6 +127,6 @@ func newExportCommand() *cobra.Command {
 	}
 	outputPath := command.Flags().StringP("output", "o", "", "`OUTPUT` path, or \"-\" for stdout (default: the argument's last component)")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
-		return archive.Export(command.Context(), gateway, console, strings.TrimSpace(arguments[0]), *outputPath)
+		return archive.Export(command.Context(), gateway, console, arguments[0], *outputPath)
 	})
 }

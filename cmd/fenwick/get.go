@@ -1,12 +1,12 @@
 package main
 
 import (
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/outputfile"
 )
 
 func init() { commandConstructors = append(commandConstructors, newGetCommand) }
@@ -33,7 +33,7 @@ func newGetCommand() *cobra.Command {
 			return err
 		}
 		if *outputPath != "-" {
-			return os.WriteFile(*outputPath, data, 0o666)
+			return outputfile.Replace(*outputPath, data)
 		}
 		_, err = command.OutOrStdout().Write(data)
 		return err

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/internal/printable"
 )
 
 // commandConstructors lists the top-level commands. Each command's file appends to it in init.
@@ -55,10 +57,14 @@ func printJSON[T any](command *cobra.Command, value T) error {
 
 func main() {
 	// The first signal cancels the command's context so that it can clean up. The second one ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "fenwick:", err)
+		fmt.Fprintln(os.Stderr, "fenwick:", printable.EscapeControls(err.Error()))
 		os.Exit(1)
 	}
 }

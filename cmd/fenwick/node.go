@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os/signal"
+	"syscall"
+
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/internal/daemon"
@@ -12,7 +15,7 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "node --data-dir DIR", Short: "Run one node in the foreground", Args: cobra.NoArgs,
 		Long: "Run one node in the foreground. A new node joins by itself.\n" +
-			"The exit code is 0 after SIGINT, SIGTERM or a finished leave, and 1 after any failure.",
+			"The exit code is 0 after SIGINT, SIGTERM, SIGHUP or a finished leave, and 1 after any failure.",
 	}
 	options := daemon.Options{Version: getVersion()}
 	path := addDataDirectoryFlag(command)
@@ -20,6 +23,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&options.CertificatePath, "certificate", "", "certificate `file` to copy into the data directory; needed once")
 	command.Flags().BoolVar(&options.Rejoin, "rejoin", false, "join again after a leave; otherwise a node that has left exits at once")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		signal.Ignore(syscall.SIGPIPE) // The node outlives the reader of its log.
 		options.DataDirectory, options.LogOutput = *path, command.ErrOrStderr()
 		return daemon.Run(command.Context(), options)
 	}

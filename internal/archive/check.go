@@ -179,7 +179,7 @@ func checkBatch(ctx context.Context, gateway *client.Client, source string, item
 // readItems visits the entries of source, which is a manifest's path, "CID" or "CID/PATH".
 func readItems(ctx context.Context, gateway *client.Client, source string, visit func(*checkItem) error) error {
 	// A CID takes precedence over a path, because Export names its output after the CID.
-	root, names, err := tree.ParsePath(strings.TrimSpace(source))
+	root, names, err := tree.ParsePath(trimSource(source))
 	if err != nil {
 		return readManifest(source, func(entry manifest.Entry) error {
 			return visit(&checkItem{Blocks: tree.Blocks{Path: entry.Name, Keys: []client.Key{entry.Key}}, key: entry.Key, isManifestEntry: true})

@@ -11,6 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/fenwick-commons/fenwick/internal/printable"
 )
 
 // Console is a command's output: results on Stdout, and messages and a progress bar on Stderr.
@@ -61,7 +63,7 @@ func (p *progress) Write(data []byte) (int, error) {
 func (p *progress) printResult(line string) error { return p.printLine(p.console.Stdout, line) }
 
 func (p *progress) printMessage(format string, arguments ...any) {
-	_ = p.printLine(p.console.Stderr, fmt.Sprintf(format, arguments...))
+	_ = p.printLine(p.console.Stderr, printable.EscapeControls(fmt.Sprintf(format, arguments...)))
 }
 
 func (p *progress) printLine(writer io.Writer, line string) error {

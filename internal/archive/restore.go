@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/manifest"
+	"github.com/fenwick-commons/fenwick/internal/outputfile"
 )
 
 const (
@@ -35,7 +37,7 @@ type RestoreOptions struct {
 type restorer struct {
 	gateway *client.Client
 	root    *os.Root
-	// pathMutexes, indexed by the hash of a path, keep a repeated entry from finding an incomplete file.
+	// pathMutexes, indexed by the hash of a path, make a repeated entry wait for its file, instead of writing it again.
 	pathMutexes [1024]sync.Mutex
 	seed        maphash.Seed
 
@@ -143,13 +145,12 @@ func (r *restorer) createFile(path string, data []byte) error {
 	if err := r.root.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	file, err := r.root.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	err := outputfile.Create(r.root, path, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, r.root.Remove(path))
 	}
 	r.writtenCount.Add(1)
 	r.writtenBytes.Add(int64(len(data)))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"unicode"
 
 	"github.com/ipfs/go-cid"
 
@@ -57,9 +58,19 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	return progress.printResult(root.String())
 }
 
+// trimSource removes the white space around a pasted CID. White space at the end of "CID/PATH" is part of a name.
+func trimSource(source string) string {
+	source = strings.TrimLeftFunc(source, unicode.IsSpace)
+	if strings.Contains(strings.TrimPrefix(source, "/ipfs/"), "/") {
+		return source
+	}
+	return strings.TrimSpace(source)
+}
+
 // Export writes the entry at source, "CID" or "CID/PATH", to outputPath. An outputPath of "-" selects Stdout, and an
 // empty one the last component of source.
 func Export(ctx context.Context, gateway *client.Client, console Console, source, outputPath string) error {
+	source = trimSource(source)
 	root, names, err := tree.ParsePath(source)
 	if err != nil {
 		return err

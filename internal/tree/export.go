@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fenwick-commons/fenwick/internal/outputfile"
 )
 
 const (
@@ -34,7 +36,7 @@ func (e Entry) CopyTo(ctx context.Context, destination io.Writer) error {
 
 // Export writes entry to outputPath, and a copy of all file content to progress, which must be safe for concurrent
 // use. A directory may be exported into an existing directory. Export never replaces an existing entry and never
-// writes through a symbolic link that it created. After a failure, every file that remains is complete.
+// writes through a symbolic link that it created. A file gets its name only once it is complete.
 func Export(ctx context.Context, entry Entry, outputPath string, progress io.Writer) error {
 	rootPath, name := filepath.Split(outputPath)
 	if entry.Kind == KindDirectory {
@@ -67,12 +69,12 @@ func (x exporter) writeEntry(ctx context.Context, entry Entry, name string, dept
 	case depth > maxDepth:
 		return newDepthError(entry.CID)
 	case entry.Kind == KindFile:
-		return x.writeFile(ctx, entry, name)
+		return wrapEntryError(name, x.writeFile(ctx, entry, name))
 	case entry.Kind == KindSymlink:
-		return x.root.Symlink(entry.Target, name)
+		return wrapEntryError(name, x.root.Symlink(entry.Target, name))
 	case depth > 0:
 		if err := x.root.Mkdir(name, 0o777); err != nil {
-			return err
+			return wrapEntryError(name, err)
 		}
 	}
 	links, err := entry.ListLinks(ctx, maxDirectoryBytes)
@@ -84,7 +86,7 @@ func (x exporter) writeEntry(ctx context.Context, entry Entry, name string, dept
 			childName := path.Join(name, link.Name)
 			child, err := Resolve(ctx, entry.fetch, link.CID)
 			if err != nil {
-				return fmt.Errorf("%q: %w", childName, err)
+				return wrapEntryError(childName, err)
 			}
 			return x.writeEntry(ctx, child, childName, depth+1)
 		}
@@ -102,12 +104,17 @@ func (x exporter) writeEntry(ctx context.Context, entry Entry, name string, dept
 }
 
 func (x exporter) writeFile(ctx context.Context, entry Entry, name string) error {
-	file, err := x.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
+	return outputfile.Create(x.root, name, func(file io.Writer) error { return entry.CopyTo(ctx, io.MultiWriter(file, x.progress)) })
+}
+
+// wrapEntryError adds the quoted name to err, which may be nil. It drops the unquoted paths of a filesystem error.
+func wrapEntryError(name string, err error) error {
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		err = pathError.Err
+	} else if linkError, ok := errors.AsType[*os.LinkError](err); ok {
+		err = linkError.Err
+	} else if err == nil {
+		return nil
 	}
-	if err := errors.Join(entry.CopyTo(ctx, io.MultiWriter(file, x.progress)), file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("%q: %w", name, err), x.root.Remove(name))
-	}
-	return nil
+	return fmt.Errorf("%q: %w", name, err)
 }

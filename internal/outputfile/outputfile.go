@@ -1,0 +1,84 @@
+// Package outputfile writes a command's output files. A file gets its name only once it is complete and synced,
+// so a kill or a power loss leaves at most a temporary file whose name starts with TemporaryPrefix.
+package outputfile
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// TemporaryPrefix starts the name of an incomplete file. The name does not contain the final one, which may have the maximum length.
+const TemporaryPrefix = ".fenwick-partial-"
+
+// renameMutex makes the check for an existing entry and the rename one step, also for names that the filesystem treats as equal.
+// A hard link would do that across processes too, but FAT and exFAT have none.
+var renameMutex sync.Mutex
+
+// Create makes the file name under root with the bytes of write. It fails with fs.ErrExist instead of replacing an entry.
+func Create(root *os.Root, name string, write func(io.Writer) error) error {
+	if err := checkAbsent(root, name); err != nil {
+		return err
+	}
+	return writeTemporary(root, name, func(file *os.File) error { return write(file) }, func(temporaryName string) error {
+		renameMutex.Lock()
+		defer renameMutex.Unlock()
+		if err := checkAbsent(root, name); err != nil {
+			return err
+		}
+		return root.Rename(temporaryName, name)
+	})
+}
+
+func checkAbsent(root *os.Root, name string) error {
+	if _, err := root.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: name, Err: fs.ErrExist})
+	}
+	return nil
+}
+
+// Replace is os.WriteFile, except that a failure leaves a regular file at path as it was. It keeps that file's permissions.
+func Replace(path string, data []byte) error {
+	existing, err := os.Lstat(path)
+	// A rename would replace a device, a pipe or a link such as /dev/stdout, and would ignore write protection.
+	if err == nil && (!existing.Mode().IsRegular() || existing.Mode()&0o200 == 0) {
+		return os.WriteFile(path, data, 0o666)
+	}
+	directory, name := filepath.Split(path)
+	root, err := os.OpenRoot(cmp.Or(directory, "."))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return writeTemporary(root, name, func(file *os.File) error {
+		if existing != nil {
+			_ = file.Chmod(existing.Mode().Perm()) // Some filesystems have no permissions.
+		}
+		_, err := file.Write(data)
+		return err
+	}, func(temporaryName string) error { return root.Rename(temporaryName, name) })
+}
+
+// writeTemporary fills and syncs a new file in the directory of name, and passes it to commit. It removes the file after an error.
+func writeTemporary(root *os.Root, name string, write func(*os.File) error, commit func(temporaryName string) error) error {
+	temporaryName := filepath.Join(filepath.Dir(name), TemporaryPrefix+rand.Text())
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = commit(temporaryName)
+	}
+	if err != nil {
+		return errors.Join(err, root.Remove(temporaryName))
+	}
+	return nil
+}
