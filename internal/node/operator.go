@@ -9,7 +9,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/monitor"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
-	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/voting"
@@ -43,11 +42,8 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 		return snapshot
 	}
 	// A joining node copies keys before it takes them over.
-	snapshot.Held = standing.Ledger.ListKeys(voting.StateComplete).Add(standing.Ledger.ListKeys(voting.StateFetching).Intersect(standing.Self.Reach)...)
-	compared := snapshot.Held.Add(standing.Ledger.ListKeys(voting.StateIncomplete)...)
-	if n.account.GetAvailableBytes(quota.PriorityClient) > 0 { // Otherwise keys may be incomplete for lack of space.
-		snapshot.Held = compared
-	}
+	compared := standing.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(standing.Ledger.ListKeys(voting.StateFetching).Intersect(standing.Self.Reach)...)
+	snapshot.Held = compared.Subtract(n.replication.ListShortKeys())
 	snapshot.Pending = standing.Retained.Subtract(standing.Responsibility).Add(standing.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
 	return snapshot
 }

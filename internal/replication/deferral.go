@@ -130,10 +130,11 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 	}
 	for _, member := range members {
 		position, holding := member.Position(), voting.HoldingComplete
-		if answer := answers[position]; answer.Report.Disk != voting.DiskComplete {
+		if answer := answers[position]; !answer.IsWholeCopy() {
 			missingBytes[position], holding = poll.CellBytes-answer.Parts[0].Bytes, voting.HoldingCopying
 			previousBytes, wasIncomplete := deferred.missingBytes[position]
-			if wasIncomplete && missingBytes[position] >= previousBytes || answer.IsDeferred && ownPositions.IsNearer(cell.Range.First, member.Certificate.GetRingPositions()) {
+			isStalled := answer.LacksSpace || wasIncomplete && missingBytes[position] >= previousBytes
+			if isStalled || answer.IsDeferred && ownPositions.IsNearer(cell.Range.First, member.Certificate.GetRingPositions()) {
 				holding = voting.HoldingNone
 			}
 		}
@@ -158,7 +159,7 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 }
 
 // tryDeferCell reports whether this joining node may take cell over without copying it, and if so has it deferred from then on.
-// The 6 members that stay must be complete, and either the displaced member has deferred the cell, or a newcomer will displace this node in turn.
+// The 6 members that stay must be whole copies, and either the displaced member has deferred the cell, or a newcomer will displace this node in turn.
 // The member whose eviction caused the deferral does not inherit it.
 func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 	standing, answer := s.pollDisplaced(cell, cellBytes)
@@ -176,7 +177,7 @@ func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 }
 
 // pollDisplaced returns the answer of the member that this joining node would displace from cell.
-// That is nil unless the 6 members that stay are complete, and the seventh copy may wait.
+// That is nil unless the 6 members that stay are whole copies, and the seventh copy may wait.
 func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membership.Standing, *wire.SummaryAnswer) {
 	// A node has about 7 cells on each ring. The estimate spares a small archive the poll.
 	if s.Network.Scale(voting.ComputeRepairDelay(cellBytes, s.Network.GetRepairDelayBytes()))*time.Duration(quorum.GroupSize*s.Network.GetRingCount()) <= s.Network.LeaseDuration() {
@@ -196,7 +197,7 @@ func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membersh
 	answer := answers[displaced.Position()]
 	if answer == nil || answer.RepairDelay <= 0 || slices.ContainsFunc(members, func(member *identity.Member) bool {
 		other := answers[member.Position()]
-		return member != displaced && (other == nil || other.Report.Disk != voting.DiskComplete)
+		return member != displaced && (other == nil || !other.IsWholeCopy())
 	}) {
 		return nil, nil
 	}

@@ -29,6 +29,11 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, dis
 		return true
 	}
 	defer c.acquireSlot(remote, local)()
+	// The key lists of a whole cell would only show what the totals do.
+	if size := estimateMissingSize(remote, local); size > 0 && s.Store.GetFailure() == nil && !s.hasSpaceFor(size) {
+		c.fetcher.markFull(size)
+		return true
+	}
 	search := differenceSearch{service: s, member: member, diskEpoch: diskEpoch, fetcher: c.fetcher}
 	remote.Last = c.cell.Range.Last
 	isListed := search.compareParts(c.cell.Range, []wire.Summary{remote}, 0) && search.fetchUnlisted()

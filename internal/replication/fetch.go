@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,8 @@ type fetcher struct {
 	listerUnfetchedCount int
 	isListerFailed       bool
 	isFull, isDiskFailed bool
+	// missingSize, with isFull, is the size of the smallest record that is known to be missing.
+	missingSize uint32
 }
 
 func (s *Service) newFetcher(class transport.Class, sources []*identity.Member) *fetcher {
@@ -99,7 +102,24 @@ func (f *fetcher) flush(lister *identity.Member) {
 			}
 		},
 	}
-	f.tasks.Go(func() { f.applyResult(s.downloadEntries(job)) })
+	f.tasks.Go(func() {
+		result, status := s.downloadEntries(job)
+		if f.applyResult(result, status); status != wire.StatusFull {
+			return
+		}
+		for _, entry := range entries {
+			if !s.Store.Has(entry.Key) {
+				f.markFull(entry.Size)
+			}
+		}
+	})
+}
+
+// markFull stops the fetcher, because a record of size bytes does not fit.
+func (f *fetcher) markFull(size uint32) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isFull, f.missingSize = true, min(cmp.Or(f.missingSize, size), size)
 }
 
 // listSources implements bulk.Job.ListSources. A small difference is most likely on the lister alone.

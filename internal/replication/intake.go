@@ -94,7 +94,7 @@ type refusedRecords struct {
 
 func (s *Service) keepRefusedRecords(records []record.Record) {
 	var kept []record.Record
-	if s.fitsQuota(records) {
+	if s.fitsQuota(listSizes(records)) {
 		for _, item := range records {
 			kept = append(kept, record.Record{Key: item.Key, Data: bytes.Clone(item.Data)})
 		}
@@ -104,11 +104,16 @@ func (s *Service) keepRefusedRecords(records []record.Record) {
 	s.refused.records = kept
 }
 
-func (s *Service) fitsQuota(records []record.Record) bool {
+// listSizes returns entries that have only the sizes of records.
+func listSizes(records []record.Record) []record.Entry {
 	entries := make([]record.Entry, len(records))
 	for index, item := range records {
 		entries[index].Size = uint32(len(item.Data))
 	}
+	return entries
+}
+
+func (s *Service) fitsQuota(entries []record.Entry) bool {
 	reservation, fitting := s.Store.ReserveSpace(entries)
 	reservation.Release()
 	return len(fitting) == len(entries)
@@ -128,7 +133,7 @@ func (s *Service) retryRefusedRecords() wire.Status {
 	s.refused.mutex.Unlock()
 	if records == nil {
 		return wire.StatusOK
-	} else if !isDue || s.storeRecords(quota.PriorityRepair, records) == wire.StatusFull && s.fitsQuota(records) {
+	} else if !isDue || s.storeRecords(quota.PriorityRepair, records) == wire.StatusFull && s.fitsQuota(listSizes(records)) {
 		return wire.StatusFull
 	}
 	s.keepRefusedRecords(nil)

@@ -13,7 +13,8 @@ import (
 
 // The periodic check finds missed writes whose hint was lost. The members of a group form a cycle, in the order of their positions.
 // Each asks only the next complete one, and only about cells that have changed since the two last agreed. If any member lacks a record,
-// some holder is followed by one that lacks it, and that holder has the whole group compare. See journal/periodic-check.md.
+// some holder is followed by one that lacks it, and that holder has the whole group compare. A member that lacks space is left out, because it knows that it differs.
+// See journal/periodic-check.md.
 
 // checkTimeoutCount is the period in departure timeouts. A missed write must be repaired within 3, jitter included.
 const checkTimeoutCount = 2
@@ -48,7 +49,7 @@ func (s *Service) runPeriodicChecks() {
 func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bool) map[record.Range]cellVersion {
 	standing, results := s.Membership.GetStanding(), sched.NewQueue[summaryResult](s.Runtime)
 	agreed, checks := map[record.Range]cellVersion{}, map[record.Range]*cellCheck{}
-	for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateComplete)) {
+	for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateComplete).Subtract(s.ListShortKeys())) {
 		version := cellVersion{cell.Group.ComputeID(), s.summarizeCell(cell.Range).Fingerprint}
 		if version == previous[cell.Range] {
 			agreed[cell.Range] = version
@@ -62,7 +63,7 @@ func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bo
 		check, answer := checks[result.keys], result.answer
 		query := wire.SummaryQuery{Range: result.keys, Group: check.version.group, PartCount: 1}
 		switch {
-		case answer == nil || !answer.Agrees || answer.Report.Disk != voting.DiskComplete:
+		case answer == nil || !answer.Agrees || !answer.IsWholeCopy():
 			if check.index++; check.index < len(check.followers) {
 				s.summaries.request(check.followers[check.index], query, results.Push)
 				continue

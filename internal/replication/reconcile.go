@@ -27,9 +27,10 @@ const (
 type cellSync struct {
 	service *Service
 	// standing is from before the first request.
-	standing *membership.Standing
-	cell     placement.Cell
-	groupID  placement.GroupID
+	standing  *membership.Standing
+	startedAt sched.Instant
+	cell      placement.Cell
+	groupID   placement.GroupID
 	// matchedView is the latest view in which cell was found to have its group.
 	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
@@ -60,16 +61,19 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &cellSync{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
+	c := &cellSync{service: s, standing: standing, startedAt: s.Runtime.Now(), cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
 	c.fetcher = s.newFetcher(class, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
 }
 
-// compareCell compares a cell of the node's range, and returns true if the comparison was complete.
+// compareCell compares a cell of the node's range, and returns true if the comparison was complete and the cell lacks no space.
 func (s *Service) compareCell(cell placement.Cell) bool {
+	if s.isBlockedBySpace(cell) {
+		return false
+	}
 	defer s.comparisons.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
 	c := s.newCellSync(cell, transport.ClassRepair)
-	return c != nil && c.run() == voting.OutcomeComplete
+	return c != nil && c.run() == voting.OutcomeComplete && !s.ListShortKeys().Overlaps(cell.Range)
 }
 
 // copyCell fetches a cell that the node is about to take over, and returns true if it may do so. Any number of calls may run at a time.
@@ -235,6 +239,12 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed {
 		return voting.OutcomeFailed
+	}
+	// The cell must stop counting as a copy before the ledger shows it as compared.
+	s.shortage.applyComparison(keys, c.startedAt, c.fetcher.isFull)
+	if c.fetcher.isFull && verdict.Outcome == voting.OutcomeComplete && !c.isCopy {
+		retryAt := s.Runtime.Now().Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
+		s.shortage.blockCell(keys, blockedCell{group: c.groupID, size: c.fetcher.missingSize, retryAt: retryAt})
 	}
 	// Before the confirmation of a take-over, the sources can restart without it, and then save records in the old group.
 	if c.fetcher.isFull || c.standing.Unconfirmed.Overlaps(keys) {

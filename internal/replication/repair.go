@@ -141,6 +141,7 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 		outside := standing.Retained.Complement()
 		s.clearCellAlarm(alarmPossibleLoss, outside)
 		s.clearCellAlarm(alarmFull, outside)
+		s.shortage.removeObsolete(standing.Retained, now)
 	}
 	r.firstRetries.takeDueKeys(now)
 	r.undecidedRetries.takeDueKeys(now)

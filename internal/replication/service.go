@@ -66,6 +66,7 @@ type Service struct {
 	Stage            *bulk.Stage
 	downloader       *bulk.Downloader
 	refused          refusedRecords
+	shortage         spaceShortage
 	cache            *recordCache
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable

@@ -145,6 +145,7 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)
+	answer.LacksSpace = s.ListShortKeys().Overlaps(query.Range)
 	answer.DiskEpoch = s.Membership.GetDiskEpoch()
 	if query.PartCount == 0 && answer.IsDeferred {
 		answer.RepairDelay = max(standing.Ledger.GetDeadline(query.Range.First), standing.Ledger.GetDeadline(query.Range.Last)).Sub(s.Runtime.Now())

@@ -296,6 +296,9 @@ func (s *Service) storeRecords(priority quota.Priority, records []record.Record)
 	case err == nil:
 		return wire.StatusOK
 	case errors.Is(err, quota.ErrFull):
+		if priority == quota.PriorityClient {
+			s.noteRefusedWrite(records[0].Key)
+		}
 		return wire.StatusFull
 	default:
 		return wire.StatusDiskFailed

@@ -61,7 +61,7 @@ type Holding uint8
 
 // The holdings.
 const (
-	// HoldingNone is that of a member that is silent, has stalled, or would leave the copy to this node, which is nearer.
+	// HoldingNone is that of a member that is silent, has stalled, lacks space, or would leave the copy to this node, which is nearer.
 	HoldingNone Holding = iota
 	// HoldingCopying is that of a nearer member that is not complete, and lacks fewer bytes than at the previous poll, if there was one.
 	HoldingCopying

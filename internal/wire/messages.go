@@ -276,11 +276,18 @@ type SummaryAnswer struct {
 	DiskEpoch DiskEpoch
 	// IsDeferred reports that the replier lacks the older records of the range.
 	IsDeferred bool
+	// LacksSpace reports that the replier may lack records of the range because it had no space for them. It is set only with a report.
+	LacksSpace bool
 	// RepairDelay is what remains of that deferral, or the delay of a new one. It is set only with a report and a PartCount of zero.
 	RepairDelay time.Duration
 	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.
 	Unfetchable KeyList
 	Parts       []Summary
+}
+
+// IsWholeCopy reports whether the replier counts as a copy of the range. A complete member that is full does not.
+func (a *SummaryAnswer) IsWholeCopy() bool {
+	return a.Report.Disk == voting.DiskComplete && !a.LacksSpace
 }
 
 // HasValidReport reports whether Report is within the limits, and is about keys.

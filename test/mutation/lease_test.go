@@ -45,7 +45,7 @@ func init() {
 			{"membership/publish.go", "standing.Ledger.InterruptKeys(stale)", ""},
 		}},
 		{"stale cell is taken over beside a silent member", detectByTest("sim", "TestSlowReturnTakesStaleCellsOver/silent member"), []edit{
-			{"replication/deferral.go", "other == nil || other.Report", "other != nil && other.Report"},
+			{"replication/deferral.go", "other == nil || !other.IsWholeCopy", "other != nil && !other.IsWholeCopy"},
 		}},
 		{"edited founder loads", detectByTest("identity", "TestParseNetworkRejectsEditedRecords"), []edit{
 			{"identity/network.go", "\"founders\", network.Founders", "\"founders\", nil"},

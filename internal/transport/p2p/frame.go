@@ -10,7 +10,7 @@ import (
 
 const (
 	// wireVersion is part of the protocol name that the TLS handshake negotiates.
-	wireVersion     = 4
+	wireVersion     = 5
 	frameHeaderSize = 24
 	// maxChunkSize is the largest payload of one frame.
 	maxChunkSize = 64 << 10

@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// A full node stays complete, because the quorums allow 2 members of a group to lack each record. But it is no copy of a cell
+// in which it has refused a record. A restart forgets these cells, and its comparisons find them again.
+
+// spaceShortage has the cells in which the node may lack records for lack of space. It performs no I/O. The zero value has none.
+type spaceShortage struct {
+	mutex sync.Mutex // protects the fields below
+	keys  record.RangeSet
+	// settledAt is when the other members have stored the latest write that this node refused.
+	settledAt sched.Instant
+	// blocked has the cells whose latest comparison lacked nothing but space.
+	blocked map[record.Range]blockedCell
+}
+
+// blockedCell needs no comparison before retryAt, unless its group changes or a record of size bytes fits.
+type blockedCell struct {
+	group   placement.GroupID
+	size    uint32
+	retryAt sched.Instant
+}
+
+func (s *spaceShortage) listKeys() record.RangeSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.keys
+}
+
+// addRefusal marks cells, in which the other members have stored a refused write by settledAt.
+func (s *spaceShortage) addRefusal(cells []record.Range, settledAt sched.Instant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.settledAt = max(s.settledAt, settledAt); len(cells) > 0 {
+		s.keys = s.keys.Add(cells...)
+	}
+}
+
+// applyComparison records a comparison of keys that began at startedAt.
+func (s *spaceShortage) applyComparison(keys record.Range, startedAt sched.Instant, isFull bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if delete(s.blocked, keys); isFull {
+		s.keys = s.keys.Add(keys)
+	} else if startedAt >= s.settledAt && s.keys.Overlaps(keys) {
+		s.keys = s.keys.Subtract(record.RangeSet{keys})
+	}
+}
+
+func (s *spaceShortage) blockCell(keys record.Range, cell blockedCell) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.blocked == nil {
+		s.blocked = map[record.Range]blockedCell{}
+	}
+	s.blocked[keys] = cell
+}
+
+func (s *spaceShortage) getBlockedCell(keys record.Range) blockedCell {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.blocked[keys]
+}
+
+// removeObsolete forgets the keys outside retained, and the blocked cells that are due at now.
+func (s *spaceShortage) removeObsolete(retained record.RangeSet, now sched.Instant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keys = s.keys.Intersect(retained)
+	maps.DeleteFunc(s.blocked, func(keys record.Range, cell blockedCell) bool { return now >= cell.retryAt || !retained.Covers(keys) })
+}
+
+// ListShortKeys returns the cells in which the node may lack records because it had no space for them.
+func (s *Service) ListShortKeys() record.RangeSet { return s.shortage.listKeys() }
+
+// noteRefusedWrite marks the cell of key until a later comparison has fetched all of its records. It never blocks.
+func (s *Service) noteRefusedWrite(key record.Key) {
+	if s.Store.Has(key) {
+		return
+	}
+	keys := record.RangeSet{record.Span(key)}
+	var cells []record.Range
+	if !s.ListShortKeys().Contains(key) {
+		cells = listTouchedCells(s.Membership.GetStanding(), keys)
+	}
+	if s.shortage.addRefusal(cells, s.Runtime.Now().Add(retryTimeout)); len(cells) > 0 {
+		s.requestComparison(keys)
+	}
+}
+
+// hasSpaceFor reports whether a repair could store a record of size bytes. It may write to the disk.
+func (s *Service) hasSpaceFor(size uint32) bool {
+	return s.retryRefusedRecords() == wire.StatusOK && s.fitsQuota([]record.Entry{{Size: size}})
+}
+
+// isBlockedBySpace reports whether a comparison of cell would only find again that its missing records do not fit.
+func (s *Service) isBlockedBySpace(cell placement.Cell) bool {
+	blocked := s.shortage.getBlockedCell(cell.Range)
+	return s.Runtime.Now() < blocked.retryAt && blocked.group == cell.Group.ComputeID() &&
+		s.Membership.GetStanding().Ledger.GetState(cell.Range).IsCompared() && !s.hasSpaceFor(blocked.size)
+}
+
+// estimateMissingSize returns the mean size of the records that remote has in excess of local, or zero if it has no excess.
+func estimateMissingSize(remote, local wire.Summary) uint32 {
+	if remote.Count <= local.Count || remote.Bytes <= local.Bytes {
+		return 0
+	}
+	return uint32(min((remote.Bytes-local.Bytes)/(remote.Count-local.Count), record.MaxSize))
+}
