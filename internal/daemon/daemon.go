@@ -99,7 +99,7 @@ func Run(ctx context.Context, options Options) error {
 	running, err := node.Start(node.Config{
 		Network: credentials.Network, Key: credentials.Key, Certificate: credentials.Certificate,
 		Addresses: link.getAddresses(), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
-		Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
+		ShouldRejoin: options.Rejoin, Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
 	}, node.Environment{Runtime: sched.System{}, FS: filesystem, Transport: link.transport, CheckReachable: link.transport.CheckReachable})
 	if err != nil {
 		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)

@@ -82,6 +82,9 @@ func (c *Cluster) Restart(ctx context.Context, options RestartOptions, names ...
 				return err
 			}
 		}
+		if options.Rejoin {
+			return c.spawnNodes(state, entries, "--rejoin")
+		}
 		return c.spawnNodes(state, entries)
 	}); err != nil {
 		return err

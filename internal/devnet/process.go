@@ -64,8 +64,8 @@ func (c *Cluster) inspectProcess(name string) (int, ProcessState) {
 	return int(pid), ProcessRunning
 }
 
-// spawnNodes starts a process for each of entries that has none. The caller holds the cluster's lock.
-func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
+// spawnNodes starts a process with flags for each of entries that has none. The caller holds the cluster's lock.
+func (c *Cluster) spawnNodes(state *manifest, entries []*entry, flags ...string) error {
 	if err := errors.Join(os.MkdirAll(c.getPath("logs"), 0o755), os.MkdirAll(c.getPath("run"), 0o755)); err != nil {
 		return err
 	}
@@ -89,14 +89,14 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry) error {
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
 		}
-		if err := c.spawnNode(node, environment, timerSlack, isNiced); err != nil {
+		if err := c.spawnNode(node, flags, environment, timerSlack, isNiced); err != nil {
 			return fmt.Errorf("start %s: %w", node.Name, err)
 		}
 		return nil
 	})
 }
 
-func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.Duration, isNiced bool) error {
+func (c *Cluster) spawnNode(node *entry, flags, environment []string, timerSlack time.Duration, isNiced bool) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (c *Cluster) spawnNode(node *entry, environment []string, timerSlack time.D
 	if err := unix.Flock(int(pidFile.Fd()), unix.LOCK_EX); err != nil {
 		return err
 	}
-	command := exec.Command(cmp.Or(node.Binary, executable), "node", "--data-dir", c.getPath(node.Name))
+	command := exec.Command(cmp.Or(node.Binary, executable), append([]string{"node", "--data-dir", c.getPath(node.Name)}, flags...)...)
 	command.Env = slices.Concat(environment, node.Environment)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	// Linux shares the cores equally among sessions, and applies nice values only within one.

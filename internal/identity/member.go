@@ -43,13 +43,13 @@ const (
 )
 
 // Member is a signed statement of a node's addresses and state. A published record is immutable.
-// The authority signs founder records (incarnation 0) and revocations; the member signs all others.
+// The authority signs founder records (incarnation and sequence 0) and revocations; the member signs all others.
 type Member struct {
 	_           struct{}    `cbor:",toarray"`
 	Certificate Certificate `json:"certificate"`
 	// Addresses are multiaddresses without a /p2p component.
 	Addresses []string `json:"addresses,omitempty"`
-	// Incarnation increases to supersede an eviction; Sequence increases with every other change.
+	// Incarnation increases to supersede an eviction; Sequence counts the other changes, as GetStateSequence and GetAddressSequence define.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	Sequence    uint64 `json:"sequence,omitempty"`
 	State       State  `json:"state"`
@@ -141,7 +141,7 @@ func (m *Member) VerifyUpdate(authority PublicKey, verified *Member) error {
 		}
 	}
 	signer := m.Certificate.PublicKey
-	if m.Incarnation == 0 || m.State == StateRevoked {
+	if m.Incarnation == 0 && m.Sequence == 0 || m.State == StateRevoked {
 		signer = authority
 	}
 	if !signer.Verify(m.buildMessage(authority), m.Signature) {

@@ -22,11 +22,15 @@ const (
 	EventDepart
 	// EventReturn is the discovery by a running node that it was evicted or has departed. It raises the incarnation.
 	EventReturn
+	// EventRejoin is EventReturn for a node whose operator wants it back after a finished leave.
+	EventRejoin
 )
 
-// IsExit reports whether e takes the node out of its groups. The new record must then be durable before any peer learns of it:
+// IsExit reports whether e takes the node out of its groups, or ends its leave. The new record must then be durable before any peer learns of it:
 // a node that forgot it in a power loss could give receipts in the old group while its successor votes absent in the new one.
-func (e Event) IsExit() bool { return e == EventLeave || e == EventStepBack }
+func (e Event) IsExit() bool { return e == EventLeave || e == EventStepBack || e == EventDepart }
+
+func (e Event) isReturn() bool { return e == EventReturn || e == EventRejoin }
 
 type transition struct {
 	from  identity.State
@@ -45,16 +49,17 @@ var transitions = map[transition]identity.State{
 	{identity.StateLeaving, EventCancelLeave}: identity.StateJoining,
 	{identity.StateLeaving, EventDepart}:      identity.StateDeparted,
 	{identity.StateLeaving, EventReturn}:      identity.StateLeaving,
-	{identity.StateDeparted, EventReturn}:     identity.StateJoining,
+	{identity.StateDeparted, EventReturn}:     identity.StateLeaving, // The disk is from before the leave, and may have records to prune.
+	{identity.StateDeparted, EventRejoin}:     identity.StateJoining,
 }
 
 // ApplyEvent returns member after event, without a reach and not signed again, and false if event is not allowed.
 func ApplyEvent(member identity.Member, event Event) (identity.Member, bool) {
 	state, isAllowed := transitions[transition{member.State, event}]
-	if !isAllowed || member.IsPresent() == (event == EventReturn) {
+	if !isAllowed || member.IsPresent() == event.isReturn() {
 		return member, false
 	}
-	if event == EventReturn {
+	if event.isReturn() {
 		member.Incarnation++
 	}
 	member.State, member.Reach, member.Evictions = state, nil, nil

@@ -9,13 +9,13 @@ import (
 func TestEveryTransitionKeepsTheInvariants(t *testing.T) {
 	for _, state := range []identity.State{identity.StateJoining, identity.StateActive, identity.StateLeaving, identity.StateDeparted, identity.StateRevoked} {
 		for voteCount := range 2 {
-			for event := range EventReturn + 1 {
+			for event := range EventRejoin + 1 {
 				member := identity.Member{State: state, Evictions: make([]identity.EvictionVote, voteCount)}
 				next, isAllowed := ApplyEvent(member, event)
 				hasDeparted := state != identity.StateRevoked && !member.IsPresent()
 				for invariant, holds := range map[string]bool{
 					"a revocation is final":                !isAllowed || state != identity.StateRevoked,
-					"a departed member can only return":    !hasDeparted || isAllowed == (event == EventReturn),
+					"a departed member can only return":    !hasDeparted || isAllowed == (event == EventReturn || event == EventRejoin && state == identity.StateDeparted),
 					"only a return raises the incarnation": (next.Incarnation == 1) == (isAllowed && hasDeparted),
 					"only a joining member activates":      !isAllowed || next.State != identity.StateActive || member.GetState() == identity.StateJoining,
 					"only a leaving member departs":        !isAllowed || next.IsPresent() || member.GetState() == identity.StateLeaving,

@@ -57,7 +57,7 @@ func (h *heartbeater) run() {
 	monitor, backoff := evictionMonitor{service: s}, newRetryBackoff(s.network)
 	// A saved table usually names a live panel, and so does one that has just changed this node's record.
 	for isPanelKnown := s.hasLeaseBasis(); ; {
-		if !s.hasLease() && !isPanelKnown {
+		if s.retryReturn(); !s.hasLease() && !isPanelKnown {
 			h.syncWithAnyMember()
 		}
 		startedAt, interval := s.runtime.Now(), getHeartbeatInterval(s.network)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 )
 
 // origin tells merge how far to trust records and whether to spread them.
@@ -56,7 +57,7 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 			known = s.archive.findTombstone(member.Position())
 		}
 		if known != nil {
-			order = compareMembers(&member, known)
+			order = identity.CompareMembers(&member, known)
 		}
 		if order < 0 {
 			newer = append(newer, *known)
@@ -103,6 +104,9 @@ func (s *Service) updateTable(members []*identity.Member, from origin) tableVers
 	var relayed []*identity.Member
 	isChanged, isUrgent := false, from == originLocal
 	for _, member := range members {
+		if member.Position() == s.position {
+			member = lifecycle.AdoptRecord(s.getSelf(), member)
+		}
 		if !s.storeMember(member) {
 			continue
 		}

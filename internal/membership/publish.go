@@ -45,7 +45,7 @@ func (s *Service) beginViewChange() *viewChange {
 		if member.IsPresent() {
 			change.present = append(change.present, member)
 		}
-		isReturning := member.IsPresent() && member.State != identity.StateActive && member.Incarnation > 1
+		isReturning := member.IsPresent() && member.State != identity.StateActive && (member.Incarnation > 1 || member.Incarnation == 1 && s.isFounder[member.Position()])
 		if isReturning || member.GetState() == identity.StateDeparted && !s.table.entries[member.Position()].hasLeft {
 			change.evicted = append(change.evicted, member)
 		}

@@ -13,12 +13,12 @@ import (
 // getSelf returns the node's record. The caller holds mutex.
 func (s *Service) getSelf() *identity.Member { return s.table.findMember(s.position) }
 
-// SetAddresses publishes the node's addresses if they have changed.
+// SetAddresses publishes the node's addresses if they have changed. That needs no lease. An empty list keeps the published ones.
 func (s *Service) SetAddresses(addresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addresses = addresses
-	if s.getSelf().IsPresent() && s.repairSelf() {
+	if s.repairSelf() {
 		s.publishView()
 	}
 }
@@ -52,6 +52,9 @@ func (s *Service) changeSelf(expected *identity.Member, event lifecycle.Event, r
 		if signed.State != expected.State {
 			s.logger.Info("changed state", "from", expected.State, "to", signed.State)
 		}
+		if signed.State == identity.StateDeparted {
+			s.intent = lifecycle.IntentStayOut
+		}
 		s.storeSelf(signed)
 		s.publishViewWith(stale)
 		return nil
@@ -62,15 +65,15 @@ func (s *Service) changeSelf(expected *identity.Member, event lifecycle.Event, r
 	return publish()
 }
 
-// signSuccessor signs next with the following sequence number.
+// signSuccessor signs next with the following state sequence number.
 func (s *Service) signSuccessor(next identity.Member) *identity.Member {
-	next.Incarnation, next.Sequence = max(next.Incarnation, 1), next.Sequence+1
+	next.Sequence++
 	return new(next.Sign(s.network.Authority, s.key))
 }
 
 // signSelf is storeSelf for next with the current addresses.
 func (s *Service) signSelf(next identity.Member) {
-	next.Addresses = s.addresses
+	next.Addresses = s.selectAddresses(&next)
 	s.storeSelf(s.signSuccessor(next))
 }
 
@@ -81,16 +84,48 @@ func (s *Service) storeSelf(signed *identity.Member) {
 	s.state.requestSave()
 }
 
-// repairSelf supersedes a record of the running node that says it has departed, or that has other addresses.
-// The caller holds mutex, and calls publishView if the result is true.
+// selectAddresses returns the addresses for the successor of own. The caller holds mutex.
+func (s *Service) selectAddresses(own *identity.Member) []string {
+	if len(s.addresses) == 0 {
+		return own.Addresses
+	}
+	return s.addresses[:min(len(s.addresses), identity.MaxAddressCount)]
+}
+
+// repairSelf supersedes a record of the running node that says it has departed, or that has other addresses. Neither puts the node
+// into a group, however old its table is. The caller holds mutex, and calls publishView if the result is true.
 func (s *Service) repairSelf() bool {
-	next, isReturning := lifecycle.ApplyEvent(*s.getSelf(), lifecycle.EventReturn)
-	if isReturning {
-		s.logger.Info("returning after a departure", "incarnation", s.getSelf().Incarnation)
+	own := s.getSelf()
+	isDiskFailed := !own.IsPresent() && s.GetStanding() != nil && s.isDiskFailed() // The store is opened after the first standing.
+	if next, isReturning := lifecycle.DecideReturn(*own, s.intent, isDiskFailed); isReturning {
+		s.logger.Info("returning after a departure", "incarnation", own.Incarnation, "state", next.State)
 		s.leases.holder.Basis = lease.Basis{}
-	} else if next.State == identity.StateRevoked || slices.Equal(next.Addresses, s.addresses) || s.leases.isDuplicated {
+		s.signSelf(next)
+		return true
+	}
+	addresses := s.selectAddresses(own)
+	if !own.IsPresent() || slices.Equal(own.Addresses, addresses) || s.leases.isDuplicated {
 		return false
 	}
-	s.signSelf(next)
+	s.storeSelf(new(own.WithAddresses(addresses).Sign(s.network.Authority, s.key)))
 	return true
+}
+
+// retryReturn ends the absence of an evicted node whose disk was hung, and works again.
+func (s *Service) retryReturn() {
+	if s.GetStanding().Self.IsPresent() {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.repairSelf() {
+		s.publishView()
+	}
+}
+
+// HasLeft reports whether the node has finished a leave on this disk, and stays out.
+func (s *Service) HasLeft() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.intent == lifecycle.IntentStayOut
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -36,6 +37,8 @@ type Config struct {
 	Certificate identity.Certificate
 	Addresses   []string
 	Bootstrap   []transport.Peer
+	// ShouldRejoin makes a node that has finished a leave join again.
+	ShouldRejoin bool
 	// IsDiskFailed must not wait for the disk.
 	IsDiskFailed func() bool
 	// GetStoredBytes, unless nil, returns the size of the stored records, which determines the repair delay. It must not wait for the disk.
@@ -51,6 +54,7 @@ type Service struct {
 	key            identity.PrivateKey
 	position       placement.Position
 	bootstrap      []*identity.Member
+	isFounder      map[placement.Position]bool
 	isDiskFailed   func() bool
 	getStoredBytes func() int64
 
@@ -76,6 +80,7 @@ type Service struct {
 	leases       leaseState
 	confirmation confirmationState
 	addresses    []string
+	intent       lifecycle.Intent
 	subscribers  []sched.Signal
 	// The view has the changes up to viewVersion.
 	tableVersion, viewVersion tableVersion
@@ -104,6 +109,10 @@ func New(config Config) (*Service, error) {
 	for _, peer := range config.Bootstrap {
 		s.bootstrap = append(s.bootstrap, &identity.Member{Certificate: identity.Certificate{PublicKey: peer.PublicKey}, Addresses: peer.Addresses})
 	}
+	s.isFounder = map[placement.Position]bool{}
+	for index := range s.network.Founders {
+		s.isFounder[s.network.Founders[index].Position()] = true
+	}
 	saved, err := s.load(config.FS)
 	if err != nil {
 		return nil, err
@@ -113,6 +122,11 @@ func New(config Config) (*Service, error) {
 		s.signSelf(identity.Member{Certificate: config.Certificate, Incarnation: 1, State: identity.StateJoining})
 	} else if own.member.Certificate != config.Certificate {
 		return nil, errors.New(describePositionConflict(s.position, own.member.Certificate.PublicKey))
+	}
+	if config.ShouldRejoin {
+		s.intent = lifecycle.IntentRejoin
+	} else if s.getSelf().State == identity.StateDeparted {
+		s.intent = lifecycle.IntentStayOut
 	}
 	s.repairSelf()
 	view := s.beginViewChange().buildView(placement.NewRings(s.network.GetRingCount(), nil))
@@ -151,6 +165,9 @@ func (s *Service) Start() {
 func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Message) transport.Message {
 	switch wire.Method(request.Kind) {
 	case wire.MethodPing:
+		if s.isDiskFailed() { // The sender may be about to become active, which this node could not confirm.
+			return wire.StatusDiskFailed.NewReply()
+		}
 		return wire.StatusOK.NewReply()
 	case wire.MethodHeartbeat:
 		return wire.Handle(request, func(header *wire.Heartbeat) transport.Message { return s.handleHeartbeat(sender, header) })

@@ -32,6 +32,8 @@ type testNetwork struct {
 	disks        []*memfs.FS
 	services     []*Service
 	processes    []*simsched.Process
+	// configure, if set, changes the configuration of each member that starts.
+	configure func(*Config)
 }
 
 func deriveTestKey(index int) identity.PrivateKey {
@@ -68,10 +70,14 @@ func (n *testNetwork) startMember(index int) {
 		n.Fatal(err)
 	}
 	client := rpc.NewClient(process, n.links.Attach(process, n.keys[index], ""), n.keys[index])
-	service, err := New(Config{
+	config := Config{
 		Runtime: process, FS: fs, Account: account, Client: client, Logger: slog.New(slog.DiscardHandler), Network: n.file,
 		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false },
-	})
+	}
+	if n.configure != nil {
+		n.configure(&config)
+	}
+	service, err := New(config)
 	if err != nil {
 		n.Fatal(err)
 	}

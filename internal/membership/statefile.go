@@ -22,7 +22,8 @@ const (
 	stateDirectory = "membership"
 	// stateFormatVersion 2 adds the log and the fields from Generation on. Version 1 loads with those at zero.
 	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 10 to 13, and adds the later fields.
-	stateFormatVersion = 3
+	// Version 4 may have member records with an address sequence, and those that a founder has signed at incarnation 0.
+	stateFormatVersion = 4
 	logLengthSize      = 4
 )
 

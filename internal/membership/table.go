@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -66,16 +65,6 @@ func (t *table) toggleVersion(changed *entry) {
 	}
 }
 
-// compareMembers orders two records of one position. The greater one supersedes the other.
-func compareMembers(a, b *identity.Member) int {
-	return cmp.Or(
-		cmp.Compare(a.Incarnation, b.Incarnation),
-		cmp.Compare(min(len(a.Evictions), 1), min(len(b.Evictions), 1)),
-		cmp.Compare(a.Sequence, b.Sequence),
-		bytes.Compare(a.Signature[:], b.Signature[:]),
-	)
-}
-
 // findMember returns the record at position, or nil.
 func (t *table) findMember(position placement.Position) *identity.Member {
 	if known := t.entries[position]; known != nil {
@@ -88,11 +77,9 @@ func (t *table) findMember(position placement.Position) *identity.Member {
 func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime time.Time) bool {
 	position, stored := member.Position(), &entry{member: member, lastHeardAt: now, storedAt: wallTime, hasLeft: member.State == identity.StateDeparted}
 	if known := t.entries[position]; known != nil {
-		if compareMembers(member, known.member) <= 0 {
+		if identity.CompareMembers(member, known.member) <= 0 {
 			return false
 		}
-		// A node that missed the end of a leave has the member evicted, although it holds no record any more.
-		stored.hasLeft = stored.hasLeft || known.hasLeft && !member.IsPresent() && known.member.Incarnation == member.Incarnation
 		stored.processID = known.processID
 		t.toggleVersion(known)
 		delete(t.positions, known.member.Certificate.PublicKey)

@@ -39,6 +39,8 @@ type Config struct {
 	CapacityBytes int64
 	Logger        *slog.Logger
 	Tuning        Tuning
+	// ShouldRejoin makes a node that has finished a leave join again.
+	ShouldRejoin bool
 	// Version names the build to operators.
 	Version string
 	// PruneLogRetention is prunelog.DefaultRetention if it is zero.
@@ -89,12 +91,13 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	}
 	config.Logger = logger
 	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
+	n.client.SetStableAddresses(config.Network.Founders)
 	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
 		return nil, fmt.Errorf("open the disk quota: %w", err)
 	}
 	n.membership, err = membership.New(membership.Config{
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
-		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap,
+		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap, ShouldRejoin: config.ShouldRejoin,
 		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
 		GetStoredBytes: func() int64 { return n.store.GetStats().RecordBytes },
 	})
@@ -139,7 +142,14 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.membership.Start()
 	n.replication.Start()
 	n.prune.Start()
-	runtime.Go(n.runLeave)
+	if n.membership.HasLeft() { // The previous process may have stopped before it announced that.
+		runtime.Go(func() {
+			n.membership.AnnounceSelf()
+			n.departed.Notify()
+		})
+	} else {
+		runtime.Go(n.runLeave)
+	}
 	runtime.Go(n.runRangeUpdates)
 	return n, nil
 }

@@ -2,12 +2,15 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/health"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 )
 
@@ -34,6 +37,8 @@ func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) e
 			return fmt.Errorf("stopped following the leave, which continues on the node: %w", context.Cause(ctx))
 		case err != nil:
 			return fmt.Errorf("the node did not report the end of its leave; see its log: %w", err)
+		case status.State == identity.StateDeparted && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == health.CodeDiskFailed }):
+			return errors.New("the node was evicted after its disk had failed, and cannot hand its records over")
 		case status.State == identity.StateDeparted && status.RecordCount == 0:
 			return nil
 		case status.State != identity.StateLeaving:

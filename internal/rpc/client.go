@@ -83,6 +83,8 @@ type Client struct {
 	transport transport.Transport
 	self      identity.PublicKey
 	handler   transport.Handler
+	// stableAddresses is immutable after SetStableAddresses.
+	stableAddresses map[identity.PublicKey][]string
 
 	sentBytes, receivedBytes atomic.Int64
 
@@ -183,7 +185,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 	sentAt sched.Instant, timeout time.Duration, done func(Reply),
 ) {
 	c.sentBytes.Add(measureMessage(request))
-	target := transport.Peer{PublicKey: peer.Certificate.PublicKey, Addresses: peer.Addresses}
+	target := transport.Peer{PublicKey: peer.Certificate.PublicKey, Addresses: c.listAddresses(peer)}
 	method, requestBodySize := wire.Method(request.Kind), len(request.Body) // The callback must not keep the body in memory.
 	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {
 		now := c.runtime.Now()
