@@ -109,31 +109,6 @@ func quoteUnprintable(name string) string {
 	return strconv.Quote(name)
 }
 
-// checkCopies asks again for the keys without an answer while their number falls, because a gateway limits the time of
-// a request, and large records on a slow link may not fit in one.
-func checkCopies(ctx context.Context, gateway *client.Client, keys []client.Key) ([]client.CopyCheck, error) {
-	checks, err := gateway.CheckCopies(ctx, keys)
-	var unansweredKeys []client.Key
-	for _, check := range checks {
-		if check.Error != "" {
-			unansweredKeys = append(unansweredKeys, check.Key)
-		}
-	}
-	if len(unansweredKeys) == 0 || len(unansweredKeys) == len(keys) {
-		return checks, err
-	}
-	repeated, err := checkCopies(ctx, gateway, unansweredKeys)
-	if err != nil {
-		return nil, err
-	}
-	for index := range checks {
-		if checks[index].Error != "" {
-			checks[index], repeated = repeated[0], repeated[1:]
-		}
-	}
-	return checks, nil
-}
-
 func readManifest(path string, visit func(manifest.Entry) error) error {
 	if path == stdinPath {
 		return manifest.Read(os.Stdin, "stdin", visit)
@@ -142,14 +117,14 @@ func readManifest(path string, visit func(manifest.Entry) error) error {
 }
 
 // checkItems sets the checks of items.
-func checkItems(ctx context.Context, gateway *client.Client, items ...*checkItem) error {
+func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) error {
 	var keys []client.Key
 	for _, item := range items {
 		keys = append(keys, item.Keys...)
 	}
 	checks := make([]client.CopyCheck, 0, len(keys))
 	for batch := range slices.Chunk(keys, maxBatchCount) {
-		batchChecks, err := checkCopies(ctx, gateway, batch)
+		batchChecks, err := checker.checkCopies(ctx, batch)
 		if err != nil {
 			return err
 		}
@@ -162,15 +137,15 @@ func checkItems(ctx context.Context, gateway *client.Client, items ...*checkItem
 }
 
 // checkBatch is checkItems, except that a checksum which is not a record stands for the blocks of the local file that has it.
-func checkBatch(ctx context.Context, gateway *client.Client, source string, items []*checkItem) error {
-	err := checkItems(ctx, gateway, items...)
+func checkBatch(ctx context.Context, checker *copyChecker, source string, items []*checkItem) error {
+	err := checkItems(ctx, checker, items...)
 	for _, item := range items {
 		if err != nil || !item.isManifestEntry || !item.checks[0].NotFound {
 			continue
 		}
 		if keys := computeBlockKeys(ctx, listLocalPaths(source, item.Path), item.key); keys != nil {
 			item.Keys = keys
-			err = checkItems(ctx, gateway, item)
+			err = checkItems(ctx, checker, item)
 		}
 	}
 	return cmp.Or(err, ctx.Err())
@@ -203,14 +178,14 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 		return fmt.Errorf("minimum number of copies is %d, expected 1 to %d", options.MinCopies, client.GroupSize)
 	}
 	progress := startProgress(console, "check", false, func() int64 { return -1 })
-	pipeline := newPipeline(ctx)
+	pipeline, checker := newPipeline(ctx), &copyChecker{checkKeys: gateway.CheckCopies}
 	counts, hasMissingChecksum := map[verdict]int{}, false
 	var pending []*checkItem
 	pendingKeyCount := 0
 	submitPending := func() error {
 		items := pending
 		pending, pendingKeyCount = nil, 0
-		return pipeline.submit(func(ctx context.Context) error { return checkBatch(ctx, gateway, source, items) }, func() error {
+		return pipeline.submit(func(ctx context.Context) error { return checkBatch(ctx, checker, source, items) }, func() error {
 			for _, item := range items {
 				result := item.computeResult(options.MinCopies)
 				counts[result.Verdict]++

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/qos"
@@ -15,88 +17,162 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
+const (
+	checkConcurrency = 16
+	// From the start of a check, reads begin until checkReadStartTimeout and are awaited until checkReadTimeout. Rounds begin until checkRoundStartTimeout.
+	checkReadStartTimeout  = 10 * time.Second
+	checkReadTimeout       = 20 * time.Second
+	checkRoundStartTimeout = 24 * time.Second
+	checkRoundTimeout      = 4 * time.Second
+	// A record whose group changes or disagrees gets up to maxCheckPassCount challenges. Their delays double from firstCheckRetryDelay.
+	maxCheckPassCount    = 6
+	firstCheckRetryDelay = 50 * time.Millisecond
+
+	textTimeout      = "not checked: the request timed out"
+	textViewMismatch = "not checked: the members disagree about the record's close group"
+)
+
+// checkedRecord is one record of a check of copies.
+type checkedRecord struct {
+	size   uint32
+	digest proof.Digest
+	result api.CopyCheck
+	// needsChallenge is true from a successful read until a round in a group that all of its members agree on.
+	needsChallenge bool
+}
+
+// copyCheck is one call of CheckCopies.
+type copyCheck struct {
+	service   *Service
+	nonce     proof.Nonce
+	startedAt sched.Instant
+	keys      []record.Key    // ascending
+	records   []checkedRecord // parallel to keys
+}
+
 // CheckCopies implements api.Node. readRecord supplies the bytes that the proofs are verified against.
 func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]byte, error)) []api.CopyCheck {
-	const concurrency, readTimeout, roundTimeout = 16, 15 * time.Second, 4 * time.Second
-	const timeoutText = "not checked: the request timed out"
-	type checkedRecord struct {
-		record.Entry
-		digest proof.Digest
-		result api.CopyCheck
+	c := &copyCheck{service: s, startedAt: s.Runtime.Now(), keys: slices.Compact(slices.SortedFunc(slices.Values(keys), record.Key.Compare))}
+	s.Runtime.FillRandom(c.nonce[:])
+	c.readRecords(readRecord)
+	delays := sched.Backoff{First: firstCheckRetryDelay, Max: checkRoundTimeout}
+	for passCount := 1; c.challengeGroups(s.Membership.GetStanding().View) && passCount < maxCheckPassCount && c.mayStartRound(); passCount++ {
+		sched.Sleep(s.Runtime, delays.NextDelay())
 	}
-	var nonce proof.Nonce
-	s.Runtime.FillRandom(nonce[:])
-	sorted := slices.Compact(slices.SortedFunc(slices.Values(keys), record.Key.Compare))
-	checked, tasks, startedAt := make([]checkedRecord, len(sorted)), sched.NewTaskGroup(s.Runtime, concurrency), s.Runtime.Now()
-	for index, key := range sorted {
-		current := &checked[index]
-		current.Key, current.result = key, api.CopyCheck{Key: key, Provers: []placement.Position{}, Error: timeoutText}
-		if s.Runtime.Now().Sub(startedAt) > readTimeout {
-			continue
-		}
-		tasks.Go(func() {
-			data, err := readRecord(key)
-			if current.result.Error, current.result.NotFound = "", errors.Is(err, api.ErrNotFound); err != nil && !current.result.NotFound {
-				current.result.Error = err.Error()
-			}
-			current.Size, current.digest = uint32(len(data)), proof.NewDigester(nonce).Compute(data)
-		})
-	}
-	tasks.Wait()
-	find := func(key record.Key) *checkedRecord {
-		index, _ := slices.BinarySearchFunc(sorted, key, record.Key.Compare)
-		return &checked[index]
-	}
-	setError := func(keys []record.Key, text string) {
-		for _, key := range keys {
-			find(key).result.Error = text
-		}
-	}
-	var readable []record.Entry
-	for _, current := range checked {
-		if current.result.Error == "" && !current.result.NotFound {
-			readable = append(readable, current.Entry)
-		}
-	}
-	for view := s.Membership.GetStanding().View; len(readable) > 0; {
-		cell := view.Ring.FindCell(record.Range{First: readable[0].Key, Last: record.FullRange.Last})
-		end := slices.IndexFunc(readable, func(entry record.Entry) bool { return !cell.Range.Contains(entry.Key) })
-		batch, byteCount := record.TakeBatch(readable[:cmp.Or(max(end, 0), len(readable))], qos.TurnBytes)
-		readable = readable[len(batch):]
-		tasks.Go(func() {
-			digests := make([]proof.Digest, len(batch))
-			for index, key := range batch {
-				digests[index] = find(key).digest
-			}
-			if s.Runtime.Now().Sub(startedAt) > readTimeout+2*roundTimeout {
-				setError(batch, timeoutText)
-				return
-			}
-			r := s.newRound(newSurvey(view, cell.Group), nonce, batch, byteCount, roundTimeout)
-			r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize
-			r.setDigests(digests)
-			r.collectProofs()
-			if r.hasUnfinishedWork && len(r.listProofs()) < quorum.Write {
-				setError(batch, timeoutText)
-			}
-			for index, key := range batch {
-				result, receiptCount := &find(key).result, 0
-				for _, received := range r.provers {
-					if !received.isVerified || !received.reply.Held.Get(index) {
-						continue
-					}
-					if result.Provers = append(result.Provers, received.member.Position()); received.reply.MayGiveReceipt {
-						receiptCount++
-					}
-				}
-				result.Saved = receiptCount >= quorum.Write
-			}
-		})
-	}
-	tasks.Wait()
 	results := make([]api.CopyCheck, len(keys))
 	for index, key := range keys {
-		results[index] = find(key).result
+		results[index] = c.findRecord(key).result
 	}
 	return results
+}
+
+func (c *copyCheck) findRecord(key record.Key) *checkedRecord {
+	index, _ := slices.BinarySearchFunc(c.keys, key, record.Key.Compare)
+	return &c.records[index]
+}
+
+func (c *copyCheck) getElapsed() time.Duration { return c.service.Runtime.Now().Sub(c.startedAt) }
+
+func (c *copyCheck) mayStartRound() bool { return c.getElapsed() < checkRoundStartTimeout }
+
+// readRecords sets records. A read that is late does not cost the others their challenges.
+func (c *copyCheck) readRecords(readRecord func(record.Key) ([]byte, error)) {
+	for _, key := range c.keys {
+		c.records = append(c.records, checkedRecord{result: api.CopyCheck{Key: key, Provers: []placement.Position{}, Error: textTimeout}})
+	}
+	// Each reader ends with nil.
+	results, readerCount := sched.NewQueue[*checkedRecord](c.service.Runtime), min(checkConcurrency, len(c.keys))
+	var startedCount atomic.Int64
+	for range readerCount {
+		c.service.Runtime.Go(func() {
+			defer results.Push(nil)
+			for isBusy := false; !isBusy && c.getElapsed() < checkReadStartTimeout; {
+				index := startedCount.Add(1) - 1
+				if index >= int64(len(c.keys)) {
+					return
+				}
+				data, err := readRecord(c.keys[index])
+				read := &checkedRecord{size: uint32(len(data)), digest: proof.NewDigester(c.nonce).Compute(data), needsChallenge: err == nil}
+				read.result = api.CopyCheck{Key: c.keys[index], Provers: []placement.Position{}, NotFound: errors.Is(err, api.ErrNotFound)}
+				if err == nil {
+					read.result.Error = textTimeout // A round replaces it.
+				} else if !read.result.NotFound {
+					read.result.Error = err.Error()
+				}
+				results.Push(read)
+				isBusy = errors.Is(err, api.ErrBusy)
+			}
+		})
+	}
+	for readerCount > 0 {
+		switch read, ok := results.Pop(checkReadTimeout - c.getElapsed()); {
+		case !ok:
+			return
+		case read == nil:
+			readerCount--
+		default:
+			*c.findRecord(read.result.Key) = *read
+		}
+	}
+}
+
+func (c *copyCheck) listPending() (pending []record.Entry) {
+	for index, current := range c.records {
+		if current.needsChallenge {
+			pending = append(pending, record.Entry{Key: c.keys[index], Size: current.size})
+		}
+	}
+	return pending
+}
+
+// challengeGroups challenges the groups in view of the records that need it, and reports whether any still does.
+func (c *copyCheck) challengeGroups(view *membership.View) bool {
+	tasks := sched.NewTaskGroup(c.service.Runtime, checkConcurrency)
+	for pending := c.listPending(); len(pending) > 0; {
+		cell := view.Ring.FindCell(record.Range{First: pending[0].Key, Last: record.FullRange.Last})
+		end := slices.IndexFunc(pending, func(entry record.Entry) bool { return !cell.Range.Contains(entry.Key) })
+		batch, byteCount := record.TakeBatch(pending[:cmp.Or(max(end, 0), len(pending))], qos.TurnBytes)
+		pending = pending[len(batch):]
+		tasks.Go(func() {
+			if c.mayStartRound() {
+				c.challengeBatch(newSurvey(view, cell.Group), batch, byteCount)
+			}
+		})
+	}
+	tasks.Wait()
+	return len(c.listPending()) > 0
+}
+
+// challengeBatch replaces the results of batch, unless that would replace a saved one by an error.
+func (c *copyCheck) challengeBatch(surveyed *survey, batch []record.Key, byteCount int) {
+	digests := make([]proof.Digest, len(batch))
+	for index, key := range batch {
+		digests[index] = c.findRecord(key).digest
+	}
+	r := c.service.newRound(surveyed, c.nonce, batch, byteCount, checkRoundTimeout)
+	r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize
+	r.setDigests(digests)
+	r.collectProofs()
+	isDisputed := len(r.listProofs()) < quorum.GroupSize && !r.isGroupCurrent() || slices.ContainsFunc(r.provers, func(p *prover) bool { return p.hasOtherView && p.state != stateReplied })
+	for index, key := range batch {
+		result, receiptCount := api.CopyCheck{Key: key, Provers: []placement.Position{}}, 0
+		for _, received := range r.provers {
+			if !received.isVerified || !received.reply.Held.Get(index) {
+				continue
+			}
+			if result.Provers = append(result.Provers, received.member.Position()); received.reply.MayGiveReceipt {
+				receiptCount++
+			}
+		}
+		switch result.Saved = receiptCount >= quorum.Write; {
+		case isDisputed && !result.Saved:
+			result.Error = textViewMismatch
+		case r.hasUnfinishedWork && len(r.listProofs()) < quorum.Write:
+			result.Error = textTimeout
+		}
+		current := c.findRecord(key)
+		if current.needsChallenge = isDisputed; result.Error == "" || !current.result.Saved {
+			current.result = result
+		}
+	}
 }

@@ -37,6 +37,8 @@ type prover struct {
 	// isIncomplete marks a member that lacks some of the keys or has given an invalid proof.
 	isIncomplete bool
 	isStalled    bool
+	// hasOtherView reports that the member's latest refusal showed another member table.
+	hasOtherView bool
 
 	state proverState
 	// attempt numbers the member's challenges. After failureCount refusals it may be challenged again at retryAt.

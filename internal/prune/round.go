@@ -199,7 +199,8 @@ func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Sta
 	target.state, target.reason, target.failureCount = stateFailed, status.String(), target.failureCount+1
 	r.hasUnfinishedWork = r.hasUnfinishedWork || status == wire.StatusBusy
 	// A member with another view has probably not seen the latest change yet. The other members' work need not be repeated.
-	isTransient := status == wire.StatusBusy || r.service.Membership.SyncTableOnMismatch(message) != nil && r.isGroupCurrent()
+	target.hasOtherView = r.service.Membership.SyncTableOnMismatch(message) != nil
+	isTransient := status == wire.StatusBusy || target.hasOtherView && r.isGroupCurrent()
 	if isTransient && target.failureCount < maxFailureCount {
 		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*checkInterval)
 	}

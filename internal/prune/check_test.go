@@ -1,0 +1,70 @@
+package prune
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// checkSurplus checks the records of n.surplus through the last node, which reads the one at each index in getReadTime(index).
+func (n *testNetwork) checkSurplus(getReadTime func(index int) time.Duration) (checks []api.CopyCheck) {
+	entry, keys := n.nodes[quorum.GroupSize], slices.SortedFunc(maps.Keys(n.surplus), record.Key.Compare)
+	entry.process.Go(func() {
+		checks = entry.CheckCopies(keys, func(key record.Key) ([]byte, error) {
+			sched.Sleep(entry.Runtime, getReadTime(slices.Index(keys, key)))
+			return entry.offerable[key].Data, nil
+		})
+	})
+	if !n.scheduler.RunUntil(30*time.Second, func() bool { return checks != nil }) {
+		n.Fatal("the check has not returned after 30 s")
+	}
+	return checks
+}
+
+func TestSlowReadDoesNotVoidOtherChecks(t *testing.T) {
+	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	n.addCellSurplus(4)
+	for index, check := range n.checkSurplus(func(index int) time.Duration { return time.Duration(index) * 8 * time.Second }) {
+		if isLate := index == 3; check.Saved == isLate || (check.Error == textTimeout) != isLate {
+			t.Errorf("check %d is %+v, expected a timeout = %t and a saved record otherwise", index, check, isLate)
+		}
+	}
+}
+
+func TestCheckDoesNotCountOtherViewsAsMissingCopies(t *testing.T) {
+	for _, testCase := range []struct {
+		name                string
+		memberCount         int
+		duration            time.Duration
+		expectedProverCount int
+		expectedError       string
+	}{
+		{"views converge", 7, time.Second, 7, ""},
+		{"one member disagrees for good", 1, time.Hour, 6, ""},
+		{"three members disagree for good", 3, time.Hour, 4, textViewMismatch},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+			n.addCellSurplus(2)
+			agreedAt := n.scheduler.Now() + testCase.duration
+			for _, node := range n.nodes[:testCase.memberCount] {
+				node.intercept = func(request transport.Message) (transport.Message, bool) {
+					return wire.StatusViewMismatch.NewReply(), wire.Method(request.Kind) == wire.MethodChallenge && n.scheduler.Now() < agreedAt
+				}
+			}
+			for _, check := range n.checkSurplus(func(int) time.Duration { return time.Millisecond }) {
+				if len(check.Provers) != testCase.expectedProverCount || check.Error != testCase.expectedError {
+					t.Errorf("the check has %d provers and error %q, expected %d and %q", len(check.Provers), check.Error, testCase.expectedProverCount, testCase.expectedError)
+				}
+			}
+		})
+	}
+}
