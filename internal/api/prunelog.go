@@ -10,6 +10,8 @@ type PruneLogListing struct {
 	Kept []KeptLog `json:"kept,omitempty"`
 	// MissingCount is the number of deletions that the node remembers and that its log no longer counts.
 	MissingCount int64 `json:"missing_count,omitempty"`
+	// ExpectedFiles, for a kept log, has the files that its pruner had when it left. A partial copy has less than that.
+	ExpectedFiles []PruneLogFile `json:"expected_files,omitempty"`
 }
 
 // PruneLogFile is one file of a prune log. Size is in bytes.

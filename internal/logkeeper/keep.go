@@ -21,9 +21,42 @@ const (
 	// departureFile, in a kept log's directory, has the reading of this node's uptime clock at which the pruner left. It may be negative.
 	departureFile   = ".departure"
 	departureFormat = "version 1, uptime %d ns\n"
-	// capacityDivisor gives the share of the capacity for kept logs, which any member can send and nothing here verifies.
-	capacityDivisor = 50
 )
+
+// HandleOffer answers wire.MethodOfferLog. The manifest is durable before the reply.
+func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) transport.Message {
+	log := &api.KeptLog{Pruner: offer.Pruner, Sender: sender}
+	if len(offer.Files) > maxManifestFileCount || slices.ContainsFunc(offer.Files, func(file api.PruneLogFile) bool { return !prunelog.IsFileName(file.Name) }) {
+		return wire.StatusMalformed.NewReply()
+	}
+	s.writeLock.Lock()
+	defer s.writeLock.Unlock()
+	if !s.isActive() {
+		return wire.StatusRefused.NewReply()
+	}
+	earlier, _ := s.readManifest(log) // A damaged one is replaced.
+	files := mergeFiles(earlier, offer.Files)
+	if len(files) > maxManifestFileCount {
+		return wire.StatusFull.NewReply()
+	}
+	content, directory := encodeManifest(files), getLogDirectory(log)
+	names := []string{path.Join(directory, departureFile), path.Join(directory, manifestFile)}
+	addedBytes := vfs.RoundUp(int64(len(content))) + 2*vfs.BlockSize
+	// A leaver cannot depart before a member has the manifest of its own log, which is therefore outside the allowance.
+	priority := quota.PriorityRepair
+	if offer.Pruner != sender || offer.FileBytes != 0 {
+		priority = quota.PriorityClient
+		if err := s.checkAllowance(log, addedBytes, offer.FileBytes); err != nil {
+			return classifyError(err).NewReply()
+		}
+	}
+	return classifyError(s.writeCharged(priority, addedBytes, names, func() error {
+		if err := s.createLog(log, offer.Age); err != nil {
+			return err
+		}
+		return vfs.ReplaceFile(s.FS, names[1], content)
+	})).NewReply()
+}
 
 // HandleKeep answers wire.MethodKeepLog. The bytes are durable before the reply.
 func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, data []byte) transport.Message {
@@ -33,30 +66,39 @@ func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, d
 	}
 	s.writeLock.Lock()
 	defer s.writeLock.Unlock()
-	// The reservation covers the data, and the departure file twice while it is replaced.
-	reservedBytes := vfs.RoundUp(int64(len(data))) + 2*vfs.BlockSize
-	if keptBytes, err := s.measureKeptLogs(); err != nil {
+	if !s.isActive() {
+		return wire.StatusRefused.NewReply()
+	}
+	expected, err := s.readManifest(log)
+	if err != nil {
 		return classifyError(err).NewReply()
-	} else if keptBytes+reservedBytes > s.CapacityBytes/capacityDivisor {
-		return wire.StatusFull.NewReply()
+	} else if !slices.ContainsFunc(expected, func(file api.PruneLogFile) bool { return file.Name == request.Name }) {
+		return wire.StatusAbsent.NewReply()
 	}
-	if err := s.Account.Reserve(quota.PriorityClient, reservedBytes); err != nil {
-		return classifyError(err).NewReply()
+	name := path.Join(getLogDirectory(log), request.Name)
+	size := s.getSize(name)
+	if request.Offset == size {
+		addedBytes := vfs.RoundUp(size+int64(len(data))) - vfs.RoundUp(size)
+		if err = s.checkAllowance(log, addedBytes, 0); err == nil {
+			err = s.writeCharged(quota.PriorityClient, addedBytes, []string{name}, func() error { return s.appendDurably(name, size, data) })
+		}
+		size += int64(len(data))
 	}
-	name, departureName := path.Join(getLogDirectory(log), request.Name), path.Join(getLogDirectory(log), departureFile)
-	size, earlierBytes := s.getSize(name), s.measureBlocks(name, departureName)
-	var err error
-	if request.Offset == 0 {
-		err = s.createLog(log, request.Age)
-	}
-	if err == nil && request.Offset == size {
-		size, err = size+int64(len(data)), s.appendDurably(name, size, data)
-	}
-	s.Account.Release(reservedBytes + earlierBytes - s.measureBlocks(name, departureName))
 	if err != nil {
 		return classifyError(err).NewReply()
 	}
 	return wire.Encode(wire.StatusOK, &size)
+}
+
+// writeCharged calls write with reservedBytes of the quota, and then charges the growth of the files names instead.
+func (s *Service) writeCharged(priority quota.Priority, reservedBytes int64, names []string, write func() error) error {
+	if err := s.Account.Reserve(priority, reservedBytes); err != nil {
+		return err
+	}
+	earlierBytes := s.measureBlocks(names...)
+	err := write()
+	s.Account.Release(reservedBytes + earlierBytes - s.measureBlocks(names...))
+	return err
 }
 
 // getSize returns 0 for a file that does not exist.
@@ -70,19 +112,6 @@ func (s *Service) measureBlocks(names ...string) (totalBytes int64) {
 		totalBytes += vfs.RoundUp(s.getSize(name))
 	}
 	return totalBytes
-}
-
-// measureKeptLogs counts two blocks for each log's directory and departure file.
-func (s *Service) measureKeptLogs() (totalBytes int64, _ error) {
-	logs, err := s.listKeptLogs()
-	for _, log := range logs {
-		files, listError := s.listFiles(&log)
-		totalBytes, err = totalBytes+2*vfs.BlockSize, errors.Join(err, listError)
-		for _, file := range files {
-			totalBytes += vfs.RoundUp(file.Size)
-		}
-	}
-	return totalBytes, err
 }
 
 func (s *Service) createLog(log *api.KeptLog, age time.Duration) error {

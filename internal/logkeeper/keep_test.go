@@ -1,10 +1,13 @@
 package logkeeper
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -13,15 +16,39 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
-	const name, day = "0000000000-0000000000000007.log", 24 * time.Hour
+const testFileName = "0000000000-0000000000000007.log"
+
+// startKeeper returns an active member's service on an empty disk.
+func startKeeper(t *testing.T, capacityBytes int64, retention time.Duration) (*Service, *simsched.Scheduler) {
 	scheduler, fs := simsched.New(1), memfs.New(1)
-	defer scheduler.Close()
-	account, err := quota.Open(fs, 1<<30)
+	t.Cleanup(scheduler.Close)
+	account, err := quota.Open(fs, capacityBytes)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := Start(Config{Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetUptime: scheduler.Now, Retention: 10 * day, CapacityBytes: 1 << 30})
+	view := &membership.View{Self: &identity.Member{State: identity.StateActive}}
+	return Start(Config{
+		Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetView: func() *membership.View { return view },
+		GetUptime: scheduler.Now, Retention: retention, CapacityBytes: capacityBytes,
+	}), scheduler
+}
+
+func newOffer(pruner placement.Position, size int64) *wire.OfferLog {
+	return &wire.OfferLog{Pruner: pruner, Files: []api.PruneLogFile{{Name: testFileName, Size: size}}, FileBytes: size}
+}
+
+// sendLog sends a log of size bytes, which it announces as announcedSize, and returns the last status.
+func sendLog(s *Service, sender, pruner placement.Position, announcedSize int64, size int) wire.Status {
+	if status := wire.Status(s.HandleOffer(sender, newOffer(pruner, announcedSize)).Kind); status != wire.StatusOK {
+		return status
+	}
+	return wire.Status(s.HandleKeep(sender, &wire.KeepLog{Pruner: pruner, Name: testFileName}, make([]byte, size)).Kind)
+}
+
+func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
+	const name, day = testFileName, 24 * time.Hour
+	s, scheduler := startKeeper(t, 1<<30, 10*day)
+	account := s.Account
 	pruner, other, emptyBytes := placement.Position{1}, placement.Position{2}, account.GetUsedBytes()
 	for _, step := range []struct {
 		sender         placement.Position
@@ -32,7 +59,10 @@ func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
 		{pruner, name, 0, "ab", "ab"}, {pruner, name, 0, "XY", "ab"}, {pruner, name, 5, "X", "ab"}, {pruner, name, 2, "c", "abc"},
 		{other, name, 0, "X", "abc"}, {pruner, "../../node.key", 0, "X", "abc"},
 	} {
-		reply := s.HandleKeep(step.sender, &wire.KeepLog{Pruner: pruner, Name: step.name, Offset: step.offset, Age: 8 * day}, []byte(step.data))
+		offer := newOffer(pruner, 3)
+		offer.Age = 8 * day
+		s.HandleOffer(step.sender, offer)
+		reply := s.HandleKeep(step.sender, &wire.KeepLog{Pruner: pruner, Name: step.name, Offset: step.offset}, []byte(step.data))
 		content := s.HandleRead(&wire.LogChunk{Log: &api.KeptLog{Pruner: pruner, Sender: pruner}, Name: name}).Body
 		if string(content) != step.expected || (wire.Status(reply.Kind) == wire.StatusOK) != (step.name == name) {
 			t.Errorf("after %+v, the status is %q and the file has %q", step, wire.Status(reply.Kind), content)
@@ -51,32 +81,58 @@ func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
 
 func TestKeptLogsTakeAFiftiethOfTheCapacity(t *testing.T) {
 	const capacityBytes = 100 << 20
-	scheduler, fs := simsched.New(1), memfs.New(1)
-	defer scheduler.Close()
-	account, err := quota.Open(fs, capacityBytes)
-	if err != nil {
-		t.Fatal(err)
+	for _, announcedSize := range []int64{1, 20 << 10} {
+		s, _ := startKeeper(t, capacityBytes, 0)
+		emptyBytes := s.Account.GetUsedBytes()
+		for index := range byte(200) {
+			sendLog(s, placement.Position{1, index / 10}, placement.Position{2, index}, announcedSize, 20<<10)
+		}
+		if keptBytes := s.Account.GetUsedBytes() - emptyBytes; keptBytes > capacityBytes/50 || keptBytes < capacityBytes/60 {
+			t.Errorf("kept logs take %d bytes, expected just under %d", keptBytes, capacityBytes/50)
+		}
 	}
-	s := Start(Config{Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetUptime: scheduler.Now, CapacityBytes: capacityBytes})
-	emptyBytes := account.GetUsedBytes()
+}
+
+func TestOneSenderLeavesSpaceForOthers(t *testing.T) {
+	s, _ := startKeeper(t, 100<<20, 0)
 	for index := range byte(100) {
-		s.HandleKeep(placement.Position{1}, &wire.KeepLog{Pruner: placement.Position{index}, Name: "0000000000-0000000000000007.log"}, make([]byte, 100<<10))
+		sendLog(s, placement.Position{1}, placement.Position{2, index}, 1, 100<<10)
 	}
-	if keptBytes := account.GetUsedBytes() - emptyBytes; keptBytes > capacityBytes/50 || keptBytes < capacityBytes/60 {
-		t.Errorf("kept logs take %d bytes, expected just under %d", keptBytes, capacityBytes/50)
+	if status := sendLog(s, placement.Position{3}, placement.Position{3}, 200<<10, 200<<10); status != wire.StatusOK {
+		t.Errorf("another sender's log has status %q, expected %q", status, wire.StatusOK)
+	}
+}
+
+func TestOversizedLogLeavesOnlyItsManifest(t *testing.T) {
+	s, _ := startKeeper(t, 100<<20, 0)
+	pruner := placement.Position{1}
+	offer := newOffer(pruner, 3<<20)
+	if status := wire.Status(s.HandleOffer(pruner, offer).Kind); status != wire.StatusFull {
+		t.Errorf("the offer has status %q, expected %q", status, wire.StatusFull)
+	}
+	s.CapacityBytes, offer.FileBytes = 0, 0
+	s.HandleOffer(pruner, offer)
+	s.HandleOffer(pruner, &wire.OfferLog{Pruner: pruner, Files: newOffer(pruner, 1).Files})
+	listing, err := wire.Decode[api.PruneLogListing](s.HandleList(&wire.ListLog{Log: &api.KeptLog{Pruner: pruner, Sender: pruner}}))
+	if err != nil || len(listing.Files) > 0 || !slices.Equal(listing.ExpectedFiles, offer.Files) {
+		t.Errorf("the listing is %+v (error %v), expected only the manifest %v", listing, err, offer.Files)
+	}
+}
+
+func TestLeavingMemberAcceptsNoLog(t *testing.T) {
+	s, _ := startKeeper(t, 1<<30, 0)
+	s.HandleOffer(placement.Position{}, newOffer(placement.Position{}, 2))
+	s.GetView().Self.State = identity.StateLeaving
+	offered, kept := sendLog(s, placement.Position{}, placement.Position{}, 2, 2), s.HandleKeep(placement.Position{}, &wire.KeepLog{Name: testFileName}, []byte("ab"))
+	if offered != wire.StatusRefused || wire.Status(kept.Kind) != wire.StatusRefused {
+		t.Errorf("the statuses are %q and %q, expected %q", offered, wire.Status(kept.Kind), wire.StatusRefused)
 	}
 }
 
 func TestLogOfTheMemberAtPositionZeroIsNotTheOwnLog(t *testing.T) {
-	scheduler, fs := simsched.New(1), memfs.New(1)
-	defer scheduler.Close()
-	account, err := quota.Open(fs, 1<<30)
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := Start(Config{Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetUptime: scheduler.Now, CapacityBytes: 1 << 30})
-	s.HandleKeep(placement.Position{}, &wire.KeepLog{Name: "0000000000-0000000000000007.log"}, []byte("ab"))
-	ownNames, _ := fs.List(prunelog.Directory)
+	s, _ := startKeeper(t, 1<<30, 0)
+	sendLog(s, placement.Position{}, placement.Position{}, 2, 2)
+	ownNames, _ := s.FS.List(prunelog.Directory)
 	if logs, err := s.listKeptLogs(); len(logs) != 1 || len(ownNames) != 0 {
 		t.Errorf("the node keeps the logs %v (error %v) and has the own files %q, expected one kept log only", logs, err, ownNames)
 	}

@@ -1,7 +1,8 @@
 // Package logkeeper serves a node's prune log to other members, and keeps the logs of members that have left.
 //
 // A kept log is a directory "PRUNER-SENDER" under Directory. It is only appended to, and only by its sender, so no member can alter
-// what another has handed over. Nothing here verifies a log: its signatures show an auditor whether it is genuine.
+// what another has handed over. Its manifest lists the files of the whole log, so that a partial copy does not pass as complete.
+// Nothing here verifies a log: its signatures show an auditor whether it is genuine.
 package logkeeper
 
 import (
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -29,7 +31,8 @@ import (
 const Directory = "kept-logs"
 
 const (
-	chunkBytes     = 512 << 10
+	// chunkBytes passes an upload limit of 6 kB per second within requestTimeout.
+	chunkBytes     = 128 << 10
 	requestTimeout = 25 * time.Second
 )
 
@@ -52,12 +55,14 @@ type Config struct {
 // Service is one node's part in serving and keeping prune logs.
 type Service struct {
 	Config
+	HandOver  *HandOver
 	writeLock sched.Mutex // protects the changes under Directory
 }
 
 // Start returns a service, and starts the task that removes expired logs.
 func Start(config Config) *Service {
 	s := &Service{Config: config, writeLock: sched.NewMutex(config.Runtime)}
+	s.HandOver = &HandOver{service: s, finished: map[string][]api.PruneLogFile{}}
 	config.Runtime.Go(func() {
 		for {
 			sched.Sleep(config.Runtime, time.Hour)
@@ -66,6 +71,9 @@ func Start(config Config) *Service {
 	})
 	return s
 }
+
+// isActive reports whether the node accepts logs. In another state it could depart without passing one on.
+func (s *Service) isActive() bool { return s.GetView().Self.GetState() == identity.StateActive }
 
 // getLogDirectory returns the directory of log, or that of the node's own log if log is nil.
 func getLogDirectory(log *api.KeptLog) string {
@@ -143,6 +151,8 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 	if listing.Files, err = s.listFiles(request.Log); err == nil && request.Log == nil {
 		listing.MissingCount = s.MissingCount
 		listing.Kept, err = s.listKeptLogs()
+	} else if err == nil {
+		listing.ExpectedFiles, err = s.readManifest(request.Log)
 	}
 	if err != nil {
 		return classifyError(err).NewReply()

@@ -13,7 +13,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
-const leavePollInterval = 100 * time.Millisecond
+const (
+	leavePollInterval  = 100 * time.Millisecond
+	handOverRetryDelay = time.Second
+	// handOverRetryTimeout scales with the hour.
+	handOverRetryTimeout = time.Hour
+)
 
 // StartLeave implements api.Node.
 func (n *Node) StartLeave() error {
@@ -41,6 +46,8 @@ func (n *Node) runLeave() {
 		standing := n.membership.GetStanding()
 		switch {
 		case standing.Self.GetState() != identity.StateLeaving:
+			handedOverCount = -1
+			n.logKeeper.HandOver.Reset()
 			changed.Wait(sched.Forever)
 		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
@@ -48,8 +55,11 @@ func (n *Node) runLeave() {
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
 		case handedOverCount != n.log.GetDeletionCount():
-			handedOverCount = n.log.GetDeletionCount()
-			n.logKeeper.HandOverLogs()
+			if deletionCount := n.log.GetDeletionCount(); n.logKeeper.HandOver.SendLogs(n.config.Network.Scale(handOverRetryTimeout)) {
+				handedOverCount = deletionCount
+			} else {
+				sched.Sleep(n.runtime, handOverRetryDelay)
+			}
 		case !n.replication.Store.CloseIf(func() bool {
 			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(standing.Self, lifecycle.EventDepart) == nil
 		}):
@@ -73,6 +83,8 @@ func (n *Node) isEmpty() bool {
 	return n.getDiskFailure() == nil && !n.store.IsRecoveringData() &&
 		n.store.GetStats().RecordCount == 0 && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
 }
+
+func (n *Node) listLeaveAlarms() []string { return n.logKeeper.HandOver.ListAlarms() }
 
 // WaitDeparted returns once a graceful leave has finished. At most one task calls it.
 func (n *Node) WaitDeparted() { n.departed.Wait(sched.Forever) }

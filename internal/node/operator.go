@@ -85,6 +85,8 @@ func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.
 		return wire.Handle(request, n.logKeeper.HandleList)
 	case wire.MethodReadLog:
 		return wire.Handle(request, n.logKeeper.HandleRead)
+	case wire.MethodOfferLog:
+		return wire.Handle(request, func(offer *wire.OfferLog) transport.Message { return n.logKeeper.HandleOffer(sender.Position(), offer) })
 	case wire.MethodKeepLog:
 		return wire.Handle(request, func(header *wire.KeepLog) transport.Message {
 			return n.logKeeper.HandleKeep(sender.Position(), header, request.Body)

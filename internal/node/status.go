@@ -37,6 +37,7 @@ func (n *Node) collectStatus() api.Status {
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
 	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)
 	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
+	status.Alarms = append(status.Alarms, n.listLeaveAlarms()...)
 	if err := n.checkCapacity(); err != nil {
 		status.Alarms = append(status.Alarms, err.Error())
 	}

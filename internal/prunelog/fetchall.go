@@ -3,6 +3,7 @@ package prunelog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,6 +15,9 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
+
+// ErrIncomplete reports that a leaver has handed over only a part of its log.
+var ErrIncomplete = errors.New("the log was not handed over completely")
 
 // memberConcurrency is the number of members that FetchAll reads at a time.
 const memberConcurrency = 32
@@ -32,16 +36,32 @@ type networkLog struct {
 	// copies has the pruner's own log last, if the pruner is a present member.
 	copies        []client.PruneLogAddress
 	addressByName map[string]client.PruneLogAddress
+	// missingErr is set by ListPruneLogFiles if the copies of a leaver's log together lack a part of it.
+	missingErr error
+}
+
+// checkComplete returns an error that wraps ErrIncomplete unless served, by name, has every byte of expected.
+func checkComplete(served map[string]client.PruneLogFile, expected []client.PruneLogFile) error {
+	for _, file := range expected {
+		if size := served[file.Name].Size; size < file.Size {
+			return fmt.Errorf("%w: the members keep %d of the %d bytes of %q; the rest is only on the disk of the node", ErrIncomplete, size, file.Size, file.Name)
+		}
+	}
+	return nil
 }
 
 // ListPruneLogFiles returns the pruner's own version of each file, or else the longest.
 func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error) {
 	files := map[string]client.PruneLogFile{}
 	l.addressByName = map[string]client.PruneLogAddress{}
+	var expected []client.PruneLogFile
 	for _, address := range l.copies {
 		listing, err := l.gateway.ListMemberPruneLog(ctx, address)
 		if err != nil {
 			return nil, err
+		}
+		if expected = append(expected, listing.ExpectedFiles...); address.Kept == nil {
+			expected = nil // The pruner is a member again, and the files of its leave may have expired.
 		}
 		for _, file := range listing.Files {
 			if address.Kept == nil || file.Size > files[file.Name].Size {
@@ -49,6 +69,7 @@ func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFi
 			}
 		}
 	}
+	l.missingErr = checkComplete(files, expected)
 	return slices.SortedFunc(maps.Values(files), func(a, b client.PruneLogFile) int { return cmp.Compare(a.Name, b.Name) }), nil
 }
 
@@ -76,7 +97,12 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	group.SetLimit(memberConcurrency)
 	for pruner, addresses := range copies {
 		group.Go(func() error {
-			if err := m.Fetch(ctx, pruner, &networkLog{gateway: gateway, copies: addresses}); err != nil {
+			remote := &networkLog{gateway: gateway, copies: addresses}
+			err := m.Fetch(ctx, pruner, remote)
+			if remote.missingErr != nil {
+				err = errors.Join(err, fmt.Errorf("node %s: %w", pruner, remote.missingErr))
+			}
+			if err != nil {
 				for _, address := range addresses {
 					if address.Member != pruner {
 						err = fmt.Errorf("%w; a copy came from %.12s, which has it from %.12s", err, address.Member, address.Kept.Sender)

@@ -15,6 +15,7 @@ const (
 	MethodReadLog                      // LogChunk, a body
 	MethodKeepLog                      // KeepLog with a body, the new size of the file as an int64
 	MethodProbe                        // none, a Report that may be a few seconds old
+	MethodOfferLog                     // OfferLog, none
 )
 
 // Report is a member's description of itself.
@@ -67,6 +68,15 @@ type KeepLog struct {
 	Pruner placement.Position
 	Name   string
 	Offset int64
+}
+
+// OfferLog precedes the first KeepLog of a log. The receiver saves Files as the log's manifest, unless it has no space for FileBytes.
+type OfferLog struct {
+	_      struct{} `cbor:",toarray"`
+	Pruner placement.Position
+	// Files is what Pruner had when it left, and FileBytes the space of what the sender is about to send.
+	Files     []api.PruneLogFile
+	FileBytes int64
 	// Age is for how long the log has been kept since Pruner left.
 	Age time.Duration
 }
