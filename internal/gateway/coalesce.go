@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -23,9 +24,20 @@ type coalescingListener struct{ net.Listener }
 func (l coalescingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		limitUnsentBytes(tcp)
 		return &coalescingConn{TCPConn: tcp}, nil
 	}
 	return connection, err
+}
+
+// limitUnsentBytes makes a write return as the client accepts data. Otherwise Linux wakes the writer only after
+// a third of a send buffer of up to 4 MiB has drained, and a steady download looks stalled.
+func limitUnsentBytes(connection *net.TCPConn) {
+	if raw, err := connection.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, writeChunkBytes) // Fails only on a closed connection.
+		})
+	}
 }
 
 // coalescingConn appends writes to pending while that is not nil.
@@ -75,7 +87,7 @@ func writeCoalesced(w *download, r *http.Request, body []byte) {
 		return
 	}
 	connection.startBuffering(responseHeaderBytes + len(body))
-	defer connection.flushBuffer()
+	defer w.timeWrite(0, connection.flushBuffer)
 	_, _ = w.Write(body)
 	_ = http.NewResponseController(w.ResponseWriter).Flush()
 }

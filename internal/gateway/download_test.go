@@ -55,8 +55,8 @@ func TestStalledDownloadsBlockNoSmallReadAndAreClosed(t *testing.T) {
 	expectStatus(t, g, newRequest("GET", largePath, nil), 429)
 	running.Wait()
 	expectStatus(t, g, newRequest("GET", largePath, nil), 200)
-	if g.readBudget.usedBytes != 0 || len(g.readBudget.largeDownloads) != 0 {
-		t.Errorf("%d bytes and %d downloads remain, expected none", g.readBudget.usedBytes, len(g.readBudget.largeDownloads))
+	if g.readBudget.usedBytes != 0 || len(g.readBudget.downloads) != 0 {
+		t.Errorf("%d bytes and %d downloads remain, expected none", g.readBudget.usedBytes, len(g.readBudget.downloads))
 	}
 }
 

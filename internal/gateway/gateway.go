@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -68,7 +69,9 @@ type Gateway struct {
 	uploadBudget      *semaphore.Weighted
 	readBudget        *readBudget
 	checkBudget       *semaphore.Weighted
+	revocationMutex   sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
 	stallTimeout      time.Duration
+	headRetryTimeout  time.Duration
 	metrics           *metrics
 	dashboard         *dashboard
 	routes            *http.ServeMux
@@ -95,6 +98,7 @@ func New(config Config) *Gateway {
 		readBudget:        newReadBudget(),
 		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
 		stallTimeout:      defaultStallTimeout,
+		headRetryTimeout:  defaultHeadRetryTimeout,
 		metrics:           newMetrics(config.Node),
 		dashboard:         &dashboard{node: config.Node, pruneLogDirectory: config.PruneLogDirectory},
 		routes:            http.NewServeMux(),

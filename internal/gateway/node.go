@@ -6,15 +6,10 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
-	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-const (
-	keyPageSize = 2048
-	// maxRevocationBytes holds 40,000 revocations in indented JSON.
-	maxRevocationBytes = 32 << 20
-)
+const keyPageSize = 2048
 
 func getStatus(node api.Node) api.Status {
 	status := node.GetStatus()
@@ -73,18 +68,4 @@ func (g *Gateway) startLeave(w http.ResponseWriter, _ *http.Request) error {
 		return err
 	}
 	return writeJSON(w, http.StatusAccepted, getStatus(g.node))
-}
-
-func (g *Gateway) applyRevocations(w http.ResponseWriter, r *http.Request) error {
-	return g.consumeBody(w, r, maxRevocationBytes, func(body []byte) error {
-		var revocations []identity.Member
-		if err := decodeJSON(body, &revocations); err != nil {
-			return err
-		}
-		if err := g.node.ApplyRevocations(revocations); err != nil {
-			return err
-		}
-		w.WriteHeader(http.StatusNoContent)
-		return nil
-	})
 }

@@ -1,12 +1,14 @@
 package gateway
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"fmt"
 	"html/template"
+	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -22,6 +24,8 @@ const (
 	// maxListedDirectoryBytes holds a directory of more than 100,000 entries.
 	maxListedDirectoryBytes = 32 << 20
 	listingConcurrency      = 16
+	listingBatchCount       = 512
+	pageBufferBytes         = 16 << 10
 	// pagePolicy adds the page's own style sheet to what stored content may do.
 	pagePolicy = "sandbox allow-downloads; default-src 'none'; style-src 'unsafe-inline'"
 )
@@ -31,7 +35,7 @@ var loadPages = sync.OnceValue(func() *template.Template { return template.Must(
 type listingPage struct {
 	Path      string
 	HasParent bool
-	Items     []listingItem
+	Items     iter.Seq[listingItem]
 }
 
 // listingItem is one entry of a directory. A symbolic link has a Target instead of a URL.
@@ -51,19 +55,19 @@ func isFromBrowser(r *http.Request) bool {
 	return accepted == "text/html" || strings.Contains(accepted, "application/xhtml+xml")
 }
 
-// writePage forbids caching, because a page depends on the gateway's version and on what is available.
+// writePage streams a page. It forbids caching, because a page depends on the gateway's version and on what is available.
 func writePage[Page listingPage | errorPage](w http.ResponseWriter, status int, name string, page Page) error {
-	var body bytes.Buffer
-	if err := loadPages().ExecuteTemplate(&body, name, page); err != nil {
+	w.Header().Set("Content-Security-Policy", pagePolicy)
+	writeBody(w, status, htmlType, nil)
+	body := bufio.NewWriterSize(w, pageBufferBytes)
+	if err := loadPages().ExecuteTemplate(body, name, page); err != nil {
 		return err
 	}
-	w.Header().Set("Content-Security-Policy", pagePolicy)
-	writeBody(w, status, htmlType, body.Bytes())
-	return nil
+	return body.Flush()
 }
 
 // serveDirectory writes an index page in which a subdirectory's link ends with "/", as rclone and wget expect.
-func (g *Gateway) serveDirectory(w *download, r *http.Request, directory tree.Entry, hasParent bool) error {
+func (g *Gateway) serveDirectory(w treeResponse, r *http.Request, directory tree.Entry, hasParent bool) error {
 	if !strings.HasSuffix(r.URL.Path, "/") {
 		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusMovedPermanently)
 		return nil
@@ -75,29 +79,49 @@ func (g *Gateway) serveDirectory(w *download, r *http.Request, directory tree.En
 	if err != nil {
 		return err
 	}
-	page := listingPage{Path: strings.ToValidUTF8(r.URL.Path, "\ufffd"), HasParent: hasParent, Items: make([]listingItem, len(links))}
-	fetch := g.newBlockFetcher(w, listingConcurrency)
-	var group errgroup.Group
-	group.SetLimit(listingConcurrency)
-	for index, link := range links {
-		group.Go(func() error {
-			page.Items[index] = describeLink(r.Context(), fetch, link, isFromBrowser(r))
-			return r.Context().Err()
-		})
+	if r.Method == http.MethodHead {
+		links = nil
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	w.retries.isCommitted.Store(true)
+	page := listingPage{Path: strings.ToValidUTF8(r.URL.Path, "\ufffd"), HasParent: hasParent, Items: describeLinks(r, g.newBlockSource(w, listingConcurrency), links)}
+	if writePage(w, http.StatusOK, "listing", page) != nil || r.Context().Err() != nil {
+		panic(http.ErrAbortHandler) // Closes the connection, so that a partial index does not look complete.
 	}
-	return writePage(w, http.StatusOK, "listing", page)
+	return nil
 }
 
-func describeLink(ctx context.Context, fetch tree.Fetch, link tree.Link, isForBrowser bool) listingItem {
+// describeLinks yields an item for each of links, in order, until r is cancelled. It holds only listingBatchCount items at a time.
+func describeLinks(r *http.Request, source tree.Source, links []tree.Link) iter.Seq[listingItem] {
+	return func(yield func(listingItem) bool) {
+		for batch := range slices.Chunk(links, listingBatchCount) {
+			items := make([]listingItem, len(batch))
+			var group errgroup.Group
+			group.SetLimit(listingConcurrency)
+			for index, link := range batch {
+				group.Go(func() error {
+					items[index] = describeLink(r.Context(), source, link, isFromBrowser(r))
+					return r.Context().Err()
+				})
+			}
+			if group.Wait() != nil {
+				return
+			}
+			for _, item := range items {
+				if !yield(item) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func describeLink(ctx context.Context, source tree.Source, link tree.Link, isForBrowser bool) listingItem {
 	// Without "./", a name such as "javascript:x" would be read as a URL scheme.
 	item := listingItem{Name: strings.ToValidUTF8(link.Name, "\ufffd"), URL: "./" + url.PathEscape(link.Name), Detail: humanize.IBytes(link.Size)}
 	if link.CID.Type() == cid.Raw { // A raw block is always a file, so it need not be read.
 		return item
 	}
-	switch entry, err := tree.Resolve(ctx, fetch, link.CID); {
+	switch entry, err := source.Resolve(ctx, link.CID); {
 	case err != nil:
 		item.Detail = "unavailable"
 		// The entry may be a directory. A program that copies the tree must try to list it, and so learn of the error.

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
@@ -58,6 +57,5 @@ func (g *Gateway) servePruneLogFile(w http.ResponseWriter, r *http.Request) erro
 	defer file.Close()
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = binaryType, noStore
-	http.ServeContent(streamWriter{w}, r, "", time.Time{}, file)
-	return nil
+	return serveContent(streamWriter{w}, r, file)
 }

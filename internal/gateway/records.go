@@ -78,8 +78,7 @@ func (g *Gateway) serveRecord(w *download, r *http.Request, key record.Key, cont
 	values := []string{formatETag(key), formatDigest(key), strconv.Itoa(len(data))}
 	header["Etag"], header["Repr-Digest"] = values[0:1:1], values[1:2:2]
 	if r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil {
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
-		return nil
+		return serveContent(w, r, bytes.NewReader(data))
 	}
 	header["Accept-Ranges"], header["Content-Length"] = byteRanges, values[2:]
 	writeCoalesced(w, r, data)

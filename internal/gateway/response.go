@@ -27,18 +27,20 @@ var (
 )
 
 var statusByCode = map[schema.Code]int{
-	schema.CodeBadRequest:    http.StatusBadRequest,
-	schema.CodeHashMismatch:  http.StatusBadRequest,
-	schema.CodeUnauthorized:  http.StatusUnauthorized,
-	schema.CodeForbidden:     http.StatusForbidden,
-	schema.CodeNotFound:      http.StatusNotFound,
-	schema.CodeUploadTimeout: http.StatusRequestTimeout,
-	schema.CodeRefused:       http.StatusConflict,
-	schema.CodeTooLarge:      http.StatusRequestEntityTooLarge,
-	schema.CodeBusy:          http.StatusTooManyRequests,
-	schema.CodeInternal:      http.StatusInternalServerError,
-	schema.CodeUnavailable:   http.StatusServiceUnavailable,
-	schema.CodeGroupFull:     http.StatusInsufficientStorage,
+	schema.CodeBadRequest:          http.StatusBadRequest,
+	schema.CodeHashMismatch:        http.StatusBadRequest,
+	schema.CodeUnauthorized:        http.StatusUnauthorized,
+	schema.CodeForbidden:           http.StatusForbidden,
+	schema.CodeNotFound:            http.StatusNotFound,
+	schema.CodeUploadTimeout:       http.StatusRequestTimeout,
+	schema.CodeRefused:             http.StatusConflict,
+	schema.CodePreconditionFailed:  http.StatusPreconditionFailed,
+	schema.CodeRangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
+	schema.CodeTooLarge:            http.StatusRequestEntityTooLarge,
+	schema.CodeBusy:                http.StatusTooManyRequests,
+	schema.CodeInternal:            http.StatusInternalServerError,
+	schema.CodeUnavailable:         http.StatusServiceUnavailable,
+	schema.CodeGroupFull:           http.StatusInsufficientStorage,
 }
 
 // requestError is an error that the gateway itself has classified.
@@ -86,7 +88,8 @@ func (g *Gateway) writeError(w http.ResponseWriter, r *http.Request, err error) 
 	case schema.CodeInternal:
 		g.logger.Error("gateway request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 	}
-	if status := statusByCode[code]; isFromBrowser(r) && writePage(w, status, "error", errorPage{http.StatusText(status), adviceByCode[code], err.Error()}) == nil {
+	if status := statusByCode[code]; isFromBrowser(r) {
+		_ = writePage(w, status, "error", errorPage{http.StatusText(status), adviceByCode[code], err.Error()}) // The client has gone.
 		return
 	}
 	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: err.Error()}) // Two strings always encode.

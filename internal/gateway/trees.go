@@ -1,17 +1,13 @@
 package gateway
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
-	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/tree"
 )
 
@@ -23,17 +19,13 @@ const (
 	treeRequestBytes = 4 << 20
 )
 
-// newBlockFetcher returns a tree.Fetch that reserves memory for the blocks that it reads, up to heldCount of the largest size.
-func (g *Gateway) newBlockFetcher(w *download, heldCount int) tree.Fetch {
-	var fetchedBytes atomic.Int64
-	return func(_ context.Context, key record.Key) ([]byte, error) {
-		return g.node.ReadRecord(key, func(size int) error { return w.reserve(min(int(fetchedBytes.Add(int64(size))), heldCount*size)) })
-	}
-}
-
 // serveTree serves /ipfs/{cid}/{path}: a block, a file or a directory listing.
 func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error {
-	w, err := g.readBudget.startDownload(response)
+	w := treeResponse{retries: g.newRetryPolicy(r)}
+	err := w.retries.runStep(func() (err error) {
+		w.download, err = g.readBudget.startDownload(response)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -49,24 +41,23 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 	}
 	isRaw := format == "raw" || strings.Contains(r.Header.Get("Accept"), rawBlockType)
 	if isRaw && len(names) == 0 {
-		return g.serveBlock(w, r, root)
+		return g.serveBlock(w.download, r, root)
 	}
 
-	entry, err := tree.Resolve(r.Context(), g.newBlockFetcher(w, readAheadCount), root, names...)
+	entry, err := g.newBlockSource(w, readAheadCount).Resolve(r.Context(), root, names...)
 	switch {
 	case err != nil:
 		return err
 	case isRaw:
-		return g.serveBlock(w, r, entry.CID)
+		return g.serveBlock(w.download, r, entry.CID)
 	case entry.Kind == tree.KindDirectory:
 		return g.serveDirectory(w, r, entry, len(names) > 0)
 	case strings.HasSuffix(r.URL.Path, "/"):
 		return newError(schema.CodeNotFound, "%q is not a directory", r.URL.Path)
 	case entry.Kind == tree.KindSymlink:
-		serveEntryContent(w, r, entry, []string{"inode/symlink"}, strings.NewReader(entry.Target))
-		return nil
+		return serveEntryContent(w, r, entry, []string{"inode/symlink"}, strings.NewReader(entry.Target))
 	}
-	if entry.CID.Type() != cid.Raw { // A refusal of a later block would cut the response short.
+	if entry.CID.Type() != cid.Raw && r.Method != http.MethodHead { // The read-ahead is admitted while a refusal can still be a 429.
 		if err := w.reserve(treeRequestBytes); err != nil {
 			return err
 		}
@@ -76,6 +67,7 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	defer file.Close()
+	w.retries.isCommitted.Store(true)
 	mediaType, err := selectMediaType(r.URL.Path, file)
 	if err != nil {
 		return err
@@ -93,8 +85,7 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 		r.Header.Del("Range")
 	}
 	// If a block cannot be read, the connection closes before Content-Length bytes.
-	serveEntryContent(w, r, entry, []string{mediaType}, file)
-	return nil
+	return serveEntryContent(w, r, entry, []string{mediaType}, file)
 }
 
 func (g *Gateway) serveBlock(w *download, r *http.Request, id cid.Cid) error {
@@ -105,8 +96,8 @@ func (g *Gateway) serveBlock(w *download, r *http.Request, id cid.Cid) error {
 	return g.serveRecord(w, r, key, []string{rawBlockType})
 }
 
-func serveEntryContent(w *download, r *http.Request, entry tree.Entry, contentType []string, content io.ReadSeeker) {
+func serveEntryContent(w http.ResponseWriter, r *http.Request, entry tree.Entry, contentType []string, content io.ReadSeeker) error {
 	setContentHeaders(w.Header(), contentType)
 	w.Header().Set("Etag", `"`+entry.CID.String()+`"`)
-	http.ServeContent(w, r, "", time.Time{}, content)
+	return serveContent(w, r, content)
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ipfs/boxo/ipld/merkledag"
@@ -56,18 +57,21 @@ func ExtractKey(id cid.Cid) (record.Key, error) {
 	return record.Key(hash.Digest), nil
 }
 
-// blockService adapts records to boxo's ipld.DAGService. A reader sets fetch, and the importer sets store.
+// blockService adapts records to boxo's ipld.DAGService. A reader sets source, and the importer sets store.
 type blockService struct {
-	fetch Fetch
-	store func(cid.Cid, record.Record) error
+	source Source
+	store  func(cid.Cid, record.Record) error
 	// allowance is the number of bytes that Get may still fetch.
 	allowance atomic.Int64
 	maxBytes  int64
+
+	mutex        sync.Mutex // Protects decodedBytes, which is what the service holds of source.Budget.
+	decodedBytes int
 }
 
 // newBlockReader returns a service that fails once it has fetched maxBytes more than its caller has added to allowance.
-func newBlockReader(fetch Fetch, maxBytes int64) *blockService {
-	service := &blockService{fetch: fetch, maxBytes: maxBytes}
+func newBlockReader(source Source, maxBytes int64) *blockService {
+	service := &blockService{source: source, maxBytes: maxBytes}
 	service.allowance.Store(maxBytes)
 	return service
 }
@@ -83,11 +87,14 @@ func (s *blockService) Get(ctx context.Context, id cid.Cid) (ipld.Node, error) {
 	if s.allowance.Load() <= 0 {
 		return nil, fmt.Errorf("%w: reading it needs more than %d bytes of blocks in memory", ErrInvalid, s.maxBytes)
 	}
-	data, err := s.fetch(ctx, key)
+	data, err := s.source.Fetch(ctx, key)
 	if err != nil {
 		return nil, fmt.Errorf("read block %s: %w", id, err)
 	}
 	s.allowance.Add(-max(int64(len(data)), minBlockCost))
+	if err := s.reserveDecoded(id, data); err != nil {
+		return nil, fmt.Errorf("decode block %s: %w", id, err)
+	}
 	node, err := decodeBlock(id, data)
 	if err != nil {
 		return nil, fmt.Errorf("%w: decode block %s: %w", ErrInvalid, id, err)

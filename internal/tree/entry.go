@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -38,8 +39,8 @@ type Entry struct {
 	// Target is the content of a symbolic link.
 	Target string
 
-	node  ipld.Node
-	fetch Fetch
+	node   ipld.Node
+	source Source
 }
 
 // Link is one name in a directory.
@@ -50,18 +51,26 @@ type Link struct {
 	Size uint64
 }
 
-// Resolve returns the entry that names lead to from root. It does not follow symbolic links.
+// Resolve is Source.Resolve without a budget.
 func Resolve(ctx context.Context, fetch Fetch, root cid.Cid, names ...string) (Entry, error) {
+	return Source{Fetch: fetch}.Resolve(ctx, root, names...)
+}
+
+// Resolve returns the entry that names lead to from root. It does not follow symbolic links.
+func (s Source) Resolve(ctx context.Context, root cid.Cid, names ...string) (Entry, error) {
 	if len(names) > maxDepth {
 		return Entry{}, fmt.Errorf("%w: path has %d names, the limit is %d", ErrInvalid, len(names), maxDepth)
 	}
-	node, err := newBlockReader(fetch, maxBufferedBytes).Get(ctx, root)
+	service := newBlockReader(s, maxBufferedBytes)
+	defer service.releaseDecoded(math.MaxInt)
+	node, err := service.Get(ctx, root)
 	if err != nil {
 		return Entry{}, err
 	}
 	for _, name := range names {
 		parent := node.Cid()
-		directory, err := unixfsio.NewDirectoryFromNode(newBlockReader(fetch, maxBufferedBytes), node)
+		service.allowance.Store(maxBufferedBytes)
+		directory, err := unixfsio.NewDirectoryFromNode(service, node)
 		if err == nil {
 			node, err = directory.Find(ctx, name)
 		}
@@ -71,11 +80,11 @@ func Resolve(ctx context.Context, fetch Fetch, root cid.Cid, names ...string) (E
 			return Entry{}, err
 		}
 	}
-	return newEntry(fetch, node)
+	return newEntry(s, node)
 }
 
-func newEntry(fetch Fetch, node ipld.Node) (Entry, error) {
-	entry := Entry{CID: node.Cid(), node: node, fetch: fetch}
+func newEntry(source Source, node ipld.Node) (Entry, error) {
+	entry := Entry{CID: node.Cid(), node: node, source: source}
 	if raw, isRaw := node.(*merkledag.RawNode); isRaw {
 		entry.Size = int64(len(raw.RawData()))
 		return entry, nil
@@ -99,10 +108,20 @@ func newEntry(fetch Fetch, node ipld.Node) (Entry, error) {
 	return entry, nil
 }
 
+// newBlockReader returns a reader of the blocks below e, which holds the budget of e's own block.
+func (e Entry) newBlockReader(maxBytes int64) (*blockService, error) {
+	service := newBlockReader(e.source, maxBytes)
+	return service, service.reserveDecoded(e.CID, e.node.RawData())
+}
+
 // ListLinks returns a directory's links in ascending order of name. It fails if the directory's blocks exceed
 // maxBytes, or if a name is repeated or is not a single path component.
 func (e Entry) ListLinks(ctx context.Context, maxBytes int64) ([]Link, error) {
-	directory, err := unixfsio.NewDirectoryFromNode(newBlockReader(e.fetch, maxBytes), e.node)
+	service, err := e.newBlockReader(maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := unixfsio.NewDirectoryFromNode(service, e.node)
 	if err != nil {
 		return nil, fmt.Errorf("%w: directory %s: %w", ErrInvalid, e.CID, err)
 	}

@@ -84,7 +84,7 @@ func (x exporter) writeEntry(ctx context.Context, entry Entry, name string, dept
 	for _, link := range links {
 		writeChild := func() error {
 			childName := path.Join(name, link.Name)
-			child, err := Resolve(ctx, entry.fetch, link.CID)
+			child, err := entry.source.Resolve(ctx, link.CID)
 			if err != nil {
 				return wrapEntryError(childName, err)
 			}

@@ -17,7 +17,10 @@ type File struct {
 
 // Open returns a reader of an entry of KindFile, which is not safe for concurrent use.
 func (e Entry) Open(ctx context.Context) (*File, error) {
-	service := newBlockReader(e.fetch, maxBufferedBytes)
+	service, err := e.newBlockReader(maxBufferedBytes)
+	if err != nil {
+		return nil, err
+	}
 	reader, err := unixfsio.NewDagReader(ctx, e.node, service)
 	if err != nil {
 		return nil, fmt.Errorf("%w: open file %s: %w", ErrInvalid, e.CID, err)
@@ -44,6 +47,7 @@ func (c *fileCursor) ReadAt(destination []byte, offset int64) (int, error) {
 	c.offset = offset + int64(count)
 	// The extra 1/64 covers the interior blocks, which are about 1/5,000 of an imported file.
 	c.service.allowance.Add(int64(count + count/64))
+	c.service.releaseDecoded(count / 64)
 	// A failed fetch may wrap io.EOF, so only the unwrapped values mean the end of the blocks.
 	if err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // See above.
 		err = fmt.Errorf("%w: file %s ends after %d bytes, but declares %d", ErrInvalid, c.entry.CID, c.offset, c.entry.Size)

@@ -36,7 +36,6 @@ paths:
         "200": {$ref: "#/components/responses/Content"}
         "206": {$ref: "#/components/responses/Content"}
         "304": {description: The ETag matches.}
-        "416": {description: The range is not satisfiable.}
         default: *error
   /ipfs/{path}:
     parameters:
@@ -293,7 +292,7 @@ components:
             type: object
             required: [code, error]
             properties:
-              code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, too_large, busy, internal, unavailable, group_full]}
+              code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, precondition_failed, range_not_satisfiable, too_large, busy, internal, unavailable, group_full]}
               error: {type: string}
   schemas:
     Hex256: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A key or a position.}
