@@ -34,11 +34,11 @@ func getUsedBytes(g *Gateway) int {
 }
 
 // storeDirectory stores one block with linkCount links to an empty file, and returns the URL path of its index.
-func storeDirectory(node *fakenode.Node, linkCount int) string {
+func storeDirectory(node *fakenode.Node, namePrefix string, linkCount int) string {
 	directory := merkledag.NodeWithData(unixfs.FolderPBData())
 	link := &ipld.Link{Cid: merkledag.NewRawNode(nil).Cid()}
 	for index := range linkCount {
-		must(0, directory.AddRawLink(fmt.Sprintf("%06d", index), link))
+		must(0, directory.AddRawLink(fmt.Sprintf("%s%06d", namePrefix, index), link))
 	}
 	node.Store(directory.RawData(), 7)
 	return "/ipfs/" + directory.Cid().String() + "/"
@@ -64,7 +64,7 @@ func measureLiveBytes() int {
 
 func TestIndexHoldsNoMoreThanItsReservation(t *testing.T) {
 	node := fakenode.New()
-	path, g := storeDirectory(node, 50_000), New(Config{Node: node})
+	path, g := storeDirectory(node, strings.Repeat("Протокол ", 6), 25_000), New(Config{Node: node})
 	earlierBytes, heldBytes, reservedBytes := measureLiveBytes(), 0, 0
 	g.ServeHTTP(observedResponse{httptest.NewRecorder(), sync.OnceFunc(func() {
 		heldBytes, reservedBytes = measureLiveBytes()-earlierBytes, getUsedBytes(g)
@@ -82,8 +82,8 @@ func TestLinksAreAdmittedBeforeTheyAreDecoded(t *testing.T) {
 	if body := expectStatus(t, g, newRequest("GET", path, nil), 400).Body.String(); !strings.Contains(body, "in memory") {
 		t.Errorf("a block of 2 million links got %s, expected the memory limit", body)
 	}
-	path = storeDirectory(node, 10_000)
-	must(0, must(g.readBudget.startDownload(nil)).ReserveDecoded(largeReadLimitBytes-record.MaxSize))
+	path = storeDirectory(node, "", 10_000)
+	must(0, must(g.readBudget.startDownload(nil)).ReserveDecoded(largeReadLimitBytes-1<<20))
 	node.Store(nil, 7)
 	expectStatus(t, g, newRequest("GET", path+"000001", nil), 200)
 	expectStatus(t, g, newRequest("GET", path, nil), 429)

@@ -15,8 +15,8 @@ const (
 	rawBlockType = "application/vnd.ipld.raw"
 	// readAheadCount is the number of blocks that boxo reads ahead in a file.
 	readAheadCount = 10
-	// treeRequestBytes is the least that a directory or a large file takes from the read budget.
-	treeRequestBytes = 4 << 20
+	// treeRequestBytes is the least that a directory or a large file takes from the read budget, besides its decoded links. A file holds up to 15 chunks.
+	treeRequestBytes = 15 * tree.ChunkBytes
 )
 
 // serveTree serves /ipfs/{cid}/{path}: a block, a file or a directory listing.
