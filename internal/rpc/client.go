@@ -107,7 +107,7 @@ func NewClient(runtime sched.Runtime, network transport.Transport, self identity
 
 // Serve starts answering requests. It must precede every request.
 func (c *Client) Serve(handler transport.Handler) {
-	c.handler = handler
+	c.handler, handler = handler, wire.LimitDecoding(handler)
 	c.transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 		reply := handler(sender, class, request)
 		c.receivedBytes.Add(measureMessage(request))
