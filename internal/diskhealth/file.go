@@ -72,6 +72,12 @@ func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, f.monitor.observeRead(err)
 }
 
+// ReadUncached implements vfs.File.
+func (f *monitoredFile) ReadUncached(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadUncached(buffer, offset)
+	return count, f.monitor.observeRead(err)
+}
+
 // Stat implements vfs.File.
 func (f *monitoredFile) Stat() (vfs.FileInfo, error) {
 	info, err := f.File.Stat()

@@ -46,6 +46,8 @@ type chunk struct {
 type batchReader struct {
 	*Store
 	keys []record.Key
+	// level is checkPath or checkDevice.
+	level checkLevel
 	// unread ascends by disk order.
 	unread []batchItem
 	ahead  readahead
@@ -58,7 +60,7 @@ type batchReader struct {
 // It skips absent and damaged records, and fails the store if a restart would not find a file that it has read.
 // data is valid only during visit, which may block and may call the store.
 func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte)) {
-	s.ReadChunks(keys, visitEach(visit))
+	s.readChunks(keys, checkPath, visitEach(visit))
 }
 
 func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
@@ -71,10 +73,14 @@ func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
 }
 
 // ReadChunks is ReadBatch with several records in each call of visit, until visit returns false. contents is parallel to indexes.
-// It holds at most two buffers of streamBufferSize, and fills one while it visits the other. Concurrent calls
+// It is the read behind a proof, and so bypasses the page cache. It holds at most two buffers of streamBufferSize, and fills one while it visits the other. Concurrent calls
 // take turns at the disk by whole buffers, and sorting and merging wait for them.
 func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
-	reader := s.newBatchReader(keys)
+	s.readChunks(keys, checkDevice, visit)
+}
+
+func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(indexes []int, contents [][]byte) bool) {
+	reader := s.newBatchReader(keys, level)
 	var totalBytes int64
 	for _, item := range reader.unread {
 		totalBytes += item.getExtent().getLength()
@@ -90,7 +96,9 @@ func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents
 		return
 	}
 	var next chunk
-	reader.ahead.unrequested = reader.unread
+	if level < checkDevice {
+		reader.ahead.unrequested = reader.unread
+	}
 	readNext := func() {
 		s.streamMutex.Lock()
 		defer s.streamMutex.Unlock()
@@ -107,7 +115,7 @@ func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents
 	}
 }
 
-func (s *Store) newBatchReader(keys []record.Key) *batchReader {
+func (s *Store) newBatchReader(keys []record.Key, level checkLevel) *batchReader {
 	var items []batchItem
 	var next cursor
 	var owner *segment
@@ -125,7 +133,7 @@ func (s *Store) newBatchReader(keys []record.Key) *batchReader {
 		items = append(items, batchItem{entry.location, uint32(index), owner})
 	})
 	slices.SortFunc(items, func(a, b batchItem) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
-	return &batchReader{Store: s, keys: keys, unread: items}
+	return &batchReader{Store: s, keys: keys, level: level, unread: items}
 }
 
 // visitAll is ReadChunks with one buffer of bufferSize, or of one larger record, and without waiting for other readers.
@@ -152,9 +160,12 @@ func takeSpan(items []batchItem, maxBytes int64) span {
 
 // readChunk reads the next unread item, and as many more as fit maxBytes. The caller releases the chunk's buffer.
 func (r *batchReader) readChunk(maxBytes int64) (filled chunk) {
-	var byteCount int64
+	byteCount, maxSpanBytes := int64(0), int64(bufferSize)
+	if r.level >= checkDevice {
+		maxSpanBytes = prefetchSpanBytes // No prefetch fills the disk's queue.
+	}
 	for len(r.unread) > 0 {
-		next := takeSpan(r.unread, min(bufferSize, maxBytes-byteCount))
+		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount))
 		if byteCount > 0 && byteCount+next.getLength() > maxBytes {
 			break
 		}
@@ -182,7 +193,7 @@ func (r *batchReader) visitChunk(current chunk, visit func(indexes []int, conten
 			encoded := covered.content[item.offset-covered.start : end : end]
 			data, err := encoded[entryHeaderSize:], error(nil)
 			if !covered.isRead || item.isDamaged() || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
-				data, err = r.readRecord(key, checkPath) // It follows a moved record, and updates the damage flag.
+				data, err = r.readRecord(key, r.level) // It follows a moved record, and updates the damage flag.
 			}
 			if err == nil {
 				r.indexes, r.contents = append(r.indexes, int(item.keyIndex)), append(r.contents, data)
@@ -208,7 +219,7 @@ func (r *batchReader) readFirstSegment(spans []span) (count int) {
 	_ = r.files.useFile(owner, func(file vfs.File) error {
 		for index := range spans[:count] {
 			r.prefetchBeyond(spans[index])
-			spans[index].isRead = r.disk.read(file, spans[index].content, spans[index].start) == nil
+			spans[index].isRead = r.disk.read(file, spans[index].content, spans[index].start, r.level) == nil
 		}
 		return r.disk.fs.VerifyPath(owner.name)
 	})

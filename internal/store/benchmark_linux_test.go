@@ -89,7 +89,7 @@ func measureColdProofRead(b *testing.B, s *Store) {
 	dropPageCache(b, s)
 	oldCallCount, oldDeviceBytes := readIOCounters(b)
 	start, recordBytes := time.Now(), 0
-	s.ReadBatch(keys, func(_ int, data []byte) { recordBytes += len(data) })
+	s.ReadChunks(keys, visitEach(func(_ int, data []byte) { recordBytes += len(data) }))
 	b.ReportMetric(time.Since(start).Seconds()*1000, "cold-proof-ms")
 	callCount, deviceBytes := readIOCounters(b)
 	b.ReportMetric(float64(callCount-oldCallCount), "cold-proof-reads")
@@ -181,6 +181,13 @@ func BenchmarkRead(b *testing.B) {
 		b.SetBytes(proofBatchCount * 4096)
 		for b.Loop() {
 			s.ReadBatch(keys, func(int, []byte) {})
+		}
+	})
+	b.Run("Proof", func(b *testing.B) {
+		keys := listKeys(s, proofBatchCount)
+		b.SetBytes(proofBatchCount * 4096)
+		for b.Loop() {
+			s.ReadChunks(keys, func([]int, [][]byte) bool { return true })
 		}
 	})
 }

@@ -54,8 +54,12 @@ func (d *disk) create(name string) (file vfs.File, err error) {
 	return file, err
 }
 
-func (d *disk) read(file vfs.File, buffer []byte, offset uint32) error {
-	count, err := file.ReadAt(buffer, int64(offset))
+func (d *disk) read(file vfs.File, buffer []byte, offset uint32, level checkLevel) error {
+	readAt := file.ReadAt
+	if level >= checkDevice {
+		readAt = file.ReadUncached
+	}
+	count, err := readAt(buffer, int64(offset))
 	d.readBytes.Add(int64(count))
 	return err
 }

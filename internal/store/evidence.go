@@ -7,7 +7,7 @@ import (
 )
 
 // DiskCheck establishes that the records that ReadChunks returns after BeginDiskCheck are on a working disk,
-// in files that a restart would find. Neither follows from a read, which the page cache may serve.
+// in files that a restart would find. Neither follows from a read, which a read-only device or an unlinked file still serves.
 type DiskCheck struct {
 	store  *Store
 	ticket diskhealth.Ticket

@@ -15,7 +15,7 @@ import (
 func (s *Store) SelectAdjacent(keys []record.Key, maxBytes int) (entries []record.Entry, hasMore bool) {
 	var owner *segment
 	byteCount, alignedCount := 0, 0
-	for _, item := range s.newBatchReader(keys).unread {
+	for _, item := range s.newBatchReader(keys, checkPath).unread {
 		size := int(item.getSize())
 		if size > maxBytes {
 			continue

@@ -80,7 +80,7 @@ func (s *Store) visitIntactKeys(visit func(record.Key) error) error {
 			break
 		}
 		isIntact := make([]bool, len(keys))
-		s.ReadBatch(keys, func(index int, data []byte) { isIntact[index] = record.ComputeKey(data) == keys[index] })
+		s.ReadChunks(keys, visitEach(func(index int, data []byte) { isIntact[index] = record.ComputeKey(data) == keys[index] }))
 		for index, key := range keys {
 			if isIntact[index] {
 				if err := visit(key); err != nil {

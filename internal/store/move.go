@@ -136,7 +136,7 @@ func (s *Store) gatherRecords(entries []indexEntry, arena []byte) ([]record.Reco
 	for index, entry := range entries {
 		keys[index], records[index].Key = entry.key, entry.key
 	}
-	s.newBatchReader(keys).visitAll(visitEach(func(index int, data []byte) {
+	s.newBatchReader(keys, checkPath).visitAll(visitEach(func(index int, data []byte) {
 		arena = append(arena, data...)
 		records[index].Data = arena[len(arena)-len(data):] // not nil, even if empty
 	}))

@@ -58,7 +58,7 @@ func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing
 		check.StartProbe()
 	}
 	isIntact := make([]bool, len(records))
-	s.newBatchReader(keys).visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
+	s.newBatchReader(keys, checkDevice).visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
 	missing = make([]record.Record, 0, len(records))
 	for index, stored := range records {
 		if !isIntact[index] {

@@ -20,11 +20,13 @@ const (
 	checkCRC checkLevel = iota
 	// checkPath fails the store if a restart would not find the file. The read itself still succeeds.
 	checkPath
+	// checkDevice bypasses the page cache, which can outlast the bytes on the device.
+	checkDevice
 	checkHash
 )
 
 // Get returns the checksum-verified bytes of key, which the caller owns, or an error wrapping ErrNotFound or ErrDamaged.
-// It reads a copy that is flagged as damaged again, and clears the flag if its SHA-256 is right.
+// It reads a copy that is flagged as damaged again, from the device, and clears the flag if its SHA-256 is right.
 func (s *Store) Get(key record.Key) ([]byte, error) {
 	s.recordRequest()
 	return s.readRecord(key, checkCRC)
@@ -76,7 +78,7 @@ func (s *Store) isIndexed(entry indexEntry) bool {
 
 func (s *Store) readAt(owner *segment, buffer []byte, offset uint32, level checkLevel) error {
 	return s.files.useFile(owner, func(file vfs.File) error {
-		err := s.disk.read(file, buffer, offset)
+		err := s.disk.read(file, buffer, offset, level)
 		if level >= checkPath {
 			_ = s.disk.fs.VerifyPath(owner.name) // The error is sticky.
 		}

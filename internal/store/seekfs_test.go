@@ -191,6 +191,10 @@ func (f *seekFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	return len(buffer), err
 }
 
+func (f *seekFile) ReadUncached(buffer []byte, offset int64) (int, error) {
+	return f.ReadAt(buffer, offset)
+}
+
 func (f *seekFile) WriteAt(buffer []byte, offset int64) (int, error) {
 	end := offset + int64(len(buffer))
 	for start := offset; start < end; start = vfs.RoundUp(start + 1) {

@@ -8,7 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// VerifyBatch compares the SHA-256 of each stored copy of keys with its key, and sets or clears its damage flag. It also checks
+// VerifyBatch compares the SHA-256 of each stored copy of keys, as the device has it, with its key, and sets or clears its damage flag. It also checks
 // the paths of the node's open files. It reads a record that exceeds bufferSize in parts, to keep an idle node small.
 func (s *Store) VerifyBatch(keys []record.Key) {
 	var small, suspects []record.Key
@@ -25,7 +25,7 @@ func (s *Store) VerifyBatch(keys []record.Key) {
 		}
 	}
 	hasher := batchhash.NewSHA256()
-	s.newBatchReader(small).visitAll(func(indexes []int, contents [][]byte) bool {
+	s.newBatchReader(small, checkDevice).visitAll(func(indexes []int, contents [][]byte) bool {
 		for position, sum := range hasher.ComputeSums(contents) {
 			if key := small[indexes[position]]; record.Key(sum) != key {
 				suspects = append(suspects, key)
@@ -44,10 +44,10 @@ func (s *Store) isIntactInParts(owner *segment, entry indexEntry) (isIntact bool
 		var header [entryHeaderSize]byte
 		var checksum uint32
 		hash := sha256.New()
-		err := s.readAt(owner, header[:], entry.offset, checkCRC)
+		err := s.readAt(owner, header[:], entry.offset, checkDevice)
 		for offset, end := entry.offset+entryHeaderSize, entry.getExtent().end; offset < end && err == nil; offset += bufferSize {
 			part := buffer[:min(end-offset, bufferSize)]
-			err = s.readAt(owner, part, offset, checkCRC)
+			err = s.readAt(owner, part, offset, checkDevice)
 			checksum = crc32.Update(checksum, crc32cTable, part)
 			hash.Write(part)
 		}

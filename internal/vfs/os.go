@@ -66,22 +66,26 @@ func (o *OS) Create(name string) (File, error) {
 	if o.readOnly {
 		return nil, newReadOnlyError("create", name)
 	}
-	return o.openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	return toFile(o.openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC))
 }
 
 // Open implements FS.
 func (o *OS) Open(name string) (File, error) {
 	if o.readOnly {
-		return o.openFile(name, os.O_RDONLY)
+		return toFile(o.openFile(name, os.O_RDONLY))
 	}
-	return o.openFile(name, os.O_RDWR)
+	return toFile(o.openFile(name, os.O_RDWR))
 }
 
-func (o *OS) openFile(name string, flags int) (File, error) {
+func (o *OS) openFile(name string, flags int) (osFile, error) {
 	file, err := o.openEntry(name, flags|accessTimeFlag)
 	if errors.Is(err, syscall.EPERM) { // Only the owner of a file may suppress its access time.
 		file, err = o.openEntry(name, flags)
 	}
+	return file, err
+}
+
+func toFile(file osFile, err error) (File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +94,7 @@ func (o *OS) openFile(name string, flags int) (File, error) {
 
 // openEntry opens the file or directory name.
 func (o *OS) openEntry(name string, flags int) (osFile, error) {
-	opened := osFile{fs: o}
+	opened := osFile{fs: o, name: name}
 	err := runWithDescriptors(func() (err error) {
 		opened.File, err = o.root.OpenFile(name, flags, 0o644)
 		return err
@@ -169,6 +173,8 @@ func newReadOnlyError(operation, name string) error {
 type osFile struct {
 	*os.File
 	fs *OS
+	// name is relative to the root of fs.
+	name string
 }
 
 func (f osFile) Close() error {

@@ -1,6 +1,10 @@
 package vfs
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 const accessTimeFlag = 0
 
@@ -36,6 +40,22 @@ func (f osFile) Allocate(size int64) error {
 		return err
 	}
 	return f.Truncate(size)
+}
+
+// ReadUncached evicts the pages first, because F_NOCACHE still reads those that are cached.
+func (f osFile) ReadUncached(buffer []byte, offset int64) (int, error) {
+	start := offset &^ int64(unix.Getpagesize()-1)
+	err := f.runSystemCall("evict pages", func(descriptor int) error {
+		pages, err := unix.Mmap(descriptor, start, int(offset-start)+max(len(buffer), 1), unix.PROT_READ, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		return errors.Join(unix.Msync(pages, unix.MS_SYNC|unix.MS_INVALIDATE), unix.Munmap(pages))
+	})
+	if err != nil {
+		return 0, err
+	}
+	return f.ReadAt(buffer, offset)
 }
 
 // DisableReadahead and Prefetch leave readahead to macOS, where no alternative has been measured.

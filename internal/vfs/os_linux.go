@@ -10,6 +10,9 @@ import (
 const accessTimeFlag = unix.O_NOATIME
 
 const (
+	typeExt4 = "ext2/ext3/ext4"
+	typeXFS  = "xfs"
+
 	zfsMagic = 0x2fc12fc1
 	// btrfsExtentBytes bounds a preallocated extent on btrfs, where a truncation returns only whole extents.
 	btrfsExtentBytes = 1 << 20
@@ -18,7 +21,7 @@ const (
 )
 
 var typeNames = map[uint32]string{
-	unix.EXT4_SUPER_MAGIC: "ext2/ext3/ext4", unix.XFS_SUPER_MAGIC: "xfs", unix.BTRFS_SUPER_MAGIC: typeBtrfs, zfsMagic: typeZFS,
+	unix.EXT4_SUPER_MAGIC: typeExt4, unix.XFS_SUPER_MAGIC: typeXFS, unix.BTRFS_SUPER_MAGIC: typeBtrfs, zfsMagic: typeZFS,
 	unix.TMPFS_MAGIC: "tmpfs", unix.RAMFS_MAGIC: "ramfs", unix.MSDOS_SUPER_MAGIC: "vfat", unix.EXFAT_SUPER_MAGIC: "exfat",
 	unix.NFS_SUPER_MAGIC: "nfs", unix.CIFS_SUPER_MAGIC: "cifs", unix.SMB2_SUPER_MAGIC: "smb", unix.V9FS_MAGIC: "9p",
 	unix.FUSE_SUPER_MAGIC: "fuse", unix.OVERLAYFS_SUPER_MAGIC: "overlay", unix.ECRYPTFS_SUPER_MAGIC: "ecryptfs",

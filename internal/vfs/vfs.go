@@ -53,6 +53,9 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// ReadUncached is ReadAt from the device, even if the page cache has the bytes. The error may wrap fs.ErrNotExist
+	// once the name under which the file was opened no longer leads to it.
+	ReadUncached(buffer []byte, offset int64) (int, error)
 	// Sync makes the file's content and size durable. After a failure the unsynced content is undefined.
 	Sync() error
 	Truncate(size int64) error

@@ -3,6 +3,8 @@ package memfs
 import (
 	"slices"
 	"syscall"
+
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
 // device is the state of the medium below the page cache.
@@ -11,6 +13,8 @@ type device struct {
 	// readErrorRate is the probability that a read call fails, if it needs a block that is not cached.
 	readErrorRate float64
 	errorCount    int
+	// isUnreadable has the blocks on bad sectors. A write replaces its block, which repairs it.
+	isUnreadable map[*block]bool
 }
 
 // SetDeviceFailed makes every access to the device fail with EIO, or work again. Whatever the kernel can do from memory still succeeds:
@@ -33,6 +37,18 @@ func (m *FS) SetReadErrorRate(rate float64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.device.readErrorRate = rate
+}
+
+// SetBlockUnreadable makes the device fail, or serve again, every read of the synced block at offset of name. The page cache keeps its copy.
+func (m *FS) SetBlockUnreadable(name string, offset int64, isUnreadable bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.device.isUnreadable == nil {
+		m.device.isUnreadable = map[*block]bool{}
+	}
+	if found := m.entries[name].durable.getBlock(offset / vfs.BlockSize); found != nil {
+		m.device.isUnreadable[found] = isUnreadable
+	}
 }
 
 // GetDeviceErrorCount returns the number of operations that the device has failed.
@@ -60,11 +76,11 @@ func (m *FS) writeDevice() error {
 	return syscall.EIO
 }
 
-// loadBlocks brings the blocks of target from firstIndex up to endIndex into the page cache. It returns the index of the first
+// loadBlocks brings the blocks of target from firstIndex up to endIndex into the page cache, or without usesCache past it. It returns the index of the first
 // block that is not available, with EIO unless that is endIndex. The caller holds mutex.
-func (m *FS) loadBlocks(target *inode, firstIndex, endIndex int64) (int64, error) {
+func (m *FS) loadBlocks(target *inode, firstIndex, endIndex int64, usesCache bool) (int64, error) {
 	index := firstIndex
-	for index < endIndex && target.isInMemory(index) {
+	for index < endIndex && target.isInMemory(index, usesCache) {
 		index++
 	}
 	if index < endIndex && (m.device.isFailed || m.device.readErrorRate > 0 && m.random.Float64() < m.device.readErrorRate) {
@@ -72,15 +88,21 @@ func (m *FS) loadBlocks(target *inode, firstIndex, endIndex int64) (int64, error
 		return index, syscall.EIO
 	}
 	for ; index < endIndex; index++ {
-		target.markCached(index)
+		if m.device.isUnreadable[target.current.getBlock(index)] && !target.isInMemory(index, usesCache) {
+			m.device.errorCount++
+			return index, syscall.EIO
+		}
+		if usesCache {
+			target.markCached(index)
+		}
 	}
 	return endIndex, nil
 }
 
-// isInMemory reports whether the block at index is a hole, unsynced or cached.
-func (n *inode) isInMemory(index int64) bool {
+// isInMemory reports whether the block at index is a hole, unsynced or, with usesCache, cached.
+func (n *inode) isInMemory(index int64, usesCache bool) bool {
 	current := n.current.getBlock(index)
-	return current == nil || current != n.durable.getBlock(index) || index < int64(len(n.isCached)) && n.isCached[index]
+	return current == nil || current != n.durable.getBlock(index) || usesCache && index < int64(len(n.isCached)) && n.isCached[index]
 }
 
 func (n *inode) markCached(index int64) {

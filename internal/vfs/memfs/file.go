@@ -149,7 +149,13 @@ func (f *file) resize(size int64) {
 	current.clearTail()
 }
 
-func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
+func (f *file) ReadAt(buffer []byte, offset int64) (int, error) { return f.read(buffer, offset, true) }
+
+func (f *file) ReadUncached(buffer []byte, offset int64) (int, error) {
+	return f.read(buffer, offset, false)
+}
+
+func (f *file) read(buffer []byte, offset int64, usesCache bool) (count int, err error) {
 	err = f.run(OperationRead, func() error {
 		if offset < 0 {
 			return syscall.EINVAL
@@ -159,7 +165,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		if len(available) == 0 {
 			return nil
 		}
-		endIndex, err := f.fs.loadBlocks(f.inode, offset/vfs.BlockSize, vfs.RoundUp(offset+int64(len(available)))/vfs.BlockSize)
+		endIndex, err := f.fs.loadBlocks(f.inode, offset/vfs.BlockSize, vfs.RoundUp(offset+int64(len(available)))/vfs.BlockSize, usesCache)
 		available = available[:max(0, min(int64(len(available)), endIndex*vfs.BlockSize-offset))]
 		for count < len(available) {
 			position := offset + int64(count)

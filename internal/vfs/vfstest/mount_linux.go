@@ -18,7 +18,9 @@ import (
 type Volume struct {
 	// Path leads to the root of the filesystem from any mount namespace.
 	Path string
-	t    testing.TB
+	// ImagePath is the file that backs the device.
+	ImagePath string
+	t         testing.TB
 }
 
 // Mount creates a filesystem of typeName and sizeBytes in a private mount namespace. It skips the test if the machine cannot.
@@ -31,7 +33,7 @@ func Mount(t testing.TB, typeName string, sizeBytes int64, mkfsArguments ...stri
 	if err := errors.Join(os.WriteFile(image, nil, 0o600), os.Truncate(image, sizeBytes), runCommand("mkfs."+typeName, append(mkfsArguments, "-q", image)...)); err != nil {
 		t.Fatal(err)
 	}
-	volume, results, testEnded := &Volume{t: t}, make(chan error), make(chan struct{})
+	volume, results, testEnded := &Volume{ImagePath: image, t: t}, make(chan error), make(chan struct{})
 	go func() {
 		runtime.LockOSThread() // The namespace belongs to this thread, which ends with the goroutine.
 		volume.Path = fmt.Sprintf("/proc/%d/task/%d/root%s", os.Getpid(), unix.Gettid(), mountPoint)
