@@ -21,6 +21,8 @@ type commitState struct {
 	canceled proof.Bitmap
 	// isSameGroup reports that the challenged group is still that of every key, and isRetained that the pruner must keep one of them.
 	isSameGroup, isRetained bool
+	// isDiskFailed reports that the store could not make a removal durable.
+	isDiskFailed bool
 	// age is the time since the challenge.
 	age, proofLifetime time.Duration
 }
@@ -28,7 +30,7 @@ type commitState struct {
 // selectDeletions is the commit rule. It returns the keys that the pruner may delete now.
 func (c commitState) selectDeletions() proof.Bitmap {
 	deleted := proof.NewBitmap(c.keyCount)
-	if !c.isSameGroup || c.isRetained || c.age >= c.proofLifetime {
+	if !c.isSameGroup || c.isRetained || c.isDiskFailed || c.age >= c.proofLifetime {
 		return deleted
 	}
 	proved := proof.FindProvedKeys(c.keyCount, c.proofs)
@@ -52,6 +54,7 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 		standing, span := s.Membership.GetStanding(), record.Span(intent.Keys...)
 		_, state.isSameGroup = standing.MatchGroup(span, current.survey.group.ComputeID())
 		state.isRetained = len(standing.Retained.Intersect(record.RangeSet{span})) > 0
+		state.isDiskFailed = s.Store.GetFailure() != nil
 		state.canceled, state.age = canceled, s.Runtime.Now().Sub(challengedAt)
 		if deleted = state.selectDeletions(); deleted.Count() > 0 {
 			removal = s.Store.Remove(selectItems(intent.Keys, deleted.Get))

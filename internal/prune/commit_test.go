@@ -32,6 +32,7 @@ func TestSelectDeletions(t *testing.T) {
 		{"canceled key", func(c *commitState) { c.canceled.Set(1) }, []int{0}},
 		{"changed group", func(c *commitState) { c.isSameGroup = false }, nil},
 		{"retained key", func(c *commitState) { c.isRetained = true }, nil},
+		{"failed disk", func(c *commitState) { c.isDiskFailed = true }, nil},
 		{"just before expiry", func(c *commitState) { c.age = time.Minute - 1 }, []int{0, 1}},
 		{"at expiry", func(c *commitState) { c.age = time.Minute }, nil},
 	} {

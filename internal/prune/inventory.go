@@ -16,9 +16,13 @@ import (
 const (
 	pushBatchBytes = 1 << 20
 	pushTimeout    = 30 * time.Second
-	// minPushProgressTimeout is the least that an audit waits for any of its pushes to advance.
+	// minPushProgressTimeout is the least that an audit waits for a reply that it needs, or for any of its pushes to advance.
 	minPushProgressTimeout = 2 * time.Second
 )
+
+func (s *Service) getProgressTimeout() time.Duration {
+	return max(s.getBatchTime(), minPushProgressTimeout)
+}
 
 // inventory is a survey of which members have each record of a batch.
 type inventory struct {
@@ -109,7 +113,7 @@ func (s *Service) pushMissing(listed *inventory, mayPushToFetching bool) (hasPus
 		})
 	}
 	for runningCount > 0 && slices.Min(listed.holderCounts) < quorum.Proof {
-		result, ok := results.Pop(max(s.getBatchTime(), minPushProgressTimeout))
+		result, ok := results.Pop(s.getProgressTimeout())
 		if !ok {
 			break
 		}

@@ -127,6 +127,13 @@ func (s *Service) readDigests(job *readJob, keys []record.Key, shouldVerifyHashe
 	return held, digests, isFinished
 }
 
+// isFetching reports whether the node is about to fetch keys by itself. In a deferred cell it is not, until a push or the deadline starts the copy.
+func (s *Service) isFetching(keys record.Range) bool {
+	ledger := &s.Membership.GetStanding().Ledger
+	state := ledger.GetState(keys)
+	return !state.IsCompared() && (!state.IsDeferred() || ledger.ListDueKeys(s.Runtime.Now()).Covers(keys))
+}
+
 // HandleQueryProver answers wire.MethodQueryProver. It never blocks.
 func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.QueryProver) transport.Message {
 	if !request.Range.IsValid() {
@@ -143,7 +150,7 @@ func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.Query
 		return code.NewReply()
 	}
 	status := s.queue.getStatus(described)
-	status.Held, status.Fetching = proof.NewBitmap(len(request.Keys)), !s.Membership.GetStanding().Ledger.GetState(request.Range).IsCompared()
+	status.Held, status.Fetching = proof.NewBitmap(len(request.Keys)), s.isFetching(request.Range)
 	status.FreeBytes = uint32(min(s.Account.GetAvailableBytes(quota.PriorityRepair), record.MaxSize))
 	found := make([]record.Entry, 0, 1)
 	for index, key := range request.Keys {

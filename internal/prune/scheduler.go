@@ -343,8 +343,12 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 	})
 }
 
-// checkGroup reports whether the group is full and enough of its members respond.
+// checkGroup reports whether the local disk works, the group is full and enough of its members respond.
 func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
+	if s.service.Store.GetFailure() != nil {
+		state.reason, state.blockers = "this node's disk has failed", nil
+		return false
+	}
 	if len(state.cell.Group) < quorum.GroupSize {
 		state.reason, state.blockers = fmt.Sprintf("the close group has %d members, expected %d", len(state.cell.Group), quorum.GroupSize), nil
 		return false

@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -44,7 +45,8 @@ func (s *Service) isStalled(member *identity.Member) bool {
 	return s.Client.GetHealth(member).IsStalled
 }
 
-// runSurvey replaces the members' statuses in target by their replies to query. Once a quorum has answered, it waits only as long again.
+// runSurvey replaces the members' statuses in target by their replies to query. Once a quorum has answered, it waits only as long again,
+// unless the seventh reply can decide the result.
 func (s *Service) runSurvey(target *survey, query wire.QueryProver) {
 	query.Group = target.group.ComputeID()
 	class, timeout := transport.ClassControl, s.getRoundTimeout()
@@ -72,10 +74,21 @@ func (s *Service) runSurvey(target *survey, query wire.QueryProver) {
 			s.Membership.SyncTableOnMismatch(message)
 		} else if len(target.listAvailable()) == quorum.Proof {
 			target.roundTrip = cmp.Or(target.roundTrip, message.Elapsed)
-			deadline = min(deadline, s.Runtime.Now().Add(message.Elapsed+minLastReplyTimeout))
+			lastReplyTimeout := message.Elapsed + minLastReplyTimeout
+			if target.needsLastReply(query) {
+				lastReplyTimeout = max(lastReplyTimeout, s.getProgressTimeout())
+			}
+			deadline = min(deadline, s.Runtime.Now().Add(lastReplyTimeout))
 		}
 	}
 	target.local.status = new(s.queue.getStatus(readRequest{peer: target.self, byteCount: int(query.Bytes)}))
+}
+
+// needsLastReply reports whether a quorum of replies to query may not be a quorum of holders: one lacks a key, or has no room in a blocked cell.
+func (v *survey) needsLastReply(query wire.QueryProver) bool {
+	return slices.ContainsFunc(v.listAvailable(), func(p *prover) bool {
+		return p.status.Held.Count() < len(query.Keys) || query.IsBlocked && p.status.FreeBytes < record.MaxSize
+	})
 }
 
 // listAvailable returns the members that would give a proof.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/bulk"
@@ -30,7 +31,10 @@ const (
 type fetcher struct {
 	service *Service
 	class   transport.Class
-	sources []*identity.Member
+	keys    record.Range
+	// isAbandoned is set once the node has been found not to retain all of keys. It would prune what it fetches.
+	isAbandoned atomic.Bool
+	sources     []*identity.Member
 	// preferred, if not nil, is asked before the lister.
 	preferred *identity.Member
 	// rank is that of the next jobs.
@@ -53,8 +57,8 @@ type fetcher struct {
 	missingSize uint32
 }
 
-func (s *Service) newFetcher(class transport.Class, sources []*identity.Member) *fetcher {
-	return &fetcher{service: s, class: class, sources: sources, tasks: sched.NewTaskGroup(s.Runtime, concurrentJobCount)}
+func (s *Service) newFetcher(class transport.Class, keys record.Range, sources []*identity.Member) *fetcher {
+	return &fetcher{service: s, class: class, keys: keys, sources: sources, tasks: sched.NewTaskGroup(s.Runtime, concurrentJobCount)}
 }
 
 // observeReply makes the sender of a successful reply a responder. A fetch from any other member could wait until that has stalled.
@@ -66,8 +70,19 @@ func (f *fetcher) observeReply(reply rpc.Reply) {
 	}
 }
 
-// isStopped reports that the local store takes no more records.
+// isRetained reports whether the node has retained the whole cell at this and every earlier call. It never blocks.
+func (f *fetcher) isRetained() bool {
+	if !f.service.Membership.GetStanding().Retained.Covers(f.keys) {
+		f.isAbandoned.Store(true)
+	}
+	return !f.isAbandoned.Load()
+}
+
+// isStopped reports that the local store takes no more records of the cell.
 func (f *fetcher) isStopped() bool {
+	if !f.isRetained() {
+		return true
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.isFull || f.isDiskFailed
@@ -95,7 +110,7 @@ func (f *fetcher) flush(lister *identity.Member) {
 	job := bulk.Job{
 		Class: f.class, Rank: f.rank, Entries: entries, Lister: lister,
 		ListSources: func() (responders, fallbacks []*identity.Member) { return f.listSources(lister) },
-		IsNeeded:    func(key record.Key) bool { return !s.Store.Has(key) },
+		IsNeeded:    func(key record.Key) bool { return !s.Store.Has(key) && f.isRetained() },
 		CountBytes: func(byteCount int) {
 			if s.fetchedBytes.Add(int64(byteCount)); isBulk {
 				s.bulkFetchedBytes.Add(int64(byteCount))

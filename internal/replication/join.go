@@ -29,6 +29,8 @@ const (
 	pieceMeasured pieceEvent = iota
 	pieceCopied
 	pieceFailed
+	// pieceFull has every record for which the node has space.
+	pieceFull
 	// pieceDeferred and pieceStale may be taken over without a copy. piecePolled ends each task of pollForShortcuts.
 	pieceDeferred
 	pieceStale
@@ -61,8 +63,10 @@ type join struct {
 	stale     record.RangeSet
 	polledAt  sched.Instant
 	pollCount int
-	// waitUntil is when the node stops waiting for other joining members to take the rest of its range, or zero.
-	waitUntil sched.Instant
+	wait      joinWait
+	// measured has the keys that have entered the plan, and measuredBytes their size when they first did.
+	measured      record.RangeSet
+	measuredBytes int64
 	// restartAt, unless zero, is when a node that is too small for its share measures that again.
 	restartAt     sched.Instant
 	hasCheckedFit bool
@@ -143,15 +147,26 @@ func (j *join) listMissingKeys(view *membership.View, now sched.Instant) record.
 		j.view, j.future = view, view.GetFutureRing().FindResponsibility(view.Self.Position())
 	}
 	missing := j.future.Subtract(j.copied)
-	switch {
-	case len(missing) > 0:
-		j.waitUntil = 0
-	case j.waitUntil == 0:
-		j.waitUntil = now.Add(2*now.Sub(j.startedAt) + 2*j.service.getMaxRetryDelay())
-	case now >= j.waitUntil:
+	if j.wait.update(now.Sub(j.startedAt), len(missing) == 0, 2*j.service.getMaxRetryDelay()) {
 		missing = view.Retained.Subtract(j.copied)
 	}
 	return missing
+}
+
+// joinWait is the time for which a join has waited for other joining members to take the rest of its range. The zero value is ready.
+type joinWait struct {
+	// elapsed is the age of the join at the latest update. The part waitedDuration of it was spent waiting, and the rest copying.
+	elapsed, waitedDuration time.Duration
+	isWaiting               bool
+}
+
+// update reports whether the join, at age elapsed, is waiting and has done so for margin plus twice the time of its own copy.
+func (w *joinWait) update(elapsed time.Duration, isWaiting bool, margin time.Duration) bool {
+	if w.isWaiting {
+		w.waitedDuration += elapsed - w.elapsed
+	}
+	w.elapsed, w.isWaiting = elapsed, isWaiting
+	return isWaiting && w.waitedDuration >= 2*(elapsed-w.waitedDuration)+margin
 }
 
 // measureKeys divides keys into pieces, and measures them all at once.
@@ -179,11 +194,9 @@ func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
 }
 
 func (j *join) copyPiece(cell placement.Cell, started piece, cellBytes int64) {
-	event := pieceFailed
-	if 2*started.lackingBytes > started.bytes && j.service.tryDeferCell(cell, cellBytes) {
-		event = pieceDeferred
-	} else if j.service.copyCell(cell) {
-		event = pieceCopied
+	event := pieceDeferred
+	if 2*started.lackingBytes <= started.bytes || !j.service.tryDeferCell(cell, cellBytes) {
+		event = j.service.copyCell(cell)
 	}
 	j.reportResult(started, event)
 }
@@ -198,15 +211,21 @@ func (j *join) collectResults(now sched.Instant) {
 		j.failed = nil
 	}
 	for result, ok := j.results.Pop(0); ok; result, ok = j.results.Pop(0) {
+		if result.event == pieceFull && !j.mayJoinFull() {
+			result.event = pieceFailed
+		}
 		switch keys := result.piece.keys; result.event {
 		case pieceMeasured:
+			if !j.measured.Covers(keys) {
+				j.measured, j.measuredBytes = j.measured.Add(keys), j.measuredBytes+result.piece.bytes
+			}
 			j.plan.addPiece(result.piece)
 			j.measuring = j.measuring.Subtract(record.RangeSet{keys})
 		case piecePolled:
 			j.pollCount--
 		case pieceStale:
 			j.stale = j.stale.Add(keys)
-		case pieceCopied, pieceDeferred:
+		case pieceCopied, pieceDeferred, pieceFull:
 			j.plan.finishPiece(result.piece, result.event == pieceCopied)
 			j.copied = j.copied.Add(keys)
 			j.backoff.Reset()

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
@@ -39,4 +40,17 @@ func (j *join) checkFit(self *identity.Member, now sched.Instant) bool {
 	s.setAlarm(alarmTooSmall, text)
 	j.hasCheckedFit = true
 	return text == ""
+}
+
+// mayJoinFull reports whether the node may take over the cells that it has no space to complete. With half of its share it does, and is then like
+// any other full member. Otherwise it would keep copies that nobody reads or prunes. With less, it would displace holders for little.
+func (j *join) mayJoinFull() bool {
+	countBytes := func(keys record.RangeSet) (totalBytes int64) {
+		for _, part := range keys {
+			_, bytes := j.service.Store.CountRange(part)
+			totalBytes += bytes
+		}
+		return totalBytes
+	}
+	return len(j.future.Subtract(j.copied).Subtract(j.measured)) == 0 && countBytes(j.view.Retained) >= j.measuredBytes-countBytes(j.measured)
 }

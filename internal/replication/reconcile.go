@@ -62,7 +62,7 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 		return nil
 	}
 	c := &cellSync{service: s, standing: standing, startedAt: s.Runtime.Now(), cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
-	c.fetcher = s.newFetcher(class, c.listUnasked(standing.GetMembers(cell.Group)))
+	c.fetcher = s.newFetcher(class, cell.Range, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
 }
 
@@ -76,12 +76,12 @@ func (s *Service) compareCell(cell placement.Cell) bool {
 	return c != nil && c.run() == voting.OutcomeComplete && !s.ListShortKeys().Overlaps(cell.Range)
 }
 
-// copyCell fetches a cell that the node is about to take over, and returns true if it may do so. Any number of calls may run at a time.
-func (s *Service) copyCell(cell placement.Cell) bool {
+// copyCell fetches a cell that the node is about to take over, and returns pieceCopied, pieceFull or pieceFailed. Any number of calls may run at a time.
+func (s *Service) copyCell(cell placement.Cell) pieceEvent {
 	defer s.comparisons.admitComparison(voting.StateOutside)()
 	c := s.newCellSync(cell, transport.ClassHandoff)
 	if c == nil {
-		return false
+		return pieceFailed
 	}
 	c.isCopy = true
 	if len(c.fetcher.sources) > 0 {
@@ -93,13 +93,19 @@ func (s *Service) copyCell(cell placement.Cell) bool {
 			return 1
 		})
 	}
-	return c.run() != voting.OutcomeFailed && !c.fetcher.isFull
+	switch {
+	case c.run() == voting.OutcomeFailed:
+		return pieceFailed
+	case c.fetcher.isFull:
+		return pieceFull
+	}
+	return pieceCopied
 }
 
 // run asks the group first, then the former holders, and then every nearby member, until the verdict is complete.
 func (c *cellSync) run() voting.Outcome {
 	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group))
-	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() {
+	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() && c.fetcher.isRetained() {
 		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
 		// The nearby members cannot replace a silent or evicted holder, and the comparison after the take-over fetches their records.
 		isCopyFinished := c.isCopy && len(verdict.Silent)+len(verdict.Evicted) > 0
@@ -237,7 +243,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
 	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.standing.Self.Position())
 	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
-	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed {
+	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed || c.fetcher.isAbandoned.Load() {
 		return voting.OutcomeFailed
 	}
 	// The cell must stop counting as a copy before the ledger shows it as compared.

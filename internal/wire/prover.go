@@ -39,6 +39,6 @@ type ProverStatus struct {
 	Held proof.Bitmap
 	// FreeBytes is the largest record that a push could add.
 	FreeBytes uint32
-	// Fetching reports that the member has not finished reconciling the range, so that a push may duplicate a transfer.
+	// Fetching reports that the member is reconciling the range, so that a push may duplicate a transfer.
 	Fetching bool
 }

@@ -1,0 +1,13 @@
+# K31: a repair went on after the node had lost the cell
+
+Found by a tester, a model that did not write the code, at 42cce5c.
+
+**Symptom.** After the return of an evicted member, its successor fetched and pruned the cell once for each member of the group.
+
+**Cause.** A comparison checked its group only between rounds of summaries, and assumed that the store only grows in its cell.
+
+**Fix.** A comparison stops listing and fetching as soon as the node does not retain all of its cell, and then counts as failed, so that it completes no key. The keys that remain are compared again.
+
+**Tests.** `TestRepairEndsWithItsCell` and `TestAbandonedRepairCompletesNoKey`.
+
+**Cost.** The loss of a part of a cell repeats the key lists of the rest.
