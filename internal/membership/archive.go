@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
@@ -51,8 +51,8 @@ func (f *archiveFile) getName() string {
 	return fmt.Sprintf("%s/%s%010d", stateDirectory, archivePrefix, f.sequence)
 }
 
-// archive holds old tombstones in immutable files, for 12 bytes of memory each. They are read only when a peer sends a record
-// for a position that the table lacks. Calls of load, appendFile and expireFiles must not overlap.
+// archive holds old tombstones in immutable files, for 12 bytes of memory each. After the start they are read only when a peer
+// asks for one, or sends a record for a position that the table lacks. Calls of load and appendFile must not overlap.
 type archive struct {
 	fs      vfs.FS
 	account *quota.Account
@@ -73,21 +73,22 @@ func (a *archive) setFiles(files []*archiveFile) {
 	a.files = files
 }
 
-// readAt fills buffer, and returns the size of the file.
-func (a *archive) readAt(file *archiveFile, buffer []byte, offset int64) (int64, error) {
+// readBytes returns a part of file, or nil after an error.
+func (a *archive) readBytes(file *archiveFile, start, end int64) []byte {
 	opened, err := a.fs.Open(file.getName())
 	if err != nil {
-		return 0, err
+		return nil
 	}
-	info, statErr := opened.Stat()
-	_, readErr := opened.ReadAt(buffer, offset)
-	return info.Size, errors.Join(statErr, readErr, opened.Close())
+	content := make([]byte, end-start)
+	if _, err := opened.ReadAt(content, start); errors.Join(err, opened.Close()) != nil {
+		return nil
+	}
+	return content
 }
 
-// load reads the headers. A file that it cannot read is reported, matches no position, and is the next to expire.
-func (a *archive) load() error {
+// load reads every file, and returns the versions of the intact tombstones, newest first. Peers supply the others again.
+func (a *archive) load() (versions []wire.Version, err error) {
 	names, err := a.fs.List(stateDirectory)
-	buffer := make([]byte, archiveHeaderSize)
 	for _, name := range names {
 		digits, isArchive := strings.CutPrefix(name, archivePrefix)
 		sequence, parseErr := strconv.ParseUint(digits, 10, 64)
@@ -95,38 +96,55 @@ func (a *archive) load() error {
 			continue
 		}
 		file := &archiveFile{sequence: sequence}
-		var readErr error
-		if file.size, readErr = a.readAt(file, buffer, 0); readErr == nil {
-			_, readErr = binary.Decode(buffer, binary.BigEndian, &file.header)
+		content, readErr := vfs.ReadFile(a.fs, file.getName())
+		if file.size = int64(len(content)); readErr == nil {
+			_, readErr = binary.Decode(content, binary.BigEndian, &file.header)
 		}
 		if readErr == nil && file.header.Version != archiveFormatVersion {
 			readErr = fmt.Errorf("%s has version %d, expected %d", file.getName(), file.header.Version, archiveFormatVersion)
 			file.header = archiveHeader{}
 		}
+		for index := range file.header.Slots {
+			if member := file.readSlot(index, func(start, end int64) []byte { return content[start:end] }); member != nil {
+				versions = append(versions, computeTombstoneVersion(member))
+			}
+		}
 		a.files, err = append(a.files, file), errors.Join(err, readErr)
 	}
-	return err
+	slices.Reverse(versions)
+	return versions, err
+}
+
+// readSlot returns the record at index, or nil if it is damaged. readBytes returns a part of the file.
+func (f *archiveFile) readSlot(index int, readBytes func(start, end int64) []byte) *identity.Member {
+	slot, start := f.header.Slots[index], int64(archiveHeaderSize)
+	if index > 0 {
+		start = int64(f.header.Slots[index-1].EndOffset)
+	}
+	if start >= int64(slot.EndOffset) || int64(slot.EndOffset) > f.size {
+		return nil
+	}
+	encoded, member := readBytes(start, int64(slot.EndOffset)), &identity.Member{}
+	if crc32.ChecksumIEEE(encoded) != slot.Checksum || cbor.Unmarshal(encoded, member) != nil || hashPosition(member.Position()) != slot.PositionHash {
+		return nil
+	}
+	return member
 }
 
 func hashPosition(position placement.Position) uint32 { return crc32.ChecksumIEEE(position[:]) }
 
-// findTombstone returns the latest archived record of position, or nil. It skips damaged records.
+// findTombstone returns the latest archived record of position, or nil.
 func (a *archive) findTombstone(position placement.Position) *identity.Member {
-	hash := hashPosition(position)
+	return a.findMatch(hashPosition(position), func(member *identity.Member) bool { return member.Position() == position })
+}
+
+// findMatch returns the latest intact record whose position has hash and for which isMatch is true, or nil.
+func (a *archive) findMatch(hash uint32, isMatch func(*identity.Member) bool) *identity.Member {
 	for _, file := range slices.Backward(a.listFiles()) {
 		slots := file.header.Slots[:]
 		index, _ := slices.BinarySearchFunc(slots, hash, func(slot archiveSlot, hash uint32) int { return cmp.Compare(slot.PositionHash, hash) })
 		for ; index < len(slots) && slots[index].PositionHash == hash; index++ {
-			start, end := int64(archiveHeaderSize), int64(slots[index].EndOffset)
-			if index > 0 {
-				start = int64(slots[index-1].EndOffset)
-			}
-			if start >= end || end > file.size {
-				continue
-			}
-			encoded, member := make([]byte, end-start), &identity.Member{}
-			if _, err := a.readAt(file, encoded, start); err == nil && crc32.ChecksumIEEE(encoded) == slots[index].Checksum &&
-				cbor.Unmarshal(encoded, member) == nil && member.Position() == position {
+			if member := file.readSlot(index, func(start, end int64) []byte { return a.readBytes(file, start, end) }); member != nil && isMatch(member) {
 				return member
 			}
 		}
@@ -135,7 +153,7 @@ func (a *archive) findTombstone(position placement.Position) *identity.Member {
 }
 
 // appendFile durably stores archiveFileCapacity tombstones, and reorders them. It keeps one vote of each eviction as a mark:
-// after that many further departures the votes would not verify, and receivers adopt the eviction from several reporters.
+// after that many further departures the votes would not verify, and receivers adopt the eviction from their panels.
 func (a *archive) appendFile(tombstones []*entry) error {
 	files, file := a.listFiles(), &archiveFile{header: archiveHeader{Version: archiveFormatVersion}}
 	if len(files) > 0 {
@@ -163,17 +181,5 @@ func (a *archive) appendFile(tombstones []*entry) error {
 		return err
 	}
 	a.setFiles(append(files, file))
-	return nil
-}
-
-// expireFiles removes the oldest files while all of their tombstones are older than tombstoneRetention at now.
-func (a *archive) expireFiles(now time.Time) error {
-	for files := a.listFiles(); len(files) > 0 && now.Sub(time.Unix(files[0].header.StoredAtUnix, 0)) > tombstoneRetention; files = files[1:] {
-		if err := a.fs.Remove(files[0].getName()); err != nil {
-			return err
-		}
-		a.account.Release(files[0].size)
-		a.setFiles(slices.Clone(files[1:]))
-	}
 	return nil
 }

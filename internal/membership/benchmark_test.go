@@ -13,7 +13,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
-	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -86,13 +85,12 @@ func newIdleService(t testing.TB, config Config) *Service {
 	return service
 }
 
-// addTombstones stores count settled evictions from firstIndex on, and saves the table.
+// addTombstones stores count finished leaves from firstIndex on, and saves the table.
 func addTombstones(t testing.TB, service *Service, firstIndex, count int) {
 	for index := range count {
 		member := newUnsignedMember(firstIndex+index, 1)
-		member.Evictions = make([]identity.EvictionVote, quorum.PanelSize-2)
+		member.State, member.Reach = identity.StateDeparted, nil
 		service.storeMember(member)
-		service.departures = nil
 	}
 	if err := service.SaveTable(); err != nil {
 		t.Fatal(err)

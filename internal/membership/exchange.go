@@ -96,6 +96,10 @@ func (s *Service) exchangeTables(peer *identity.Member) {
 		}
 		delete(unmatched, known.version)
 	}
+	// A peer that does not have this node as a member accepts no other record before the node's own.
+	if index := slices.IndexFunc(offered, func(member identity.Member) bool { return member.Position() == s.position }); index > 0 {
+		offered[0], offered[index] = offered[index], offered[0]
+	}
 	requested := slices.Sorted(maps.Keys(unmatched))
 	// The second pass sends the tombstones that supersede records received in the first.
 	for range 2 {

@@ -204,8 +204,11 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 	if max(len(request.Members), len(request.Requested), len(request.Offered)) > gossipPageSize {
 		return wire.StatusMalformed.NewReply()
 	}
-	members, err := s.merge(request.Members, originPushed, nil)
-	reply := wire.Gossip{Requested: s.gossip.recent.acceptOffers(request.Offered, s.runtime.Now())}
+	var reply wire.Gossip
+	members, isMember, err := s.mergePushed(senderKey, request.Members)
+	if isMember {
+		reply.Requested = s.gossip.recent.acceptOffers(request.Offered, s.runtime.Now())
+	}
 	if request.IsSaveRequired {
 		if err != nil || s.FindSender(senderKey) == nil {
 			return wire.StatusRefused.NewReply()
@@ -220,14 +223,11 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 			members = append(members, copyMembers(s.refreshView().findPanel(s.position, 1))...) // The newcomer learns of others that have entered it.
 		}
 	}
-	s.mutex.RLock()
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
-		bucket := s.table.buckets[version%wire.BucketCount]
-		if index, found := searchVersion(bucket, version); found {
-			members = append(members, *bucket[index].member)
+		if known := s.findByVersion(version); known != nil {
+			members = append(members, *known)
 		}
 	}
-	s.mutex.RUnlock()
 	reply.Members = members
 	return wire.Encode(wire.StatusOK, &reply)
 }

@@ -31,6 +31,10 @@ func getHeartbeatInterval(network *identity.Network) time.Duration {
 	return min(network.LeaseDuration()/4, maxHeartbeatInterval)
 }
 
+func (s *Service) getExchangeInterval() time.Duration {
+	return min(time.Duration(len(s.GetStanding().members))*exchangeIntervalPerMember, s.network.LeaseDuration()/2)
+}
+
 func newRetryBackoff(network *identity.Network) sched.Backoff {
 	return sched.Backoff{First: firstRetryInterval, Max: min(getHeartbeatInterval(network), maxRetryInterval)}
 }
@@ -155,6 +159,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
 	}))
 	silent = targets
+	var tombstoneSources []*identity.Member
 	for isTableCompared := s.hasLease() && round.SentAt < h.nextExchangeAt; s.GetStanding().Self.Incarnation == self.Incarnation; {
 		receive := fanout.Receive
 		if !s.hasLease() {
@@ -175,13 +180,17 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		}
 		if !isTableCompared && reply.TableDigest != s.computeTableDigest() {
 			isTableCompared = true
-			h.nextExchangeAt = round.SentAt.Add(min(time.Duration(len(s.GetStanding().members))*exchangeIntervalPerMember, s.network.LeaseDuration()/2))
+			h.nextExchangeAt = round.SentAt.Add(s.getExchangeInterval())
 			s.SyncTable(message.Peer)
+		}
+		if reply.TombstoneDigest != s.getTombstoneDigest() {
+			tombstoneSources = append(tombstoneSources, message.Peer)
 		}
 		if slices.Contains(panel, message.Peer) {
 			s.addPanelReply(round, message.Peer.Position(), reply, false)
 		}
 	}
+	s.startTombstonePull(tombstoneSources)
 	s.finishLeaseRound(round)
 	if fanout.CountPending() > 0 && s.mayExtendLease(round) {
 		s.runtime.Go(func() { s.addLateReplies(round, panel, fanout) })

@@ -179,6 +179,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	}
 	reply := wire.HeartbeatReply{Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
 	s.mutex.Lock()
+	reply.TombstoneDigest = s.table.tombstones.digest
 	standing, now := s.GetStanding(), s.runtime.Now()
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {

@@ -13,9 +13,10 @@ import (
 type origin int
 
 const (
-	originPushed origin = iota // gossip from a peer
-	originPulled               // the reply to a request of this node
-	originLocal                // an eviction that this node collected, or an operator's revocation
+	originPushed  origin = iota // gossip from a peer
+	originPulled                // the reply to a request of this node
+	originLocal                 // an eviction that this node collected, or an operator's revocation
+	originHistory               // tombstones of any age
 )
 
 // storeMember is table.storeMember, and also notes what the change means for this node. The caller holds mutex.
@@ -47,15 +48,29 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	return true
 }
 
+// mergePushed is merge for members from the peer with senderKey. Unless that is a present member once its own record is stored,
+// it changes nothing else.
+func (s *Service) mergePushed(senderKey identity.PublicKey, members []identity.Member) (newer []identity.Member, isMember bool, err error) {
+	isPresent := func() bool {
+		sender := s.FindSender(senderKey)
+		return sender != nil && sender.IsPresent()
+	}
+	if !isPresent() {
+		own := slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool { return member.Certificate.PublicKey != senderKey })
+		if newer, err = s.merge(own, originPushed, nil); !isPresent() {
+			return newer, false, err
+		}
+	}
+	newer, err = s.merge(members, originPushed, nil)
+	return newer, true, err
+}
+
 // merge stores the valid records that supersede known ones. It returns the known records that supersede any of members,
 // and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
 func (s *Service) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
 	var accepted []*identity.Member
 	for _, member := range members {
-		known, order := s.FindMember(member.Position()), 1
-		if known == nil {
-			known = s.archive.findTombstone(member.Position())
-		}
+		known, order := s.findRecord(member.Position()), 1
 		if known != nil {
 			order = identity.CompareMembers(&member, known)
 		}
@@ -107,8 +122,13 @@ func (s *Service) updateTable(members []*identity.Member, from origin) tableVers
 		if member.Position() == s.position {
 			member = lifecycle.AdoptRecord(s.getSelf(), member)
 		}
+		previous, departureCount := s.table.findMember(member.Position()), len(s.departures)
 		if !s.storeMember(member) {
 			continue
+		}
+		// Each completion of a node without a history follows this departure, and so accounts for it.
+		if from == originHistory && (previous == nil || !previous.IsPresent()) && !s.GetStanding().Ledger.HasHistory() {
+			s.departures = s.departures[:departureCount]
 		}
 		isChanged, isUrgent = true, isUrgent || s.GetStanding().isInNeighborhood(member)
 		switch {
@@ -118,7 +138,7 @@ func (s *Service) updateTable(members []*identity.Member, from origin) tableVers
 			s.dropLease()
 		case from == originLocal:
 			s.gossip.announce(member)
-		case from == originPushed || len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.
+		case from == originPushed || from == originPulled && len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.
 			relayed = append(relayed, member)
 		}
 	}

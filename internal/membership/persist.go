@@ -16,13 +16,15 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 	if err := errors.Join(fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
 		return latest, err
 	}
+	archived, err := s.archive.load()
+	if err != nil {
+		s.logger.Warn("skipped a damaged tombstone file", "error", err)
+	}
+	s.table.tombstones = newTombstoneIndex(archived)
 	for _, members := range [][]identity.Member{s.network.Founders, s.network.Revocations} {
 		for index := range members {
 			s.storeMember(&members[index])
 		}
-	}
-	if err := s.archive.load(); err != nil {
-		s.logger.Warn("skipped a damaged tombstone file", "error", err)
 	}
 	states, votes, err := s.state.load()
 	if err != nil {
@@ -62,7 +64,7 @@ func (s *savedState) checkAuthority(authority identity.PublicKey) error {
 	return nil
 }
 
-// SaveTable expires and archives old tombstones, writes the table and empties the log.
+// SaveTable archives old tombstones, writes the table and empties the log.
 func (s *Service) SaveTable() error { return s.state.rewriteTable() }
 
 // SaveRemovals returns once every eviction and revocation in the table is durable. The removed members may not know of them,

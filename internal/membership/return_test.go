@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -102,7 +103,7 @@ func TestFinishedLeaveLastsUntilRejoin(t *testing.T) {
 	service := n.services[0]
 	n.disks[0].SetInterceptor(func(memfs.Operation, string) error {
 		if service.HasLeft() {
-			n.processes[0].Crash()
+			return syscall.EROFS // No save succeeds after the publication.
 		}
 		return nil
 	})

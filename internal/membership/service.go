@@ -66,7 +66,8 @@ type Service struct {
 
 	standing atomic.Pointer[Standing] // stored under mutex
 	// conflictingKey, if not nil, is another member with this node's position.
-	conflictingKey atomic.Pointer[identity.PublicKey]
+	conflictingKey      atomic.Pointer[identity.PublicKey]
+	isPullingTombstones atomic.Bool
 
 	// updateMutex precedes the other mutexes. It excludes changes to the records of other members, and protects urgentVersion,
 	// which is that of the latest change in the neighborhood.
@@ -161,7 +162,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runEvictedProbes)
 }
 
-// HandleRequest answers the methods up to wire.MethodEvict.
+// HandleRequest answers the methods up to wire.MethodEvict, and wire.MethodCompareTombstones.
 func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Message) transport.Message {
 	switch wire.Method(request.Kind) {
 	case wire.MethodPing:
@@ -175,6 +176,8 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 		return wire.Handle(request, func(header *wire.Gossip) transport.Message { return s.handleGossip(sender, header) })
 	case wire.MethodCompareMembers:
 		return wire.Handle(request, s.handleCompareMembers)
+	case wire.MethodCompareTombstones:
+		return wire.Handle(request, s.handleCompareTombstones)
 	case wire.MethodEvict:
 		return wire.Handle(request, s.handleEvict)
 	}

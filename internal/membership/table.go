@@ -20,18 +20,21 @@ type table struct {
 	// buckets has the entries other than tombstones, ascending by version.
 	buckets [wire.BucketCount][]*entry
 	digests [wire.BucketCount]wire.Version
+	// tombstones also covers the archive. tombstoneByVersion has those that are among entries.
+	tombstones         tombstoneIndex
+	tombstoneByVersion map[wire.Version]*identity.Member
 	// unsaved has the records that were stored since the last takeUnsaved.
 	unsaved []*identity.Member
 }
 
 func newTable() table {
-	return table{entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}}
+	return table{entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, tombstoneByVersion: map[wire.Version]*identity.Member{}}
 }
 
 // entry is the table's row for one position.
 type entry struct {
 	member *identity.Member
-	// version is zero for a tombstone. Digests leave tombstones out, so that nodes may expire them at different times.
+	// version is zero for a tombstone. The buckets leave tombstones out, so that an exchange does not grow with the network's age.
 	// A tombstone is sent in reply to any record that it supersedes.
 	version wire.Version
 	// lastHeardAt is when this node last had a heartbeat from the member, or learned this record.
@@ -73,6 +76,15 @@ func (t *table) findMember(position placement.Position) *identity.Member {
 	return nil
 }
 
+// findVersion returns the record with version, or nil.
+func (t *table) findVersion(version wire.Version) *identity.Member {
+	bucket := t.buckets[version%wire.BucketCount]
+	if index, found := searchVersion(bucket, version); found {
+		return bucket[index].member
+	}
+	return t.tombstoneByVersion[version]
+}
+
 // storeMember stores member if it supersedes the known record, and reports whether it did.
 func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime time.Time) bool {
 	position, stored := member.Position(), &entry{member: member, lastHeardAt: now, storedAt: wallTime, hasLeft: member.State == identity.StateDeparted}
@@ -82,11 +94,15 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 		}
 		stored.processID = known.processID
 		t.toggleVersion(known)
+		delete(t.tombstoneByVersion, computeTombstoneVersion(known.member))
 		delete(t.positions, known.member.Certificate.PublicKey)
 	}
 	if member.GetState() != identity.StateDeparted {
 		stored.version = computeRecordID(member)
+	} else {
+		t.tombstoneByVersion[computeTombstoneVersion(member)] = member
 	}
+	t.tombstones.setMember(member)
 	t.toggleVersion(stored)
 	t.entries[position], t.positions[member.Certificate.PublicKey] = stored, position
 	if index, found := searchMembers(t.members, position); found {
@@ -118,6 +134,7 @@ func (t *table) removeTombstones(tombstones []*entry) {
 	for _, known := range tombstones {
 		if position := known.member.Position(); t.entries[position] == known {
 			delete(t.entries, position)
+			delete(t.tombstoneByVersion, computeTombstoneVersion(known.member))
 			delete(t.positions, known.member.Certificate.PublicKey)
 		}
 	}

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"testing"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
@@ -12,7 +11,6 @@ func TestArchivedTombstoneSupersedesAnOldRecord(t *testing.T) {
 	const tombstoneCount = 3 * archiveFileCapacity
 	config := newIdleConfig(t)
 	service := newIdleService(t, config)
-	emptyBytes := config.Account.GetUsedBytes()
 	addTombstones(t, service, 0, tombstoneCount)
 	if count := len(service.ListMembers()); count != 1+archiveFileCapacity {
 		t.Errorf("the table has %d records, expected the founder and %d tombstones", count, archiveFileCapacity)
@@ -46,12 +44,8 @@ func TestArchivedTombstoneSupersedesAnOldRecord(t *testing.T) {
 	if count := countCorrections(); count != tombstoneCount-1 {
 		t.Errorf("with one damaged byte, %d old records are corrected, expected %d", count, tombstoneCount-1)
 	}
-
-	if err := service.archive.expireFiles(time.Now().Add(tombstoneRetention + time.Hour)); err != nil {
-		t.Fatal(err)
-	}
-	if count, usedBytes := countCorrections(), config.Account.GetUsedBytes()-emptyBytes; count != archiveFileCapacity || usedBytes != service.state.tableFile.size {
-		t.Errorf("after expiry, %d old records are corrected and %d bytes used, expected %d and %d", count, usedBytes, archiveFileCapacity, service.state.tableFile.size)
+	if versionCount := len(newIdleService(t, config).table.tombstones.versions); versionCount != tombstoneCount-1 {
+		t.Errorf("after a restart with one damaged byte, the digest covers %d tombstones, expected %d", versionCount, tombstoneCount-1)
 	}
 }
 

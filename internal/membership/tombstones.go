@@ -1,24 +1,19 @@
 package membership
 
 import (
-	"errors"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-const tombstoneRetention = 30 * 24 * time.Hour
+// A tombstone never expires: an old table, or a replayed record, would bring its member back.
 
-// retireTombstones drops the expired tombstones, and moves the oldest of the rest to the archive.
-func (s *Service) retireTombstones() error {
-	tombstones, now, retiredCount := s.listRemovableTombstones(), s.runtime.WallTime(), 0
-	for retiredCount < len(tombstones) && now.Sub(tombstones[retiredCount].storedAt) > tombstoneRetention {
-		retiredCount++
-	}
-	expiryErr := s.archive.expireFiles(now)
-	var err error
+// retireTombstones moves the oldest tombstones to the archive.
+func (s *Service) retireTombstones() (err error) {
+	tombstones, retiredCount := s.listRemovableTombstones(), 0
 	for err == nil && len(tombstones)-retiredCount >= 2*archiveFileCapacity {
 		if err = s.archive.appendFile(tombstones[retiredCount:][:archiveFileCapacity]); err == nil {
 			retiredCount += archiveFileCapacity
@@ -29,18 +24,17 @@ func (s *Service) retireTombstones() error {
 		defer s.mutex.Unlock()
 		s.table.removeTombstones(tombstones[:retiredCount])
 	}
-	return errors.Join(err, expiryErr)
+	return err
 }
 
-// listRemovableTombstones returns the tombstones of other members that are not former holders, oldest first.
-// A founder's tombstone stays, because the network file would bring its first record back.
+// listRemovableTombstones returns the tombstones of other members that are not former holders, oldest first. A founder's tombstone stays,
+// because the network file would bring its first record back. So does that of an evicted member nearby, whose disk may have a last copy.
 func (s *Service) listRemovableTombstones() (tombstones []*entry) {
-	isKept := map[placement.Position]bool{s.position: true}
-	for index := range s.network.Founders {
-		isKept[s.network.Founders[index].Position()] = true
-	}
+	isKept := maps.Clone(s.isFounder)
+	isKept[s.position] = true
 	s.mutex.RLock()
-	for holder := range s.GetStanding().Ledger.WalkFormerHolders() {
+	standing := s.GetStanding()
+	for holder := range standing.Ledger.WalkFormerHolders() {
 		isKept[holder.Position] = true
 	}
 	for _, member := range s.table.members {
@@ -49,6 +43,29 @@ func (s *Service) listRemovableTombstones() (tombstones []*entry) {
 		}
 	}
 	s.mutex.RUnlock()
+	if len(tombstones) < 2*archiveFileCapacity {
+		return nil
+	}
+	tombstones = slices.DeleteFunc(tombstones, func(known *entry) bool { return !known.hasLeft && standing.isInNeighborhood(known.member) })
 	slices.SortStableFunc(tombstones, func(a, b *entry) int { return a.storedAt.Compare(b.storedAt) })
 	return tombstones
+}
+
+// findRecord returns the record at position from the table or the archive, or nil.
+func (s *Service) findRecord(position placement.Position) *identity.Member {
+	if known := s.FindMember(position); known != nil {
+		return known
+	}
+	return s.archive.findTombstone(position)
+}
+
+// findByVersion returns the record or the tombstone with version, or nil.
+func (s *Service) findByVersion(version wire.Version) *identity.Member {
+	s.mutex.RLock()
+	known, isTombstone := s.table.findVersion(version), s.table.tombstones.hasVersion(version)
+	s.mutex.RUnlock()
+	if known != nil || !isTombstone {
+		return known
+	}
+	return s.archive.findMatch(uint32(version>>32), func(member *identity.Member) bool { return computeTombstoneVersion(member) == version })
 }

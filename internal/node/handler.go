@@ -9,7 +9,7 @@ import (
 // handleRequest is the node's transport.Handler.
 func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 	method := wire.Method(request.Kind)
-	if method <= wire.MethodCompareMembers {
+	if method <= wire.MethodCompareMembers || method == wire.MethodCompareTombstones {
 		return n.membership.HandleRequest(senderKey, request)
 	}
 	sender := n.membership.FindSender(senderKey)

@@ -28,6 +28,8 @@ type member struct {
 	disk          *disk
 	// extraBootstrap is configured in addition to three random members.
 	extraBootstrap []transport.Peer
+	// hasNoBootstrap leaves those three out.
+	hasNoBootstrap bool
 	// run is nil while the node is stopped.
 	run *nodeRun
 	// double, if set, answers requests in place of the node, whose handler it may call.
@@ -147,7 +149,7 @@ func (s *simulation) startNode(m *member) {
 		CapacityBytes: m.capacityBytes, Logger: s.newLogger(m), Tuning: s.tuning, Bootstrap: slices.Clone(m.extraBootstrap),
 	}
 	for _, peer := range s.drawAdjacent(s.selectMembers((*member).isStaying), 3) {
-		if peer != m {
+		if peer != m && !m.hasNoBootstrap {
 			config.Bootstrap = append(config.Bootstrap, peer.getPeer())
 		}
 	}

@@ -40,6 +40,8 @@ type HeartbeatReply struct {
 	// Newer has the replier's record of the sender, if that supersedes the one sent.
 	Newer       []identity.Member
 	TableDigest Version
+	// TombstoneDigest covers the departed members, which TableDigest leaves out.
+	TombstoneDigest Version
 	// IsInterleaved reports that the previous heartbeat with the sender's key had another ProcessID.
 	IsInterleaved bool
 }
