@@ -40,6 +40,9 @@ func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) e
 		case status.State == identity.StateDeparted && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == health.CodeDiskFailed }):
 			return errors.New("the node was evicted after its disk had failed, and cannot hand its records over")
 		case status.State == identity.StateDeparted && status.RecordCount == 0:
+			for _, alarm := range status.Alarms {
+				fmt.Fprintln(progress, "Warning:", escapeText(alarm))
+			}
 			return nil
 		case status.State != identity.StateLeaving:
 			return fmt.Errorf("the node is %s with %d records, expected it to be leaving", escapeText(string(status.State)), status.RecordCount)
@@ -49,6 +52,9 @@ func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) e
 			if current.Activity == api.ActivityLeave {
 				lines[0] = "Leaving: " + formatProgress(current)
 			}
+		}
+		for _, alarm := range status.Alarms {
+			lines = append(lines, escapeText(alarm))
 		}
 		if report := strings.Join(append(lines, describeBlockedCells(status.BlockedCells)...), "\n  "); report != lastReport && time.Since(lastReportTime) >= reportInterval {
 			fmt.Fprintln(progress, report)

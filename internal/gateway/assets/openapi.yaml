@@ -153,9 +153,10 @@ paths:
                 properties:
                   files:
                     type: array
-                    items: {type: object, required: [name, size], properties: {name: {type: string}, size: &count {type: integer, format: int64}}}
+                    items: &logFile {type: object, required: [name, size], properties: {name: {type: string}, size: &count {type: integer, format: int64}}}
                   kept: {type: array, description: The logs of departed members., items: {type: object, properties: {pruner: *hex, sender: *hex}}}
                   missing_count: {type: integer, description: Deletions that the member has counted and its log lacks.}
+                  expected_files: {type: array, description: The files that the pruner of a kept log had when it left., items: *logFile}
         default: *error
   /v1/prune-log/{name}:
     get:
