@@ -98,9 +98,12 @@ func Run(ctx context.Context, options Options) error {
 	}
 	running, err := node.Start(node.Config{
 		Network: credentials.Network, Key: credentials.Key, Certificate: credentials.Certificate,
-		Addresses: link.getAddresses(), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
+		Addresses: link.getStartAddresses(config.Peers), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
 		ShouldRejoin: options.Rejoin, Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
-	}, node.Environment{Runtime: sched.System{}, FS: filesystem, Transport: link.transport, CheckReachable: link.transport.CheckReachable})
+	}, node.Environment{
+		Runtime: sched.System{}, FS: filesystem, Transport: link.transport,
+		CheckReachable: link.transport.CheckReachable, GetReachabilityAlarm: link.transport.GetReachabilityAlarm,
+	})
 	if err != nil {
 		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)
 	}
@@ -113,7 +116,7 @@ func Run(ctx context.Context, options Options) error {
 		Token: config.Gateway.Token, ListenAddress: listener.Addr().String(), Logger: logger,
 	})
 	logger.Info("node started", "position", credentials.Certificate.Position, "gateway", "http://"+listener.Addr().String(),
-		"addresses", p2p.FormatPeer(transport.Peer{PublicKey: credentials.Certificate.PublicKey, Addresses: link.getAddresses()}))
+		"addresses", p2p.FormatPeer(transport.Peer{PublicKey: credentials.Certificate.PublicKey, Addresses: link.transport.GetAddresses()}))
 
 	finished := make(chan error, 2)
 	go func() { finished <- server.Serve(listener) }()

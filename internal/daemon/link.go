@@ -17,18 +17,16 @@ import (
 // link joins the transport to the node that starts after it: members go to the transport, and addresses to the node.
 type link struct {
 	transport *p2p.Transport
-	// advertised is the configured addresses, which replace the detected ones unless empty.
-	advertised []string
-	node       atomic.Pointer[node.Node]
+	node      atomic.Pointer[node.Node]
 	// publishMutex keeps older addresses from overwriting newer ones.
 	publishMutex sync.Mutex
 }
 
 func startLink(directory *datadir.Directory, config datadir.Config, credentials datadir.Credentials, logger *slog.Logger) (*link, error) {
-	l := &link{advertised: config.Peers.Advertise}
+	l := &link{}
 	var err error
 	if l.transport, err = p2p.New(p2p.Config{
-		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen,
+		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen, AdvertisedAddresses: config.Peers.Advertise,
 		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
 		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, OnAddressesChanged: func([]string) { l.publishAddresses() },
 		ListNeighbors: l.listNeighbors, Logger: logger,
@@ -45,23 +43,27 @@ func startLink(directory *datadir.Directory, config datadir.Config, credentials 
 	return l, nil
 }
 
-func (l *link) getAddresses() []string {
-	if len(l.advertised) > 0 {
-		return l.advertised
+// getStartAddresses returns none if the transport needs those in the node's saved record, which then stay published until attachNode.
+func (l *link) getStartAddresses(config datadir.PeersConfig) []string {
+	if config.NATTraversal && len(config.Advertise) == 0 {
+		return nil
 	}
 	return l.transport.GetAddresses()
 }
 
 func (l *link) attachNode(running *node.Node) {
+	l.publishMutex.Lock()
+	defer l.publishMutex.Unlock()
 	l.node.Store(running)
-	l.publishAddresses()
+	l.transport.RestoreAddresses(running.GetAddresses())
+	running.SetAddresses(l.transport.GetAddresses())
 }
 
 func (l *link) publishAddresses() {
 	l.publishMutex.Lock()
 	defer l.publishMutex.Unlock()
-	if running := l.node.Load(); running != nil && len(l.advertised) == 0 {
-		running.SetAddresses(l.getAddresses())
+	if running := l.node.Load(); running != nil {
+		running.SetAddresses(l.transport.GetAddresses())
 	}
 }
 

@@ -84,6 +84,7 @@ var alarmKinds = []struct {
 	{"has lost records", api.Problem{Code: CodeDamagedRecords, Health: api.HealthCritical,
 		Advice: "Keep the node running. Check the disk, and whether another program removes files from the data directory."}},
 	{"another process", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "Look for a running copy of this data directory. The alarm clears once that has stopped."}},
+	{"peers cannot connect", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "The alarm clears within 2 minutes once peers can connect."}},
 	{"too full", api.Problem{Code: CodeFull, Health: api.HealthWarning, Advice: fullAdvice}},
 	{"", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "This does not clear by itself: remove the cause, or ask the network's authority."}},
 }

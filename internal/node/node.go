@@ -63,6 +63,8 @@ type Environment struct {
 	Transport transport.Transport
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node. A joining node then takes over nothing.
 	CheckReachable func() error
+	// GetReachabilityAlarm, if not nil, returns an error once peers have failed to connect to this node for a while.
+	GetReachabilityAlarm func() error
 }
 
 // Node is a running node. It stops only with its process.
@@ -79,6 +81,8 @@ type Node struct {
 	monitor     *monitor.Service
 	logKeeper   *logkeeper.Service
 	departed    sched.Signal
+	// getReachabilityAlarm may be nil.
+	getReachabilityAlarm func() error
 }
 
 var _ api.Node = (*Node)(nil)
@@ -92,6 +96,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	config.Logger = logger
 	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
 	n.client.SetStableAddresses(config.Network.Founders)
+	n.getReachabilityAlarm = environment.GetReachabilityAlarm
 	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
 		return nil, fmt.Errorf("open the disk quota: %w", err)
 	}

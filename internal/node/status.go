@@ -38,6 +38,7 @@ func (n *Node) collectStatus() api.Status {
 	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)
 	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
 	status.Alarms = append(status.Alarms, n.listLeaveAlarms()...)
+	status.Alarms = append(status.Alarms, n.listReachabilityAlarms(status.State)...)
 	if err := n.checkCapacity(); err != nil {
 		status.Alarms = append(status.Alarms, err.Error())
 	}

@@ -39,6 +39,8 @@ func TestMain(m *testing.M) {
 	switch {
 	case os.Getenv(nodeVariable) != "":
 		err = runNode(os.Getenv(nodeVariable))
+	case os.Getenv(daemonVariable) != "":
+		err = runDaemon(os.Getenv(daemonVariable))
 	case os.Getenv(upnpServerVariable) != "":
 		err = waitAfterStart(startUPnPServer(os.Getenv(upnpServerVariable)))
 	case os.Getenv(delayLineVariable) != "":
@@ -131,10 +133,14 @@ func (c nodeConfig) publishAddresses(addresses []string) {
 	}
 }
 
+// treatTopologyAsPublic makes libp2p treat the documentation range that stands for the Internet as public.
+func treatTopologyAsPublic() {
+	manet.Unroutable4 = slices.DeleteFunc(manet.Unroutable4, func(network *net.IPNet) bool { return network.Contains(net.ParseIP(getPublicIP(1))) })
+}
+
 // runNode serves requests, and executes the commands on standard input until it is closed.
 func runNode(encodedConfig string) error {
-	// libp2p must treat the documentation range that stands for the Internet as public.
-	manet.Unroutable4 = slices.DeleteFunc(manet.Unroutable4, func(network *net.IPNet) bool { return network.Contains(net.ParseIP(getPublicIP(1))) })
+	treatTopologyAsPublic()
 	var config nodeConfig
 	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
 		return err

@@ -94,3 +94,15 @@ func isRelayAddress(address multiaddr.Multiaddr) bool {
 	_, err := address.ValueForProtocol(multiaddr.P_CIRCUIT)
 	return err == nil
 }
+
+func isPublicDirectAddress(address multiaddr.Multiaddr) bool {
+	return len(address) > 0 && manet.IsPublicAddr(address) && !isRelayAddress(address)
+}
+
+// extractRelayKey returns the key of the relay through which address leads.
+func extractRelayKey(address multiaddr.Multiaddr) (key identity.PublicKey, isRelayed bool) {
+	relayAddress, circuit := multiaddr.SplitFunc(address, func(component multiaddr.Component) bool { return component.Code() == multiaddr.P_CIRCUIT })
+	_, id := peer.SplitAddr(relayAddress)
+	key, err := extractPublicKey(id)
+	return key, err == nil && len(circuit) > 0
+}

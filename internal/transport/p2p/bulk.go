@@ -9,6 +9,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multiaddr"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
 
@@ -89,7 +90,9 @@ func (r *remote) listDirectAddressesLocked() (addresses []multiaddr.Multiaddr) {
 // runExtraConnection dials r, and holds socket until the connection has closed. The caller has incremented r.extraDialCounts[kind].
 func (t *Transport) runExtraConnection(r *remote, kind connectionKind, addresses []multiaddr.Multiaddr, socket *span) {
 	defer socket.Done()
-	c, err := t.dialExtra(r, kind, addresses)
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	c, err := t.dialExtra(ctx, r.key, kind, addresses)
+	cancel()
 	r.mutex.Lock()
 	if r.extraDialCounts[kind]--; err != nil {
 		r.extraRedialAt = readClock() + extraRedialDelay
@@ -106,12 +109,10 @@ func (t *Transport) runExtraConnection(r *remote, kind connectionKind, addresses
 	}
 }
 
-func (t *Transport) dialExtra(r *remote, kind connectionKind, addresses []multiaddr.Multiaddr) (c *connection, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
-	defer cancel()
+func (t *Transport) dialExtra(ctx context.Context, key identity.PublicKey, kind connectionKind, addresses []multiaddr.Multiaddr) (c *connection, err error) {
 	err = errors.New("peer has no direct address")
 	for _, address := range addresses {
-		conn, dialError := t.extraDialers[kind].Dial(ctx, address, derivePeerID(r.key))
+		conn, dialError := t.extraDialers[kind].Dial(ctx, address, derivePeerID(key))
 		if err = dialError; err == nil && conn.As(&c) {
 			break
 		}

@@ -40,9 +40,9 @@ type connection struct {
 	retryTimer           *time.Timer
 	closed, tunnelOpened chan struct{}
 
-	// These are instants. incompleteSince is 0 unless a request is partly received.
-	lastReceivedAt, incompleteSince atomic.Int64
-	isRetired                       atomic.Bool
+	// These are instants. incompleteSince is 0 unless a request is partly received, and silentAt is when a ping was sent that a relay missed.
+	lastReceivedAt, incompleteSince, silentAt atomic.Int64
+	isRetired                                 atomic.Bool
 	// isHidden is set once the swarm has accepted a bulk or parallel connection. Its listener would close one that appeared closed before.
 	isHidden atomic.Bool
 	// streamCount counts the open yamux streams.
@@ -59,8 +59,12 @@ type connection struct {
 	// callCount counts the local calls in flight. requestCount counts the peer's, of which replyCount have a queued reply.
 	callCount, requestCount, replyCount int
 	lastUsedAt                          instant
+	// pingedAt is when retireStalledLocked last pinged a circuit.
+	pingedAt instant
 	// isAdopted is set once the swarm has accepted the connection, which can then carry calls.
-	isAdopted, isRelayed             bool
+	isAdopted, isRelayed bool
+	// isWatched is set while runRelayChecks runs.
+	isWatched                        bool
 	kind                             connectionKind
 	address                          multiaddr.Multiaddr
 	hasSentGoAway, hasReceivedGoAway bool

@@ -1,130 +1,236 @@
 package p2p
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/event"
 	"github.com/libp2p/go-libp2p/core/network"
 	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
-	"github.com/libp2p/go-libp2p/p2p/host/autonat"
-	"github.com/libp2p/go-libp2p/p2p/host/autorelay"
 	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
-	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
-	"github.com/libp2p/go-libp2p/p2p/host/observedaddrs"
-	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
-	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
 const (
-	// AutoNAT asks a peer to dial back every probeRetryInterval until several results agree, and then every probeRefreshInterval.
-	probeRetryInterval   = 10 * time.Second
-	probeRefreshInterval = 15 * time.Minute
-	// relaySearchInterval separates searches for relays, and relayBackoff attempts at one relay, which refuses
-	// a new member until gossip has reached it.
-	relaySearchInterval = 5 * time.Second
-	relayBackoff        = 30 * time.Second
+	// Dial-back rounds are roundInterval apart. A new local or observed address starts one after roundRetryInterval,
+	// and rounds without a result are repeated with a backoff from roundRetryInterval to maxRoundRetryInterval.
+	roundInterval         = 2 * time.Minute
+	roundRetryInterval    = time.Second
+	maxRoundRetryInterval = 10 * time.Second
+	// alarmGracePeriod is the time that a private node gets to find a relay.
+	alarmGracePeriod = 20 * time.Second
 )
 
 // ErrNotReachable reports that other members cannot connect to this node, or that this is not known yet.
 var ErrNotReachable = errors.New("peers cannot connect to this node")
 
-// natTraversal runs libp2p's port mapping, AutoNAT, circuit relay and hole punching.
+// natTraversal finds the node's public addresses by port mapping, dial-backs and relay reservations.
+// It also serves dial-backs and circuits, whatever its own reachability: only a node with a public address is asked to relay.
 type natTraversal struct {
-	host    *basichost.BasicHost
-	autoNAT autonat.AutoNAT
-	members *memberCache
+	transport *Transport
+	host      *basichost.BasicHost
+	members   *memberCache
+	// ctx ends when the transport is closed.
+	ctx                                context.Context
+	cancel                             context.CancelFunc
+	memberDialBacks, outsiderDialBacks counter
+	// newHostObserved receives when a peer sees this node at a public IP address outside observedHosts.
+	newHostObserved chan struct{}
 	// hasPublicInbound is set once a peer has dialed this node directly from a public address.
 	hasPublicInbound atomic.Bool
+
+	mapper portMapper
+
+	// mutex protects the fields below.
+	mutex sync.Mutex
+	state reachability
+	// observedHosts has the IP addresses from which the testers of the last round saw this node.
+	observedHosts []multiaddr.Multiaddr
+	// stopRelays is nil unless the node looks for relays or holds reservations.
+	stopRelays context.CancelFunc
+	// unreachableSince is 0 unless the node is private and has no reservation.
+	unreachableSince instant
 }
 
-func (t *Transport) startNATTraversal(bus event.Bus, upgrader libp2ptransport.Upgrader) error {
+// addNATTraversal registers the protocols of NAT traversal. It precedes the listeners, so that the first peer finds them all.
+func (t *Transport) addNATTraversal(bus event.Bus, upgrader libp2ptransport.Upgrader) (err error) {
 	if t.config.ListPeers == nil {
 		return errors.New("Config.NATTraversal requires Config.ListPeers")
 	}
-	n := &natTraversal{members: &memberCache{listPeers: t.config.ListPeers, localKey: t.publicKey}}
-	t.swarm.Notify(&network.NotifyBundle{ConnectedF: n.observeConnection})
-
-	observedAddresses, err := observedaddrs.NewManager(bus, t.swarm)
-	if err != nil {
-		return err
+	n := &natTraversal{
+		transport: t, members: &memberCache{listPeers: t.config.ListPeers, localKey: t.publicKey}, newHostObserved: make(chan struct{}, 1),
+		memberDialBacks:   counter{unit: "dial-backs for members", limit: maxMemberDialBackCount},
+		outsiderDialBacks: counter{unit: "dial-backs for other keys", limit: maxOutsiderDialBackCount},
+		state:             reachability{reservations: map[identity.PublicKey][]multiaddr.Multiaddr{}},
 	}
-	observedAddresses.Start(t.swarm)
-	t.closers = append(t.closers, observedAddresses)
-
-	n.host, err = basichost.NewHost(t.swarm, &basichost.HostOpts{
-		EventBus: bus, UserAgent: "fenwick", ConnManager: relayPinner{transport: t},
-		NATManager: basichost.NewNATManager, ObservedAddrsManager: observedAddresses, EnableHolePunching: true,
-		EnableRelayService: true, RelayServiceOpts: []relay.Option{relay.WithResources(relayResources), relay.WithACL(n.members)},
-	})
-	if err != nil {
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	t.nat = n
+	t.swarm.Notify(&network.NotifyBundle{ConnectedF: n.observeConnection})
+	if n.host, err = basichost.NewHost(t.swarm, &basichost.HostOpts{EventBus: bus, UserAgent: "fenwick", ConnManager: relayPinner{transport: t}}); err != nil {
 		return err
 	}
 	n.host.Start()
 	t.closers = append(t.closers, n.host)
-	if err := client.AddTransport(n.host, upgrader); err != nil {
+	n.host.SetStreamHandler(observeProtocol, serveObservation)
+	n.host.SetStreamHandler(dialBackProtocol, n.serveDialBack)
+	if err := t.addCircuitTransport(n.host, upgrader); err != nil {
 		return err
 	}
-
-	// Dial-backs need their own identity and source port, or they would use an existing connection or NAT entry.
-	dialer, _, err := t.newSwarm(identity.GenerateKey(), eventbus.NewBus(), tcp.DisableReuseport())
+	relayService, err := relay.New(n.host, relay.WithResources(relayResources), relay.WithACL(relayFilter{t}))
 	if err != nil {
 		return err
 	}
-	n.autoNAT, err = autonat.New(n.host, autonat.EnableService(dialer), autonat.WithoutStartupDelay(),
-		autonat.WithSchedule(probeRetryInterval, probeRefreshInterval),
-		autonat.UsingAddresses(func() []multiaddr.Multiaddr { return multiaddr.FilterAddrs(n.host.AllAddrs(), manet.IsPublicAddr) }))
+	t.closers = append(t.closers, relayService)
+	holePuncher, err := holepunch.NewService(n.host, n.host.IDService(), n.listHolePunchAddresses)
 	if err != nil {
 		return err
 	}
-	n.host.SetAutoNat(n.autoNAT)
-
-	relayFinder, err := autorelay.NewAutoRelay(n.host, autorelay.WithPeerSource(n.members.drawRelayCandidates),
-		autorelay.WithBootDelay(0), autorelay.WithMinInterval(relaySearchInterval), autorelay.WithBackoff(relayBackoff), autorelay.WithClock(renewalClock{}))
+	t.closers = append(t.closers, holePuncher)
+	identifications, err := bus.Subscribe(new(event.EvtPeerIdentificationCompleted))
 	if err != nil {
 		return err
 	}
-	relayFinder.Start()
-	changes, err := bus.Subscribe([]any{new(event.EvtLocalAddressesUpdated), new(event.EvtLocalReachabilityChanged)})
-	if err != nil {
-		return errors.Join(err, relayFinder.Close())
-	}
-	t.closers = append(t.closers, relayFinder, changes)
-	t.nat = n
-	go t.reportChanges(changes)
+	t.closers = append(t.closers, identifications, n)
+	go n.watchObservations(identifications)
 	return nil
 }
 
+// Close stops the rounds and the reservations, and removes the port mappings.
+func (n *natTraversal) Close() error {
+	n.cancel()
+	return n.mapper.Close()
+}
+
 func (n *natTraversal) observeConnection(_ network.Network, conn network.Conn) {
-	if address := conn.RemoteMultiaddr(); conn.Stat().Direction == network.DirInbound && !isRelayAddress(address) && manet.IsPublicAddr(address) {
+	if conn.Stat().Direction == network.DirInbound && isPublicDirectAddress(conn.RemoteMultiaddr()) {
 		n.hasPublicInbound.Store(true)
 	}
 }
 
-// reportChanges passes on changed addresses and logs changed reachability until the transport is closed.
-func (t *Transport) reportChanges(changes event.Subscription) {
-	var reported []string
-	for change := range changes.Out() {
-		if change, isReachability := change.(event.EvtLocalReachabilityChanged); isReachability && change.Reachability == network.ReachabilityPrivate {
-			t.logger.Warn("peers cannot dial this node directly, so it needs a relay; forward its TCP port on the router to avoid that",
-				"listen_addresses", t.config.ListenAddresses)
+// watchObservations notices the first connection, and the first one after the router has got another IP address.
+func (n *natTraversal) watchObservations(identifications event.Subscription) {
+	for identification := range identifications.Out() {
+		observed := identification.(event.EvtPeerIdentificationCompleted).ObservedAddr
+		n.mutex.Lock()
+		if isPublicDirectAddress(observed) && !multiaddr.Contains(n.observedHosts, observed[:1]) {
+			notify(n.newHostObserved)
 		}
-		if addresses := t.GetAddresses(); len(addresses) > 0 && !slices.Equal(addresses, reported) {
-			reported = addresses
-			t.logger.Info("addresses changed", "addresses", addresses)
-			if t.config.OnAddressesChanged != nil {
-				t.config.OnAddressesChanged(slices.Clone(addresses))
+		n.mutex.Unlock()
+	}
+}
+
+// listHolePunchAddresses assumes that the router keeps the source port. It includes the listen addresses, which are not dialed
+// if unspecified, because libp2p ignores the circuits that it accepts before the list has an entry.
+func (n *natTraversal) listHolePunchAddresses() []multiaddr.Multiaddr {
+	listenAddresses := n.host.Network().ListenAddresses()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return append(joinHostsAndPorts(n.observedHosts, listenAddresses), listenAddresses...)
+}
+
+func (n *natTraversal) getState() reachability {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	state := n.state
+	state.reservations = maps.Clone(state.reservations)
+	return state
+}
+
+// changeState applies change, starts or stops the use of relays, and reports new addresses.
+func (n *natTraversal) changeState(change func(*reachability)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change(&n.state)
+	n.state.updateAdvertised()
+	// A node with configured addresses could not advertise a relay.
+	if needsRelays := n.state.needsRelays() && len(n.transport.config.AdvertisedAddresses) == 0; needsRelays && n.stopRelays == nil {
+		n.transport.logger.Warn("peers cannot dial this node directly, so it needs a relay; forward its TCP port on the router to avoid that",
+			"listen_addresses", n.transport.config.ListenAddresses)
+		var ctx context.Context
+		ctx, n.stopRelays = context.WithCancel(n.ctx)
+		for range relayCount {
+			go n.keepReservation(ctx)
+		}
+	} else if !needsRelays && n.stopRelays != nil {
+		n.stopRelays()
+		n.stopRelays = nil
+	}
+	if !n.state.isPrivate() || len(n.state.listRelayAddresses()) > 0 {
+		n.unreachableSince = 0
+	} else if n.unreachableSince == 0 {
+		n.unreachableSince = readClock()
+	}
+	notify(n.transport.addressesChanged)
+}
+
+// runRounds maps the listening ports and runs dial-back rounds until the transport is closed.
+func (n *natTraversal) runRounds() {
+	t := n.transport
+	backoff := sched.Backoff{First: roundRetryInterval, Max: maxRoundRetryInterval}
+	var tested []multiaddr.Multiaddr
+	var roundAt, lastRoundAt instant
+	for {
+		state := n.getState()
+		mapped := n.mapper.listMappings(t.swarm, !state.isPublic())
+		local := multiaddr.Unique(slices.Concat(mapped, t.listInterfaceAddresses()))
+		if readClock() >= roundAt || !slices.EqualFunc(local, tested, multiaddr.Multiaddr.Equal) {
+			delay := roundInterval
+			if n.runRound(local) {
+				backoff.Reset()
+			} else {
+				delay = backoff.NextDelay()
 			}
+			tested, lastRoundAt = local, readClock()
+			roundAt = lastRoundAt + delay
+		}
+		select {
+		case <-n.newHostObserved:
+			if state = n.getState(); state.isPublic() || state.isPrivate() {
+				roundAt = min(roundAt, lastRoundAt+maxRoundRetryInterval)
+			} else {
+				roundAt = min(roundAt, lastRoundAt+roundRetryInterval)
+			}
+		case <-time.After(min(roundAt-readClock(), addressPollInterval)):
+		case <-n.ctx.Done():
+			return
 		}
 	}
+}
+
+// runRound has members dial the node's possible addresses, among which are local. It reports whether the result needs no repetition.
+func (n *natTraversal) runRound(local []multiaddr.Multiaddr) bool {
+	testers, hosts := n.observeHosts(n.drawTesters())
+	if len(testers) == 0 {
+		return false
+	}
+	n.mutex.Lock()
+	n.observedHosts = hosts
+	known := slices.Concat(local, n.state.confirmed, n.state.previous)
+	n.mutex.Unlock()
+	addresses := slices.Concat(joinHostsAndPorts(hosts, local), known, joinHostsAndPorts(hosts, known))
+	if configured := n.transport.config.AdvertisedAddresses; len(configured) > 0 {
+		addresses, _ = parseAddresses(configured)
+	}
+	candidates := selectCandidates(addresses)
+	confirmed, isConclusive := evaluateRound(candidates, n.collectVotes(testers, candidates))
+	if !isConclusive {
+		return len(candidates) == 0
+	}
+	n.changeState(func(state *reachability) { state.addRound(confirmed) })
+	state := n.getState()
+	return len(confirmed) > 0 || state.isPrivate()
 }
 
 // CheckReachable returns nil if peers can connect to this node, directly or through a relay, and otherwise an error that wraps
@@ -134,28 +240,41 @@ func (t *Transport) CheckReachable() error {
 	if n == nil {
 		return nil
 	}
-	addresses, status := n.host.Addrs(), n.autoNAT.Status()
-	// AutoNAT has no result if no peer offers it, and never in a network on private addresses, where a node counts as reachable.
-	isUnknown := status == network.ReachabilityUnknown
-	switch {
-	case slices.ContainsFunc(addresses, isRelayAddress),
-		status == network.ReachabilityPublic && slices.ContainsFunc(addresses, manet.IsPublicAddr),
-		isUnknown && n.hasPublicInbound.Load(),
-		isUnknown && n.members.isPrivateNetwork():
+	configured, _ := parseAddresses(t.config.AdvertisedAddresses)
+	switch state := n.getState(); {
+	case state.isPublic(), len(state.listRelayAddresses()) > 0:
 		return nil
-	case status == network.ReachabilityPrivate:
+	case state.isPrivate() && len(configured) > 0:
+		return fmt.Errorf("%w: members failed to dial its configured addresses %v; correct peers.advertise, or forward the TCP port on the router",
+			ErrNotReachable, configured)
+	case state.isPrivate():
 		return fmt.Errorf("%w: a peer failed to dial it and no member acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 			ErrNotReachable, t.config.ListenAddresses)
+	case n.hasPublicInbound.Load(), n.members.isPrivateNetwork(), n.hasOnlyPrivatePeers(), len(configured) > 0 && len(selectCandidates(configured)) == 0:
+		// No round has a result if no peer serves dial-backs, or for private addresses.
+		return nil
 	}
 	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; that needs a member with a public address and NAT traversal on",
 		ErrNotReachable, t.GetAddresses())
 }
 
-// checkPortIsFree fails if another process listens on address, which SO_REUSEPORT would otherwise let this one share.
-func checkPortIsFree(address multiaddr.Multiaddr) error {
-	listener, err := manet.Listen(address)
-	if err != nil {
-		return err
+// hasOnlyPrivatePeers recognizes a private network whose members advertise host names.
+func (n *natTraversal) hasOnlyPrivatePeers() bool {
+	conns := n.host.Network().Conns()
+	return len(conns) > 0 && !slices.ContainsFunc(conns, func(conn network.Conn) bool { return manet.IsPublicAddr(conn.RemoteMultiaddr()) })
+}
+
+// GetReachabilityAlarm is CheckReachable for a node whose dial-backs have failed, and that has had no relay for alarmGracePeriod.
+// Otherwise it returns nil.
+func (t *Transport) GetReachabilityAlarm() error {
+	if t.nat == nil {
+		return nil
 	}
-	return listener.Close()
+	t.nat.mutex.Lock()
+	since := t.nat.unreachableSince
+	t.nat.mutex.Unlock()
+	if since == 0 || readClock()-since < alarmGracePeriod {
+		return nil
+	}
+	return t.CheckReachable()
 }

@@ -10,7 +10,9 @@ import (
 // startDistantNode starts a node whose kernel seems to report long round trips.
 func startDistantNode(t *testing.T, index int, config Config) *Transport {
 	node := startNode(t, index, config)
-	node.getTCPState = func(*socket) (tcpState, bool) { return tcpState{initialWindow, minParallelRoundTrip}, true }
+	node.getTCPState = func(*socket) (tcpState, bool) {
+		return tcpState{congestionWindow: initialWindow, minRoundTrip: minParallelRoundTrip}, true
+	}
 	return node
 }
 
@@ -83,7 +85,9 @@ func TestParallelConnectionsLastWhileTheNodeHasRequests(t *testing.T) {
 
 func TestParallelConnectionWithASmallWindowIsReplaced(t *testing.T) {
 	client, server := startDistantNode(t, 1, Config{}), startNode(t, 2, Config{})
-	server.getTCPState = func(*socket) (tcpState, bool) { return tcpState{initialWindow - 1, minParallelRoundTrip}, true }
+	server.getTCPState = func(*socket) (tcpState, bool) {
+		return tcpState{congestionWindow: initialWindow - 1, minRoundTrip: minParallelRoundTrip}, true
+	}
 	connectInParallel(t, client, server, 2)
 	server.sweep(readClock())
 	waitUntilConnectionCount(t, 1, client, server)

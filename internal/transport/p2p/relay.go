@@ -1,19 +1,13 @@
 package p2p
 
 import (
-	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/peer"
-	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
-	blankhost "github.com/libp2p/go-libp2p/p2p/host/blank"
-	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
 	"github.com/multiformats/go-multiaddr"
-	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -36,19 +30,11 @@ var relayResources = relay.Resources{
 	BufferSize:            16 << 10,
 }
 
-// enableRelayDialing lets a node without NATTraversal dial members through their relays. It starts no service.
-func (t *Transport) enableRelayDialing(upgrader libp2ptransport.Upgrader) error {
-	relayClient, err := client.New(blankhost.NewBlankHost(t.swarm), upgrader)
-	if err != nil {
-		return err
-	}
-	return t.swarm.AddTransport(relayClient)
-}
-
 type memberSnapshot struct {
 	keys map[identity.PublicKey]bool
-	// publicPeers are the other members that have a public address of their own.
-	publicPeers []transport.Peer
+	// publicKeys are the other members that have publicAddresses of their own.
+	publicKeys      []identity.PublicKey
+	publicAddresses map[identity.PublicKey][]multiaddr.Multiaddr
 }
 
 // memberCache limits how often requests of peers can cause a scan of the member table.
@@ -64,78 +50,78 @@ type memberCache struct {
 func (m *memberCache) getSnapshot() memberSnapshot {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if now := readClock(); now >= m.expiresAt {
-		m.snapshot, m.expiresAt = memberSnapshot{keys: map[identity.PublicKey]bool{}}, now+memberCacheLifetime
+	// The list is empty until the node has loaded its table.
+	if now := readClock(); now >= m.expiresAt || len(m.snapshot.keys) == 0 {
+		m.snapshot = memberSnapshot{keys: map[identity.PublicKey]bool{}, publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{}}
+		m.expiresAt = now + memberCacheLifetime
 		for _, member := range m.listPeers() {
 			m.snapshot.keys[member.PublicKey] = true
-			if member.PublicKey != m.localKey && len(listPublicAddresses(member)) > 0 {
-				m.snapshot.publicPeers = append(m.snapshot.publicPeers, member)
+			addresses, _ := parseAddresses(member.Addresses)
+			if addresses = multiaddr.FilterAddrs(addresses, isPublicDirectAddress); member.PublicKey != m.localKey && len(addresses) > 0 {
+				m.snapshot.publicKeys, m.snapshot.publicAddresses[member.PublicKey] = append(m.snapshot.publicKeys, member.PublicKey), addresses
 			}
 		}
 	}
 	return m.snapshot
 }
 
+func (m *memberCache) isMember(key identity.PublicKey) bool { return m.getSnapshot().keys[key] }
+
 // isPrivateNetwork reports whether other members are known and none of them has a public address.
 func (m *memberCache) isPrivateNetwork() bool {
 	snapshot := m.getSnapshot()
-	return len(snapshot.keys) > 1 && len(snapshot.publicPeers) == 0
+	return len(snapshot.keys) > 1 && len(snapshot.publicKeys) == 0
 }
 
-func listPublicAddresses(member transport.Peer) []multiaddr.Multiaddr {
-	addresses, _ := parseAddresses(member.Addresses)
-	return multiaddr.FilterAddrs(addresses, func(address multiaddr.Multiaddr) bool { return manet.IsPublicAddr(address) && !isRelayAddress(address) })
-}
+// relayFilter implements relay.ACLFilter.
+type relayFilter struct{ transport *Transport }
 
-// drawRelayCandidates returns up to count random members with a public address.
-func (m *memberCache) drawRelayCandidates(_ context.Context, count int) <-chan peer.AddrInfo {
-	members := m.getSnapshot().publicPeers
-	candidates := make(chan peer.AddrInfo, count)
-	for _, index := range rand.Perm(len(members))[:min(count, len(members))] {
-		candidates <- peer.AddrInfo{ID: derivePeerID(members[index].PublicKey), Addrs: listPublicAddresses(members[index])}
-	}
-	close(candidates)
-	return candidates
-}
-
-// AllowReserve implements relay.ACLFilter: only members may use this node as their relay.
-func (m *memberCache) AllowReserve(id peer.ID, _ multiaddr.Multiaddr) bool {
+// AllowReserve lets only members use this node as their relay.
+func (f relayFilter) AllowReserve(id peer.ID, _ multiaddr.Multiaddr) bool {
 	key, err := extractPublicKey(id)
-	return err == nil && m.getSnapshot().keys[key]
+	return err == nil && f.transport.nat.members.isMember(key)
 }
 
-// AllowConnect implements relay.ACLFilter: any key may reach a member that has a reservation, as it could directly.
-func (m *memberCache) AllowConnect(peer.ID, multiaddr.Multiaddr, peer.ID) bool { return true }
+// AllowConnect lets any key reach a member that has a reservation, as it could directly, while isCircuitAllowed.
+func (f relayFilter) AllowConnect(source peer.ID, _ multiaddr.Multiaddr, destination peer.ID) bool {
+	streamCount := 0
+	for _, conn := range f.transport.swarm.ConnsToPeer(destination) {
+		streamCount += conn.Stat().NumStreams
+	}
+	key, err := extractPublicKey(source)
+	return err == nil && isCircuitAllowed(f.transport.nat.members.isMember(key), f.transport.resources.memberWindows.used.Load(), streamCount)
+}
 
-// relayPinner is the connection manager through which libp2p marks both ends of a relay reservation, which must not be evicted.
+// isCircuitAllowed leaves an eighth of the stream windows, of which windowBytes are in use, to renewals and dial-backs.
+// It leaves half of them, and half of the circuits of a destination with streamCount streams, to members.
+func isCircuitAllowed(isFromMember bool, windowBytes int64, streamCount int) bool {
+	if isFromMember {
+		return windowBytes < maxMemberWindowBytes/8*7
+	}
+	return windowBytes < maxMemberWindowBytes/2 && streamCount < relayResources.MaxCircuits/2
+}
+
+// relayPinner is the connection manager through which libp2p's relay marks a peer with a reservation.
 type relayPinner struct {
 	connmgr.NullConnMgr
 	transport *Transport
 }
 
-func (p relayPinner) setPinned(id peer.ID, isPinned bool) {
-	if key, err := extractPublicKey(id); err == nil {
-		r := p.transport.lockRemote(key)
-		r.isPinned = isPinned
-		r.mutex.Unlock()
-	}
-}
-
-func (p relayPinner) Protect(id peer.ID, _ string) { p.setPinned(id, true) }
-
-func (p relayPinner) Unprotect(id peer.ID, _ string) bool {
-	p.setPinned(id, false)
-	return false
+// setPinned marks either end of a relay reservation, whose connection must not be evicted.
+func (t *Transport) setPinned(key identity.PublicKey, isPinned bool) {
+	r := t.lockRemote(key)
+	defer r.mutex.Unlock()
+	r.isPinned = isPinned
 }
 
 func (p relayPinner) TagPeer(id peer.ID, tag string, _ int) {
-	if tag == reservationTag {
-		p.setPinned(id, true)
+	if key, err := extractPublicKey(id); err == nil && tag == reservationTag {
+		p.transport.setPinned(key, true)
 	}
 }
 
 func (p relayPinner) UntagPeer(id peer.ID, tag string) {
-	if tag == reservationTag {
-		p.setPinned(id, false)
+	if key, err := extractPublicKey(id); err == nil && tag == reservationTag {
+		p.transport.setPinned(key, false)
 	}
 }

@@ -76,8 +76,8 @@ type remote struct {
 	calls      map[uint32]*call
 	lastCallID uint32
 	deadlines  callHeap
-	// timer fires at timerDeadline, which is 0 if it is stopped. It is reset only for an earlier deadline, so overlapping calls
-	// rarely touch it. It stops with the last call, because a needless expiry wakes three threads of an idle process.
+	// timer fires at timerDeadline, which is 0 if it is stopped, to expire calls and check for stalls. It is reset only for an earlier deadline,
+	// so overlapping calls rarely touch it. It stops with the last call, because a needless expiry wakes three threads of an idle process.
 	timer         *time.Timer
 	timerDeadline instant
 
@@ -108,6 +108,7 @@ func (r *remote) addCallLocked(call *call, now instant) {
 }
 
 func (r *remote) armTimerLocked(deadline, now instant) {
+	deadline = min(deadline, now+stallCheckInterval)
 	r.timerDeadline = deadline
 	if r.timer == nil {
 		r.timer = time.AfterFunc(deadline-now, r.expireCalls)
@@ -150,6 +151,7 @@ func (r *remote) expireCalls() {
 	var expired []*call
 	r.mutex.Lock()
 	now := readClock()
+	r.retireStalledLocked(now)
 	for len(r.deadlines) > 0 && r.deadlines[0].deadline <= now {
 		expired = append(expired, r.deadlines[0])
 		r.removeCallLocked(r.deadlines[0])

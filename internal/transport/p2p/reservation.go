@@ -1,45 +1,135 @@
 package p2p
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
-	"github.com/libp2p/go-libp2p/p2p/host/autorelay"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/client"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 )
 
-// A relay states the expiry of a reservation by its own wall clock, and libp2p's client compares that with the local one twice:
-// it refuses a reservation that seems expired, and renews one only when it seems about to expire.
+const (
+	// reservationLifetime exceeds any plausible difference between two wall clocks: a relay states the expiry by its own,
+	// and libp2p's client refuses a reservation that seems expired. A reservation ends with its connection.
+	reservationLifetime = 250 * 365 * 24 * time.Hour
+	// renewalInterval restores a reservation that a relay has dropped while the connection stayed open, and follows the relay's addresses.
+	renewalInterval = time.Minute
+	// relayCount is the number of reservations of a private node, and maxRelayAddressCount that of its addresses through one relay.
+	relayCount, maxRelayAddressCount = 2, 4
+	// One search asks up to maxRelayCandidateCount members. A relay refuses a new member until gossip has reached it,
+	// so searches are repeated with a backoff.
+	maxRelayCandidateCount                     = 8
+	firstRelaySearchDelay, maxRelaySearchDelay = time.Second, 8 * time.Second
+	reservationCheckInterval                   = time.Second
+)
 
-// reservationLifetime exceeds any plausible difference between two wall clocks. A reservation ends with its connection.
-const reservationLifetime = 250 * 365 * 24 * time.Hour
-
-// renewalEpoch is later than every expiry.
-var renewalEpoch = time.Date(9000, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// renewalClock is monotonic and starts at renewalEpoch, so the client renews at each of its checks, once a minute.
-// That restores a reservation that a relay has dropped while the connection stayed open.
-type renewalClock struct{}
-
-func (renewalClock) Now() time.Time { return renewalEpoch.Add(readClock()) }
-
-func (c renewalClock) Since(start time.Time) time.Duration { return c.Now().Sub(start) }
-
-func (c renewalClock) InstantTimer(deadline time.Time) autorelay.InstantTimer {
-	expired := make(chan time.Time, 1)
-	return renewalTimer{expired: expired, Timer: time.AfterFunc(deadline.Sub(c.Now()), func() {
-		select {
-		case expired <- c.Now():
-		default:
+// keepReservation holds a reservation at one relay after another until ctx is done.
+func (n *natTraversal) keepReservation(ctx context.Context) {
+	backoff := sched.Backoff{First: firstRelaySearchDelay, Max: maxRelaySearchDelay}
+	for {
+		for _, key := range n.drawRelayCandidates() {
+			if ctx.Err() == nil && n.useRelay(ctx, key) {
+				backoff.Reset()
+				break
+			}
 		}
-	})}
+		if !waitUnlessDone(ctx.Done(), backoff.NextDelay()) {
+			return
+		}
+	}
 }
 
-type renewalTimer struct {
-	*time.Timer
-	expired chan time.Time
+// drawRelayCandidates returns members with a public address: the relays that peers know from this node's addresses, then connected members,
+// then random ones. Each that is down, or has not yet found that it is private itself, costs a dial's timeout.
+func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
+	snapshot := n.members.getSnapshot()
+	addCandidate := func(key identity.PublicKey, limit int) {
+		if len(candidates) < limit && len(snapshot.publicAddresses[key]) > 0 && !slices.Contains(candidates, key) {
+			candidates = append(candidates, key)
+		}
+	}
+	for _, address := range n.getState().advertised {
+		if key, isRelayed := extractRelayKey(address); isRelayed {
+			addCandidate(key, maxRelayCandidateCount)
+		}
+	}
+	for _, conn := range n.shufflePublicConns() {
+		if key, err := extractPublicKey(conn.RemotePeer()); err == nil {
+			addCandidate(key, maxRelayCandidateCount*3/4)
+		}
+	}
+	for _, index := range rand.Perm(len(snapshot.publicKeys)) {
+		addCandidate(snapshot.publicKeys[index], maxRelayCandidateCount)
+	}
+	return candidates
 }
 
-func (t renewalTimer) Ch() <-chan time.Time { return t.expired }
+// useRelay returns once the relay with key has no reservation for this node, and reports whether it has had one.
+func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey) (wasReserved bool) {
+	var isInUse bool
+	n.changeState(func(state *reachability) {
+		if _, isInUse = state.reservations[key]; !isInUse {
+			state.reservations[key] = nil
+		}
+	})
+	if isInUse {
+		return false
+	}
+	defer n.changeState(func(state *reachability) { delete(state.reservations, key) })
+	defer n.transport.setPinned(key, false)
+	for ; !n.transport.isSilentRelay(key); wasReserved = true {
+		c, addresses, err := n.reserve(ctx, key)
+		if err != nil {
+			n.transport.logger.Debug("no reservation at a relay", "relay", key, "error", err)
+			break
+		}
+		n.changeState(func(state *reachability) { state.reservations[key] = addresses })
+		n.transport.setPinned(key, true)
+		n.transport.watchRelay(key)
+		for renewAt := readClock() + renewalInterval; readClock() < renewAt; {
+			if !waitUnlessDone(ctx.Done(), reservationCheckInterval) {
+				if c.streamCount.Load() == 0 {
+					c.retire() // Only the end of the connection frees the reservation.
+				}
+				return true
+			}
+			if c.isRetired.Load() || c.isSilent() {
+				break
+			}
+		}
+	}
+	return wasReserved
+}
 
-func (t renewalTimer) Reset(deadline time.Time) bool {
-	return t.Timer.Reset(deadline.Sub(renewalClock{}.Now()))
+// reserve returns the connection that holds a new or renewed reservation at the relay with key, and this node's addresses through it.
+func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey) (c *connection, addresses []multiaddr.Multiaddr, err error) {
+	id, relayAddresses := derivePeerID(key), n.members.getSnapshot().publicAddresses[key]
+	if len(relayAddresses) == 0 {
+		return nil, nil, errors.New("it is no member with a public address")
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	n.host.Peerstore().AddAddrs(id, relayAddresses, peerstore.TempAddrTTL)
+	conn, err := n.host.Network().DialPeer(network.WithForceDirectDial(ctx, "reservation"), id) // A forced dial ignores libp2p's backoff.
+	if err != nil || !conn.As(&c) {
+		return nil, nil, cmp.Or(err, errClosed)
+	}
+	if _, err := client.Reserve(ctx, n.host, peer.AddrInfo{ID: id}); err != nil {
+		return nil, nil, err
+	}
+	circuit := multiaddr.StringCast("/p2p/" + id.String() + "/p2p-circuit")
+	for _, address := range relayAddresses[:min(len(relayAddresses), maxRelayAddressCount)] {
+		addresses = append(addresses, address.Encapsulate(circuit))
+	}
+	return c, addresses, nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
 )
 
-func TestReservationIsAcceptedAndRenewedWithAnyWallClock(t *testing.T) {
+func TestReservationIsAcceptedWithAnyWallClock(t *testing.T) {
 	member, server := startNode(t, 1, Config{}), startNode(t, 2, Config{})
 	server.config.NATTraversal = true // After the start, this only admits streams: no port mapping runs.
 	expectError(t, callPeer(member, getPeer(server), testTimeout), nil)
@@ -23,21 +23,8 @@ func TestReservationIsAcceptedAndRenewedWithAnyWallClock(t *testing.T) {
 	}
 	for _, relayOffsetYears := range []int{-100, 0, 100} {
 		expiry := reservation.Expiration.AddDate(relayOffsetYears, 0, 0)
-		if renewalTime := (renewalClock{}).Now(); expiry.Before(time.Now()) || expiry.After(renewalTime) {
-			t.Errorf("relay clock offset of %d years: expiry %v, expected one between the local time and the renewal clock's %v", relayOffsetYears, expiry, renewalTime)
+		if expiry.Before(time.Now()) {
+			t.Errorf("relay clock offset of %d years: expiry %v, expected one after the local time", relayOffsetYears, expiry)
 		}
-	}
-}
-
-func TestRenewalTimerReportsTheRenewalClock(t *testing.T) {
-	deadline := renewalClock{}.Now().Add(time.Millisecond)
-	timer := renewalClock{}.InstantTimer(deadline)
-	defer timer.Stop()
-	for range 2 {
-		if expiredAt := <-timer.Ch(); expiredAt.Before(deadline) {
-			t.Errorf("the timer reports %v, expected at least its deadline %v", expiredAt, deadline)
-		}
-		deadline = renewalClock{}.Now().Add(time.Millisecond)
-		timer.Reset(deadline)
 	}
 }

@@ -47,6 +47,8 @@ type tcpState struct {
 	// congestionWindow is in segments.
 	congestionWindow int
 	minRoundTrip     time.Duration
+	// retransmissionCount counts the retransmission timeouts since the last acknowledgement.
+	retransmissionCount int
 }
 
 func (s *socket) getTCPState() (state tcpState, isKnown bool) {

@@ -20,5 +20,5 @@ func readTCPState(descriptor int) (state tcpState, isKnown bool) {
 	if err != nil {
 		return tcpState{}, false
 	}
-	return tcpState{int(info.Snd_cwnd), time.Duration(info.Min_rtt) * time.Microsecond}, true
+	return tcpState{int(info.Snd_cwnd), time.Duration(info.Min_rtt) * time.Microsecond, int(info.Retransmits)}, true
 }

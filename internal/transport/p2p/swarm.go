@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	"github.com/multiformats/go-multiaddr"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 )
@@ -32,8 +34,8 @@ func convertPrivateKey(key identity.PrivateKey) crypto.PrivKey {
 	return converted
 }
 
-// newTCPTransport assembles libp2p's TCP and TLS for key, with this package's framing as the stream multiplexer of each of kinds.
-func (t *Transport) newTCPTransport(key identity.PrivateKey, kinds []connectionKind, options ...tcp.Option) (*tcp.TcpTransport, libp2ptransport.Upgrader, error) {
+// newTCPTransport assembles libp2p's TCP and TLS, with this package's framing as the stream multiplexer of each of kinds. It dials from new ports.
+func (t *Transport) newTCPTransport(kinds ...connectionKind) (*tcp.TcpTransport, libp2ptransport.Upgrader, error) {
 	var muxers []upgrader.StreamMuxer
 	var protocols []protocol.ID
 	for _, kind := range kinds {
@@ -41,7 +43,7 @@ func (t *Transport) newTCPTransport(key identity.PrivateKey, kinds []connectionK
 		protocols = append(protocols, id)
 		muxers = append(muxers, upgrader.StreamMuxer{ID: id, Muxer: multiplexer{transport: t, kind: kind}})
 	}
-	security, err := newSecurity(convertPrivateKey(key), derivePeerID(key.Public()), protocols...)
+	security, err := newSecurity(convertPrivateKey(t.config.Key), derivePeerID(t.publicKey), protocols...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -49,23 +51,48 @@ func (t *Transport) newTCPTransport(key identity.PrivateKey, kinds []connectionK
 	if err != nil {
 		return nil, nil, err
 	}
-	tcpTransport, err := tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil, options...)
+	tcpTransport, err := tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil, tcp.DisableReuseport())
 	return tcpTransport, connectionUpgrader, err
 }
 
-// newSwarm returns libp2p's dialer and listener for key. The listener selects kindMain whenever a dialer offers it.
-func (t *Transport) newSwarm(key identity.PrivateKey, bus event.Bus, tcpOptions ...tcp.Option) (*swarm.Swarm, libp2ptransport.Upgrader, error) {
-	privateKey, id := convertPrivateKey(key), derivePeerID(key.Public())
-	tcpTransport, connectionUpgrader, err := t.newTCPTransport(key, []connectionKind{kindMain, kindBulk, kindParallel}, tcpOptions...)
+// punchingTransport dials from the listening port only to punch a hole. All connections of a pair between the listening ports have
+// one 4-tuple, so a dial would collide with the peer's own dial, or with a router's entry for a lost connection.
+type punchingTransport struct {
+	// TcpTransport listens, and dials from its port.
+	*tcp.TcpTransport
+	dialer *tcp.TcpTransport
+}
+
+func (p punchingTransport) Dial(ctx context.Context, address multiaddr.Multiaddr, id peer.ID) (libp2ptransport.CapableConn, error) {
+	return p.DialWithUpdates(ctx, address, id, nil)
+}
+
+func (p punchingTransport) DialWithUpdates(ctx context.Context, address multiaddr.Multiaddr, id peer.ID, updates chan<- libp2ptransport.DialUpdate) (libp2ptransport.CapableConn, error) {
+	if isHolePunch, _, _ := network.GetSimultaneousConnect(ctx); isHolePunch {
+		return p.TcpTransport.DialWithUpdates(ctx, address, id, updates)
+	}
+	return p.dialer.DialWithUpdates(ctx, address, id, updates)
+}
+
+// newSwarm returns libp2p's dialer and listener. The listener selects kindMain whenever a dialer offers it.
+func (t *Transport) newSwarm(bus event.Bus) (*swarm.Swarm, libp2ptransport.Upgrader, error) {
+	privateKey, id := convertPrivateKey(t.config.Key), derivePeerID(t.publicKey)
+	dialer, connectionUpgrader, err := t.newTCPTransport(kindMain, kindBulk, kindParallel)
 	if err != nil {
 		return nil, nil, err
+	}
+	tcpTransport := punchingTransport{dialer, dialer}
+	if t.config.NATTraversal {
+		if tcpTransport.TcpTransport, err = tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil); err != nil {
+			return nil, nil, err
+		}
 	}
 	peers, err := pstoremem.NewPeerstore()
 	if err != nil {
 		return nil, nil, err
 	}
 	created, err := swarm.NewSwarm(id, peers, bus, swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout),
-		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+		swarm.WithDialRanker(t.rankAddresses), swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
 	if err != nil {
 		return nil, nil, errors.Join(err, peers.Close())
 	}
@@ -113,6 +140,9 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 		c.remote.adoptLocked(c, conn.RemoteMultiaddr(), bytes.Compare(t.publicKey[:], c.remote.key[:]) < 0)
 	}
 	c.remote.mutex.Unlock()
+	if relayKey, isRelayed := extractRelayKey(conn.RemoteMultiaddr()); isNew && isRelayed {
+		t.watchRelay(relayKey)
+	}
 	if isNew && t.countRemotes() > t.config.MaxConnections+len(*t.neighbors.Load()) {
 		t.evictConnections(readClock(), t.config.MaxConnections)
 	}

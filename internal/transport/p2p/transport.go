@@ -22,9 +22,11 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
+	blankhost "github.com/libp2p/go-libp2p/p2p/host/blank"
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -43,6 +45,8 @@ type Config struct {
 	Network identity.PublicKey
 	// ListenAddresses are TCP multiaddresses. With none, the transport only dials.
 	ListenAddresses []string
+	// AdvertisedAddresses, unless empty, replace the detected addresses.
+	AdvertisedAddresses []string
 	// MaxConnections is the number of connections, besides those to neighbors, above which idle ones are closed. 0 selects 256.
 	MaxConnections int
 	// ListNeighbors, unless nil, returns the peers whose connections stay open while idle, at most maxNeighborCount.
@@ -55,7 +59,7 @@ type Config struct {
 	NATTraversal bool
 	// ListPeers returns the current members. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
 	ListPeers func() []transport.Peer
-	// OnAddressesChanged, with NATTraversal, receives each new result of GetAddresses. Calls do not overlap.
+	// OnAddressesChanged, unless nil, receives each new result of GetAddresses. Calls do not overlap.
 	OnAddressesChanged func(addresses []string)
 	Logger             *slog.Logger
 }
@@ -83,6 +87,8 @@ type Transport struct {
 	closers   []io.Closer
 	closeOnce sync.Once
 	closed    chan struct{}
+	// addressesChanged receives when the result of GetAddresses may have changed.
+	addressesChanged chan struct{}
 
 	handler       atomic.Pointer[transport.Handler]
 	filter        atomic.Pointer[Filter]
@@ -117,11 +123,14 @@ func New(config Config) (*Transport, error) {
 				kindBulk:     {unit: "outbound bulk sockets", limit: int64(config.MaxConnections)},
 				kindParallel: {unit: "outbound parallel sockets", limit: int64(config.MaxConnections + maxParallelDialCount)},
 			},
-			tunnelBytes: counter{unit: "bytes of stream windows", limit: maxTunnelBytes},
+			memberWindows:   counter{unit: "bytes of members' stream windows", limit: maxMemberWindowBytes},
+			outsiderWindows: counter{unit: "bytes of other keys' stream windows", limit: maxOutsiderWindowBytes},
+			windowGrowth:    counter{unit: "bytes of enlarged stream windows", limit: maxWindowGrowthBytes},
 		},
-		getTCPState: (*socket).getTCPState,
-		closed:      make(chan struct{}),
-		remotes:     map[identity.PublicKey]*remote{},
+		getTCPState:      (*socket).getTCPState,
+		closed:           make(chan struct{}),
+		addressesChanged: make(chan struct{}, 1),
+		remotes:          map[identity.PublicKey]*remote{},
 	}
 	t.updateNeighbors()
 	if config.UploadBytesPerSecond > 0 {
@@ -139,18 +148,18 @@ func (t *Transport) start() error {
 	if err != nil {
 		return fmt.Errorf("listen address: %w", err)
 	}
-	// Hole punching needs outgoing connections to leave from the listening port.
-	var tcpOptions []tcp.Option
-	if !t.config.NATTraversal {
-		tcpOptions = append(tcpOptions, tcp.DisableReuseport())
+	if t.config.NATTraversal {
+		if err := checkPortsAreFree(addresses); err != nil {
+			return err
+		}
 	}
 	bus := eventbus.NewBus()
 	var upgrader libp2ptransport.Upgrader
-	if t.swarm, upgrader, err = t.newSwarm(t.config.Key, bus, tcpOptions...); err != nil {
+	if t.swarm, upgrader, err = t.newSwarm(bus); err != nil {
 		return fmt.Errorf("start libp2p: %w", err)
 	}
 	for _, kind := range []connectionKind{kindBulk, kindParallel} {
-		if t.extraDialers[kind], _, err = t.newTCPTransport(t.config.Key, []connectionKind{kind}, tcp.DisableReuseport()); err != nil {
+		if t.extraDialers[kind], _, err = t.newTCPTransport(kind); err != nil {
 			return fmt.Errorf("start libp2p: %w", err)
 		}
 	}
@@ -158,22 +167,22 @@ func (t *Transport) start() error {
 		ConnectedF:    func(_ network.Network, conn network.Conn) { t.adoptConnection(conn) },
 		DisconnectedF: func(_ network.Network, conn network.Conn) { t.forgetPeer(conn.RemotePeer()) },
 	})
-	for _, address := range addresses {
-		if t.config.NATTraversal {
-			err = checkPortIsFree(address)
-		}
-		if err == nil {
-			err = t.swarm.AddListenAddr(address)
-		}
-		if err != nil {
-			return fmt.Errorf("listen on %s: %w", address, err)
-		}
+	if t.config.NATTraversal {
+		err = t.addNATTraversal(bus, upgrader)
+	} else {
+		err = t.addCircuitTransport(blankhost.NewBlankHost(t.swarm), upgrader)
 	}
-	if !t.config.NATTraversal {
-		return t.enableRelayDialing(upgrader)
+	if err != nil {
+		return fmt.Errorf("start libp2p: %w", err)
 	}
-	if err := t.startNATTraversal(bus, upgrader); err != nil {
-		return fmt.Errorf("start NAT traversal: %w", err)
+	if err := t.listen(addresses); err != nil {
+		return err
+	}
+	if t.nat != nil {
+		go t.nat.runRounds()
+	}
+	if len(t.config.AdvertisedAddresses) == 0 && (t.nat != nil || slices.ContainsFunc(addresses, manet.IsIPUnspecified)) {
+		go t.reportAddresses()
 	}
 	return nil
 }
@@ -244,15 +253,6 @@ func (t *Transport) HasProgressed(publicKey identity.PublicKey, interval time.Du
 	}
 	progressAt := instant(r.progressAt.Load())
 	return progressAt != 0 && readClock()-progressAt <= interval && t.IsConnected(publicKey)
-}
-
-// GetAddresses returns the multiaddresses to advertise, public ones first, without a peer ID at the end.
-func (t *Transport) GetAddresses() []string {
-	if t.nat != nil {
-		return selectAdvertisedAddresses(t.nat.host.Addrs())
-	}
-	addresses, _ := t.swarm.InterfaceListenAddresses()
-	return selectAdvertisedAddresses(addresses)
 }
 
 // SetFilter silently drops the requests and replies that filter selects, on open and on new connections. nil removes the filter.

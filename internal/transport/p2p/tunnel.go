@@ -20,13 +20,15 @@ import (
 const (
 	maxTunnelStreamCount = 128
 	maxTunnelWindow      = 2 << 20
-	// maxTunnelBytes bounds the receive windows of all yamux streams, except the initial windows of each connection's first
-	// freeTunnelStreamCount. yamux ends a session when it cannot accept a stream, which other peers must not be able to cause.
-	maxTunnelBytes        = 256 << 20
-	freeTunnelStreamCount = 4
+	// These bound the initial receive windows of the yamux streams of members and of other keys, except each connection's first
+	// freeTunnelStreamCount. Enlarged windows never shrink, so they have their own bound, which costs only throughput.
+	maxMemberWindowBytes   = 512 << 20
+	maxOutsiderWindowBytes = 32 << 20
+	maxWindowGrowthBytes   = 128 << 20
+	freeTunnelStreamCount  = 4
 )
 
-// tunnel is the net.Conn of the yamux session on which libp2p's own protocols (identify, AutoNAT, relay and hole punching)
+// tunnel is the net.Conn of the yamux session on which libp2p's own protocols (identify, relay and hole punching) and dial-backs
 // run inside a connection. It is created on first use, so a connection without such streams pays nothing for it.
 type tunnel struct {
 	// Conn is one end of a pipe that the connection's reader fills through input.
@@ -104,39 +106,62 @@ func (c *connection) receiveTunnelFrame(size int) error {
 	return err
 }
 
-// streamSpan counts one yamux stream and holds its receive window, which never shrinks.
+// streamSpan counts one yamux stream and holds its receive window.
 type streamSpan struct {
+	// span holds the growth of the window, and initial the rest, unless the stream is free.
 	span
+	initial    span
 	connection *connection
-	isFree     bool
 	isDone     atomic.Bool
 }
 
+// getWindowCounter returns the counter for the initial windows of c's streams. Without NATTraversal, only this node opens streams.
+func (c *connection) getWindowCounter() *counter {
+	if nat := c.transport.nat; nat != nil && !nat.members.isMember(c.remote.key) {
+		return &c.transport.resources.outsiderWindows
+	}
+	return &c.transport.resources.memberWindows
+}
+
 func (c *connection) beginStreamSpan() (yamux.MemoryManager, error) {
-	isFree := c.streamCount.Add(1) <= freeTunnelStreamCount
-	return &streamSpan{span: span{counter: &c.transport.resources.tunnelBytes}, connection: c, isFree: isFree}, nil
+	created := &streamSpan{span: span{counter: &c.transport.resources.windowGrowth}, connection: c}
+	if c.streamCount.Add(1) > freeTunnelStreamCount {
+		created.initial.counter = c.getWindowCounter()
+	}
+	return created, nil
 }
 
 // ReserveMemory is called with ReservationPriorityAlways for the initial window, and with a lower priority to enlarge it.
+// It never refuses the former, because yamux would end the session with all its streams. admitStream enforces that limit.
 func (s *streamSpan) ReserveMemory(size int, priority uint8) error {
 	if priority != network.ReservationPriorityAlways {
 		return s.reserve(int64(size))
 	}
-	if s.isFree {
-		return nil
+	if s.initial.counter != nil {
+		s.initial.charge(int64(size))
 	}
-	err := s.reserve(int64(size))
-	if err != nil {
-		s.Done() // yamux abandons the span.
-	}
-	return err
+	return nil
 }
 
 func (s *streamSpan) Done() {
 	if !s.isDone.Swap(true) {
 		s.connection.streamCount.Add(-1)
 	}
-	s.span.Done()
+	if s.span.Done(); s.initial.counter != nil {
+		s.initial.Done()
+	}
+}
+
+// admitStream resets the new stream if its initial window exceeds the limit.
+func (c *connection) admitStream(stream network.MuxedStream) error {
+	if c.streamCount.Load() <= freeTunnelStreamCount {
+		return nil
+	}
+	err := c.getWindowCounter().checkLimit()
+	if err != nil {
+		_ = stream.Reset()
+	}
+	return err
 }
 
 // muxedConn presents a connection to libp2p as a stream multiplexer.
@@ -159,15 +184,27 @@ func (m muxedConn) OpenStream(ctx context.Context) (network.MuxedStream, error) 
 	if err != nil {
 		return nil, err
 	}
-	return libp2pyamux.NewMuxedConn(t.session).OpenStream(ctx)
+	stream, err := libp2pyamux.NewMuxedConn(t.session).OpenStream(ctx)
+	if err == nil {
+		err = m.connection.admitStream(stream)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return stream, nil
 }
 
 func (m muxedConn) AcceptStream() (network.MuxedStream, error) {
 	select {
 	case <-m.connection.tunnelOpened:
-		return libp2pyamux.NewMuxedConn(m.connection.tunnel.session).AcceptStream()
 	case <-m.connection.closed:
 		return nil, net.ErrClosed
+	}
+	for {
+		stream, err := libp2pyamux.NewMuxedConn(m.connection.tunnel.session).AcceptStream()
+		if err != nil || m.connection.admitStream(stream) == nil {
+			return stream, err
+		}
 	}
 }
 
