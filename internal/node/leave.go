@@ -41,12 +41,12 @@ func (n *Node) StartLeave() error {
 
 // runLeave ends a leave once the ordinary pruning has emptied the store.
 func (n *Node) runLeave() {
-	changed, handedOverCount := n.membership.Subscribe(), int64(-1)
+	changed, handedOverCount, coverage := n.membership.Subscribe(), int64(-1), groupCoverage{}
 	for {
 		standing := n.membership.GetStanding()
 		switch {
 		case standing.Self.GetState() != identity.StateLeaving:
-			handedOverCount = -1
+			handedOverCount, coverage = -1, groupCoverage{}
 			n.logKeeper.HandOver.Reset()
 			changed.Wait(sched.Forever)
 		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
@@ -54,6 +54,10 @@ func (n *Node) runLeave() {
 			_ = n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave) // The next iteration has the newer record.
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
+		case n.store.HasUnreadableData() && !coverage.isComplete:
+			if n.checkNearbyGroups(&coverage); !coverage.isComplete {
+				sched.Sleep(n.runtime, n.config.Network.LeaseDuration())
+			}
 		case handedOverCount != n.log.GetDeletionCount():
 			if deletionCount := n.log.GetDeletionCount(); n.logKeeper.HandOver.SendLogs(n.config.Network.Scale(handOverRetryTimeout)) {
 				handedOverCount = deletionCount
@@ -84,7 +88,13 @@ func (n *Node) isEmpty() bool {
 		n.store.GetStats().RecordCount == 0 && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
 }
 
-func (n *Node) listLeaveAlarms() []string { return n.logKeeper.HandOver.ListAlarms() }
+func (n *Node) listLeaveAlarms() []string {
+	alarms := n.logKeeper.HandOver.ListAlarms()
+	if n.membership.GetStanding().Self.GetState() == identity.StateLeaving && n.store.HasUnreadableData() {
+		alarms = append(alarms, "a part of the store is unreadable, so the leave waits until it can be read or, after an hour, until the other members can rule out that it has the only copy of a record")
+	}
+	return alarms
+}
 
 // WaitDeparted returns once a graceful leave has finished. At most one task calls it.
 func (n *Node) WaitDeparted() { n.departed.Wait(sched.Forever) }

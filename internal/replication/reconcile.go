@@ -256,6 +256,9 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	if c.fetcher.isFull || c.standing.Unconfirmed.Overlaps(keys) {
 		finished.Outcome = voting.OutcomeIncomplete
 	}
+	if s.catalogRecords(finished) != nil {
+		return voting.OutcomeFailed
+	}
 	var adopted []voting.NamedHolder
 	// A node that is complete already goes on voting absent.
 	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && c.standing.Ledger.GetState(keys) != voting.StateComplete

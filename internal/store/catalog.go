@@ -74,8 +74,9 @@ func (s *Store) listCatalogUpdates() (updates []catalogUpdate) {
 	return updates
 }
 
-// flushCatalog returns once the catalog durably lists every segment as it was before the call.
-func (s *Store) flushCatalog() error {
+// FlushCatalog returns once the catalog durably lists every segment as it was before the call.
+// The next Open then reports the loss of any record that is indexed now. It writes nothing if the catalog is current.
+func (s *Store) FlushCatalog() error {
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	if err := s.checkWritable(); err != nil {
@@ -93,7 +94,7 @@ func (s *Store) catalogBeforeUnlink(dead *segment) error {
 		if isExplained {
 			return nil
 		}
-		if err := s.flushCatalog(); err != nil {
+		if err := s.FlushCatalog(); err != nil {
 			return err
 		}
 	}
@@ -103,7 +104,7 @@ func (s *Store) catalogBeforeUnlink(dead *segment) error {
 func (s *Store) runCataloger() {
 	s.runTask(s.catalogSignal, func() (time.Duration, error) {
 		s.closeSignal.Wait(catalogInterval)
-		return sched.Forever, s.flushCatalog()
+		return sched.Forever, s.FlushCatalog()
 	})
 }
 

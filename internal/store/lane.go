@@ -164,7 +164,7 @@ func (l *lane) openSegment() error {
 	s.addSegment(created)
 	s.mutex.Unlock()
 	l.writer = &segmentWriter{disk: s.disk, file: file, segment: created, prefillBytes: l.prefillBytes}
-	if err := s.flushCatalog(); err != nil {
+	if err := s.FlushCatalog(); err != nil {
 		l.sealSegment()
 		return err
 	}

@@ -151,7 +151,7 @@ func (s *Store) recoverCatalog(log logContent, names []string) error {
 		s.addLoss(tombstoneLogName + " has no complete list of the segments")
 	}
 	// The first write logs the gaps, and the second the ends that rely on them.
-	err := errors.Join(s.flushCatalog(), s.flushCatalog())
+	err := errors.Join(s.FlushCatalog(), s.FlushCatalog())
 	if err == nil && !log.isComplete && !s.isLossPending {
 		err = s.writeLogRecords(appendLogRecord(nil, logComplete, 0, 0, 0))
 	}
@@ -255,7 +255,9 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	}
 	tombstones := l.logContent.getTombstones(loaded.salt)
 	content := l.parser.parse(size, tombstones)
-	l.compareWithCatalog(loaded, &content, tombstones)
+	if err := l.compareWithCatalog(loaded, &content, size, tombstones); err != nil {
+		return err
+	}
 	if !isSealed && l.isWritable && !l.parser.hasReadError {
 		if info, err = l.sealRecovered(loaded, file, size, &content); err != nil {
 			return err
@@ -280,14 +282,24 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	return nil
 }
 
-// compareWithCatalog records a loss if content lacks data that the catalog lists, and sets the catalog fields of loaded.
-func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentContent, tombstones extentSet) {
+// compareWithCatalog records a loss if content lacks data that the catalog lists or has a damaged entry after that, and sets the catalog fields of loaded.
+func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentContent, size uint32, tombstones extentSet) error {
 	cataloged := l.logContent.catalog[loaded.salt]
+	if end := l.parser.findDamagedEntry(content, size, cataloged, tombstones); end > 0 && l.isWritable {
+		// The recovery is about to erase the entry, and the loss must outlast another crash.
+		cataloged = cataloged.merge(catalogEntry{isListed: true, dataEnd: end})
+		l.log.mutex.Lock()
+		err := l.writeLogRecords(appendCatalogEntry(nil, loaded.salt, cataloged))
+		if l.log.mutex.Unlock(); err != nil && !errors.Is(err, quota.ErrFull) {
+			return err
+		}
+	}
 	loaded.cataloged = cataloged
 	loaded.unloggedGaps = cataloged.selectTornData(content.dead.subtract(tombstones))
 	if cataloged.hasLostEntries(content, tombstones) {
 		l.addLoss(loaded.name + " is truncated, damaged or partly unreadable")
 	}
+	return nil
 }
 
 // indexBatch indexes the collected entries in key order, so that consecutive insertions find their page in the CPU cache.

@@ -52,7 +52,7 @@ func init() {
 			{"vfs/os.go", "!os.SameFile(", "false && !os.SameFile("},
 		}},
 		{"receipt before the catalog entry", detectByTest("store", "TestLossIsReportedUntilAcknowledged/new segment removed"), []edit{
-			{"store/lane.go", "s.flushCatalog()", "error(nil)"},
+			{"store/lane.go", "s.FlushCatalog()", "error(nil)"},
 		}},
 		{"cataloged end never advances", detectByTest("store", "TestLossIsReportedUntilAcknowledged/segment truncated"), []edit{
 			{"store/store.go", "s.tasks.Go(s.runCataloger)", ""},

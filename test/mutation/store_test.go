@@ -12,5 +12,14 @@ func init() {
 		{"scrub from the page cache", detectByTest("store", cacheTest+"scrub"), []edit{
 			{"store/verify.go", "small, checkDevice", "small, checkPath"},
 		}},
+		{"completion before the catalog entry", detectByTest("sim", "TestCompletionWaitsForTheCatalog"), []edit{
+			{"replication/completion.go", "return s.Store.FlushCatalog()", "return nil"},
+		}},
+		{"damaged entry passes as torn", detectByTest("store", "TestDamageAfterTheCatalogedEndIsALoss"), []edit{
+			{"store/torn.go", "if isDamaged {", "if false && isDamaged {"},
+		}},
+		{"departure with an unreadable last copy", detectByTest("sim", "TestLeaverKeepsUnreadableLastCopy"), []edit{
+			{"node/coverage.go", "errors.Is(err, api.ErrNotFound)", "errors.Is(err, api.ErrNotFound) || true"},
+		}},
 	})
 }

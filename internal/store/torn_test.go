@@ -1,0 +1,53 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
+	const entrySize = entryHeaderSize + 2000
+	flipByte := func(offset int64) func(*fixture, string) {
+		return func(f *fixture, name string) { f.flipByte(name, offset) }
+	}
+	clearBytes := func(start, end int64) func(*fixture, string) {
+		return func(f *fixture, name string) {
+			f.modifyFile(name, func(file vfs.File) error {
+				_, err := file.WriteAt(make([]byte, end-start), start)
+				return err
+			})
+		}
+	}
+	for name, testCase := range map[string]struct {
+		damage func(f *fixture, segmentName string)
+		isLoss bool
+	}{
+		"first header":       {flipByte(9), true},
+		"data in the middle": {flipByte(entrySize + 100), true},
+		"last header":        {flipByte(3 * entrySize), true},
+		"last byte":          {flipByte(4*entrySize - 1), true},
+		"torn header":        {clearBytes(3*entrySize, 3*entrySize+sectorSize), false},
+		"torn data":          {clearBytes(3*entrySize+entryHeaderSize, 3*entrySize+sectorSize), false},
+		"short file":         {func(f *fixture, name string) { f.truncateFile(name, 4*entrySize-1) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+				f.putEach(makeRecords(1, slices.Repeat([]int{entrySize - entryHeaderSize}, 4)...))
+				f.kill()
+				testCase.damage(f, f.listSegments()[0])
+				for _, stage := range []string{"first start", "second start"} {
+					f.restart()
+					f.checkLoss(stage, testCase.isLoss)
+				}
+				f.AcknowledgeLosses()
+				f.sleep(settleTime)
+				f.restart()
+				if f.checkLoss("acknowledged", false); f.GetStats().RecordCount != 3 {
+					t.Errorf("RecordCount = %d, expected 3", f.GetStats().RecordCount)
+				}
+			})
+		})
+	}
+}
