@@ -2,7 +2,7 @@
 // and its types are not safe for concurrent use.
 //
 // Invariants:
-//   - Every lease quorum intersects every eviction quorum, also after evictions have changed the panel on the signers' side only.
+//   - Every lease quorum intersects every eviction quorum, also after evictions or revocations have changed the panel on the signers' side only.
 //   - A signer of an eviction has granted that incarnation no lease for a departure timeout, and never grants it one again.
 //   - An incarnation that was evicted never holds a lease again, even if every member that knows of the eviction is gone.
 package lease
@@ -55,10 +55,12 @@ func (t *EvictionTally) AddVote(isWitness bool, knownPanelSize int) {
 	}
 }
 
+func (t EvictionTally) getKnownSize() int { return max(t.KnownPanelSize, t.PanelSize) }
+
 // IsQuorum reports whether the votes rule out every lease quorum of the subject. The subject may not know that members of its panel
-// were evicted, and may still get their grants, but those are not leased.
+// were evicted, and may still get their grants, but those are not leased. RevocationTally accounts for the revoked ones.
 func (t EvictionTally) IsQuorum() bool {
-	knownSize := max(t.KnownPanelSize, t.PanelSize)
+	knownSize := t.getKnownSize()
 	excludesUnleasedQuorum := t.WitnessCount >= quorum.OverOneThird(knownSize)
 	excludesLeasedQuorum := t.WitnessCount >= quorum.TwoThirds(knownSize) || t.PanelSize-t.VoteCount < quorum.LeasedGrants
 	return t.VoteCount >= quorum.TwoThirds(t.PanelSize) && excludesUnleasedQuorum && excludesLeasedQuorum

@@ -92,7 +92,7 @@ func (h *heartbeater) syncWithAnyMember() {
 	s := h.service
 	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
 	fanout.Observe = h.observeReply
-	for _, candidates := range [][]*identity.Member{s.bootstrap, s.GetStanding().members} {
+	for _, candidates := range [][]*identity.Member{s.bootstrap, s.GetStanding().members, s.GetStanding().evicted} {
 		for range min(len(candidates), gossipFanout) {
 			if peer := candidates[sched.DrawInt(s.runtime, len(candidates))]; peer.Certificate.PublicKey != s.key.Public() {
 				fanout.Send(peer, wire.MethodPing.NewRequest())
@@ -156,7 +156,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		fanout.Quorum, timeout = len(targets), timeout/partialTimeoutDivisor // One wake-up for all replies.
 	}
 	s.sendToAll(fanout, targets, wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
-		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
+		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID, RevocationDigest: s.getRevocationDigest(),
 	}))
 	silent = targets
 	var tombstoneSources []*identity.Member

@@ -23,7 +23,8 @@ type leaseState struct {
 	// evictedSinceLapse has the evictions that the node has learned of since it last held a lease. It survives restarts.
 	evictedSinceLapse []lease.MemberID
 	// disputed has the members with an eviction that did not verify in this view.
-	disputed []placement.Position
+	disputed    []placement.Position
+	revocations revocationLog
 }
 
 func newLeaseState(network *identity.Network) leaseState {
@@ -183,7 +184,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	standing, now := s.GetStanding(), s.runtime.Now()
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
-		s.recordGrantee(lease.Grantee{Position: known.member.Position(), PanelSize: request.PanelSize})
+		s.recordGrantee(lease.Grantee{Position: known.member.Position(), PanelSize: request.PanelSize}, request.RevocationDigest)
 		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
 		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
 			known.lastHeardAt = now

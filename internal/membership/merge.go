@@ -26,6 +26,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		return false
 	}
 	s.state.noteChange()
+	s.leases.revocations.addMember(member)
 	standing := s.GetStanding()
 	if standing == nil { // The table is being loaded.
 		return true

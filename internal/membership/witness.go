@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -9,37 +10,52 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// recordGrantee stores grantee, which has sent a heartbeat, if this node is on its panel. The caller holds mutex.
-func (s *Service) recordGrantee(grantee lease.Grantee) {
+// recordGrantee stores grantee, which has sent a heartbeat with revocationDigest, if this node is on its panel. The caller holds mutex.
+func (s *Service) recordGrantee(grantee lease.Grantee, revocationDigest wire.Version) {
 	grantor := &s.leases.grantor
-	if (grantor.FindGrantee(grantee.Position) != nil || s.GetStanding().isOnPanel(grantee.Position)) && grantor.RecordGrantee(grantee) {
+	if grantor.FindGrantee(grantee.Position) == nil && !s.GetStanding().isOnPanel(grantee.Position) {
+		return
+	}
+	if s.leases.revocations.noteHeartbeat(grantee.Position, revocationDigest); grantor.RecordGrantee(grantee) {
 		s.state.noteChange()
 	}
 }
 
 // dropFormerGrantees forgets the members that have departed, and those whose panel this node has left. The caller holds mutex.
 func (s *Service) dropFormerGrantees() {
-	view := s.GetStanding().View
-	s.leases.grantor.Grantees = slices.DeleteFunc(s.leases.grantor.Grantees, func(known lease.Grantee) bool {
+	view, grantor := s.GetStanding().View, &s.leases.grantor
+	grantor.Grantees = slices.DeleteFunc(grantor.Grantees, func(known lease.Grantee) bool {
 		stored := s.table.entries[known.Position]
 		return stored == nil || !stored.member.IsPresent() || !view.isOnPanel(known.Position)
 	})
+	maps.DeleteFunc(s.leases.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
 }
 
 // buildVote returns this node's unsigned vote against subject, on whose panel it is. It is no witness if it has replaced an evicted
-// member there and has had no heartbeat: subject may still get grants from the evicted member. The caller holds mutex.
+// or revoked member there and has had no heartbeat: subject may still get grants from that member. The caller holds mutex.
 func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 	if subject.State != identity.StateActive && len(subject.Reach) == 0 { // It is in no group.
 		return wire.EvictReply{IsWitness: true}
 	}
+	vote := wire.EvictReply{IsWitness: true, RevokedCount: uint8(s.countRevokedGrantors(subject.Position()))}
 	if grantee := s.leases.grantor.FindGrantee(subject.Position()); grantee != nil {
-		return wire.EvictReply{IsWitness: true, KnownPanelSize: grantee.PanelSize}
+		vote.KnownPanelSize = grantee.PanelSize
+		return vote
 	}
-	positions := []placement.Position{s.position}
+	wasActive := func(member *identity.Member) bool { // State disregards an eviction.
+		return member.State == identity.StateActive || member.Position() == s.position
+	}
+	vote.IsWitness = slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
+	return vote
+}
+
+// selectPanelWith returns the panel of subject among revoked and the members of the table for which isCandidate is true. The caller holds mutex.
+func (s *Service) selectPanelWith(subject placement.Position, revoked []placement.Position, isCandidate func(*identity.Member) bool) []placement.Position {
+	positions := slices.Clone(revoked)
 	for _, member := range s.table.members {
-		if member.State == identity.StateActive && member.Position() != s.position { // State disregards an eviction.
+		if member.State != identity.StateRevoked && isCandidate(member) {
 			positions = append(positions, member.Position())
 		}
 	}
-	return wire.EvictReply{IsWitness: slices.Contains(selectPanel(placement.NewRingOf(positions), subject.Position(), 1, nil), s.position)}
+	return selectPanel(placement.NewRingOf(positions), subject, 1, nil)
 }

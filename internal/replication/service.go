@@ -67,6 +67,7 @@ type Service struct {
 	downloader       *bulk.Downloader
 	refused          refusedRecords
 	shortage         spaceShortage
+	revokedIntake    revokedIntake
 	cache            *recordCache
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
@@ -139,6 +140,7 @@ func (s *Service) Start() {
 	s.Runtime.Go(s.runJoin)
 	s.Runtime.Go(s.runMaintenance)
 	s.Runtime.Go(s.runScrub)
+	s.Runtime.Go(s.runHandOver)
 }
 
 type alarmKind int
@@ -148,6 +150,7 @@ const (
 	alarmUnreachable
 	alarmFull
 	alarmTooSmall
+	alarmHandOver
 	alarmKindCount
 )
 

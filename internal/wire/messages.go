@@ -25,6 +25,8 @@ type Heartbeat struct {
 	PanelSize uint8
 	// ProcessID is drawn at each start of the node.
 	ProcessID uint64
+	// RevocationDigest covers the revocations in the sender's table.
+	RevocationDigest Version
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -81,16 +83,20 @@ type Evict struct {
 	Incarnation uint64
 	// IsPoll asks only whether the receiver would vote. The reply has no signature.
 	IsPoll bool
+	// IsCanceled follows a poll that has failed, and ends the reservation that it made.
+	IsCanceled bool
 }
 
 // EvictReply is an eviction vote.
 type EvictReply struct {
 	_         struct{} `cbor:",toarray"`
 	Signature identity.Signature
-	// IsWitness is false if the signer has replaced an evicted member on the subject's panel, and has had no heartbeat from the subject.
+	// IsWitness is false if the signer has replaced an evicted or revoked member on the subject's panel, and has had no heartbeat from the subject.
 	IsWitness bool
 	// KnownPanelSize is the PanelSize of the subject's last heartbeat, or zero.
 	KnownPanelSize uint8
+	// RevokedCount is an upper bound on the revoked members on the panel that the subject knows.
+	RevokedCount uint8
 }
 
 // SignatureReply is a signed receipt.

@@ -1,0 +1,102 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// The authority cannot tell a partition from a loss. So a revoked member, unlike an evicted one, may hold a lease and give leased grants
+// to every member that has not learned of the revocation.
+
+// revocationLog has the revocations in the table, and which of them each grantee is known to have. It performs no I/O.
+type revocationLog struct {
+	// positions is in the order in which the table stored the revocations.
+	positions []placement.Position
+	digest    wire.Version
+	// acknowledgedCounts has the length of positions at the last heartbeat of each grantee that carried an equal digest.
+	acknowledgedCounts map[placement.Position]int
+}
+
+// addMember must be called with every record that the table stores.
+func (l *revocationLog) addMember(member *identity.Member) {
+	if member.State == identity.StateRevoked {
+		l.positions, l.digest = append(l.positions, member.Position()), l.digest^computeRecordID(member)
+	}
+}
+
+// noteHeartbeat records that the member at position has the revocations with digest.
+func (l *revocationLog) noteHeartbeat(position placement.Position, digest wire.Version) {
+	if digest != l.digest || len(l.positions) == 0 {
+		return
+	}
+	if l.acknowledgedCounts == nil {
+		l.acknowledgedCounts = map[placement.Position]int{}
+	}
+	l.acknowledgedCounts[position] = len(l.positions)
+}
+
+// listUnacknowledged returns the revoked members that the member at position may still regard as present.
+func (l *revocationLog) listUnacknowledged(position placement.Position) []placement.Position {
+	return l.positions[l.acknowledgedCounts[position]:]
+}
+
+func (s *Service) getRevocationDigest() wire.Version {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.leases.revocations.digest
+}
+
+// countRevokedGrantors returns an upper bound on the revoked members on the panel that subject knows. The caller holds mutex.
+func (s *Service) countRevokedGrantors(subject placement.Position) (count int) {
+	revoked := s.leases.revocations.listUnacknowledged(subject)
+	if len(revoked) == 0 {
+		return 0
+	}
+	for _, position := range s.selectPanelWith(subject, revoked, func(member *identity.Member) bool { return member.GetState() == identity.StateActive }) {
+		if slices.Contains(revoked, position) {
+			count++
+		}
+	}
+	return count
+}
+
+// FindRevoked returns the revocation of the member with publicKey, or nil.
+func (s *Service) FindRevoked(publicKey identity.PublicKey) *identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if position, found := s.table.positions[publicKey]; found && s.table.findMember(position).State == identity.StateRevoked {
+		return s.table.findMember(position)
+	}
+	return nil
+}
+
+// BuildHandOverView returns the view of a revoked node with the running members that revoked ones have evicted.
+// The rest of the network has not accepted those evictions, so nothing supersedes them.
+func (s *Service) BuildHandOverView() *View {
+	view, fanout := s.GetStanding().View, s.client.NewFanout(transport.ClassControl, controlTimeout)
+	s.sendToAll(fanout, s.listEvictedByRevoked(view), wire.MethodPing.NewRequest())
+	members := slices.Clone(view.members)
+	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
+		if index, found := searchMembers(members, reply.Peer.Position()); !found && reply.GetStatus() == wire.StatusOK {
+			running := *reply.Peer
+			running.Evictions = nil
+			members = slices.Insert(members, index, &running)
+		}
+	}
+	return newView(view.Self, members, view.presentRing)
+}
+
+func (s *Service) listEvictedByRevoked(view *View) []*identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(view.evicted), func(member *identity.Member) bool {
+		return !slices.ContainsFunc(member.Evictions, func(vote identity.EvictionVote) bool {
+			signer := s.table.findMember(vote.Signer)
+			return signer != nil && signer.State == identity.StateRevoked
+		})
+	})
+}

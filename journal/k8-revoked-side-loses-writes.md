@@ -1,0 +1,13 @@
+# K8: records saved by the revoked side of a partition were lost
+
+- **Found by** a tester, a model that did not write the code, at 42cce5c. After 5 of 12 members were cut off and revoked, they saved records that got 404 for good after the heal.
+- **Cause.** Revoked members keep their leases until they learn of the revocation, and afterwards no member accepted any request of theirs.
+- **Fix.** A revoked node offers its keys to each member of their groups and sends what is missing, with an alarm until all 7 have everything. Its key may be stolen, so it is no source and has no vote,
+  and a process accepts at most 1/32 of its capacity from it. At the target's upload rate, 5 revoked holders can so return about a week of writes before a receiver has to restart.
+- **Failed attempts.** The first version used the revoked node's view. A revoked majority can evict running members of the other side, which never accepts that, so the groups differed for good (1 of 150 random scripts).
+  The hand-over now includes the members that revoked ones evicted and that answer a ping. A revoked node that had evicted the whole other side could not find it once its own side was gone (6 of 30 scripts), so a node without a lease now also tries evicted members.
+  The alarm lasts at least a lease, because a node that was destroyed at once left the rest of its side uninformed (1 of 40).
+- **What remains.** With 3 or more revoked members in a group, each side can answer 404 for the other's new records until the hand-over. No rule avoids that: the revoking side sees exactly what it sees after a real loss, where it must recover,
+  and the cut-off side sees an ordinary partition, in which 5 of a group must keep working.
+- **Tests.** `TestRevokedSideHandsItsRecordsOver`, `TestRandomRevocationsDuringPartitions`, `TestRevokedKeyStoresOnlyItsAllowance`.
+- **Cost.** Two peer methods (protocol 5). A revoked node sends its key lists once to each member of its groups, and again after each start.

@@ -1,0 +1,27 @@
+package mutation
+
+func init() {
+	registerMutations("revocation", []mutation{
+		{"revoked member counts as unleased", detectByTest("sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
+			{"membership/merge.go", "s.leases.revocations.addMember(member)", ""},
+		}},
+		{"newcomers hide the silent members", detectByTest("lease", "TestNoLeasedQuorumSurvivesAnEvictionAfterRevocations"), []edit{
+			{"lease/revocation.go", "max(t.SilentCount, ", "max(0, "},
+		}},
+		{"two signers deny a revocation", detectByTest("lease", "TestNoLeasedQuorumSurvivesAnEvictionAfterRevocations"), []edit{
+			{"lease/revocation.go", "min(quorum.MaxMissing, ", "min(1, "},
+		}},
+		{"any heartbeat acknowledges a revocation", detectByTest("membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
+			{"membership/revocation.go", "digest != l.digest || ", ""},
+		}},
+		{"revoked member keeps its records", detectByTest("sim", "TestRevokedSideHandsItsRecordsOver"), []edit{
+			{"replication/service.go", "s.Runtime.Go(s.runHandOver)", ""},
+		}},
+		{"hand-over trusts the evictions of revoked members", detectByTest("sim", "TestRevokedSideHandsItsRecordsOver/revoked majority that evicts"), []edit{
+			{"replication/handover.go", "s.Membership.BuildHandOverView()", "published"},
+		}},
+		{"revoked key stores without a limit", detectByTest("sim", "TestRevokedKeyStoresOnlyItsAllowance"), []edit{
+			{"replication/handover.go", "i.byteCounts[sender]+byteCount > limit", "false"},
+		}},
+	})
+}
