@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -63,10 +64,27 @@ func (f *gatewayFlags) newClient() (*client.Client, error) {
 	return client.New(url, client.WithToken(token), client.WithRetries(f.retryCount))
 }
 
+// newNodeClient is newClient, and checks that the gateway which --data-dir selects is that node's.
+func (f *gatewayFlags) newNodeClient(ctx context.Context) (*client.Client, error) {
+	connection, err := f.newClient()
+	if err == nil && f.dataDirectory != "" {
+		err = explainRefusal(connection, operator.CheckGatewayOwner(ctx, connection, f.dataDirectory))
+	}
+	return connection, err
+}
+
+// explainRefusal returns err, or advice if nothing listens at the address of connection.
+func explainRefusal(connection *client.Client, err error) error {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return fmt.Errorf("no node is running at %s; start it, or select another with --gateway or --data-dir: %w", connection.URL(), syscall.ECONNREFUSED)
+	}
+	return err
+}
+
 // newAdminClient returns a client with adminToken or, if that is empty, with the token in the node's data directory.
 func (f *gatewayFlags) newAdminClient(ctx context.Context, adminToken string) (*client.Client, error) {
 	f.token = adminToken
-	connection, err := f.newClient()
+	connection, err := f.newNodeClient(ctx)
 	if err != nil || adminToken != "" {
 		return connection, err
 	}

@@ -153,6 +153,9 @@ func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *clie
 	}
 	command.PrintErrf("asked for the logs of %d members and %d leavers; %d departed members handed over none, because they were evicted or had deleted nothing\n",
 		census.MemberCount, census.LeaverCount, census.AbsentCount)
+	for _, position := range census.Outdated {
+		command.PrintErrf("notice: node %s was evicted or revoked after it had handed its log over; any later deletions are only on its disk\n", position)
+	}
 	if failureCount > 0 {
 		return fmt.Errorf("the copy is incomplete: %d failures are listed above", failureCount)
 	}

@@ -3,11 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -29,15 +27,13 @@ func bindStatusCommand[Status client.Status | client.NetworkStatus](command *cob
 	gateway := addNodeFlags(command).useLocalDefault(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		connection, err := gateway.newClient()
+		connection, err := gateway.newNodeClient(command.Context())
 		if err != nil {
 			return err
 		}
 		status, err := fetch(connection, command.Context())
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			return fmt.Errorf("no node is running at %s; start it, or select another with --gateway or --data-dir: %w", connection.URL(), syscall.ECONNREFUSED)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return explainRefusal(connection, err)
 		}
 		if *isJSON {
 			return printJSON(command, status)

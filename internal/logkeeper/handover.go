@@ -82,13 +82,13 @@ func (h *HandOver) sendLog(log *api.KeptLog, mayRetry bool) bool {
 	if sent, isSent := h.finished[directory]; isSent && slices.Equal(sent, files) {
 		return true
 	}
-	expected, manifestErr := s.readManifest(log)
-	offer := wire.OfferLog{Pruner: s.GetView().Self.Position(), Files: mergeFiles(expected, files), FileBytes: sumBlockBytes(files), Age: s.getAge(log)}
+	expected, manifestErr := s.describeLog(log)
+	offer := wire.OfferLog{Pruner: s.GetView().Self.Position(), Files: mergeFiles(expected.Files, files), MissingCount: expected.MissingCount, FileBytes: sumBlockBytes(files), Age: s.getAge(log)}
 	if log != nil {
 		offer.Pruner = log.Pruner
 	}
 	readErr := errors.Join(listErr, manifestErr)
-	if readErr == nil && len(offer.Files) == 0 {
+	if readErr == nil && len(offer.Files) == 0 && offer.MissingCount == 0 {
 		return true
 	}
 	result := attempt{failure: readErr}

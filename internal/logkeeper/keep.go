@@ -35,11 +35,11 @@ func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) t
 		return wire.StatusRefused.NewReply()
 	}
 	earlier, _ := s.readManifest(log) // A damaged one is replaced.
-	files := mergeFiles(earlier, offer.Files)
+	files := mergeFiles(earlier.Files, offer.Files)
 	if len(files) > maxManifestFileCount {
 		return wire.StatusFull.NewReply()
 	}
-	content, directory := encodeManifest(files), getLogDirectory(log)
+	content, directory := encodeManifest(files, offer.MissingCount), getLogDirectory(log)
 	names := []string{path.Join(directory, departureFile), path.Join(directory, manifestFile)}
 	addedBytes := vfs.RoundUp(int64(len(content))) + 2*vfs.BlockSize
 	// A leaver cannot depart before a member has the manifest of its own log, which is therefore outside the allowance.
@@ -72,7 +72,7 @@ func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, d
 	expected, err := s.readManifest(log)
 	if err != nil {
 		return classifyError(err).NewReply()
-	} else if !slices.ContainsFunc(expected, func(file api.PruneLogFile) bool { return file.Name == request.Name }) {
+	} else if !slices.ContainsFunc(expected.Files, func(file api.PruneLogFile) bool { return file.Name == request.Name }) {
 		return wire.StatusAbsent.NewReply()
 	}
 	name := path.Join(getLogDirectory(log), request.Name)

@@ -25,14 +25,25 @@ const (
 type manifest struct {
 	Version int                `json:"version"`
 	Files   []api.PruneLogFile `json:"files"`
+	// MissingCount is the number of deletions that the pruner had counted, and that those files lacked.
+	MissingCount int64 `json:"missing_count,omitempty"`
 }
 
-// readManifest returns no files for the node's own log, and for a log that was received without a manifest.
-func (s *Service) readManifest(log *api.KeptLog) ([]api.PruneLogFile, error) {
+// describeLog returns the manifest of a kept log. That of the node's own log has no files.
+func (s *Service) describeLog(log *api.KeptLog) (manifest, error) {
+	if log != nil {
+		return s.readManifest(log)
+	}
+	missingCount, err := s.CountMissingDeletions()
+	return manifest{MissingCount: missingCount}, err
+}
+
+// readManifest returns no files for a log that was received without a manifest.
+func (s *Service) readManifest(log *api.KeptLog) (manifest, error) {
 	name := path.Join(getLogDirectory(log), manifestFile)
 	content, err := vfs.ReadFile(s.FS, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return manifest{}, nil
 	}
 	var decoded manifest
 	if err == nil {
@@ -42,13 +53,13 @@ func (s *Service) readManifest(log *api.KeptLog) ([]api.PruneLogFile, error) {
 		err = fmt.Errorf("version is %d, expected %d", decoded.Version, manifestVersion)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
+		return manifest{}, fmt.Errorf("read %s: %w", name, err)
 	}
-	return decoded.Files, nil
+	return decoded, nil
 }
 
-func encodeManifest(files []api.PruneLogFile) []byte {
-	content, _ := json.Marshal(manifest{Version: manifestVersion, Files: files}) // Strings and integers always encode.
+func encodeManifest(files []api.PruneLogFile, missingCount int64) []byte {
+	content, _ := json.Marshal(manifest{Version: manifestVersion, Files: files, MissingCount: missingCount}) // Strings and integers always encode.
 	return content
 }
 

@@ -48,8 +48,8 @@ type Config struct {
 	GetUptime     func() time.Duration
 	Retention     time.Duration
 	CapacityBytes int64
-	// MissingCount is the number of deletions that the node's own log has lost.
-	MissingCount int64
+	// CountMissingDeletions returns the number of deletions that the node's own log has lost.
+	CountMissingDeletions func() (int64, error)
 }
 
 // Service is one node's part in serving and keeping prune logs.
@@ -146,13 +146,11 @@ func classifyError(err error) wire.Status {
 
 // HandleList answers wire.MethodListLog.
 func (s *Service) HandleList(request *wire.ListLog) transport.Message {
-	var listing api.PruneLogListing
-	var err error
-	if listing.Files, err = s.listFiles(request.Log); err == nil && request.Log == nil {
-		listing.MissingCount = s.MissingCount
+	files, listErr := s.listFiles(request.Log)
+	expected, err := s.describeLog(request.Log)
+	listing := api.PruneLogListing{Files: files, ExpectedFiles: expected.Files, MissingCount: expected.MissingCount}
+	if err = errors.Join(listErr, err); err == nil && request.Log == nil {
 		listing.Kept, err = s.listKeptLogs()
-	} else if err == nil {
-		listing.ExpectedFiles, err = s.readManifest(request.Log)
 	}
 	if err != nil {
 		return classifyError(err).NewReply()

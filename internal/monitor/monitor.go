@@ -81,9 +81,8 @@ type Service struct {
 }
 
 // New returns a service that answers requests, but probes no member and writes no file until Start.
-// loggedCount is the number of deletions in the prune log.
-func New(config Config, loggedCount int64, isStoreEmpty bool) *Service {
-	return &Service{Config: config, totals: loadTotals(config, loggedCount), leasedAt: config.Runtime.Now(), progress: progressState{isNew: isStoreEmpty}}
+func New(config Config, log deletionLog, isStoreEmpty bool) *Service {
+	return &Service{Config: config, totals: loadTotals(config, log), leasedAt: config.Runtime.Now(), progress: progressState{isNew: isStoreEmpty}}
 }
 
 // Start starts the background tasks.
@@ -130,7 +129,7 @@ func (s *Service) assessNode() Snapshot {
 		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt),
 		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
 		IsFull:           now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
-		IsSurplusOverdue: surplusAge > s.Network.Scale(reclaimTimeout), MissingDeletionCount: s.totals.missingCount,
+		IsSurplusOverdue: surplusAge > s.Network.Scale(reclaimTimeout), MissingDeletionCount: s.GetMissingDeletionCount(),
 	})
 	return snapshot
 }

@@ -28,14 +28,21 @@ func (t savedTotals) encode() []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
+// deletionLog is the subset of the prune log that the monitor calls. No method does I/O.
+type deletionLog interface {
+	GetRecoveredCount() (count int64, isRecovered bool)
+	GetLostCount() int64
+}
+
 // totals counts deletions across restarts. Its file is overwritten without an fsync, so a crash may leave lower values, but never
 // a higher count than the prune log's, which is durable first.
 type totals struct {
 	fs      vfs.FS
 	account *quota.Account
 	changed sched.Signal
-	// earlierBytes is what earlier processes freed, and missingCount how many of their deletions the prune log lacks.
-	earlierBytes, missingCount int64
+	log     deletionLog
+	// earlier is what earlier processes saved.
+	earlier savedTotals
 
 	saveLock sched.Mutex // protects the file
 	mutex    sync.Mutex  // protects current
@@ -43,21 +50,30 @@ type totals struct {
 }
 
 // loadTotals starts from zero if the file is missing or invalid.
-func loadTotals(config Config, loggedCount int64) *totals {
-	t := &totals{fs: config.FS, account: config.Account, changed: config.Runtime.NewSignal(), saveLock: sched.NewMutex(config.Runtime)}
+func loadTotals(config Config, log deletionLog) *totals {
+	t := &totals{log: log, fs: config.FS, account: config.Account, changed: config.Runtime.NewSignal(), saveLock: sched.NewMutex(config.Runtime)}
 	content, _ := vfs.ReadFile(config.FS, health.TotalsFile)
 	if _, err := binary.Decode(content, binary.BigEndian, &t.current); err != nil || t.current.Version != totalsVersion || !bytes.Equal(content, t.current.encode()) {
 		t.current = savedTotals{Version: totalsVersion}
 	}
-	t.earlierBytes, t.missingCount = t.current.FreedBytes, max(0, t.current.DeletionCount-loggedCount)
+	t.earlier = t.current
 	return t
+}
+
+// countMissingAtStart returns how many deletions of earlier processes the prune log lacks. It is 0 while the log is unreadable.
+func (t *totals) countMissingAtStart() int64 {
+	if recoveredCount, isRecovered := t.log.GetRecoveredCount(); isRecovered {
+		return max(0, t.earlier.DeletionCount-recoveredCount)
+	}
+	return 0
 }
 
 // update schedules a save of the counters of status, and returns the bytes freed across restarts.
 func (t *totals) update(status *api.Status) (freedBytes int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if next := (savedTotals{totalsVersion, t.missingCount + status.PrunedCount, t.earlierBytes + status.Counters.PrunedBytes}); next != t.current {
+	deletionCount := max(t.current.DeletionCount, t.countMissingAtStart()+status.PrunedCount) // PrunedCount is 0 while the log is unreadable.
+	if next := (savedTotals{totalsVersion, deletionCount, t.earlier.FreedBytes + status.Counters.PrunedBytes}); next != t.current {
 		t.current = next
 		t.changed.Notify()
 	}
@@ -101,5 +117,7 @@ func (s *Service) SaveTotals() error {
 	return s.totals.save()
 }
 
-// GetMissingDeletionCount returns how many deletions the node has counted that its prune log lacked at the start.
-func (s *Service) GetMissingDeletionCount() int64 { return s.totals.missingCount }
+// GetMissingDeletionCount returns how many deletions the node has counted that its prune log is known to lack.
+func (s *Service) GetMissingDeletionCount() int64 {
+	return s.totals.countMissingAtStart() + s.totals.log.GetLostCount()
+}

@@ -22,13 +22,17 @@ func (n *Node) addOperatorServices(fs vfs.FS) {
 	n.monitor = monitor.New(monitor.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
 		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange,
-	}, n.log.GetDeletionCount(), n.isStoreEmpty())
+	}, n.log, n.isStoreEmpty())
 	retention := cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention)
 	n.log.SetRetention(retention)
 	n.logKeeper = logkeeper.Start(logkeeper.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger,
 		GetView:   func() *membership.View { return n.membership.GetStanding().View },
-		GetUptime: n.log.GetUptime, Retention: retention, CapacityBytes: n.config.CapacityBytes, MissingCount: n.monitor.GetMissingDeletionCount(),
+		GetUptime: n.log.GetUptime, Retention: retention, CapacityBytes: n.config.CapacityBytes,
+		CountMissingDeletions: func() (int64, error) {
+			_, err := n.log.CountLostDeletions()
+			return n.monitor.GetMissingDeletionCount(), err
+		},
 	})
 }
 

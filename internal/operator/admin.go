@@ -10,7 +10,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/node"
+	"github.com/fenwick-commons/fenwick/internal/textfile"
 )
 
 // ReadGatewayURL returns the URL at which this machine reaches the gateway of the node in dataDirectory.
@@ -24,6 +26,22 @@ func ReadGatewayURL(dataDirectory string) (*url.URL, error) {
 		host = "127.0.0.1"
 	}
 	return &url.URL{Scheme: "http", Host: net.JoinHostPort(host, port)}, nil
+}
+
+// CheckGatewayOwner returns an error unless gateway is that of the node in dataDirectory. Another node may have taken its port.
+func CheckGatewayOwner(ctx context.Context, gateway statusSource, dataDirectory string) error {
+	status, err := gateway.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var admission identity.Admission
+	if err := textfile.ReadJSON(filepath.Join(dataDirectory, datadir.CertificateFile), &admission); err != nil {
+		return err
+	}
+	if status.Position != admission.Position {
+		return fmt.Errorf("the node in %s is not running: the address of its gateway belongs to another node, at position %s", dataDirectory, status.Position)
+	}
+	return nil
 }
 
 // NewAdminClient returns a client of the node in dataDirectory, with its administration token.

@@ -12,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/health"
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 const (
@@ -44,6 +45,8 @@ func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) e
 				fmt.Fprintln(progress, "Warning:", escapeText(alarm))
 			}
 			return nil
+		case status.State == identity.StateJoining || status.State == identity.StateActive:
+			return fmt.Errorf("the node has cancelled its leave and is %s again, because concurrent leaves would have left fewer than %d active members on a ring; let one node leave at a time", status.State, quorum.GroupSize)
 		case status.State != identity.StateLeaving:
 			return fmt.Errorf("the node is %s with %d records, expected it to be leaving", escapeText(string(status.State)), status.RecordCount)
 		}

@@ -93,10 +93,11 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 	}
 	var servedIDs []fileID
 	var conflicts error
-	for _, file := range files {
+	isSuperseded := map[chainID]bool{}
+	for _, file := range slices.Backward(files) {
 		// The node chooses the names, so only well-formed ones become paths.
 		id, ok := parseFileName(file.Name)
-		if !ok {
+		if !ok || isSuperseded[id.chain] {
 			continue
 		}
 		servedIDs = append(servedIDs, id)
@@ -107,7 +108,10 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 			continue
 		}
 		var download limitedBuffer
-		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); err != nil {
+		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); errors.Is(err, errSuperseded) {
+			isSuperseded[id.chain] = true
+			continue
+		} else if err != nil {
 			return errors.Join(conflicts, fmt.Errorf("download %s: %w", file.Name, err))
 		}
 		err := m.saveCopy(position, id, download.content)
@@ -156,11 +160,19 @@ func (m *Mirror) saveCopy(position placement.Position, id fileID, content []byte
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	// Entries after the last commit marker may be lost in a power failure, so they need not match.
-	if file, err := parseFile(path, local); err == nil && !bytes.HasPrefix(content, local[:max(0, file.committedSize-len(commitMarker))]) {
+	if file, err := parseFile(path, local); err == nil && !bytes.HasPrefix(content, local[:max(0, file.committedSize-len(commitMarker))]) && !isRepairOf(file, content) {
 		conflictPath := fmt.Sprintf("%s%s%d.log", path, conflictInfix, len(content))
 		return errors.Join(fmt.Errorf("%w: its file does not extend %s, and was saved as %s", ErrRewritten, path, conflictPath), renameio.WriteFile(conflictPath, content, 0o644))
 	}
 	return renameio.WriteFile(path, content, 0o644)
+}
+
+// isRepairOf reports whether local is damaged, and content is an intact file that has each of its readable entries.
+func isRepairOf(local *parsedFile, content []byte) bool {
+	return len(local.damage) > 0 && len(content) >= local.size && parseIntactFile(content) != nil && !slices.ContainsFunc(local.entries, func(item entry) bool {
+		other, err := decodeEntry(content, item.offset)
+		return err != nil || other.signature != item.signature
+	})
 }
 
 // limitedBuffer is an io.Writer that refuses more than maxFileSize bytes.

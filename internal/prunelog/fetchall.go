@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -28,53 +25,16 @@ type Census struct {
 	MemberCount, LeaverCount int
 	// AbsentCount is the departed members whose logs no member keeps: they were evicted, or deleted nothing.
 	AbsentCount int
+	// Outdated has the evicted or revoked nodes whose logs members keep from an earlier leave. Their later deletions are only on their disks.
+	Outdated []placement.Position
 }
 
-// networkLog is one pruner's log, put together from its own files and from the copies that other members keep.
-type networkLog struct {
-	gateway *client.Client
-	// copies has the pruner's own log last, if the pruner is a present member.
-	copies        []client.PruneLogAddress
-	addressByName map[string]client.PruneLogAddress
-	// missingErr is set by ListPruneLogFiles if the copies of a leaver's log together lack a part of it.
-	missingErr error
-}
-
-// checkComplete returns an error that wraps ErrIncomplete unless served, by name, has every byte of expected.
-func checkComplete(served map[string]client.PruneLogFile, expected []client.PruneLogFile) error {
-	for _, file := range expected {
-		if size := served[file.Name].Size; size < file.Size {
-			return fmt.Errorf("%w: the members keep %d of the %d bytes of %q; the rest is only on the disk of the node", ErrIncomplete, size, file.Size, file.Name)
-		}
+// checkMissingCount returns ErrDiscarded if a log lacks deletions that its node has counted.
+func checkMissingCount(missingCount int64) error {
+	if missingCount > 0 {
+		return fmt.Errorf("%w: it lacks %d deletions that the node has counted", ErrDiscarded, missingCount)
 	}
 	return nil
-}
-
-// ListPruneLogFiles returns the pruner's own version of each file, or else the longest.
-func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error) {
-	files := map[string]client.PruneLogFile{}
-	l.addressByName = map[string]client.PruneLogAddress{}
-	var expected []client.PruneLogFile
-	for _, address := range l.copies {
-		listing, err := l.gateway.ListMemberPruneLog(ctx, address)
-		if err != nil {
-			return nil, err
-		}
-		if expected = append(expected, listing.ExpectedFiles...); address.Kept == nil {
-			expected = nil // The pruner is a member again, and the files of its leave may have expired.
-		}
-		for _, file := range listing.Files {
-			if address.Kept == nil || file.Size > files[file.Name].Size {
-				files[file.Name], l.addressByName[file.Name] = file, address
-			}
-		}
-	}
-	l.missingErr = checkComplete(files, expected)
-	return slices.SortedFunc(maps.Values(files), func(a, b client.PruneLogFile) int { return cmp.Compare(a.Name, b.Name) }), nil
-}
-
-func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) error {
-	return l.gateway.DownloadMemberPruneLogFile(ctx, l.addressByName[name], name, destination)
 }
 
 // FetchAll is Fetch, through gateway, for every present member and for every leaver whose log a member keeps.
@@ -93,11 +53,15 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		}
 	}
 	copies, census := findCopies(ctx, gateway, members, report)
+	isCurrent := map[placement.Position]bool{}
+	for _, member := range members {
+		isCurrent[member.Position] = !isExcluded(member)
+	}
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
 	for pruner, addresses := range copies {
 		group.Go(func() error {
-			remote := &networkLog{gateway: gateway, copies: addresses}
+			remote := &networkLog{gateway: gateway, copies: addresses, earlierPaths: m.earlierPaths[pruner], mayBeOutdated: !isCurrent[pruner]}
 			err := m.Fetch(ctx, pruner, remote)
 			if remote.missingErr != nil {
 				err = errors.Join(err, fmt.Errorf("node %s: %w", pruner, remote.missingErr))
@@ -116,6 +80,11 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	return census, cmp.Or(group.Wait(), ctx.Err())
 }
 
+// isExcluded reports whether member was evicted or revoked, and so handed over no log when it departed.
+func isExcluded(member client.Member) bool {
+	return member.State == client.StateRevoked || member.EvictedSecondsAgo != nil
+}
+
 // findCopies asks each present member which logs it has, and returns their addresses by pruner.
 func findCopies(ctx context.Context, gateway *client.Client, members []client.Member, report func(error)) (map[placement.Position][]client.PruneLogAddress, Census) {
 	isPresent := func(member client.Member) bool {
@@ -130,10 +99,8 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 		}
 		group.Go(func() error {
 			listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: member.Position})
-			if keptLogs[index], hasAnswered[index] = listing.Kept, err == nil; listing.MissingCount > 0 {
-				err = fmt.Errorf("%w: it lacks %d deletions that the node has counted", ErrDiscarded, listing.MissingCount)
-			}
-			if err != nil {
+			keptLogs[index], hasAnswered[index] = listing.Kept, err == nil
+			if err = cmp.Or(err, checkMissingCount(listing.MissingCount)); err != nil {
 				report(fmt.Errorf("node %s: %w", member.Position, err))
 			}
 			return nil
@@ -156,8 +123,10 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 			delete(copies, position)
 		case copies[position] == nil:
 			census.AbsentCount++
+		case isExcluded(member):
+			census.Outdated = append(census.Outdated, position)
 		}
 	}
-	census.LeaverCount = len(copies) - census.MemberCount
+	census.LeaverCount = len(copies) - census.MemberCount - len(census.Outdated)
 	return copies, census
 }

@@ -30,6 +30,7 @@ type Log struct {
 	openInstant sched.Instant
 
 	deletionCount atomic.Int64
+	lostCount     atomic.Int64
 	retention     atomic.Int64 // a time.Duration, or zero for DefaultRetention
 
 	// admissionLock is held to admit an intent to the current file, and throughout a rotation. It is taken before writeLock.
@@ -45,6 +46,8 @@ type Log struct {
 	openIntentCount int // admitted intents that may still get an outcome
 	failure         error
 	readFailure     error // set while the newest file is unreadable
+	isRecovered     bool
+	recoveredCount  int64
 }
 
 // tail is the end of the chain.
@@ -91,6 +94,7 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, network iden
 			sched.Sleep(runtime, maintenanceInterval)
 			// The next pass retries, and a failed fsync is reported by GetFailure.
 			_ = log.runMaintenance()
+			_, _ = log.CountLostDeletions()
 		}
 	})
 	return log, nil

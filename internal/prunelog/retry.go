@@ -16,6 +16,7 @@ func (l *Log) tryRecovery() error {
 	if l.readFailure = nil; l.tail.id == (fileID{}) {
 		l.readFailure, l.failure = l.failure, nil
 	}
+	l.recoveredCount, l.isRecovered = l.GetDeletionCount(), l.readFailure == nil
 	return nil
 }
 

@@ -77,6 +77,8 @@ type OfferLog struct {
 	// Files is what Pruner had when it left, and FileBytes the space of what the sender is about to send.
 	Files     []api.PruneLogFile
 	FileBytes int64
+	// MissingCount is the number of deletions that Pruner had counted, and that Files lacked.
+	MissingCount int64
 	// Age is for how long the log has been kept since Pruner left.
 	Age time.Duration
 }

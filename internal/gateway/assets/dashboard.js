@@ -1,6 +1,8 @@
 // Renders GET /v1/dashboard. Peers choose some of its strings, so every value enters the page as a text node.
 
 const refreshPeriodMs = 2000;
+// leavingRefreshPeriodMs is well below the 2 s for which a node answers after its leave.
+const leavingRefreshPeriodMs = 500;
 const requestTimeoutMs = 10000;
 const maxListedCellCount = 10;
 const ringSize = 1n << 256n;
@@ -198,6 +200,9 @@ function renderDeletions({ status, recent_batches: batches, prune_log_error }) {
   ]));
 }
 
+// lastStatus is that of the last reply. A node that has left exits, so its silence is no failure.
+let lastStatus = {};
+
 async function refresh() {
   try {
     const response = await fetch(`v1/dashboard?ring=${document.getElementById("ring-index").value}`, { signal: AbortSignal.timeout(requestTimeoutMs) });
@@ -205,13 +210,18 @@ async function refresh() {
     const data = await response.json();
     for (const render of [renderHeader, renderProgress, renderCopies, renderDisk, renderSurplus, renderPruning, renderRing, renderDeletions]) render(data);
     document.querySelector("main").className = "";
+    lastStatus = data.status;
   } catch (error) {
     const summary = `Cannot read the node's status (${error.message}). The figures below are out of date.`;
-    renderHealth("critical", "Not responding", [{ health: "critical", summary, advice: "Check that the node is running." }]);
+    if (lastStatus.state === "departed" && lastStatus.record_count === 0 && lastStatus.health === "ok") {
+      renderHealth("ok", "Left", [{ health: "ok", summary: "This node has left the network and stopped.", advice: "To take part again, start it with --rejoin." }]);
+    } else {
+      renderHealth("critical", "Not responding", [{ health: "critical", summary, advice: "Check that the node is running." }]);
+    }
     setContent("state");
     document.querySelector("main").className = "stale";
   }
-  setTimeout(refresh, refreshPeriodMs);
+  setTimeout(refresh, lastStatus.state === "leaving" ? leavingRefreshPeriodMs : refreshPeriodMs);
 }
 
 refresh();
