@@ -14,7 +14,9 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/textfile"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
 // FormatVersion is the version of the directory layout that this build reads and writes.
@@ -52,7 +54,7 @@ func CreateEmpty(path string) error {
 	return err
 }
 
-// Create durably initializes the empty directory at path. tuning is the content of the configuration's [tuning] table.
+// Create durably initializes the empty directory at path for key, which is new. tuning is the content of the configuration's [tuning] table.
 func Create(path string, key identity.PrivateKey, config Config, tuning string) error {
 	configContent, err := config.Format(tuning)
 	if err != nil {
@@ -61,7 +63,12 @@ func Create(path string, key identity.PrivateKey, config Config, tuning string) 
 	if err := CreateEmpty(path); err != nil {
 		return err
 	}
+	fileSystem, err := vfs.NewOS(path)
+	if err != nil {
+		return err
+	}
 	if err := errors.Join(
+		membership.CreateFirstStartFile(fileSystem, key.Public()),
 		textfile.Write(filepath.Join(path, KeyFile), FormatKey(key), 0o600),
 		textfile.Write(filepath.Join(path, ConfigFile), configContent, 0o600)); err != nil {
 		return err

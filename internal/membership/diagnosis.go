@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -57,6 +58,8 @@ func (s *Service) ExplainMissingLease() string {
 		return alarms[0]
 	case isRecent(&contacts.incompatibleAt):
 		return "members use another protocol version or belong to another network; run the same release with the same network file on every node"
+	case s.getTableState() == lifecycle.TableLost:
+		return "its member table is missing or damaged, and it reaches no member that has one; check its connection, or add a current member to peers.bootstrap"
 	case !isRecent(&contacts.repliedAt):
 		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
 	}

@@ -79,11 +79,12 @@ func (s *Service) SyncTableOnMismatch(reply rpc.Reply) sched.Signal {
 	return s.SyncTable(reply.Peer)
 }
 
-func (s *Service) exchangeTables(peer *identity.Member) {
+// exchangeTables reports whether peer has answered every request.
+func (s *Service) exchangeTables(peer *identity.Member) bool {
 	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: s.getDigests()})
 	difference, _ := rpc.Decode[wire.CompareMembersReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
 	if difference == nil || len(difference.Buckets) > wire.BucketCount {
-		return
+		return false
 	}
 	unmatched := make(map[wire.Version]bool, len(difference.Versions))
 	for _, version := range difference.Versions {
@@ -109,13 +110,14 @@ func (s *Service) exchangeTables(peer *identity.Member) {
 			offered, requested = offered[len(page.Members):], requested[len(page.Requested):]
 			reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &page), controlTimeout))
 			if reply == nil {
-				return
+				return false
 			}
 			newer, _ := s.merge(reply.Members, originPulled, peer)
 			corrections = append(corrections, newer...)
 		}
 		offered = corrections
 	}
+	return true
 }
 
 // runEvictedProbes offers the table to the evicted members between this node and the next present one, so that each has one such node.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lease"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -177,6 +178,10 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		// Only full rounds collect enough reports of a duplicate process.
 		if !reply.DiskFailed && (!isPartial || !reply.IsInterleaved) {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
+		}
+		if reply.IsTableEstablished && s.getTableState() == lifecycle.TableLost && s.recoverTable(message.Peer) {
+			h.signal.Notify() // The panel of this round is from the lost table.
+			return nil
 		}
 		if !isTableCompared && reply.TableDigest != s.computeTableDigest() {
 			isTableCompared = true

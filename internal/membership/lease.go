@@ -3,6 +3,7 @@ package membership
 import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lease"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -71,7 +72,7 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
-	if isLate && !standing.HasLease(now) {
+	if isLate && !standing.HasLease(now) || !s.tableState.AllowsLeases() {
 		return
 	}
 	if reply.IsInterleaved {
@@ -89,6 +90,7 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 		return
 	}
 	s.logger.Info("acquired a lease")
+	s.establishTable()
 	s.updateStanding(func(standing *Standing) {
 		standing.Ledger.RestartCatchUp()
 		standing.hasLapsed, standing.LeasedAt, standing.LeaseExpiry = standing.LeasedAt != 0, now, expiry
@@ -180,7 +182,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	}
 	reply := wire.HeartbeatReply{Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
 	s.mutex.Lock()
-	reply.TombstoneDigest = s.table.tombstones.digest
+	reply.TombstoneDigest, reply.IsTableEstablished = s.table.tombstones.digest, s.tableState == lifecycle.TableEstablished
 	standing, now := s.GetStanding(), s.runtime.Now()
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
@@ -189,7 +191,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
 			known.lastHeardAt = now
 			reply.EvictionSigned = s.leases.grantor.HasVoted(getMemberID(known.member))
-			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed
+			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed && s.tableState.AllowsLeases()
 		}
 	}
 	s.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lease"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
 
@@ -40,6 +41,11 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 			}
 		}
 	}
+	isNewIdentity, err := s.state.firstStartFile.isFor(s.key.Public())
+	if err != nil {
+		return latest, err
+	}
+	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity)
 	s.confirmation.laterActivations, s.leases.grantor = latest.LaterActivations, lease.Grantor{Grantees: latest.Grantees, Votes: votes}
 	s.leases.holder.Basis, s.leases.evictedSinceLapse = latest.LeaseBasis, latest.EvictedSinceLapse
 	for _, saved := range latest.Version2Grantees {
@@ -85,6 +91,7 @@ func (s *Service) takeChanges(hasEveryMember bool) savedState {
 		Authority: &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
 		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
 		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
+		IsProvisional: s.tableState != lifecycle.TableEstablished,
 	}
 }
 

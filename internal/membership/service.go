@@ -78,6 +78,7 @@ type Service struct {
 
 	mutex        sync.RWMutex // protects the fields below
 	table        table
+	tableState   lifecycle.TableState
 	leases       leaseState
 	confirmation confirmationState
 	addresses    []string

@@ -40,13 +40,19 @@ func deriveTestKey(index int) identity.PrivateKey {
 	return identity.DeriveKey(identity.Seed{1, byte(index)})
 }
 
-func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
+// newTestNetwork admits founders at positions, and starts none.
+func newTestNetwork(t *testing.T, positions []placement.Position) *testNetwork {
 	n := &testNetwork{T: t, scheduler: simsched.New(1), authority: identity.DeriveKey(identity.Seed{2})}
 	t.Cleanup(n.scheduler.Close)
 	n.links, n.file = simnet.New(n.scheduler), &identity.Network{Authority: n.authority.Public(), Hour: identity.Duration(time.Minute)}
-	for _, position := range placement.SpreadPositions(memberCount) {
+	for _, position := range positions {
 		n.file.Founders = append(n.file.Founders, identity.NewFounder(n.authority, n.admitMember(position), nil))
 	}
+	return n
+}
+
+func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
+	n := newTestNetwork(t, placement.SpreadPositions(memberCount))
 	for index := range memberCount {
 		n.startMember(index)
 	}
@@ -59,6 +65,9 @@ func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
 func (n *testNetwork) admitMember(position placement.Position) identity.Certificate {
 	certificate := identity.IssueCertificate(n.authority, deriveTestKey(len(n.keys)).Public(), position)
 	n.keys, n.certificates, n.disks = append(n.keys, certificate.PublicKey), append(n.certificates, certificate), append(n.disks, memfs.New(1))
+	if err := CreateFirstStartFile(n.disks[len(n.disks)-1], certificate.PublicKey); err != nil {
+		n.Fatal(err)
+	}
 	n.services, n.processes = append(n.services, nil), append(n.processes, nil)
 	return certificate
 }

@@ -39,8 +39,8 @@ type stateStore struct {
 	// lastRemovalChangeCount is changeCount after the latest change that ended an incarnation.
 	lastRemovalChangeCount atomic.Int64
 
-	mutex              sched.Mutex // protects the three fields below
-	tableFile, logFile *stateFile
+	mutex                              sched.Mutex // protects the four fields below
+	tableFile, logFile, firstStartFile *stateFile
 	// generation is that of the table file, or zero while the log may not be appended to.
 	generation uint64
 
@@ -52,24 +52,27 @@ func newStateStore(config Config, source stateSource) *stateStore {
 	return &stateStore{
 		runtime: config.Runtime, logger: config.Logger, source: source, signal: config.Runtime.NewSignal(),
 		mutex: sched.NewMutex(config.Runtime), tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"),
-		votesMutex: sched.NewMutex(config.Runtime), votesFile: newStateFile(config, "votes"),
+		firstStartFile: &stateFile{fs: config.FS, account: config.Account, name: FirstStartFile},
+		votesMutex:     sched.NewMutex(config.Runtime), votesFile: newStateFile(config, "votes"),
 	}
 }
 
 // load returns the state of the table file followed by those of its log, and the votes. Peers can supply the table again,
-// so a damaged file is skipped. A file that cannot be read may be intact, and is an error.
+// so a damaged file is skipped, and makes the last state provisional. A file that cannot be read may be intact, and is an error.
 func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
 	table, tableErr := s.tableFile.loadState()
 	entries, logErr := s.logFile.loadLog(table.Generation)
 	votes, votesErr := s.votesFile.loadState()
+	states := append([]savedState{table}, entries...)
 	for _, err := range []error{tableErr, logErr, votesErr} {
 		if errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadable) {
 			return nil, nil, err
 		} else if err != nil {
 			s.logger.Warn("skipped a damaged membership file", "error", err)
+			states[len(states)-1].IsProvisional = true
 		}
 	}
-	return append([]savedState{table}, entries...), votes.SignedEvictions, nil
+	return states, votes.SignedEvictions, nil
 }
 
 // noteChange makes the next periodic save or saveChanges write. The caller holds the lock under which takeChanges reads the change.
@@ -135,7 +138,7 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 		state := s.source.takeChanges(false)
 		state.Members = append(state.Members, unpublished...)
 		if state.Generation = s.generation; s.logFile.appendEntry(state) == nil {
-			s.savedChangeCount.Store(changeCount)
+			s.finishSave(state, changeCount)
 			return nil
 		}
 	}
@@ -146,12 +149,22 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 	if err := s.tableFile.replaceState(state); err != nil {
 		return errors.Join(err, archiveErr)
 	}
-	s.savedChangeCount.Store(changeCount)
+	s.finishSave(state, changeCount)
 	if err := s.logFile.resetLog(); err != nil {
 		return errors.Join(err, archiveErr)
 	}
 	s.generation = state.Generation
 	return archiveErr
+}
+
+// finishSave follows the save of state, which has changeCount changes. The caller holds mutex.
+func (s *stateStore) finishSave(state savedState, changeCount int64) {
+	if s.savedChangeCount.Store(changeCount); state.IsProvisional {
+		return
+	}
+	if err := s.firstStartFile.remove(); err != nil {
+		s.logger.Warn("cannot remove a file", "name", FirstStartFile, "error", err)
+	}
 }
 
 // drawID returns a random number other than zero.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/node"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -115,6 +116,9 @@ func (s *simulation) admitMember(position placement.Position) *member {
 	}
 	m.certificate, m.address, m.disk = identity.IssueCertificate(s.authority, m.key.Public(), position), s.drawAddress(), s.newDisk()
 	m.certificate = m.certificate.AssignRings(s.authority, s.drawPrefixes(position))
+	if err := membership.CreateFirstStartFile(m.disk.fs, m.key.Public()); err != nil {
+		s.fail(CheckStart, "%v: %v", m, err)
+	}
 	m.ringPositions = m.certificate.GetRingPositions()
 	s.members = append(s.members, m)
 	s.membersByKey[m.key.Public()], s.membersByPosition[position] = m, m

@@ -198,11 +198,12 @@ func (s *simulation) drawFaults() (selected []fault) {
 // drawForcedFaults returns the faults that Options.ForcedFaults names, and up to two others of all.
 func (s *simulation) drawForcedFaults(all []fault) (selected []fault) {
 	for _, name := range s.options.ForcedFaults {
-		index := slices.IndexFunc(all, func(candidate fault) bool { return candidate.name == name })
+		named := slices.Concat(all, membershipFaults)
+		index := slices.IndexFunc(named, func(candidate fault) bool { return candidate.name == name })
 		if index < 0 {
 			panic(fmt.Sprintf("no fault has the name %q", name))
 		}
-		selected = append(selected, all[index])
+		selected = append(selected, named[index])
 	}
 	for range s.random.IntN(3) {
 		selected = append(selected, drawOne(s, all...))

@@ -44,6 +44,8 @@ type HeartbeatReply struct {
 	TableDigest Version
 	// TombstoneDigest covers the departed members, which TableDigest leaves out.
 	TombstoneDigest Version
+	// IsTableEstablished reports that the replier's table can replace a lost one.
+	IsTableEstablished bool
 	// IsInterleaved reports that the previous heartbeat with the sender's key had another ProcessID.
 	IsInterleaved bool
 }

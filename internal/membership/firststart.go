@@ -1,0 +1,66 @@
+package membership
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+)
+
+// FirstStartFile is written with a new key, and removed once an established table is saved. It tells a new node from one with a replaced disk.
+// It has the public key as text, so it does not apply to a key that is restored into a new directory.
+const FirstStartFile = "first-start"
+
+// CreateFirstStartFile marks the node with publicKey, whose data directory is fileSystem, as new.
+func CreateFirstStartFile(fileSystem vfs.FS, publicKey identity.PublicKey) error {
+	return vfs.ReplaceFile(fileSystem, FirstStartFile, []byte(publicKey.String()+"\n"))
+}
+
+// isFor reports whether f, the FirstStartFile, exists and names publicKey.
+func (f *stateFile) isFor(publicKey identity.PublicKey) (bool, error) {
+	content, err := f.read()
+	return strings.TrimSpace(string(content)) == publicKey.String(), err
+}
+
+// remove durably removes the file, if read has found any content.
+func (f *stateFile) remove() error {
+	if f.size == 0 {
+		return nil
+	}
+	if err := f.fs.Remove(f.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f.account.Release(f.size)
+	f.size = 0
+	return f.fs.SyncDirectory(".")
+}
+
+func (s *Service) getTableState() lifecycle.TableState {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tableState
+}
+
+// establishTable requires mutex.
+func (s *Service) establishTable() {
+	if s.tableState != lifecycle.TableEstablished {
+		s.tableState = lifecycle.TableEstablished
+		s.state.noteChange()
+		s.state.requestSave()
+	}
+}
+
+// recoverTable replaces a lost table by that of peer, which is established, and reports whether it has.
+func (s *Service) recoverTable(peer *identity.Member) bool {
+	if !s.exchangeTables(peer) {
+		return false
+	}
+	s.refreshView()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.establishTable()
+	return true
+}

@@ -1,0 +1,84 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+)
+
+// damageFile flips a bit in the first entry of a file in the stateDirectory of member index, or creates it with invalid content.
+func (n *testNetwork) damageFile(index int, name string) error {
+	name = stateDirectory + "/" + name
+	content, _ := vfs.ReadFile(n.disks[index], name)
+	content = append(content, make([]byte, 16)...)
+	content[8] ^= 1
+	return vfs.ReplaceFile(n.disks[index], name, content)
+}
+
+func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
+	const memberCount, lostCount = 7, 6
+	for name, loseTable := range map[string]func(n *testNetwork, index int) error{
+		"empty disk": func(n *testNetwork, index int) error {
+			n.disks[index] = memfs.New(1)
+			return nil
+		},
+		"key restored into a new directory": func(n *testNetwork, index int) error {
+			n.disks[index] = memfs.New(1)
+			return CreateFirstStartFile(n.disks[index], n.file.Authority)
+		},
+		"damaged table": func(n *testNetwork, index int) error { return n.damageFile(index, "table") },
+		"damaged log":   func(n *testNetwork, index int) error { return n.damageFile(index, "log") },
+		"damaged votes": func(n *testNetwork, index int) error { return n.damageFile(index, "votes") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, memberCount)
+			for range 2 { // Damage before a later entry is no torn tail.
+				for _, service := range n.services {
+					service.state.requestSave()
+				}
+				n.scheduler.RunFor(2 * time.Second)
+			}
+			heal := n.links.Partition(n.keys[:lostCount], n.keys[lostCount:])
+			for index := range lostCount {
+				n.processes[index].Crash()
+				if err := loseTable(n, index); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, moment := range []string{"after the loss", "after a further restart"} {
+				for index := range lostCount {
+					n.restartAfterPowerLoss(index)
+					n.services[index].state.requestSave()
+				}
+				n.scheduler.RunFor(10 * time.Second)
+				n.expectLeases(moment, 0, lostCount, false)
+			}
+			heal()
+			n.scheduler.RunFor(5 * time.Second)
+			n.expectLeases("after the heal", 0, memberCount, true)
+		})
+	}
+}
+
+func TestLostTableNeitherGrantsNorTakesALease(t *testing.T) {
+	for _, testCase := range []struct {
+		name      string
+		lostCount int
+	}{{"new founders give a lost one no lease", 1}, {"lost founders give a new one no lease", 4}} {
+		t.Run(testCase.name, func(t *testing.T) {
+			// The last 2 founders do not start, so each of the others needs the grants of all 4 that it reaches.
+			n := newTestNetwork(t, placement.SpreadPositions(7))
+			for index := range 5 {
+				if index < testCase.lostCount {
+					n.disks[index] = memfs.New(1)
+				}
+				n.startMember(index)
+			}
+			n.scheduler.RunFor(10 * time.Second)
+			n.expectLeases("after the start", 0, 5, false)
+		})
+	}
+}
