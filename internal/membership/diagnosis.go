@@ -38,6 +38,9 @@ func (s *Service) ListAlarms() (alarms []string) {
 	if s.leases.isDuplicated {
 		alarms = append(alarms, duplicateProcessText)
 	}
+	if other := s.findOtherPosition(); other != nil {
+		alarms = append(alarms, describeSharedKey(other.Position()))
+	}
 	if key := s.conflictingKey.Load(); key != nil && !s.hasLease() {
 		alarms = append(alarms, describePositionConflict(s.position, *key))
 	}

@@ -170,7 +170,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		if !ok {
 			break
 		}
-		reply, _ := rpc.Decode[wire.HeartbeatReply](message)
+		reply := decodeHeartbeatReply(message)
 		if reply == nil {
 			continue
 		}
@@ -203,6 +203,14 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	return silent
 }
 
+// decodeHeartbeatReply returns nil unless the member that was asked has answered. Its key may run at another position.
+func decodeHeartbeatReply(message rpc.Reply) *wire.HeartbeatReply {
+	if reply, _ := rpc.Decode[wire.HeartbeatReply](message); reply != nil && reply.Position == message.Peer.Position() {
+		return reply
+	}
+	return nil
+}
+
 // mayExtendLease reports whether the node has a lease that ends before one from round would.
 func (s *Service) mayExtendLease(round *lease.Round) bool {
 	return s.hasLease() && s.GetStanding().LeaseExpiry < round.SentAt.Add(s.network.LeaseDuration())
@@ -212,7 +220,7 @@ func (s *Service) mayExtendLease(round *lease.Round) bool {
 func (s *Service) addLateReplies(round *lease.Round, panel []*identity.Member, fanout *rpc.Fanout) {
 	for s.mayExtendLease(round) && fanout.CountPending() > 0 {
 		message, _ := fanout.Receive(getHeartbeatInterval(s.network) / partialTimeoutDivisor)
-		if reply, _ := rpc.Decode[wire.HeartbeatReply](message); reply != nil && slices.Contains(panel, message.Peer) {
+		if reply := decodeHeartbeatReply(message); reply != nil && slices.Contains(panel, message.Peer) {
 			s.addPanelReply(round, message.Peer.Position(), reply, true)
 		}
 	}

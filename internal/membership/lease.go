@@ -72,7 +72,7 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
-	if isLate && !standing.HasLease(now) || !s.tableState.AllowsLeases() {
+	if isLate && !standing.HasLease(now) || !s.tableState.AllowsLeases() || s.findOtherPosition() != nil {
 		return
 	}
 	if reply.IsInterleaved {
@@ -180,7 +180,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	if err != nil {
 		return wire.StatusRefused.NewReply()
 	}
-	reply := wire.HeartbeatReply{Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
+	reply := wire.HeartbeatReply{Position: s.position, Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
 	s.mutex.Lock()
 	reply.TombstoneDigest, reply.IsTableEstablished = s.table.tombstones.digest, s.tableState == lifecycle.TableEstablished
 	standing, now := s.GetStanding(), s.runtime.Now()

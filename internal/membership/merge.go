@@ -132,6 +132,10 @@ func (s *Service) updateTable(members []*identity.Member, from origin) tableVers
 			s.departures = s.departures[:departureCount]
 		}
 		isChanged, isUrgent = true, isUrgent || s.GetStanding().isInNeighborhood(member)
+		if s.findOtherPosition() == member {
+			s.logger.Error(describeSharedKey(member.Position()))
+			s.dropLease()
+		}
 		switch {
 		case member.Position() == s.position:
 			// The node was evicted or has an old disk. Neither its lease nor its comparisons apply to the adopted record.

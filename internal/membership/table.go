@@ -15,6 +15,8 @@ import (
 type table struct {
 	entries   map[placement.Position]*entry
 	positions map[identity.PublicKey]placement.Position
+	// sharedKeys has the positions of each key that has several.
+	sharedKeys map[identity.PublicKey][]placement.Position
 	// members has the record of each entry, ascending by position.
 	members []*identity.Member
 	// buckets has the entries other than tombstones, ascending by version.
@@ -28,7 +30,10 @@ type table struct {
 }
 
 func newTable() table {
-	return table{entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{}, tombstoneByVersion: map[wire.Version]*identity.Member{}}
+	return table{
+		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{},
+		sharedKeys: map[identity.PublicKey][]placement.Position{}, tombstoneByVersion: map[wire.Version]*identity.Member{},
+	}
 }
 
 // entry is the table's row for one position.
@@ -95,7 +100,7 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 		stored.processID = known.processID
 		t.toggleVersion(known)
 		delete(t.tombstoneByVersion, computeTombstoneVersion(known.member))
-		delete(t.positions, known.member.Certificate.PublicKey)
+		defer t.indexKey(known.member.Certificate.PublicKey, position)
 	}
 	if member.GetState() != identity.StateDeparted {
 		stored.version = computeRecordID(member)
@@ -104,7 +109,8 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 	}
 	t.tombstones.setMember(member)
 	t.toggleVersion(stored)
-	t.entries[position], t.positions[member.Certificate.PublicKey] = stored, position
+	t.entries[position] = stored
+	t.indexKey(member.Certificate.PublicKey, position)
 	if index, found := searchMembers(t.members, position); found {
 		t.members[index] = member
 	} else {
@@ -135,7 +141,7 @@ func (t *table) removeTombstones(tombstones []*entry) {
 		if position := known.member.Position(); t.entries[position] == known {
 			delete(t.entries, position)
 			delete(t.tombstoneByVersion, computeTombstoneVersion(known.member))
-			delete(t.positions, known.member.Certificate.PublicKey)
+			t.indexKey(known.member.Certificate.PublicKey, position)
 		}
 	}
 	t.members = slices.DeleteFunc(t.members, func(member *identity.Member) bool {

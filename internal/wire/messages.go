@@ -33,7 +33,8 @@ type Heartbeat struct {
 type HeartbeatReply struct {
 	_       struct{} `cbor:",toarray"`
 	Granted bool
-	// Incarnation, Leased and DiskFailed describe the replier.
+	// Position, Incarnation, Leased and DiskFailed describe the replier.
+	Position    placement.Position
 	Incarnation uint64
 	Leased      bool
 	DiskFailed  bool
