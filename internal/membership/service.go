@@ -161,6 +161,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runViewUpdates)
 	s.runtime.Go(s.runConfirmations)
 	s.runtime.Go(s.runEvictedProbes)
+	s.runtime.Go(s.runJoinerDials)
 }
 
 // HandleRequest answers the methods up to wire.MethodEvict, and wire.MethodCompareTombstones.

@@ -32,6 +32,8 @@ type testNetwork struct {
 	disks        []*memfs.FS
 	services     []*Service
 	processes    []*simsched.Process
+	// listenAddresses has the address of each member that cannot be dialed without it.
+	listenAddresses map[int]string
 	// configure, if set, changes the configuration of each member that starts.
 	configure func(*Config)
 }
@@ -78,7 +80,7 @@ func (n *testNetwork) startMember(index int) {
 	if err != nil {
 		n.Fatal(err)
 	}
-	client := rpc.NewClient(process, n.links.Attach(process, n.keys[index], ""), n.keys[index])
+	client := rpc.NewClient(process, n.links.Attach(process, n.keys[index], n.listenAddresses[index]), n.keys[index])
 	config := Config{
 		Runtime: process, FS: fs, Account: account, Client: client, Logger: slog.New(slog.DiscardHandler), Network: n.file,
 		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false },
