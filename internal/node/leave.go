@@ -72,6 +72,9 @@ func (n *Node) runLeave() {
 			if n.store.HasUnreadableData() {
 				n.config.Logger.Warn("left without handing over the unreadable data, which stays on the disk", "files", n.store.ListLosses())
 			}
+			for _, key := range n.replication.ListIrreparable() {
+				n.config.Logger.Warn("left a corrupt copy on the disk, because no good one could be proved", "key", key)
+			}
 			if err := n.membership.SaveTable(); err != nil { // Peers return the record to a node that has lost it.
 				n.config.Logger.Warn("cannot save the member table", "error", err)
 			}
@@ -83,9 +86,11 @@ func (n *Node) runLeave() {
 }
 
 // isEmpty reports whether every record has been pruned, logged and reclaimed. A failed store may have records that are not in its index.
+// An irreparable copy is no record, and stays on the disk, because no deletion may skip its proofs.
 func (n *Node) isEmpty() bool {
-	return n.getDiskFailure() == nil && !n.store.IsRecoveringData() &&
-		n.store.GetStats().RecordCount == 0 && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
+	stats := n.store.GetStats()
+	return n.getDiskFailure() == nil && !n.store.IsRecoveringData() && stats.RecordCount <= stats.DamagedCount &&
+		n.store.GetStats().RecordCount == int64(len(n.replication.ListIrreparable())) && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
 }
 
 func (n *Node) listLeaveAlarms() []string {

@@ -2,6 +2,7 @@ package prune
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/proof"
@@ -19,6 +20,8 @@ type audit struct {
 	guarded *guardEntry // has the keys of entries
 	// needsInventory makes the audit ask which records the members have before anyone reads one.
 	needsInventory bool
+	// goodCopies has the bytes of the damaged ones of entries.
+	goodCopies map[record.Key][]byte
 	// mayPushToFetching allows pushes to members that are still fetching the range themselves.
 	mayPushToFetching bool
 }
@@ -58,9 +61,14 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 	}
 	capacity := current.survey.computeCapacityDigest()
 	listed := s.takeInventory(current)
-	current.entries = selectItems(listed.entries, listed.isProvable)
+	current.goodCopies = s.readGoodCopies(listed)
+	isChallenged := func(index int) bool {
+		_, hasGoodCopy := current.goodCopies[listed.entries[index].Key]
+		return listed.isProvable(index) && (!listed.entries[index].Damaged || hasGoodCopy)
+	}
+	current.entries = selectItems(listed.entries, isChallenged)
 	if len(current.entries) > 0 {
-		s.Guard.narrow(current.guarded, listed.isProvable)
+		s.Guard.narrow(current.guarded, isChallenged)
 		result = s.proveAndDelete(current)
 	}
 	if len(current.entries) == len(listed.entries) {
@@ -71,6 +79,10 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 	if result.reason == "" {
 		result.reason, result.blockers = reasonTooFewProofs, listBlockers(listed.provers)
 		result.isGroupFailed, result.isBlocked = isGroupFailed, isBlocked
+		// A replacement of a damaged copy changes no member's capacity.
+		if slices.ContainsFunc(selectItems(listed.entries, func(index int) bool { return !isChallenged(index) }), isDamaged) {
+			result.reason, result.isBlocked = reasonDamaged, false
+		}
 	}
 	return result
 }
@@ -93,7 +105,7 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 		r.challengedCount = quorum.GroupSize
 	}
 	local := readRequest{peer: r.challenge.Pruner, nonce: nonce, byteCount: byteCount}
-	s.startLocalRead(r, local, current.entries, prepared.digests)
+	s.startLocalRead(r, local, current.entries, addDigests(prepared.digests, nonce, current.goodCopies))
 	r.collectProofs()
 	s.queue.cancel(local)
 	if r.isLocalCopyDamaged {

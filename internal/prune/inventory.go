@@ -55,7 +55,7 @@ func (s *Service) takeInventory(current *audit) *inventory {
 func (v *inventory) isProvable(index int) bool { return v.holderCounts[index] >= quorum.Proof }
 
 func (v *inventory) isNeededBy(member *prover, index int) bool {
-	return !v.isProvable(index) && !member.status.Held.Get(index)
+	return !v.isProvable(index) && !v.entries[index].Damaged && !member.status.Held.Get(index)
 }
 
 func (v *inventory) canPush(member *prover, index int) bool {

@@ -298,7 +298,7 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 	s.startAudit(state, surveyed)
 }
 
-// takeBatch removes the next batch from the remainder of state, and returns its intact records.
+// takeBatch removes the next batch from the remainder of state, and returns its records. Only an audit with an inventory gets damaged ones.
 func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, []record.Key) {
 	bounds, _, isFound := s.findNextRange(state)
 	if !isFound {
@@ -312,10 +312,14 @@ func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, [
 		entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return !prepared.keys.Contains(entry.Key) })
 	}
 	bounds.Last = entries[len(entries)-1].Key
-	entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return entry.Damaged })
+	maxDamagedCount := 0
+	if state.needsInventory {
+		maxDamagedCount = maxDamagedPerAudit
+	}
+	entries = limitDamaged(entries, maxDamagedCount)
 	keys, _ := record.TakeBatch(entries, maxBytes>>state.halvingCount)
 	if len(keys) == 0 {
-		state.applyResult(s.service.Runtime, auditResult{reason: "local copies are damaged, and no good copy has been found"})
+		state.applyResult(s.service.Runtime, auditResult{reason: reasonDamaged})
 	} else if len(keys) < len(entries) {
 		bounds.Last = keys[len(keys)-1]
 	}

@@ -72,6 +72,8 @@ type Config struct {
 	Options    Options
 	// NoteRefusedChallenge is told of the keys in which a blocked pruner needs a proof that this node cannot give. It must not block.
 	NoteRefusedChallenge func(record.Range)
+	// ReadRecord reads a record from the network.
+	ReadRecord func(record.Key) ([]byte, error)
 	// sizeMultiplier, if set, lets a test model large records by small ones.
 	sizeMultiplier int
 }

@@ -2,14 +2,12 @@ package replication
 
 import (
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/qos"
-	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -47,31 +45,17 @@ func (s *Service) runMaintenance() {
 		}
 		s.sendRepairHints()
 		s.checkCatchUp(&catchUp)
-		if damaged := s.Store.ListDamaged(maxDamagedPerRound); len(damaged) > 0 && !isReplacing.Swap(true) {
+		if isReplacing.Load() {
+			continue
+		}
+		if due := s.replacements.listDue(s.Store.ListDamaged(maxDamagedPerRound), s.Runtime.Now()); len(due) > 0 {
+			isReplacing.Store(true)
 			s.Runtime.Go(func() {
-				s.replaceDamaged(damaged)
+				s.replaceDamaged(due)
 				isReplacing.Store(false)
 			})
 		}
 	}
-}
-
-// replaceDamaged reads good copies of keys from the network. The store keeps the damaged bytes until then.
-func (s *Service) replaceDamaged(keys []record.Key) {
-	slices.SortFunc(keys, record.Key.Compare)
-	tasks := sched.NewTaskGroup(s.Runtime, concurrentReplacementCount)
-	for _, key := range keys {
-		tasks.Go(func() {
-			if _, err := s.Store.Get(key); err == nil {
-				return // The read error was transient.
-			}
-			if data, err := s.ReadForCheck(key); err == nil && s.Store.Has(key) {
-				s.Governor.Pace(qos.ClassRepair, len(data))
-				s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
-			}
-		})
-	}
-	tasks.Wait()
 }
 
 // catchUpProgress is the time for which an active node has been fetching without finishing its catch-up.

@@ -66,6 +66,7 @@ type Service struct {
 	Stage            *bulk.Stage
 	downloader       *bulk.Downloader
 	refused          refusedRecords
+	replacements     replacementTable
 	shortage         spaceShortage
 	revokedIntake    revokedIntake
 	cache            *recordCache

@@ -97,7 +97,7 @@ func (s *Service) noteRefusedWrite(key record.Key) {
 	}
 }
 
-// hasSpaceFor reports whether a repair could store a record of size bytes. It may write to the disk.
+// hasSpaceFor reports whether a repair could store a record of size bytes. A failed disk has no space. It may write to the disk.
 func (s *Service) hasSpaceFor(size uint32) bool {
 	return s.retryRefusedRecords() == wire.StatusOK && s.fitsQuota([]record.Entry{{Size: size}})
 }

@@ -1,0 +1,93 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/qos"
+	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/store"
+)
+
+// replacementTable has the state of each damaged copy that awaits its replacement. The zero value is empty.
+type replacementTable struct {
+	mutex  sync.Mutex // protects states
+	states map[record.Key]replacementState
+}
+
+type replacementState struct {
+	backoff sched.Backoff
+	retryAt sched.Instant
+	// corruptSince, unless zero, is the first of the latest attempts at which the node had a lease and read wrong bytes from the copy.
+	corruptSince sched.Instant
+}
+
+// listDue forgets the copies that are not in damaged, and returns those whose next attempt is due at now.
+func (t *replacementTable) listDue(damaged []record.Key, now sched.Instant) (due []record.Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	states := make(map[record.Key]replacementState, len(damaged))
+	for _, key := range damaged {
+		if states[key] = t.states[key]; now >= states[key].retryAt {
+			due = append(due, key)
+		}
+	}
+	t.states = states
+	return due
+}
+
+func (t *replacementTable) updateState(key record.Key, change func(*replacementState)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.states[key]
+	change(&state)
+	t.states[key] = state
+}
+
+// replaceDamaged reads good copies of keys from the network. The store keeps the damaged bytes until then.
+func (s *Service) replaceDamaged(keys []record.Key) {
+	slices.SortFunc(keys, record.Key.Compare)
+	tasks := sched.NewTaskGroup(s.Runtime, concurrentReplacementCount)
+	for _, key := range keys {
+		tasks.Go(func() { s.replaceCopy(key) })
+	}
+	tasks.Wait()
+}
+
+// replaceCopy downloads nothing that the store could not take. The attempts back off while the copy stays damaged.
+func (s *Service) replaceCopy(key record.Key) {
+	_, readErr := s.Store.Get(key)
+	entry, isStored := s.findEntry(key)
+	if readErr == nil || !isStored { // The read error was transient, or the copy has been pruned.
+		return
+	}
+	if s.hasSpaceFor(entry.Size) {
+		if data, err := s.ReadForCheck(key); err == nil && s.Store.Has(key) {
+			s.Governor.Pace(qos.ClassRepair, len(data))
+			s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
+		}
+	}
+	now := s.Runtime.Now()
+	s.replacements.updateState(key, func(state *replacementState) {
+		state.backoff.First, state.backoff.Max = maintenanceInterval, s.Network.LeaseDuration()
+		state.retryAt = now.Add(state.backoff.NextDelay())
+		if !store.IsCorruption(readErr) || !s.Membership.GetStanding().HasLease(now) {
+			state.corruptSince = 0
+		} else if state.corruptSince == 0 {
+			state.corruptSince = now
+		}
+	})
+}
+
+// ListIrreparable returns the stored copies that have had wrong bytes at every read for a departure timeout, and have been neither replaced nor pruned.
+func (s *Service) ListIrreparable() []record.Key {
+	damaged, now := s.Store.ListDamaged(maxDamagedPerRound), s.Runtime.Now()
+	s.replacements.mutex.Lock()
+	defer s.replacements.mutex.Unlock()
+	return slices.DeleteFunc(damaged, func(key record.Key) bool {
+		since := s.replacements.states[key].corruptSince
+		return since == 0 || now.Sub(since) < s.Network.DepartureTimeout()
+	})
+}

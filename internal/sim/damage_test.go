@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// damageCopy flips a bit of the copy of tracked on m, and has m notice that.
+func (f *guardFixture) damageCopy(m *member, tracked *trackedRecord) {
+	f.destroyData(m, func() {
+		for _, name := range listFiles(m.disk.fs, storeDirectory) {
+			f.flipBit(m, name, func(content []byte) int { return bytes.Index(content, tracked.Data) })
+		}
+	})
+	f.callHandler(m, m, wire.Encode(wire.MethodRead, &wire.Read{Key: tracked.Key, LastResort: true}))
+	f.require(m.run.node.GetStatus().DamagedCount == 1, "%v has not found its damaged copy", m)
+}
+
+// storeOnlyCopy returns a record whose write has failed, and that only m has.
+func (f *guardFixture) storeOnlyCopy(m *member) *trackedRecord {
+	tracked := f.createRecordInGroup()
+	f.callHandler(f.getFarthest(), m, f.buildWrite(tracked.Record))
+	return tracked
+}
+
+// countReads returns a function that gives the number of times that m has since asked for a record.
+func (f *guardFixture) countReads(m *member) func() int {
+	count := 0
+	f.addFilter(wire.MethodRead, func(packet *simnet.Packet, sender, _ *member) {
+		if packet.Request == nil && sender == m {
+			count++
+		}
+	})
+	return func() int { return count }
+}
+
+func TestFullNodePrunesADamagedCopy(t *testing.T) {
+	runGuardTest(t, "quota", guardMemberCount, func(f *guardFixture) {
+		pruner := f.displaceHolder()
+		const capacityBytes = 1 << 20 // Its reserve has room for the prune log.
+		for pruner.run.node.GetStatus().RecordBytes < capacityBytes {
+			data := make([]byte, 3*guardRecordSize)
+			f.operator.FillRandom(data)
+			f.callThrough(f.getFarthest(), f.writeRecord, f.trackRecord(record.New(data)))
+		}
+		f.setCapacity([]*member{pruner}, capacityBytes)
+		f.sleep(settleDuration)
+		f.damageCopy(pruner, f.saved)
+		f.sleep(settleDuration)
+		f.require(pruner.run.node.GetStatus().DamagedCount == 1, "%v has lost its damaged copy without proofs", pruner)
+		f.removeFilters()
+		f.sleep(settleDuration)
+		status := pruner.run.node.GetStatus()
+		f.require(status.SurplusCount == 0 && status.PrunedCount == 1, "%v has %d deletions and blocked cells %v, expected 1 and none", pruner, status.PrunedCount, status.BlockedCells)
+		f.checkLog(pruner)
+	})
+}
+
+func TestCorruptLastCopyDoesNotBlockALeave(t *testing.T) {
+	runGuardTest(t, "wrong bytes", guardMemberCount, func(f *guardFixture) {
+		leaver := f.nearest[0]
+		tracked := f.storeOnlyCopy(leaver)
+		f.damageCopy(leaver, tracked)
+		f.askToLeave([]*member{leaver})
+		f.require(f.waitUntil(f.networkFile.Scale(30*time.Minute), time.Second, func() bool { return leaver.isRetired }), "%v has not finished its leave", leaver)
+		f.require(len(leaver.disk.intents[tracked.Key]) == 0, "%v has logged a deletion of a record that nobody can prove", leaver)
+	})
+}
+
+func TestUnreadableLastCopyBlocksALeave(t *testing.T) {
+	runGuardTest(t, "read errors", guardMemberCount, func(f *guardFixture) {
+		leaver := f.nearest[0]
+		tracked := f.storeOnlyCopy(leaver)
+		leaver.disk.fs.SetReadErrorRate(1)
+		leaver.disk.fs.DropPageCache()
+		f.askToLeave([]*member{leaver})
+		f.sleep(6 * f.networkFile.DepartureTimeout())
+		f.require(!leaver.isRetired, "%v has left with a copy that it could not read", leaver)
+		leaver.disk.fs.SetReadErrorRate(0)
+		f.checkConvergence()
+		f.require(len(f.listHolders(tracked.Key)) == groupSize, "the record is on %v, expected %d members", f.listHolders(tracked.Key), groupSize)
+	})
+}
+
+func TestNodeDownloadsNoReplacementThatItCannotStore(t *testing.T) {
+	for name, impair := range map[string]func(*guardFixture, *member){
+		"failed disk": (*guardFixture).failStore,
+		"full quota":  func(f *guardFixture, m *member) { fillers["quota"](f, m) },
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			holder := f.nearest[0]
+			impair(f, holder)
+			getCount := f.countReads(holder)
+			f.damageCopy(holder, f.saved)
+			f.sleep(time.Minute)
+			f.require(getCount() == 0, "%v has sent %d reads, expected none", holder, getCount())
+		})
+	}
+}

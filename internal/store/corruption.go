@@ -1,0 +1,6 @@
+package store
+
+import "errors"
+
+// IsCorruption reports whether err is from a read that returned every byte of a copy, and found them wrong. After any other error the copy may be intact.
+func IsCorruption(err error) bool { return errors.Is(err, errChecksum) }

@@ -1,0 +1,14 @@
+# K42: a damaged copy blocked a leave, or the pruning of a full node
+
+Found by a tester, a model that did not write the code, at 42cce5c.
+
+**Cause.** A pruner verifies proofs against its own copy, so it waited for a replacement. That needs quota, and a good copy somewhere.
+
+**Fix.** Once an inventory shows 6 holders, the pruner reads a good copy into memory, checks its hash, and verifies the proofs against that. The deletion is proved and logged like any other.
+A leaver does not wait for a copy whose bytes were readable and wrong at every attempt for a departure timeout. It leaves that copy on its disk, and logs its key. A copy that gives read errors may be intact, and still blocks the leave.
+
+**Rejected.** Storing the replacement in the reserve would take the space that the prune log needs.
+
+**Tests.** `internal/sim/damage_test.go`.
+
+**Cost.** Up to 32 MiB of memory for an audit with damaged copies. On btrfs, which reports corruption as a read error, a corrupt last copy still blocks a leave.
