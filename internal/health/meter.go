@@ -12,6 +12,8 @@ const (
 	// rateWindow spans several steps of a take-over, each of which advances a return at once.
 	rateWindow        = 5 * time.Minute
 	minSampleInterval = time.Second
+	// minStallDuration is the least time without progress after which an activity has no rate.
+	minStallDuration = 10 * time.Second
 )
 
 // Work is the state of an activity at one instant.
@@ -60,7 +62,21 @@ func (m *Meter) Update(now sched.Instant, work Work) []api.Progress {
 	progress.TotalBytes = progress.DoneBytes + work.RemainingBytes
 	if oldest := m.samples[0]; now > oldest.at && work.DoneBytes > oldest.DoneBytes {
 		rate := float64(work.DoneBytes-oldest.DoneBytes) / now.Sub(oldest.at).Seconds()
-		progress.BytesPerSecond, progress.SecondsLeft = int64(math.Ceil(rate)), int64(math.Ceil(float64(work.RemainingBytes)/rate))
+		if secondsLeft := float64(work.RemainingBytes) / rate; !m.isStalled(current, secondsLeft) {
+			progress.BytesPerSecond, progress.SecondsLeft = int64(math.Ceil(rate)), int64(math.Ceil(secondsLeft))
+		}
 	}
 	return []api.Progress{progress}
+}
+
+// isStalled reports whether the activity has not advanced for longer than secondsLeft, or than twice its longest recent pause.
+func (m *Meter) isStalled(current workSample, secondsLeft float64) bool {
+	advanced, longestPause := m.samples[0], time.Duration(0)
+	for _, sample := range m.samples {
+		if sample.DoneBytes > advanced.DoneBytes {
+			advanced, longestPause = sample, max(longestPause, sample.at.Sub(advanced.at))
+		}
+	}
+	pause := current.at.Sub(advanced.at)
+	return current.DoneBytes <= advanced.DoneBytes && pause > minStallDuration && (pause > 2*longestPause || pause.Seconds() > secondsLeft)
 }

@@ -40,6 +40,8 @@ type Snapshot struct {
 	IsCatchingUp bool
 	// Held is the keys whose records the node has, apart from any that it missed recently.
 	Held record.RangeSet
+	// PreviouslyHeld is the keys whose records a node without a lease had before its interruption. They count only in its own status.
+	PreviouslyHeld record.RangeSet
 	// Pending is the keys that the node is comparing or fetching, or is about to. A deferred repair is not pending.
 	Pending record.RangeSet
 }

@@ -34,7 +34,7 @@ func (s *Service) runProbes() {
 			view = snapshot.View
 			s.trackCells(view)
 		}
-		s.probeNeighbors(view, health.NewSpans(snapshot.Held), snapshot.IsCatchingUp)
+		s.probeNeighbors(view, health.NewSpans(snapshot.Held.Add(snapshot.PreviouslyHeld...)), snapshot.IsCatchingUp)
 		logged = s.logChanges(s.GetStatus(), logged)
 		sched.Sleep(s.Runtime, nextRoundAt.Sub(s.Runtime.Now()))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/monitor"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/voting"
@@ -48,6 +49,13 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 	// A joining node copies keys before it takes them over.
 	compared := standing.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(standing.Ledger.ListKeys(voting.StateFetching).Intersect(standing.Self.Reach)...)
 	snapshot.Held = compared.Subtract(n.replication.ListShortKeys())
+	if !snapshot.HasLease {
+		for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys())) {
+			if standing.Ledger.BuildReport(cell.Range, false).HasHistory {
+				snapshot.PreviouslyHeld = record.AppendRange(snapshot.PreviouslyHeld, cell.Range)
+			}
+		}
+	}
 	snapshot.Pending = standing.Retained.Subtract(standing.Responsibility).Add(standing.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
 	return snapshot
 }

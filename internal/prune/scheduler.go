@@ -392,12 +392,10 @@ func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result audit
 }
 
 func (s *scheduler) reportBlockedCells() {
-	const maxReportedCount = 64
 	var blocked []api.BlockedCell
 	for _, state := range s.cells {
-		if state.reason != "" && len(blocked) < maxReportedCount {
-			count, _ := s.service.Store.CountRange(state.cell.Range)
-			blocked = append(blocked, api.BlockedCell{Range: state.cell.Range, RecordCount: count, Reason: state.reason, Members: append([]api.BlockingMember{}, state.blockers...)})
+		if state.reason != "" {
+			blocked = append(blocked, api.BlockedCell{Range: state.cell.Range, Reason: state.reason, Members: append([]api.BlockingMember{}, state.blockers...)})
 		}
 	}
 	s.service.mutex.Lock()

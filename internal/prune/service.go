@@ -127,8 +127,11 @@ func (s *Service) AddStatus(status *api.Status) {
 	counters.AuditCount, counters.FailedAuditCount = s.auditCount.Load(), s.failedAuditCount.Load()
 	status.PrunedCount = s.Log.GetDeletionCount()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	status.BlockedCells = append([]api.BlockedCell{}, s.blockedCells...)
+	s.mutex.Unlock()
+	for index, cell := range status.BlockedCells {
+		status.BlockedCells[index].RecordCount, _ = s.Store.CountRange(cell.Range)
+	}
 }
 
 // IsAuditing reports whether an audit is running. Its records may have left the index, but not the disk.
