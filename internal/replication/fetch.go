@@ -118,7 +118,7 @@ func (f *fetcher) flush(lister *identity.Member) {
 		},
 	}
 	f.tasks.Go(func() {
-		result, status := s.downloadEntries(job)
+		result, status := s.downloadEntries(job, f.isRetained)
 		if f.applyResult(result, status); status != wire.StatusFull {
 			return
 		}
@@ -205,7 +205,7 @@ func (s *Service) HandlePush(sender *identity.Member, offered []record.Entry) tr
 			return !isStored || entry.Damaged
 		},
 		CountBytes: func(int) {}, // The sender counts them.
-	})
+	}, func() bool { return true }) // A push is one batch.
 	if status == wire.StatusOK && (result.IsFailed || len(result.Denied) == len(offered)) {
 		status = wire.StatusIncomplete
 	}

@@ -23,20 +23,21 @@ type intake struct {
 	service     *Service
 	class       qos.Class
 	reservation *store.Reservation
+	isRetained  func() bool
 
 	mutex  sync.Mutex // protects status
 	status wire.Status
 }
 
-// downloadEntries runs job for those of its entries for which there is space. It fills in job.StoreBatch.
+// downloadEntries runs job for those of its entries for which there is space. It fills in job.StoreBatch, which ends the job once isRetained is false.
 // status is wire.StatusOK, wire.StatusFull or wire.StatusDiskFailed.
-func (s *Service) downloadEntries(job bulk.Job) (result bulk.Result, status wire.Status) {
+func (s *Service) downloadEntries(job bulk.Job, isRetained func() bool) (result bulk.Result, status wire.Status) {
 	if status := s.retryRefusedRecords(); status != wire.StatusOK {
 		return result, status
 	}
 	reservation, fitting := s.Store.ReserveSpace(job.Entries)
 	defer reservation.Release()
-	current := &intake{service: s, class: toJobClass(job.Class), reservation: reservation, status: wire.StatusOK}
+	current := &intake{service: s, class: toJobClass(job.Class), reservation: reservation, isRetained: isRetained, status: wire.StatusOK}
 	if len(fitting) < len(job.Entries) {
 		current.status = wire.StatusFull
 	}
@@ -47,6 +48,9 @@ func (s *Service) downloadEntries(job bulk.Job) (result bulk.Result, status wire
 }
 
 func (i *intake) storeBatch(batch transport.Message, entries []record.Entry) bulk.Outcome {
+	if !i.isRetained() {
+		return bulk.StoreFailed
+	}
 	var records []record.Record
 	var err error
 	i.service.Governor.Run(qos.Flow{Class: i.class}, qos.ReceiveCost*len(batch.Body), sched.Forever, func() { records, err = wire.DecodeRecords(batch) })

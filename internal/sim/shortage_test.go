@@ -76,6 +76,24 @@ func TestFullMemberIsNoLiveCopy(t *testing.T) {
 	}
 }
 
+// The totals of a full member that keeps failed writes do not show that it lacks a record.
+func TestFullMemberWithMoreRecordsIsNoLiveCopy(t *testing.T) {
+	runGuardTest(t, "quota", guardMemberCount, func(f *guardFixture) {
+		full := f.nearest[0]
+		for _, m := range f.nearest[1:] {
+			f.limitResponders(wire.MethodList, m)
+		}
+		for range 16 {
+			f.storeOnlyCopy(full)
+		}
+		fillers["quota"](f, full)
+		f.writeRefusedRecords(4, full)
+		f.restartAndSettle(full)
+		f.checkReportedCopies()
+		f.requireAlarm(full, "too full", true)
+	})
+}
+
 func TestRefusedWriteEndsTheCopyAtOnce(t *testing.T) {
 	runGuardTest(t, "no comparison", guardMemberCount, func(f *guardFixture) {
 		full := f.nearest[0]

@@ -46,6 +46,34 @@ func TestRepairEndsWithItsCell(t *testing.T) {
 	})
 }
 
+// displaceFromKey tells m of a newcomer that has taken over key, which is near the saved record, and no other.
+func (f *guardFixture) displaceFromKey(m *member, key record.Key) {
+	newcomer := f.admitAtKey()
+	unsigned := identity.Member{Certificate: newcomer.certificate, Incarnation: 1, Sequence: 1, State: identity.StateJoining, Reach: record.RangeSet{record.Span(key)}}
+	f.callHandler(newcomer, m, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{unsigned.Sign(f.authority.Public(), newcomer.key)}}))
+	f.require(!m.run.node.GetStatus().Responsibility.Contains(key), "%v has not lost key %.8s", m, key)
+}
+
+func TestBatchOfALostCellIsNotStored(t *testing.T) {
+	runGuardTest(t, "displacement during the fetch", guardMemberCount, func(f *guardFixture) {
+		evicted, successor, isFetching := f.nearest[0], f.nearest[groupSize], false
+		for _, method := range []wire.Method{wire.MethodFetch, wire.MethodFetchPart} {
+			f.addFilter(method, func(packet *simnet.Packet, _, receiver *member) {
+				if receiver == successor && len(packet.Message.Body) > 0 {
+					packet.Delay, isFetching = packet.Delay+50*time.Millisecond, true
+				}
+			})
+		}
+		f.stopNode(evicted, false)
+		f.require(f.waitUntil(time.Minute, time.Millisecond, func() bool { return isFetching }), "%v has not begun its repair", successor)
+		f.displaceFromKey(successor, f.saved.Key)
+		f.sleep(settleDuration)
+		status := successor.run.node.GetStatus()
+		f.require(status.Counters.FetchedBytes > 0 && status.PrunedCount+status.RecordCount == 0, "%v has fetched %d bytes and stored %d records, expected some and none",
+			successor, status.Counters.FetchedBytes, status.PrunedCount+status.RecordCount)
+	})
+}
+
 func TestAbandonedRepairCompletesNoKey(t *testing.T) {
 	runGuardTest(t, "loss of one key", guardMemberCount, func(f *guardFixture) {
 		evicted, successor, isListing := f.nearest[0], f.nearest[groupSize], false
@@ -58,10 +86,7 @@ func TestAbandonedRepairCompletesNoKey(t *testing.T) {
 		f.setActive(evicted, false)
 		f.require(f.waitUntil(time.Minute, 10*time.Millisecond, func() bool { return isListing }), "%v has not begun its repair", successor)
 		lostKey, _ := f.saved.Key.Next()
-		newcomer := f.admitAtKey()
-		unsigned := identity.Member{Certificate: newcomer.certificate, Incarnation: 1, Sequence: 1, State: identity.StateJoining, Reach: record.RangeSet{record.Span(lostKey)}}
-		f.callHandler(newcomer, successor, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{unsigned.Sign(f.authority.Public(), newcomer.key)}}))
-		f.require(!successor.run.node.GetStatus().Responsibility.Contains(lostKey), "%v has not lost a key", successor)
+		f.displaceFromKey(successor, lostKey)
 		f.require(f.waitUntil(settleDuration, 10*time.Millisecond, func() bool {
 			status := wire.Status(f.callHandler(f.getFarthest(), successor, f.buildRead(f.saved.Key)).Kind)
 			f.require(status != wire.StatusAbsent, "%v votes absent on the saved record", successor)

@@ -14,7 +14,7 @@ func init() {
 		{"wrong bytes count as fetched", detectByTest("bulk", "TestOneFaultySourceDelaysAJobLittle/wrong bytes"), []edit{
 			{"bulk/batch.go", "complete.share.selectNeeded()", "complete.share.derive(nil)"},
 		}},
-		{"records without space count as fetched", detectByTest("sim", "TestFullMemberIsSentNoRecords/quota"), []edit{
+		{"records without space count as fetched", detectByTest("sim", "TestFullMemberWithMoreRecordsIsNoLiveCopy"), []edit{
 			{"replication/intake.go", "len(fitting) < len(job.Entries)", "false"},
 		}},
 		{"full filesystem is not remembered", detectByTest("sim", "TestFullMemberIsSentNoRecords/filesystem"), []edit{

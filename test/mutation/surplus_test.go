@@ -11,6 +11,9 @@ func init() {
 		{"a repair outlives its cell", detectByTest("sim", "TestRepairEndsWithItsCell"), []edit{
 			{"replication/fetch.go", "f.isAbandoned.Store(true)", ""},
 		}},
+		{"a batch of a lost cell is stored", detectByTest("sim", "TestBatchOfALostCellIsNotStored"), []edit{
+			{"replication/intake.go", "!i.isRetained()", "false"},
+		}},
 		{"an abandoned repair completes its cell", detectByTest("sim", "TestAbandonedRepairCompletesNoKey"), []edit{
 			{"replication/reconcile.go", " || c.fetcher.isAbandoned.Load()", ""},
 		}},
