@@ -20,7 +20,7 @@ func init() {
 		{"source without history accounts for an eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
 		{"snapshot accounts for a later eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
 		{"unknown returner is ignored", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
-		{"report omits nearby evictions", detectByTest("sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/empty disks after a repair"), []edit{
+		{"report omits nearby evictions", detectByTest("sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
 			{"membership/publish.go", "view.evicted = c.evicted", ""},
 		}},
 		{"silent holder confirms a first tenure", detectByTest("voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
