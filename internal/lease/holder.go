@@ -140,6 +140,15 @@ func (h *Holder) FinishRound(round *Round, now sched.Instant, hasLease bool) Act
 	return action
 }
 
+// TryRaise reports whether the node may raise its incarnation at now on a peer's word, and if so counts that against the limit.
+func (h *Holder) TryRaise(now sched.Instant) bool {
+	if now < h.nextRaiseAt {
+		return false
+	}
+	h.nextRaiseAt = now.Add(h.LeaseDuration)
+	return true
+}
+
 // NotePanelReached records that a majority of the panel has answered heartbeats that were sent at sentAt or later.
 func (h *Holder) NotePanelReached(sentAt, now sched.Instant) {
 	if !h.IsReachingPanel(now) {

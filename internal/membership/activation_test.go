@@ -148,7 +148,7 @@ func TestOnlyPanelMembersSignAnEviction(t *testing.T) {
 	n.links.Partition(n.keys[:1], []identity.PublicKey{n.keys[inside], n.keys[outside]})
 	n.scheduler.RunFor(15 * time.Second)
 	for index, expected := range map[int]bool{inside: true, outside: false} {
-		if signed, _ := n.services[index].decideEviction(&wire.Evict{Position: subject}); (signed != nil) != expected {
+		if signed, _ := n.services[index].decideEviction(n.keys[1], &wire.Evict{Position: subject}); (signed != nil) != expected {
 			t.Errorf("member %d signs = %v, expected %v", index, signed != nil, expected)
 		}
 	}

@@ -17,8 +17,8 @@ import (
 
 const (
 	maxDisputedCount = 64
-	// evictionReporterQuorum is one more than the dishonest members that a write quorum tolerates.
-	evictionReporterQuorum = quorum.Intersecting
+	// reservationTimeout covers a poll and the request for signatures that follows it.
+	reservationTimeout = 2 * controlTimeout
 )
 
 func isEvictionQuorum(voteCount, panelSize int) bool {
@@ -67,14 +67,23 @@ func (m *evictionMonitor) update(silent []*identity.Member) {
 func (s *Service) collectEviction(position placement.Position) {
 	view := s.GetStanding().View
 	subject := view.GetMember(position)
-	if subject == nil || s.requestVotes(view, subject, true) == nil {
+	if subject == nil {
 		return
 	}
 	evicted := *subject
-	if evicted.Evictions = s.requestVotes(view, subject, false); evicted.Evictions != nil {
-		s.logger.Info("evicted a member", "position", position, "vote_count", len(evicted.Evictions))
-		s.storeMembers([]*identity.Member{&evicted}, originLocal)
+	if s.requestVotes(view, subject, true) != nil {
+		evicted.Evictions = s.requestVotes(view, subject, false)
 	}
+	if len(evicted.Evictions) == 0 {
+		cancellation := wire.Encode(wire.MethodEvict, &wire.Evict{Position: position, Incarnation: subject.Incarnation, IsCanceled: true})
+		fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+		for _, member := range view.findPanel(position, 1) {
+			fanout.Send(member, cancellation)
+		}
+		return
+	}
+	s.logger.Info("evicted a member", "position", position, "vote_count", len(evicted.Evictions))
+	s.storeMembers([]*identity.Member{&evicted}, originLocal)
 }
 
 // requestVotes returns the votes of the panel of subject, or nil unless they are a quorum. Those of a poll have no signatures.
@@ -125,9 +134,12 @@ func (s *Service) excludesRevokedGrants(view *View, subject *identity.Member, ta
 	return revocations.ExcludesLease(tally)
 }
 
-// handleEvict answers wire.MethodEvict.
-func (s *Service) handleEvict(request *wire.Evict) transport.Message {
-	subject, reply := s.decideEviction(request)
+// handleEvict answers wire.MethodEvict from the member with collectorKey.
+func (s *Service) handleEvict(collectorKey identity.PublicKey, request *wire.Evict) transport.Message {
+	if request.Position == s.position {
+		s.supersedeEviction(request.Incarnation)
+	}
+	subject, reply := s.decideEviction(collectorKey, request)
 	if subject == nil {
 		return wire.StatusRefused.NewReply()
 	}
@@ -146,11 +158,14 @@ func (s *Service) handleEvict(request *wire.Evict) transport.Message {
 
 // decideEviction returns the member to vote against, or nil, and the unsigned vote. Unless request is a poll,
 // that incarnation gets no lease from this node from then on.
-func (s *Service) decideEviction(request *wire.Evict) (subject *identity.Member, vote wire.EvictReply) {
+func (s *Service) decideEviction(collectorKey identity.PublicKey, request *wire.Evict) (subject *identity.Member, vote wire.EvictReply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known := s.table.entries[request.Position]
 	switch {
+	case request.IsCanceled:
+		s.leases.reservations.Cancel(collectorKey, request.Position)
+		return nil, vote
 	case known == nil || known.member.Incarnation != request.Incarnation || request.Position == s.position:
 		return nil, vote
 	case !known.member.IsPresent():
@@ -166,48 +181,32 @@ func (s *Service) decideEviction(request *wire.Evict) (subject *identity.Member,
 	if !signer.MaySign(s.network.DepartureTimeout()) || !hasVoted && !s.keepsGroupsFull(known.member) {
 		return nil, vote
 	}
-	if !hasVoted && !request.IsPoll {
+	if request.IsPoll {
+		s.leases.reservations.Add(lease.Reservation{Collector: collectorKey, Subject: request.Position, ExpiresAt: now.Add(reservationTimeout)})
+	} else if !hasVoted {
 		grantor.Votes = append(grantor.Votes, getMemberID(known.member))
 	}
 	return known.member, s.buildVote(known.member)
 }
 
 // keepsGroupsFull drops the votes that have been decided, and reports whether every ring keeps a group of active members
-// if the others succeed together with one against subject. The caller holds mutex.
+// if the others and the reserved ones succeed together with one against subject. The caller holds mutex.
 func (s *Service) keepsGroupsFull(subject *identity.Member) bool {
 	view, grantor := s.GetStanding().View, &s.leases.grantor
 	grantor.Votes = slices.DeleteFunc(grantor.Votes, func(vote lease.MemberID) bool {
 		member := view.GetMember(vote.Position)
 		return member == nil || member.Incarnation > vote.Incarnation
 	})
-	excluded := []placement.Position{subject.Position()}
+	excluded := append(s.leases.reservations.ListSubjects(s.runtime.Now()), subject.Position())
 	for _, vote := range grantor.Votes {
 		excluded = append(excluded, vote.Position)
 	}
 	return subject.State != identity.StateActive || view.Ring.HasFullGroups(excluded...)
 }
 
-// corroborateEviction records that reporter has an eviction of position that does not verify in this view, and reports whether
-// to adopt it. The table may be too old, or too new, to identify the panel that signed it.
-func (s *Service) corroborateEviction(position placement.Position, reporter *identity.Member) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	known := s.table.entries[position]
-	if known == nil {
-		return false
-	}
-	if !slices.Contains(known.evictionReporters, reporter.Certificate.PublicKey) {
-		known.evictionReporters = append(known.evictionReporters, reporter.Certificate.PublicKey)
-	}
-	return len(known.evictionReporters) >= evictionReporterQuorum
-}
-
 // checkEviction returns an error unless the votes of evicted, which supersedes known, are acceptable.
 func (s *Service) checkEviction(evicted, known *identity.Member) error {
 	standing := s.GetStanding()
-	if known != nil && known.Incarnation == evicted.Incarnation && !known.IsPresent() {
-		return nil
-	}
 	signers, voteCount := standing.findPanel(evicted.Position(), panelSlack), 0
 	message := evicted.BuildEvictionMessage(s.network.Authority)
 	size := len(standing.findPanel(evicted.Position(), 1))
@@ -223,7 +222,7 @@ func (s *Service) checkEviction(evicted, known *identity.Member) error {
 	// The panel may have changed since the votes. Members that accepted the eviction vote again when this node asks them.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if known != nil && evicted.Position() != s.position && len(s.leases.disputed) < maxDisputedCount && !slices.Contains(s.leases.disputed, evicted.Position()) {
+	if known != nil && known.IsPresent() && evicted.Position() != s.position && len(s.leases.disputed) < maxDisputedCount && !slices.Contains(s.leases.disputed, evicted.Position()) {
 		s.leases.disputed = append(s.leases.disputed, evicted.Position())
 	}
 	return fmt.Errorf("eviction of %s has %d valid votes from a panel of %d", evicted.Position(), voteCount, size)

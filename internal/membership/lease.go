@@ -24,8 +24,10 @@ type leaseState struct {
 	// evictedSinceLapse has the evictions that the node has learned of since it last held a lease. It survives restarts.
 	evictedSinceLapse []lease.MemberID
 	// disputed has the members with an eviction that did not verify in this view.
-	disputed    []placement.Position
-	revocations revocationLog
+	disputed     []placement.Position
+	disputes     disputeQueue
+	revocations  revocationLog
+	reservations lease.Reservations
 }
 
 func newLeaseState(network *identity.Network) leaseState {

@@ -23,7 +23,7 @@ func TestEvictionWithoutAQuorumCostsNoVote(t *testing.T) {
 	n := startTestNetwork(t, 16)
 	n.isolate(0, 1, 2, 3, 4, 5, 6)
 	n.scheduler.RunFor(30 * time.Second)
-	if subject, _ := n.services[7].decideEviction(&wire.Evict{Position: n.certificates[0].Position, IsPoll: true}); subject == nil {
+	if subject, _ := n.services[7].decideEviction(n.keys[1], &wire.Evict{Position: n.certificates[0].Position, IsPoll: true}); subject == nil {
 		t.Error("member 7 would not vote against member 0, expected that it would")
 	}
 	for index, service := range n.services {

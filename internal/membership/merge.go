@@ -87,8 +87,8 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 			err = errors.New(describePositionConflict(s.position, member.Certificate.PublicKey))
 		}
 		if err == nil && len(member.Evictions) > 0 {
-			if err = s.checkEviction(&member, known); err != nil && replier != nil && s.corroborateEviction(member.Position(), replier) {
-				err = nil
+			if err = s.checkEviction(&member, known); err != nil && replier != nil {
+				s.disputeEviction(&member, replier)
 			}
 		}
 		if err == nil {

@@ -181,7 +181,7 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 	case wire.MethodCompareTombstones:
 		return wire.Handle(request, s.handleCompareTombstones)
 	case wire.MethodEvict:
-		return wire.Handle(request, s.handleEvict)
+		return wire.Handle(request, func(header *wire.Evict) transport.Message { return s.handleEvict(sender, header) })
 	}
 	return wire.StatusMalformed.NewReply()
 }

@@ -49,8 +49,6 @@ type entry struct {
 	processID uint64
 	// hasLeft reports that this incarnation has finished a leave.
 	hasLeft bool
-	// evictionReporters are the peers that have reported an eviction of the member that this node could not verify.
-	evictionReporters []identity.PublicKey
 }
 
 func searchVersion(bucket []*entry, version wire.Version) (int, bool) {

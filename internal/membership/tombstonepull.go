@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -100,32 +101,15 @@ type tombstoneTally struct {
 
 // isConfirmed reports whether the eviction may be stored although its votes do not verify, because its signers have left or are on other panels by now.
 func (t tombstoneTally) isConfirmed() bool {
-	return t.replyCount >= quorum.Majority(t.panelSize) && t.agreeingCount >= quorum.Intersecting && t.agreeingCount > t.objectingCount
+	return t.replyCount >= quorum.Majority(t.panelSize) && lease.DisputeTally{AgreeingCount: t.agreeingCount, ObjectingCount: t.objectingCount}.IsConfirmed()
 }
 
 // selectConfirmedEvictions returns those of evicted that the node's panel confirms.
 func (s *Service) selectConfirmedEvictions(evicted []*identity.Member) (confirmed []*identity.Member) {
-	panel, fanout := s.GetStanding().findPanel(s.position, 1), s.client.NewFanout(transport.ClassControl, controlTimeout)
-	var request wire.CompareTombstones
-	for _, member := range evicted {
-		request.Positions = append(request.Positions, member.Position())
-	}
-	s.sendToAll(fanout, panel, wire.Encode(wire.MethodCompareTombstones, &request))
-	var answers [][]wire.Version
-	for message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
-		if reply, _ := rpc.Decode[wire.CompareTombstonesReply](message); reply != nil && len(reply.Versions) == len(evicted) {
-			answers = append(answers, reply.Versions)
-		}
-	}
+	panel := s.GetStanding().findPanel(s.position, 1)
+	answers, replyCount := s.pollEvictions(panel, evicted)
 	for index, member := range evicted {
-		tally, version := tombstoneTally{panelSize: len(panel), replyCount: len(answers)}, computeTombstoneVersion(member)
-		for _, answer := range answers {
-			if answer[index] == version {
-				tally.agreeingCount++
-			} else if answer[index] != 0 {
-				tally.objectingCount++
-			}
-		}
+		tally := tombstoneTally{panelSize: len(panel), replyCount: replyCount, agreeingCount: answers[index].AgreeingCount, objectingCount: answers[index].ObjectingCount}
 		if known := s.FindMember(member.Position()); tally.isConfirmed() && (known == nil || !known.IsPresent()) && s.mayPullTombstones() {
 			confirmed = append(confirmed, member)
 		}

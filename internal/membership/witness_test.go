@@ -40,7 +40,7 @@ func TestMemberWithoutLeaseSignsNoEviction(t *testing.T) {
 	}
 	n.isolate(0, 8, 9, 10, 11)
 	n.scheduler.RunFor(30 * time.Second)
-	if signed, _ := n.services[1].decideEviction(&wire.Evict{Position: n.certificates[0].Position}); signed != nil || n.hasLease(1) {
+	if signed, _ := n.services[1].decideEviction(n.keys[1], &wire.Evict{Position: n.certificates[0].Position}); signed != nil || n.hasLease(1) {
 		t.Errorf("signs = %v with lease = %v, expected neither", signed != nil, n.hasLease(1))
 	}
 }

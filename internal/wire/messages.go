@@ -79,7 +79,7 @@ type CompareMembersReply struct {
 	Versions []Version
 }
 
-// Evict asks for an eviction vote.
+// Evict asks for an eviction vote. Sent to the member at Position, it reports that some tables have that eviction.
 type Evict struct {
 	_           struct{} `cbor:",toarray"`
 	Position    placement.Position

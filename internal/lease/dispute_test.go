@@ -1,0 +1,17 @@
+package lease
+
+import "testing"
+
+func TestDisputeTally(t *testing.T) {
+	for tally, expected := range map[DisputeTally][2]bool{
+		{AgreeingCount: 3, ObjectingCount: 2}:  {true, false},
+		{AgreeingCount: 3, ObjectingCount: 3}:  {false, true},
+		{AgreeingCount: 2}:                     {false, false},
+		{AgreeingCount: 1, ObjectingCount: 15}: {false, true},
+		{ObjectingCount: 16}:                   {false, false},
+	} {
+		if actual := [2]bool{tally.IsConfirmed(), tally.IsContested()}; actual != expected {
+			t.Errorf("%+v: IsConfirmed and IsContested = %v, expected %v", tally, actual, expected)
+		}
+	}
+}

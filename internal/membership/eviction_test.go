@@ -1,0 +1,102 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// forgeEviction returns member with one vote that does not verify.
+func forgeEviction(member identity.Member) *identity.Member {
+	member.Evictions = []identity.EvictionVote{{Signer: placement.Position{1}}}
+	return &member
+}
+
+func TestThreeMembersCannotForgeAnEviction(t *testing.T) {
+	for _, memberCount := range []int{8, 24} {
+		n := startTestNetwork(t, memberCount)
+		const subject, reporterCount = 4, 3
+		for index, service := range n.services[:reporterCount] {
+			service.storeMembers([]*identity.Member{forgeEviction(n.file.Founders[subject])}, originPulled)
+			for _, victim := range n.services[reporterCount:] {
+				victim.SyncTable(victim.FindMember(n.certificates[index].Position))
+			}
+		}
+		for range 100 {
+			n.scheduler.RunFor(100 * time.Millisecond)
+			for index := reporterCount; index < memberCount; index++ {
+				if actual := n.getState(index, subject); actual != identity.StateActive {
+					t.Fatalf("member %d of %d has the subject as %s, expected active", index, memberCount, actual)
+				}
+			}
+		}
+		// The reporters could be honest members that have accepted the votes of revoked ones.
+		for index := range reporterCount {
+			if actual := n.getState(index, subject); actual != identity.StateActive {
+				t.Errorf("reporter %d of %d members has the subject as %s, expected a later incarnation", index, memberCount, actual)
+			}
+		}
+	}
+}
+
+func TestForgedVotesDoNotEnterTheRecordOfADepartedMember(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	leaver := n.services[0]
+	n.processes[0].Go(func() {
+		for _, event := range []lifecycle.Event{lifecycle.EventLeave, lifecycle.EventDepart} {
+			if err := leaver.ApplyEvent(leaver.GetStanding().Self, event); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	n.scheduler.RunFor(time.Second)
+	n.processes[0].Crash()
+	n.processes[1].Crash()
+	n.scheduler.RunFor(20 * time.Second)
+	receiver := n.services[5]
+	for index := range 2 {
+		known := receiver.FindMember(n.certificates[index].Position)
+		if known.IsPresent() {
+			t.Fatalf("member %d is %s, expected departed", index, known.GetState())
+		}
+		later := known.WithAddresses([]string{"/ip4/127.0.0.1/tcp/1"}).Sign(n.file.Authority, deriveTestKey(index))
+		for _, senderKey := range []identity.PublicKey{deriveTestKey(99).Public(), n.keys[6]} {
+			forged := []identity.Member{*forgeEviction(*known), *forgeEviction(later)}
+			receiver.HandleRequest(senderKey, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: forged}))
+			if actual := receiver.FindMember(known.Position()); actual != known {
+				t.Errorf("the record of member %d has votes %v, expected it unchanged", index, actual.Evictions)
+			}
+		}
+	}
+}
+
+func TestConcurrentEvictionsDoNotSplitTheSigners(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	n.scheduler.RunFor(5 * time.Second)
+	n.processes[0].Crash()
+	n.processes[1].Crash()
+	isDropped := true
+	// The requests against each subject reach one half of the signers first.
+	n.links.Intercept = func(packet *simnet.Packet) {
+		if request, err := wire.Decode[wire.Evict](packet.Message); packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodEvict && err == nil {
+			if packet.IsDropped = isDropped; (request.Position == n.certificates[0].Position) != (slices.Index(n.keys, packet.To) < 5) {
+				packet.Delay += 10 * time.Millisecond
+			}
+		}
+	}
+	n.scheduler.RunFor(20 * time.Second)
+	isDropped = false
+	for subject, collector := range []int{2, 7} {
+		n.processes[collector].Go(func() { n.services[collector].collectEviction(n.certificates[subject].Position) })
+	}
+	n.scheduler.RunFor(20 * time.Second)
+	if actual := n.services[4].GetStanding().ActiveCount; actual != 7 {
+		t.Errorf("%d members are active, expected 7", actual)
+	}
+}
