@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -40,7 +41,7 @@ func (a *Authority) Revoke(targets []string) ([]identity.Member, error) {
 			}
 		}
 	}
-	if err := a.checkRemainingCertificates(isRevoked); err != nil {
+	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations)); err != nil {
 		return nil, err
 	}
 	if err := a.saveRevocations(added); err != nil {
@@ -60,6 +61,32 @@ func (a *Authority) checkRemainingCertificates(isRevoked map[placement.Position]
 		}
 		if count < quorum.GroupSize {
 			return fmt.Errorf("revocation would leave %d certificates on ring %d, and a close group needs %d; admit replacements first", count, ringIndex, quorum.GroupSize)
+		}
+	}
+	return nil
+}
+
+// checkRemainingMembers returns an error if revocations take an active or joining member of the imported table off a ring that then has
+// fewer of those than a close group. Joining members count, because after a large loss they become active only once the lost ones are revoked.
+func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
+	isTarget := map[placement.Position]bool{}
+	for index := range revocations {
+		isTarget[revocations[index].Position()] = true
+	}
+	for ringIndex := range a.network.GetRingCount() {
+		remainingCount, isReduced := 0, false
+		for _, member := range a.members {
+			switch {
+			case member.State != identity.StateActive && member.State != identity.StateJoining || !member.Certificate.RingPrefixes.HasRing(ringIndex):
+			case isTarget[member.Position]:
+				isReduced = true
+			default:
+				remainingCount++
+			}
+		}
+		if isReduced && remainingCount < quorum.GroupSize {
+			return fmt.Errorf("revocation would leave %d active or joining members on ring %d, and a close group needs %d; admit and start replacements first",
+				remainingCount, ringIndex, quorum.GroupSize)
 		}
 	}
 	return nil

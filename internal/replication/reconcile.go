@@ -108,8 +108,8 @@ func (c *cellSync) run() voting.Outcome {
 	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() && c.fetcher.isRetained() {
 		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
 		// The nearby members cannot replace a silent or evicted holder, and the comparison after the take-over fetches their records.
-		isCopyFinished := c.isCopy && len(verdict.Silent)+len(verdict.Evicted) > 0
-		if len(members) == 0 && (c.hasAskedNearby || isCopyFinished || verdict.Outcome == voting.OutcomeFailed) {
+		isCopyFinished := c.isCopy && verdict.Outcome != voting.OutcomeFailed && len(verdict.Silent)+len(verdict.Evicted) > 0
+		if len(members) == 0 && (c.hasAskedNearby || isCopyFinished || verdict.HasTooManySilentHolders()) {
 			break
 		} else if len(members) == 0 {
 			members, c.hasAskedNearby = slices.Concat(c.standing.ListNearby(c.cell.Range.First, nil), c.standing.ListNearby(c.cell.Range.Last, nil)), true

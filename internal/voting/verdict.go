@@ -122,6 +122,12 @@ func (v *Verdict) RulesOutFormerHolder(position placement.Position) bool {
 	return len(v.Silent) == 0 && v.FormerHolders.FindHolder(position) == nil
 }
 
+// HasTooManySilentHolders reports whether the comparison has failed, and only possible holders can change that.
+// Any nearby member can make up the sources that a group of fewer than quorum.GroupSize lacks.
+func (v *Verdict) HasTooManySilentHolders() bool {
+	return v.Outcome == OutcomeFailed && len(v.Silent) > quorum.MaxMissing
+}
+
 // Evaluate returns the verdict on the sources so far.
 func (s *Survey) Evaluate() (verdict Verdict) {
 	named := make(HolderList, 0, typicalHolderCount)

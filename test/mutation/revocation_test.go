@@ -20,6 +20,12 @@ func init() {
 		{"hand-over trusts the evictions of revoked members", detectByTest("sim", "TestRevokedSideHandsItsRecordsOver/revoked majority that evicts"), []edit{
 			{"replication/handover.go", "s.Membership.BuildHandOverView()", "published"},
 		}},
+		{"short group asks no nearby member", detectByTest("sim", "TestFewSurvivorsRecoverAfterARevocation/2 survivors"), []edit{
+			{"voting/verdict.go", " && len(v.Silent) > quorum.MaxMissing", ""},
+		}},
+		{"revocation counts departed members", detectByTest("authority", "TestRevokeCountsOnlyActiveAndJoiningMembers"), []edit{
+			{"authority/revoke.go", "a.checkRemainingMembers(revocations)", "nil"},
+		}},
 		{"revoked key stores without a limit", detectByTest("sim", "TestRevokedKeyStoresOnlyItsAllowance"), []edit{
 			{"replication/handover.go", "i.byteCounts[sender]+byteCount > limit", "false"},
 		}},

@@ -1,0 +1,41 @@
+package authority
+
+import (
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+)
+
+func TestRevokeCountsOnlyActiveAndJoiningMembers(t *testing.T) {
+	// The network has 8 founders, and the first is revoked.
+	for _, testCase := range []struct {
+		targetState, otherState identity.State
+		isRefused               bool
+	}{
+		{identity.StateActive, identity.StateDeparted, true},
+		{identity.StateActive, identity.StateLeaving, true},
+		{identity.StateActive, identity.StateJoining, false},
+		{identity.StateDeparted, identity.StateDeparted, false},
+	} {
+		directory, network := createNetwork(t)
+		authority, err := Open(directory)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var members []api.Member
+		for _, founder := range network.Founders {
+			members = append(members, api.Member{Position: founder.Position(), PublicKey: founder.Certificate.PublicKey, Certificate: founder.Certificate, State: identity.StateActive})
+		}
+		members[0].State, members[1].State = testCase.targetState, testCase.otherState
+		if _, err := authority.ImportMembers(members); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := authority.Revoke([]string{members[0].Position.String()}); testCase.isRefused {
+			requireError(t, err, "would leave 6 active or joining members")
+		} else if err != nil {
+			t.Errorf("%+v: Revoke returned %v, expected no error", testCase, err)
+		}
+		authority.Close()
+	}
+}
