@@ -18,8 +18,6 @@ type trackedRecord struct {
 	record.Record
 	// savedAt is the time of the first acknowledgement, or zero.
 	savedAt time.Duration
-	// nearestAtSave has the staying members at savedAt, nearest first.
-	nearestAtSave []*member
 }
 
 func (r *trackedRecord) isSavedBefore(limit time.Duration) bool {
@@ -113,7 +111,7 @@ func (s *simulation) writeRecord(entry *member, tracked *trackedRecord) {
 	}
 	s.counts["acknowledged writes"]++
 	if tracked.savedAt == 0 {
-		tracked.savedAt, tracked.nearestAtSave = s.scheduler.Now(), s.listNearest(tracked.Key, s.selectMembers((*member).isStaying))
+		tracked.savedAt = s.scheduler.Now()
 	}
 	s.inspectSyncedDisks()
 	copies := s.selectMembers(func(m *member) bool { return m.hasHeldSince(tracked.Key, startedAt) })
@@ -151,21 +149,8 @@ func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 // it and the members that lack the record are more than 2 of the group, and every honest holder is impaired.
 func (s *simulation) isHiddenByForgery(tracked *trackedRecord) bool {
 	honestHolders := slices.DeleteFunc(s.listHolders(tracked.Key), func(m *member) bool { return m.forgedKeys.Contains(tracked.Key) })
-	return s.hasForgedClaim(tracked.Key) && len(honestHolders) > 0 && len(honestHolders)-s.countForgingSuccessors(tracked) < writeQuorum &&
+	return s.hasForgedClaim(tracked.Key) && len(honestHolders) > 0 && len(honestHolders) < writeQuorum &&
 		!slices.ContainsFunc(honestHolders, func(m *member) bool { return !s.round.isImpaired[m] })
-}
-
-// countForgingSuccessors returns how many members have forged a claim about tracked, were outside the group that saved it, and can have replaced an impaired member there.
-func (s *simulation) countForgingSuccessors(tracked *trackedRecord) (forgerCount int) {
-	unimpairedCount := 0
-	for rank, m := range tracked.nearestAtSave {
-		if rank >= groupSize && unimpairedCount < groupSize && m.forgedKeys.Contains(tracked.Key) {
-			forgerCount++
-		} else if !s.round.isImpaired[m] {
-			unimpairedCount++
-		}
-	}
-	return forgerCount
 }
 
 func (s *simulation) reportNotFound(entry *member, tracked *trackedRecord) {

@@ -81,7 +81,7 @@ func TestForgedClaimExcusesNotFoundOnlyAsAThirdMemberWithoutTheRecord(t *testing
 		}{
 			{"successor, 7 holders", 7, 7, 7, false},
 			{"successor, 6 holders", 6, 6, 7, false},
-			{"successor, 5 holders", 5, 5, 7, true},
+			{"successor, 5 holders", 5, 5, 7, false},
 			{"successor, an unimpaired holder", 5, 4, 7, false},
 			{"member that missed the write", 5, 5, 6, false},
 			{"one of the 5 holders", 5, 5, 0, true},

@@ -189,18 +189,22 @@ type tally struct {
 	hasFaultyQuorum, isEveryDiskListed bool
 }
 
+// maxLyingSuccessorCount members may have entered the group after a write and falsely claim to be complete. They come in addition
+// to the members that missed the write. A group without former holders needs no such margin, and has no faulty quorum beside 3 complete members.
+const maxLyingSuccessorCount = 2
+
 // decide states the rules. A saved record has had quorum.Write holders, and is missing on at most quorum.MaxMissing complete members.
 func (t tally) decide() Outcome {
 	switch {
 	case t.peerCount < quorum.Intersecting: // Fewer peers could all be dishonest.
 		return OutcomeFailed
-	case t.completeCount >= quorum.Intersecting: // One of them has the record.
+	case t.completeCount >= quorum.Intersecting+maxLyingSuccessorCount: // One of the honest ones has the record.
 		return OutcomeComplete
 	case !t.hasFaultyQuorum: // One of the record's holders is a source with an intact disk.
 		return OutcomeComplete
 	case t.isEveryDiskListed: // No other disk can have the record.
 		return OutcomeComplete
-	case t.silentCount <= quorum.MaxMissing:
+	case t.silentCount <= quorum.MaxMissing || t.completeCount >= quorum.Intersecting:
 		return OutcomeIncomplete
 	}
 	return OutcomeFailed

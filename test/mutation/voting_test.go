@@ -4,7 +4,8 @@ func init() {
 	byEnumeration := detectByTest("voting", "TestEveryCombinationOfFates/intact entrant")
 	byLapses, byKeys := detectByTest("voting", "TestEveryWriteDuringALapse"), detectByTest("voting", "TestFaultyHoldersAreCountedForEachKey")
 	registerMutations("voting", []mutation{
-		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
+		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+3 >="}}},
+		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
 		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{
 			{"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
