@@ -85,6 +85,8 @@ var alarmKinds = []struct {
 		Advice: "Keep the node running. Check the disk, and whether another program removes files from the data directory."}},
 	{"another process", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "Look for a running copy of this data directory. The alarm clears once that has stopped."}},
 	{"peers cannot connect", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "The alarm clears within 2 minutes once peers can connect."}},
+	{"is handing its records over", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,
+		Advice: "Keep its disk. If this lasts, have the authority look for full members, or restart the members that refuse the records."}},
 	{"too full", api.Problem{Code: CodeFull, Health: api.HealthWarning, Advice: fullAdvice}},
 	{"", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "This does not clear by itself: remove the cause, or ask the network's authority."}},
 }
