@@ -46,13 +46,17 @@ func (m *Monitor) EnableProbe(name string, account spaceAccount) error {
 	if err != nil {
 		return err
 	}
-	m.mutex.Lock()
-	m.probe.name, m.probe.account, m.probe.device = name, account, directory.ID.Device
-	m.mutex.Unlock()
-	info, err := m.Stat(name)
+	info, err := vfs.RetryLookup(m.FS.Stat, name)
+	if isIOError(err) { // A damaged inode cannot be replaced.
+		name += ".1"
+		info, err = m.FS.Stat(name)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	m.mutex.Lock()
+	m.probe.name, m.probe.account, m.probe.device = name, account, directory.ID.Device
+	m.mutex.Unlock()
 	if info.AllocatedBytes == 0 {
 		account.Release(-vfs.BlockSize)
 		_ = m.Confirm(m.TakeTicket()) // An I/O error is sticky, and after any other the next probe creates the file.

@@ -26,7 +26,7 @@ func (l *Log) recoverTail() error {
 			continue
 		}
 		source := newFSSource(l.fs, id)
-		content, err := source.readPrefix(maxFileSize + 1)
+		content, hasBadBlocks, err := l.readForRecovery(source)
 		if err != nil {
 			// The file may be intact and unsealed, and a successor would make the chain invalid for good.
 			_ = l.recordFailure(fmt.Errorf("read %s: %w", source.name, err))
@@ -43,6 +43,9 @@ func (l *Log) recoverTail() error {
 		default:
 			l.openUptime = file.getLastEntry().uptime
 			l.deletionCount.Store(file.countDeletions())
+			if hasBadBlocks { // They may hide the end of the file, and could fail an append.
+				unreadableIDs = append(unreadableIDs, id)
+			}
 			if !l.skipUnreadableFiles(unreadableIDs, func(chain chainID) bool { return chain == id.chain }) {
 				_ = l.recordFailure(l.resumeFile(file, content)) // A node with a failing disk starts and reports GetFailure.
 			}

@@ -47,9 +47,12 @@ func (b *ballast) allocate() error {
 
 // allocatePart completes the part name. It gets its full size last.
 func (b *ballast) allocatePart(name string) error {
-	info, err := b.fs.Stat(name)
+	info, err := vfs.RetryLookup(b.fs.Stat, name)
 	if err == nil && info.Size == b.partBytes && info.AllocatedBytes >= b.partBytes {
 		return nil
+	}
+	if isConfinedToEntry(err) && !errors.Is(err, fs.ErrNotExist) {
+		return nil // A damaged inode cannot be replaced, and the other parts remain.
 	}
 	var file vfs.File
 	if err == nil && info.Size <= b.partBytes {

@@ -63,16 +63,16 @@ func Open(fs vfs.FS, capacityBytes int64) (*Account, error) {
 	return account, nil
 }
 
-// measureTree returns the allocated bytes at and below name, except the ballast and entries that the node cannot open.
+// measureTree returns the allocated bytes at and below name, except the ballast and entries that the node cannot examine.
 func measureTree(filesystem vfs.FS, name string) (int64, error) {
 	if slices.Contains(ballastNames, name) {
 		return 0, nil
 	}
-	children, err := filesystem.List(name)
+	children, err := vfs.RetryLookup(filesystem.List, name)
 	if errors.Is(err, syscall.ENOTDIR) {
 		return measureFile(filesystem, name)
 	}
-	if err != nil && (name == "." || !isForeign(err)) {
+	if err != nil && (name == "." || !isConfinedToEntry(err)) {
 		return 0, err
 	}
 	var totalBytes int64
@@ -87,21 +87,17 @@ func measureTree(filesystem vfs.FS, name string) (int64, error) {
 }
 
 func measureFile(filesystem vfs.FS, name string) (int64, error) {
-	file, err := filesystem.Open(name)
-	if err != nil {
-		if isForeign(err) {
-			return 0, nil
-		}
-		return 0, err
+	info, err := vfs.RetryLookup(filesystem.Stat, name)
+	if isConfinedToEntry(err) {
+		return 0, nil
 	}
-	info, err := file.Stat()
-	return info.AllocatedBytes, errors.Join(err, file.Close())
+	return info.AllocatedBytes, err
 }
 
-// isForeign reports whether err concerns one entry, such as lost+found, a socket or a link, and not the disk.
-func isForeign(err error) bool {
+// isConfinedToEntry reports whether err may concern one entry only, such as lost+found, a link or a damaged inode.
+func isConfinedToEntry(err error) bool {
 	var pathError *fs.PathError
-	return errors.As(err, &pathError) && !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.EMFILE)
+	return errors.As(err, &pathError) && !errors.Is(err, syscall.EMFILE)
 }
 
 // Reserve charges bytes to the account, or returns an error wrapping ErrFull. With PriorityReserve it never blocks.

@@ -115,7 +115,7 @@ func (s *Store) findMissingSegments(log logContent) {
 		delete(missing, current.salt)
 	}
 	for owner, entry := range missing {
-		if entry.hasLostEntries(nil, log.getTombstones(owner)) {
+		if entry.hasLostEntries(nil, log.getRemovedData(owner)) {
 			s.addLoss(fmt.Sprintf("%s/%016x.* is missing", directoryName, owner))
 		}
 	}

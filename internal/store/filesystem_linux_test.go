@@ -148,3 +148,13 @@ func TestSealedSegmentsKeepNoSpareBlocksOnXFS(t *testing.T) {
 		t.Errorf("%d bytes allocated for %d record bytes, expected at most 1%% more", allocatedBytes, recordBytes)
 	}
 }
+
+func TestOpenSegmentsKeepNoSpareBlocksOnXFS(t *testing.T) {
+	volume := vfstest.Mount(t, "xfs", 4<<30)
+	s := openRealStore(t, volume.Path, Options{ArrivalOrder: true})
+	putConcurrently(t, s, makeEqualRecords(1, 5, record.MaxSize), 1)
+	info, err := s.disk.fs.Stat(s.lanes[laneClientLarge].writer.segment.name) // Closing a descriptor would free the spare blocks.
+	if requireNoError(t, err); info.AllocatedBytes > info.Size*101/100 {
+		t.Errorf("%d bytes allocated for an open segment of %d bytes, expected at most 1%% more", info.AllocatedBytes, info.Size)
+	}
+}

@@ -203,8 +203,10 @@ func appendCatalogEntry(buffer []byte, owner salt, entry catalogEntry) []byte {
 // logContent is the intact records of the tombstone log.
 type logContent struct {
 	tombstones map[salt][]extent
-	catalog    map[salt]catalogEntry
-	isComplete bool
+	// correctedTombstones had one damaged byte. They remove nothing, because an earlier version may have indexed their records again.
+	correctedTombstones map[salt][]extent
+	catalog             map[salt]catalogEntry
+	isComplete          bool
 	// hasReadError reports that a part of the log is left out, and may be readable later.
 	hasReadError bool
 }
@@ -213,18 +215,38 @@ func (c logContent) getTombstones(owner salt) extentSet {
 	return extentSet{}.add(c.tombstones[owner]...)
 }
 
+// getRemovedData returns the data of owner whose absence is no loss.
+func (c logContent) getRemovedData(owner salt) extentSet {
+	return c.getTombstones(owner).add(c.correctedTombstones[owner]...)
+}
+
 func parseLog(log []byte) logContent {
-	content := logContent{tombstones: map[salt][]extent{}, catalog: map[salt]catalogEntry{}}
-	for ; len(log) >= tombstoneSize; log = log[tombstoneSize:] {
-		owner, first, second := salt(byteOrder.Uint64(log[8:])), byteOrder.Uint32(log[16:]), byteOrder.Uint32(log[20:])
-		switch encoded := log[:tombstoneSize]; {
-		case owner.hasValidChecksum(encoded, uint32(logTombstone)):
-			content.tombstones[owner] = append(content.tombstones[owner], extent{first, second})
-		case owner.hasValidChecksum(encoded, uint32(logSegment)):
-			content.catalog[owner] = content.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first == 1, dataEnd: second})
-		case owner.hasValidChecksum(encoded, uint32(logComplete)):
-			content.isComplete = true
+	content := logContent{tombstones: map[salt][]extent{}, correctedTombstones: map[salt][]extent{}, catalog: map[salt]catalogEntry{}}
+	for correctionCount := 0; len(log) >= tombstoneSize; log = log[tombstoneSize:] {
+		encoded := log[:tombstoneSize]
+		if content.addRecord(encoded, content.tombstones) || byteOrder.Uint64(encoded) == 0 || correctionCount == maxCorrectionCount {
+			continue
+		}
+		correctionCount++
+		if corrected := correctLogRecord(encoded); corrected != nil {
+			content.addRecord(corrected, content.correctedTombstones)
 		}
 	}
 	return content
+}
+
+// addRecord returns false if encoded is invalid. It adds a tombstone to tombstones.
+func (c *logContent) addRecord(encoded []byte, tombstones map[salt][]extent) bool {
+	owner, first, second := salt(byteOrder.Uint64(encoded[8:])), byteOrder.Uint32(encoded[16:]), byteOrder.Uint32(encoded[20:])
+	kind, isValid := findLogRecordKind(encoded)
+	switch {
+	case !isValid:
+	case kind == logTombstone:
+		tombstones[owner] = append(tombstones[owner], extent{first, second})
+	case kind == logSegment:
+		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first == 1, dataEnd: second})
+	default:
+		c.isComplete = true
+	}
+	return isValid
 }

@@ -67,7 +67,7 @@ func loadReadOnly(filesystem vfs.FS, inspect func(*segmentLoader) error) (err er
 		}
 	}
 	loader.indexBatch()
-	return inspect(&loader)
+	return errors.Join(inspect(&loader), loader.openErr)
 }
 
 func (s *Store) visitIntactKeys(visit func(record.Key) error) error {

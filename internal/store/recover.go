@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/quota"
@@ -75,21 +76,12 @@ func (s *Store) recoverDirectory() error {
 			return err
 		}
 	}
-	if s.log.file, err = fs.Open(tombstoneLogName); err != nil {
-		return err
-	}
-	if err := errors.Join(s.log.file.Sync(), fs.SyncDirectory(directoryName), fs.SyncDirectory(".")); err != nil {
-		return err
-	}
-	log, info, err := readLog(s.log.file)
+	log, err := s.openLog()
 	if err != nil {
 		return err
 	}
-	s.log.size, s.log.chargedBytes = info.Size-info.Size%tombstoneSize, info.AllocatedBytes
 	if slices.Contains(names, footerCacheName) {
-		if info, err = fs.Stat(footerCacheName); err != nil {
-			return err
-		}
+		info, _ := vfs.RetryLookup(fs.Stat, footerCacheName) // The quota has counted nothing if this fails.
 		s.footerCacheBytes = info.AllocatedBytes
 	}
 
@@ -106,6 +98,22 @@ func (s *Store) recoverDirectory() error {
 		loaders[index].resolveDuplicates()
 	}
 	return fs.EnableProbe(probeName, s.account)
+}
+
+// openLog makes the tombstone log and the directory durable, and reads the log. One that is damaged so that it does not open counts as unreadable.
+func (s *Store) openLog() (log logContent, err error) {
+	fs := s.disk.fs
+	if s.log.file, err = vfs.RetryLookup(fs.Open, tombstoneLogName); err == nil {
+		err = s.log.file.Sync()
+	} else if isFileFault(err) && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		err = nil
+	}
+	if err := errors.Join(err, fs.SyncDirectory(directoryName), fs.SyncDirectory(".")); err != nil || s.log.file == nil {
+		return logContent{hasReadError: true}, err
+	}
+	log, info, err := readLog(s.log.file)
+	s.log.size, s.log.chargedBytes = info.Size-info.Size%tombstoneSize, info.AllocatedBytes
+	return log, err
 }
 
 // loadSegments indexes segments, which ascend by salt, and returns the loaders with their duplicates.
@@ -187,12 +195,11 @@ func createEmptyFile(fs vfs.FS, name string) error {
 }
 
 func (s *Store) removeLeftover(name string) error {
-	file, err := s.disk.fs.Open(name)
-	if err != nil {
-		return err
+	info, err := vfs.RetryLookup(s.disk.fs.Stat, name)
+	if isFileFault(err) {
+		return nil // An unlink would fail too, and with it the disk.
 	}
-	info, err := file.Stat()
-	if err := errors.Join(err, file.Close(), s.disk.remove(name)); err != nil {
+	if err := errors.Join(err, s.disk.remove(name)); err != nil {
 		return err
 	}
 	s.account.Release(info.AllocatedBytes)
@@ -226,18 +233,19 @@ type segmentLoader struct {
 	batch      []indexEntry
 	// duplicates are the copies that a later one displaced from the index.
 	duplicates []indexEntry
+	// openErr has the errors of the segments that could not be opened.
+	openErr error
 }
 
 func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err error) {
-	file, err := l.disk.fs.Open(loaded.name)
-	if err != nil {
+	file, info, err := l.disk.openExisting(loaded.name)
+	if isFileFault(err) {
+		l.loadUnopened(loaded, err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
 	loaded.chargedBytes = info.AllocatedBytes
 	size := uint32(min(info.Size, maxFileSize))
 	l.parser.file, l.parser.salt, l.parser.hasReadError = file, loaded.salt, false
@@ -253,8 +261,11 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 			return err
 		}
 	}
-	tombstones := l.logContent.getTombstones(loaded.salt)
-	content := l.parser.parse(size, tombstones)
+	tombstones, parsedSize := l.logContent.getTombstones(loaded.salt), size
+	if cataloged := l.logContent.catalog[loaded.salt]; !isSealed && cataloged.isSealed {
+		parsedSize, l.parser.hasReadError = min(size, cataloged.dataEnd), false // The rest is the footer, which has no entry even if it is unreadable.
+	}
+	content := l.parser.parse(parsedSize, tombstones)
 	if err := l.compareWithCatalog(loaded, &content, size, tombstones); err != nil {
 		return err
 	}
@@ -285,7 +296,7 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 // compareWithCatalog records a loss if content lacks data that the catalog lists or has a damaged entry after that, and sets the catalog fields of loaded.
 func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentContent, size uint32, tombstones extentSet) error {
 	cataloged := l.logContent.catalog[loaded.salt]
-	if end := l.parser.findDamagedEntry(content, size, cataloged, tombstones); end > 0 && l.isWritable {
+	if end := l.parser.findDamagedEntry(content, size, cataloged, tombstones); end > 0 && l.isWritable && !l.logContent.hasReadError {
 		// The recovery is about to erase the entry, and the loss must outlast another crash.
 		cataloged = cataloged.merge(catalogEntry{isListed: true, dataEnd: end})
 		l.log.mutex.Lock()
@@ -296,7 +307,7 @@ func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentCont
 	}
 	loaded.cataloged = cataloged
 	loaded.unloggedGaps = cataloged.selectTornData(content.dead.subtract(tombstones))
-	if cataloged.hasLostEntries(content, tombstones) {
+	if cataloged.hasLostEntries(content, l.logContent.getRemovedData(loaded.salt)) {
 		l.addLoss(loaded.name + " is truncated, damaged or partly unreadable")
 	}
 	return nil

@@ -43,15 +43,26 @@ func (s *Store) runReloader() {
 // reloadGap indexes the entries in gap, and makes the rest of it dead, unless a read fails again.
 func (s *Store) reloadGap(owner *segment, gap extent) {
 	parser := segmentParser{salt: owner.salt}
+	scanned := gap
 	err := s.files.useFile(owner, func(file vfs.File) error {
+		if gap.end == maxFileSize { // Open did not learn the size of the file.
+			info, err := file.Stat()
+			if err == nil {
+				err = s.disk.sync(file) // After a kill, entries may be only in the page cache.
+			}
+			if err != nil {
+				return err
+			}
+			scanned.end = max(gap.start, uint32(min(info.Size, maxFileSize)))
+		}
 		parser.file = file
-		parser.scan(gap)
+		parser.scan(scanned)
 		return nil
 	})
 	if err != nil || parser.hasReadError {
 		return
 	}
-	dead := parser.findGaps(gap.end).subtract(extentSet{}.append(extent{0, gap.start}))
+	dead := parser.findGaps(scanned.end).subtract(extentSet{}.append(extent{0, gap.start}))
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	s.updateInBatches(len(parser.entries), func(index int) {
@@ -62,7 +73,9 @@ func (s *Store) reloadGap(owner *segment, gap extent) {
 		}
 	})
 	s.mutex.Lock()
-	owner.setUnreadable(owner.unreadable.subtract(extentSet{gap}))
+	if owner.setUnreadable(owner.unreadable.subtract(extentSet{gap})); gap.end == maxFileSize {
+		owner.dataEnd = scanned.end
+	}
 	owner.unloggedGaps = owner.unloggedGaps.add(owner.cataloged.selectTornData(dead)...)
 	owner.pendingDeadBytes += dead.getLength()
 	s.mutex.Unlock()

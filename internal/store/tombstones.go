@@ -177,5 +177,8 @@ func (s *Store) rewriteLog() error {
 	s.mutex.Lock()
 	s.isCheckpointDue = s.isCheckpointDue && !isComplete
 	s.mutex.Unlock()
+	if file == nil { // Open could not open the previous log.
+		return nil
+	}
 	return file.Close()
 }

@@ -58,6 +58,19 @@ func (f osFile) Sync() error {
 	})
 }
 
+// WriteAt first allocates the blocks of a write that extends a file on XFS. XFS would otherwise allocate
+// up to the file's size again beyond its end, outside the quota, and keep that while the file is open.
+func (f osFile) WriteAt(content []byte, offset int64) (int, error) {
+	if f.fs.typeName == typeXFS {
+		if info, err := f.Stat(); err == nil && offset+int64(len(content)) > RoundUp(info.Size) {
+			_ = f.runSystemCall("allocate", func(descriptor int) error { // The write reports a lack of space.
+				return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, int64(len(content)))
+			})
+		}
+	}
+	return f.File.WriteAt(content, offset)
+}
+
 func (f osFile) DisableReadahead() { f.giveAdvice(0, 0, unix.FADV_RANDOM) }
 
 func (f osFile) Prefetch(offset, length int64) { f.giveAdvice(offset, length, unix.FADV_WILLNEED) }

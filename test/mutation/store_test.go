@@ -21,5 +21,20 @@ func init() {
 		{"departure with an unreadable last copy", detectByTest("sim", "TestLeaverKeepsUnreadableLastCopy"), []edit{
 			{"node/coverage.go", "errors.Is(err, api.ErrNotFound)", "errors.Is(err, api.ErrNotFound) || true"},
 		}},
+		{"segment that does not open is no loss", detectByTest("store", "TestSegmentThatDoesNotOpenIsUnreadable"), []edit{
+			{"store/unopened.go", "len(loaded.unreadable) > 0 {", "false {"},
+		}},
+		{"unreadable footer may hold entries", detectByTest("store", "TestUnreadableFooterCostsOnlyAScan"), []edit{
+			{"store/recover.go", "!isSealed && cataloged.isSealed", "false && cataloged.isSealed"},
+		}},
+		{"damaged byte in the log is not corrected", detectByTest("store", "TestDamagedByteInTombstoneLogIsNoLoss"), []edit{
+			{"store/correction.go", "maxCorrectionCount = 256", "maxCorrectionCount = 0"},
+		}},
+		{"bad block stops the prune log", detectByTest("prunelog", "TestBadBlockStartsTheNextFile"), []edit{
+			{"prunelog/badblocks.go", "elapsed < badBlockTimeout", "true"},
+		}},
+		{"unavailable device breaks the chain", detectByTest("prunelog", "TestUnreadableFileCountsAsDamagedOnlyAfterAnHour"), []edit{
+			{"prunelog/badblocks.go", "goodCount == 0 && elapsed < badFileTimeout", "goodCount < 0"},
+		}},
 	})
 }
