@@ -30,6 +30,9 @@ type attempt struct {
 	deadline sched.Instant
 	// resendDeadline, unless zero, permits sending the whole record to members that could not assemble it, and then replaces deadline.
 	resendDeadline sched.Instant
+	// queuedDeadline, unless zero, is the latest that deadline may become while the uplink is saturated. isQueued reports that it was at the last timeout.
+	queuedDeadline sched.Instant
+	isQueued       bool
 	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.
 	tableSync sched.Signal
 }

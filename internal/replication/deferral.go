@@ -95,8 +95,13 @@ func listTouchedCells(standing *membership.Standing, keys record.RangeSet) (cell
 
 // NoteRefusedChallenge starts the copy of a suspended cell in keys, because a pruner may need this node's proof.
 func (s *Service) NoteRefusedChallenge(keys record.Range) {
+	s.endSuspension(keys, "a member needs a proof")
+}
+
+// endSuspension starts the copy of the cell of keys if it is suspended, after the node has refused a vote there.
+func (s *Service) endSuspension(keys record.Range, reason string) {
 	if s.Membership.GetStanding().Ledger.GetState(keys) == voting.StateSuspended {
-		s.endDeferral(keys, "a member needs a proof")
+		s.endDeferral(keys, reason)
 	}
 }
 

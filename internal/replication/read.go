@@ -17,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/store"
+	"github.com/fenwick-commons/fenwick/internal/stripe"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -26,6 +27,8 @@ const (
 	smallRecordSize = 64 << 10
 	minHedgeDelay   = 2 * time.Millisecond
 	maxHedgeDelay   = 250 * time.Millisecond
+	// minFirstRequestCount is the number of reads that may await their first reply on a link of unknown rate.
+	minFirstRequestCount = 32
 	// minDialHedgeDelay precedes a hedge that needs a handshake. Otherwise a short stall makes each read dial its whole group,
 	// and the handshakes prolong the stall.
 	minDialHedgeDelay = 30 * time.Millisecond
@@ -53,7 +56,7 @@ func (e *latencyEstimate) add(sample time.Duration) {
 func (e *latencyEstimate) getUpperBound() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return min(max(e.mean+4*e.deviation, minHedgeDelay), maxHedgeDelay)
+	return min(max(e.mean+4*e.deviation, minHedgeDelay), max(maxHedgeDelay, 2*e.mean))
 }
 
 // rankMembers sorts members by expected latency, with a random factor that spreads the load among similar ones.
@@ -168,12 +171,26 @@ func (r *readAttempt) readLocally() bool {
 	return err == nil && record.ComputeKey(data) == r.key
 }
 
-func (r *readAttempt) send(member *identity.Member) {
+func (r *readAttempt) send(member *identity.Member) { r.fanout.Send(member, r.buildRequest()) }
+
+// sendHedge asks the first of unasked for which a hedge slot is free, and returns the others.
+func (r *readAttempt) sendHedge(unasked []*identity.Member) (remaining []*identity.Member, isSent bool) {
+	hedges := &r.service.hedges
+	index := slices.IndexFunc(unasked, func(member *identity.Member) bool { return hedges.tryAcquire(member.Position()) })
+	if index < 0 {
+		return unasked, false
+	}
+	member := unasked[index]
+	r.fanout.SendObserved(member, r.buildRequest(), func() { hedges.release(member.Position()) })
+	return slices.Concat(unasked[:index], unasked[index+1:]), true
+}
+
+func (r *readAttempt) buildRequest() transport.Message {
 	plan := r.service.planParts(r.view, smallRecordSize)
 	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(min(2*plan.partSize, smallRecordSize)), LastResort: r.isLastResort}
 	message := wire.Encode(wire.MethodRead, &request)
 	message.ExtraConnectionCount = plan.extraConnectionCount
-	r.fanout.Send(member, message)
+	return message
 }
 
 // accept takes a small record from reply, or downloads a large one that it announces.
@@ -201,11 +218,20 @@ func (r *readAttempt) accept(reply rpc.Reply) bool {
 	return false
 }
 
-// askGroup asks the best member, and one more whenever a hedge delay passes or a member lacks the record.
+// askGroup asks the best member, and one more whenever a member fails, stalls or lacks the record, or a hedge delay passes.
 func (r *readAttempt) askGroup() bool {
-	s, startedAt := r.service, r.service.Runtime.Now()
+	s := r.service
+	link, isAdmitted := r.admitFirstRequest()
+	if !isAdmitted {
+		return true
+	}
+	defer link.Release()
+	startedAt := s.Runtime.Now()
 	r.group, r.fanout = r.view.Ring.FindGroup(r.key), s.Client.NewFanout(transport.ClassRead, requestTimeout)
 	unasked, _ := s.rankMembers(r.view.GetMembers(r.group))
+	if len(unasked) == 0 || s.Client.GetHealth(unasked[0]).IsStalled {
+		link.Release() // No reply is expected, so other reads need not wait for this one.
+	}
 	if !r.isBackground {
 		r.early = s.requestEarlyParts(r.key, r.view, unasked)
 	}
@@ -218,7 +244,18 @@ func (r *readAttempt) askGroup() bool {
 			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)
 		}
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay, r.deadline.Sub(s.Runtime.Now())))
+		if ok && reply.GetStatus() != wire.StatusNoReply {
+			link.Complete()
+		}
 		switch sendCount = 1; {
+		case !ok && len(unasked) > 0 && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
+			var isSent bool
+			if unasked, isSent = r.sendHedge(unasked); isSent {
+				hedgeDelay *= 2
+			} else if hedgeDelay = max(hedgeDelay, min(2*hedgeDelay, maxHedgeDelay)); !r.awaitQueuedReplies() {
+				return true
+			}
+			sendCount = 0
 		case !ok:
 			hedgeDelay *= 2
 		case r.accept(reply):
@@ -231,7 +268,33 @@ func (r *readAttempt) askGroup() bool {
 			sendCount = len(unasked)
 		}
 	}
+	link.Release()
 	return r.receiveUntilAbsent(fallbackDelay + hedgeDelay)
+}
+
+// admitFirstRequest waits until the link has room for the reply of a small record, or sets r.refusal. The wait does not shorten the attempt.
+func (r *readAttempt) admitFirstRequest() (link *stripe.Reservation, isAdmitted bool) {
+	s := r.service
+	queuedAt := s.Runtime.Now()
+	link, err := s.firstRequests.Reserve(smallRecordSize, 1, admissionTimeout-queuedAt.Sub(r.startedAt))
+	if err != nil {
+		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
+		return nil, false
+	}
+	r.deadline = min(r.deadline.Add(s.Runtime.Now().Sub(queuedAt)), r.startedAt.Add(requestTimeout))
+	return link, true
+}
+
+// awaitQueuedReplies extends the attempt while the replies of many reads are late, because a retry would queue behind them.
+// At the end of the request it sets r.refusal instead, and returns false.
+func (r *readAttempt) awaitQueuedReplies() bool {
+	now, finalDeadline := r.service.Runtime.Now(), r.startedAt.Add(requestTimeout)
+	if now >= finalDeadline {
+		r.refusal = fmt.Errorf("read record %s: %w: the holders respond, but the replies to this node's reads are queued for over %v", r.key, api.ErrBusy, requestTimeout)
+		return false
+	}
+	r.deadline = min(max(r.deadline, now.Add(firstAttemptTimeout)), finalDeadline)
+	return true
 }
 
 // askFallbackMembers asks the members around the group, and then each member that has deferred its answer.

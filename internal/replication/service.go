@@ -74,6 +74,9 @@ type Service struct {
 	uploads          uploadTable
 	blocks           blockCache
 	uplink, downlink *stripe.LinkQueue
+	// firstRequests admits the first request of each read, whose reply has up to smallRecordSize bytes.
+	firstRequests *stripe.LinkQueue
+	hedges        hedgeSlots
 	// These observe the parts of uploads and of reads.
 	writeCongestion, readCongestion stripe.CongestionMonitor
 	// These bound the disk reads for clients.
@@ -111,7 +114,8 @@ func New(config Config) *Service {
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
 		uploads: uploadTable{runtime: config.Runtime}, wholeReads: sched.NewSemaphore(config.Runtime, maxWholeReadCount),
 		uplink: stripe.NewLinkQueue(config.Runtime, minUplinkBytes), downlink: stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
-		recordReads: sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
+		firstRequests: stripe.NewLinkQueue(config.Runtime, minFirstRequestCount*smallRecordSize),
+		recordReads:   sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
 		pauseSignal: config.Runtime.NewSignal(), answerMutex: sched.NewMutex(config.Runtime),

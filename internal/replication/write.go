@@ -17,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/stripe"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -48,13 +49,13 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	if needsScatter {
 		sentBytes, copyCount = len(item.Data), quorum.GroupSize
 	}
-	link, err := s.uplink.Reserve(sentBytes, copyCount, admissionTimeout)
+	link, err := s.admitWrite(item.Key, sentBytes, copyCount, deadline)
 	if err != nil {
-		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %w", item.Key, api.ErrBusy, err)
+		return api.WriteResult{}, err
 	}
-	defer link.Release()
+	defer func() { link.Release() }()
 	s.Stage.YieldUplink(sentBytes)
-	header := wire.Write{Key: item.Key}
+	header, deliveredBytes := wire.Write{Key: item.Key}, len(item.Data)
 	var receipts []wire.Receipt
 	if !needsScatter {
 		if receipts = s.forwardWrite(item); len(receipts) > 0 {
@@ -65,7 +66,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		if needsScatter {
 			var isDelivered bool
 			header.Scatter, isDelivered = s.scatterRecord(item, deadline, link)
-			needsScatter = !isDelivered
+			needsScatter, deliveredBytes = !isDelivered, 0
 			link.Release()
 		}
 		view := s.Membership.GetStanding().View
@@ -73,8 +74,12 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		if !needsScatter {
 			current.resendDeadline = deadline
 		}
+		if header.Scatter.Size == 0 {
+			current.queuedDeadline = deadline
+		}
 		header.Group = current.group.ComputeID()
-		if receipts = s.collectReceipts(view, current, header, item.Data, link.Complete); len(receipts) >= quorum.Write {
+		if receipts = s.collectReceipts(view, current, header, item.Data, func() { link.AddProgress(deliveredBytes) }); len(receipts) >= quorum.Write {
+			link.Complete()
 			break
 		}
 		link.Release()
@@ -82,7 +87,18 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
 			cause = api.ErrGroupFull
 		} else if s.hasGroupChanged(current, item.Key) || retries.waitToRetry(current) {
+			if header.Scatter.Size > 0 {
+				continue
+			}
+			// A retry sends every copy again, so it takes another turn on the link.
+			next, err := s.admitWrite(item.Key, sentBytes, copyCount, deadline)
+			if err != nil {
+				return api.WriteResult{}, err
+			}
+			link = next
 			continue
+		} else if current.isQueued {
+			cause = api.ErrBusy
 		}
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
 			item.Key, cause, len(receipts), quorum.Write, len(current.group), current.describe(wire.StatusOK))
@@ -92,6 +108,15 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		result.Replicas[index] = receipts[index].Signer
 	}
 	return result, nil
+}
+
+// admitWrite waits for the turn of a write that has to end by deadline.
+func (s *Service) admitWrite(key record.Key, sentBytes, copyCount int, deadline sched.Instant) (*stripe.Reservation, error) {
+	link, err := s.uplink.Reserve(sentBytes, copyCount, deadline.Sub(s.Runtime.Now())-(requestTimeout-admissionTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("write record %s: %w: %w", key, api.ErrBusy, err)
+	}
+	return link, nil
 }
 
 // hasGroupChanged reports whether failed ended in time, and key has another group by now. A retry then needs no delay.
@@ -130,7 +155,9 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	receipts := make([]wire.Receipt, 0, quorum.Write)
 	for len(receipts) < quorum.Write {
 		reply, ok := s.receiveWriteReply(fanout, current, len(receipts))
-		if !ok {
+		if !ok && s.extendQueuedAttempt(current) {
+			continue
+		} else if !ok {
 			break
 		}
 		s.recordReply(current, reply)
@@ -156,6 +183,16 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 		receipts = append(receipts, receipt)
 	}
 	return receipts
+}
+
+// extendQueuedAttempt gives current more time if it has timed out on a saturated uplink, where a retry would queue behind its own copies.
+func (s *Service) extendQueuedAttempt(current *attempt) bool {
+	now := s.Runtime.Now()
+	if current.isQueued = current.queuedDeadline != 0 && now >= current.deadline && s.uplink.IsSaturated(); !current.isQueued || now >= current.queuedDeadline {
+		return false
+	}
+	current.deadline = min(now.Add(firstAttemptTimeout), current.queuedDeadline)
+	return true
 }
 
 // receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.
@@ -284,6 +321,7 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 	case !isSameGroup:
 		return wire.StatusViewMismatch.NewReply()
 	case !standing.MayGiveReceipt(s.Runtime.Now(), record.Span(header.Key)):
+		s.endSuspension(record.Span(header.Key), "a write needs a receipt")
 		return wire.StatusNotVoting.NewReply()
 	case header.Mode == wire.WriteSigned:
 		return wire.Encode(wire.StatusOK, &wire.SignatureReply{Signature: s.Key.Sign(s.buildReceiptMessage(header))})

@@ -41,6 +41,15 @@ func (f *Fanout) Send(peer *identity.Member, request transport.Message) {
 	f.client.Send(peer, f.class, request, f.timeout, f.deliver)
 }
 
+// SendObserved is Send, and calls onReply when the request ends, also after the fanout was dropped. onReply must not block.
+func (f *Fanout) SendObserved(peer *identity.Member, request transport.Message, onReply func()) {
+	f.pending = append(f.pending, peer)
+	f.client.Send(peer, f.class, request, f.timeout, func(reply Reply) {
+		onReply()
+		f.deliver(reply)
+	})
+}
+
 // SendAfter adds a request that is sent after delay. It never blocks.
 func (f *Fanout) SendAfter(delay time.Duration, peer *identity.Member, request transport.Message) {
 	f.pending = append(f.pending, peer)

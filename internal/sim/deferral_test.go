@@ -110,7 +110,6 @@ func TestDeadlineSurvivesARestart(t *testing.T) {
 		f.restartAndSettle(f.nearest...)
 		f.requireDeferral(successor, true)
 		f.require(successor.run.node.GetStatus().Synchronized && !f.hasLossAlarm(), "%v has status %+v, expected it to be synchronized without an alarm", successor, successor.run.node.GetStatus())
-		f.requireDeferredReceipt(successor, false)
 		f.requireVote(successor, false, absentVote)
 		f.requireVote(f.nearest[0], true, allVotes...)
 		f.sleep(f.networkFile.Scale(maxRepairDelay) / 2)

@@ -19,6 +19,10 @@ const (
 	recheckInterval = 250 * time.Millisecond
 	// The link is backlogged once a transfer waits, or minBacklogCount are in progress.
 	minBacklogCount = 4
+	// Beyond minActiveBytes, the bytes in progress are at most maxGrowthFactor times those of a recent interval.
+	maxGrowthFactor = 2
+	// Below this fraction of minActiveBytes, the link does not count as saturated.
+	saturationDivisor = 4
 	// maxBacklogDelay is also the delay at an unknown rate.
 	maxBacklogDelay = 4 * time.Second
 )
@@ -40,6 +44,8 @@ type LinkQueue struct {
 	// recentBytes is the progress since recentSince, which gives a lower bound of the rate while no transfer waits.
 	recentSince sched.Instant
 	recentBytes int
+	// previousBytes is the progress in the interval before that.
+	previousBytes int
 	// activeCount counts the admitted transfers with remaining bytes. isBacklogged lasts until there is none.
 	activeCount  int
 	isBacklogged bool
@@ -90,6 +96,16 @@ func (q *LinkQueue) GetActiveBytes() int {
 	return q.activeBytes
 }
 
+// IsSaturated reports whether a transfer that is late is more likely queued behind others than lost: the link has carried bytes recently,
+// and those in progress need more than a second at its rate.
+func (q *LinkQueue) IsSaturated() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.advanceIntervalLocked(q.runtime.Now())
+	recentBytes := max(q.recentBytes, q.previousBytes)
+	return recentBytes > 0 && q.activeBytes > max(recentBytes, q.minActiveBytes/saturationDivisor)
+}
+
 // GetRate returns the latest estimate of the bytes that transfers move in a second, or zero.
 func (q *LinkQueue) GetRate() int {
 	q.mutex.Lock()
@@ -116,7 +132,18 @@ func (q *LinkQueue) admitLocked(reservation *Reservation) {
 }
 
 func (q *LinkQueue) hasRoomLocked(next *Reservation) bool {
-	return q.activeBytes < max(q.minActiveBytes/next.copyCount, int(q.bytesPerSecond))
+	// The rate falls only while transfers wait, so a rate that recent progress does not confirm admits nothing.
+	q.advanceIntervalLocked(q.runtime.Now())
+	confirmedBytes := min(int(q.bytesPerSecond), maxGrowthFactor*max(q.recentBytes, q.previousBytes))
+	return q.activeBytes < max(q.minActiveBytes/next.copyCount, confirmedBytes)
+}
+
+func (q *LinkQueue) advanceIntervalLocked(now sched.Instant) {
+	if age := now.Sub(q.recentSince); age > 2*minRateInterval {
+		q.recentSince, q.recentBytes, q.previousBytes = now, 0, 0
+	} else if age > minRateInterval {
+		q.recentSince, q.recentBytes, q.previousBytes = now, 0, q.recentBytes
+	}
 }
 
 // checkWaiter removes waiter from the queue and returns an error if it would end after deadline.
@@ -177,9 +204,7 @@ func (r *Reservation) Complete() {
 
 func (r *Reservation) addProgressLocked(byteCount int) {
 	q := r.queue
-	if now := q.runtime.Now(); now.Sub(q.recentSince) > minRateInterval {
-		q.recentSince, q.recentBytes = now, 0
-	}
+	q.advanceIntervalLocked(q.runtime.Now())
 	if q.recentBytes += byteCount; q.measuredSince == 0 {
 		q.bytesPerSecond = max(q.bytesPerSecond, float64(q.recentBytes)/minRateInterval.Seconds())
 	}

@@ -43,3 +43,25 @@ func TestBurstIsAdmittedByLinkRate(t *testing.T) {
 		}
 	}
 }
+
+func TestRateOfEarlierBurstAdmitsNothing(t *testing.T) {
+	const transferBytes = 4 << 20
+	scheduler := simsched.New(1)
+	t.Cleanup(scheduler.Close)
+	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+		queue, admittedCount := NewLinkQueue(runtime, transferBytes), 0
+		for range 100 {
+			reservation, _ := queue.Reserve(transferBytes, 1, 0)
+			reservation.Complete()
+		}
+		sched.Sleep(runtime, 3*minRateInterval)
+		for range 10 {
+			if _, err := queue.Reserve(transferBytes, 1, 0); err == nil {
+				admittedCount++
+			}
+		}
+		if admittedCount != 1 {
+			t.Errorf("%d transfers started without recent progress, at a rate of %d bytes/s, expected 1", admittedCount, queue.GetRate())
+		}
+	})
+}

@@ -58,6 +58,6 @@ func init() {
 		{"stalled member counts as a holder", detectByTest("sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
 			{"replication/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
 		}},
-		{"deferred cell votes after a restart", detectByTest("sim", "TestDeadlineSurvivesARestart"), []edit{{"voting/state.go", "return StateSuspended", "return StateDeferred"}}},
+		{"deferred cell votes after a restart", detectByTest("sim", "TestRefusedReceiptEndsASuspension"), []edit{{"voting/state.go", "return StateSuspended", "return StateDeferred"}}},
 	})
 }

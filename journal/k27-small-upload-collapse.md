@@ -1,0 +1,7 @@
+# K27: a default `put` of small files collapsed on a home uplink
+
+- **Found by** a tester, a model that did not write the code, at 42cce5c. `small_upload_collapse.py`.
+- **Cause.** A write gave its turn up at the first receipt, with up to 6 copies still queued. Attempts then outlasted their 4 s, and each retry queued 7 more copies without admission.
+- **Fix.** Each receipt releases one copy, and the quorum the rest. An attempt that times out on a saturated uplink is extended, and a retry is admitted like a new write.
+- **Test.** `TestSaturatedLink`.
+- **Cost.** A write that waits for a slow member holds the turn of its missing copies.
