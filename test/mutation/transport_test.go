@@ -21,6 +21,9 @@ func init() {
 		{"connection in backoff stays in use", detectByTest(p2p, "TestConnectionInRetransmissionBackoffTakesNoNewCalls"), []edit{
 			{p2p + "/remote.go", "r.retireStalledLocked(now)", ""},
 		}},
+		{"expired request is handled", detectByTest(p2p, "TestExpiredRequestIsNotHandled"), []edit{
+			{p2p + "/receive.go", "if readClock() > deadline {", "if false {"},
+		}},
 		{"closed listener stays closed", detectByTest(p2p, "TestClosedListenerIsOpenedAgain"), []edit{
 			{p2p + "/listen.go", "go t.restoreListener(address)", ""},
 		}},

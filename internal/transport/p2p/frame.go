@@ -11,7 +11,7 @@ import (
 const (
 	// wireVersion is part of the protocol name that the TLS handshake negotiates.
 	wireVersion     = 5
-	frameHeaderSize = 24
+	frameHeaderSize = 28
 	// maxChunkSize is the largest payload of one frame.
 	maxChunkSize = 64 << 10
 )
@@ -43,6 +43,7 @@ const (
 const (
 	refusalOverloaded uint8 = iota
 	refusalNotServing
+	refusalExpired
 )
 
 // A lane is a FIFO queue of the messages of one class and size tier. Chunks of different lanes interleave,
@@ -88,13 +89,15 @@ type frameHeader struct {
 	timeoutMillis uint32
 	// headerSize and bodySize are those of the whole message.
 	headerSize, bodySize uint32
+	// sentAtMillis is the sender's monotonic clock in a request or reply. It wraps around.
+	sentAtMillis uint32
 }
 
 func (h frameHeader) getMessageSize() int { return int(h.headerSize) + int(h.bodySize) }
 
 func (h frameHeader) appendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(h.frameType), byte(h.lane), h.kind, 0)
-	for _, field := range [...]uint32{h.payloadSize, h.callID, h.timeoutMillis, h.headerSize, h.bodySize} {
+	for _, field := range [...]uint32{h.payloadSize, h.callID, h.timeoutMillis, h.headerSize, h.bodySize, h.sentAtMillis} {
 		buffer = binary.BigEndian.AppendUint32(buffer, field)
 	}
 	return buffer
@@ -111,6 +114,7 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		timeoutMillis: binary.BigEndian.Uint32(encoded[12:]),
 		headerSize:    binary.BigEndian.Uint32(encoded[16:]),
 		bodySize:      binary.BigEndian.Uint32(encoded[20:]),
+		sentAtMillis:  binary.BigEndian.Uint32(encoded[24:]),
 	}
 	isValid := h.lane < messageLaneCount && encoded[3] == 0 && h.payloadSize <= maxChunkSize
 	switch h.frameType {

@@ -21,6 +21,8 @@ type assembly struct {
 	isPooled       bool
 	remainingBytes int
 	startedAt      instant
+	// deadline is when the caller of a request has stopped waiting.
+	deadline instant
 }
 
 func (a *assembly) isAdmittedRequest() bool {
@@ -35,6 +37,7 @@ type receiver struct {
 	assemblies [messageLaneCount]*assembly
 	// progressReportedAt is when the last frameProgress was queued.
 	progressReportedAt instant
+	delays             delayEstimator
 }
 
 // runReader processes frames until the connection fails.
@@ -86,6 +89,7 @@ func (r *receiver) startMessage(header frameHeader, now instant) error {
 		return fmt.Errorf("%w: message starts in lane %d, which has an incomplete message", errMalformedFrame, header.lane)
 	}
 	message := assembly{header: header, remainingBytes: header.getMessageSize(), startedAt: now}
+	message.deadline = now - r.delays.estimateDelay(header.sentAtMillis, now) + time.Duration(header.timeoutMillis)*time.Millisecond
 	if isDropped, _ := r.transport.applyFilter(r.remote.key); !isDropped && r.admitMessage(header, now) {
 		message.isPooled = header.bodySize > maxChunkSize && (header.frameType == frameReply || message.remainingBytes <= maxMediumSize)
 		if message.isPooled {
@@ -224,8 +228,17 @@ func (r *receiver) receiveRefusal(header frameHeader) {
 		return
 	}
 	err := fmt.Errorf("%w: refused by peer %s", transport.ErrOverloaded, r.remote.key)
-	if header.kind == refusalNotServing {
+	switch header.kind {
+	case refusalNotServing:
 		err = fmt.Errorf("%w: peer %s is still starting", transport.ErrUnreachable, r.remote.key)
+	case refusalExpired:
+		err = fmt.Errorf("%w: peer %s", transport.ErrTimeout, r.remote.key)
+		r.remote.mutex.Lock()
+		// If the call has not expired, this machine was suspended and its clock stopped. A new connection has a new estimate of delays.
+		if call := r.findCallLocked(header.callID); call != nil && call.deadline > readClock() {
+			r.retireLocked()
+		}
+		r.remote.mutex.Unlock()
 	}
 	r.completeCall(header.callID, transport.Message{}, err)
 }
@@ -250,11 +263,18 @@ func (r *receiver) deliverMessage(assembled *assembly) {
 		r.completeCall(header.callID, message, nil)
 		return
 	}
-	deadline := assembled.startedAt + time.Duration(header.timeoutMillis)*time.Millisecond
-	go r.handleRequest(header, message, deadline)
+	go r.handleRequest(header, message, assembled.deadline)
 }
 
+// handleRequest runs the handler, unless nobody waits for the reply. Otherwise an overload would sustain itself.
 func (c *connection) handleRequest(header frameHeader, request transport.Message, deadline instant) {
+	if readClock() > deadline {
+		c.remote.mutex.Lock()
+		defer c.remote.mutex.Unlock()
+		c.releaseRequestLocked(header)
+		c.refuseLocked(header.callID, refusalExpired)
+		return
+	}
 	reply := (*c.transport.handler.Load())(c.remote.key, header.lane.getClass(), request)
 	if isWriter, isBusy := c.queueReply(header, reply, deadline); isWriter {
 		c.runWriter(isBusy)

@@ -69,6 +69,7 @@ func (b *batch) addChunk(item *outgoing, size int, now instant) {
 		header.frameType, header.kind, header.callID = item.frameType, item.message.Kind, item.callID
 		header.headerSize, header.bodySize = uint32(len(first)), uint32(len(second))
 		header.timeoutMillis = uint32(min((item.deadline-now).Milliseconds()+1, math.MaxUint32))
+		header.sentAtMillis = uint32(now.Milliseconds())
 	}
 	b.addHeader(header)
 	start, end := item.sentBytes, item.sentBytes+size
