@@ -24,6 +24,9 @@ func init() {
 		{"expired request is handled", detectByTest(p2p, "TestExpiredRequestIsNotHandled"), []edit{
 			{p2p + "/receive.go", "if readClock() > deadline {", "if false {"},
 		}},
+		{"no limit of sockets per address", detectByTest(p2p, "TestOneHostCannotUseAllInboundSockets"), []edit{
+			{p2p + "/admission.go", "return usedCount < limit/2 ||", "return true ||"},
+		}},
 		{"closed listener stays closed", detectByTest(p2p, "TestClosedListenerIsOpenedAgain"), []edit{
 			{p2p + "/listen.go", "go t.restoreListener(address)", ""},
 		}},

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/multiformats/go-multiaddr"
 )
 
 // maxExtraSocketCount is the number of inbound sockets above MaxConnections that may be in a handshake or be retiring.
@@ -15,7 +14,7 @@ const maxExtraSocketCount = 1024
 // machine's memory and admit only 8 connections from one address.
 type resourceManager struct {
 	network.NullResourceManager
-	sockets counter
+	sockets socketCounter
 	// These count the initial receive windows of streams, and what is added to them.
 	memberWindows, outsiderWindows, windowGrowth counter
 	extraSockets                                 [kindCount]counter
@@ -61,13 +60,3 @@ func (s *span) charge(amount int64) {
 }
 
 func (s *span) Done() { s.counter.used.Add(-s.held.Swap(0)) }
-
-func (m *resourceManager) OpenConnection(direction network.Direction, _ bool, _ multiaddr.Multiaddr) (network.ConnManagementScope, error) {
-	scope := &span{counter: &m.sockets}
-	if direction == network.DirInbound {
-		if err := scope.reserve(1); err != nil {
-			return nil, err
-		}
-	}
-	return scope, nil
-}

@@ -118,7 +118,10 @@ func New(config Config) (*Transport, error) {
 		publicKey: config.Key.Public(),
 		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		resources: resourceManager{
-			sockets: counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxNeighborCount + maxExtraSocketCount)},
+			sockets: socketCounter{
+				counter:    counter{unit: "inbound sockets", limit: int64(config.MaxConnections + maxNeighborCount + maxExtraSocketCount)},
+				heldCounts: map[source]int{},
+			},
 			extraSockets: [kindCount]counter{
 				kindBulk:     {unit: "outbound bulk sockets", limit: int64(config.MaxConnections)},
 				kindParallel: {unit: "outbound parallel sockets", limit: int64(config.MaxConnections + maxParallelDialCount)},
