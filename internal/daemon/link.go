@@ -29,7 +29,7 @@ func startLink(directory *datadir.Directory, config datadir.Config, credentials 
 		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen, AdvertisedAddresses: config.Peers.Advertise,
 		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
 		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, OnAddressesChanged: func([]string) { l.publishAddresses() },
-		ListNeighbors: l.listNeighbors, Logger: logger,
+		ListNeighbors: l.listNeighbors, IsMember: l.isMember, Logger: logger,
 	}); err != nil {
 		return nil, fmt.Errorf("peers.listen: %w", err)
 	}
@@ -72,6 +72,11 @@ func (l *link) listNeighbors() []identity.PublicKey {
 		return running.ListNeighbors()
 	}
 	return nil
+}
+
+func (l *link) isMember(key identity.PublicKey) bool {
+	running := l.node.Load()
+	return running != nil && running.IsMember(key)
 }
 
 func (l *link) listPeers() (peers []transport.Peer) {

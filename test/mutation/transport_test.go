@@ -27,6 +27,9 @@ func init() {
 		{"no limit of sockets per address", detectByTest(p2p, "TestOneHostCannotUseAllInboundSockets"), []edit{
 			{p2p + "/admission.go", "return usedCount < limit/2 ||", "return true ||"},
 		}},
+		{"outsiders use the members' buffers", detectByTest(p2p, "TestKeysThatAreNotMembersCannotUseAllBuffers"), []edit{
+			{p2p + "/budget.go", "if totalBytes <= maxOutsiderBytes ||", "if true ||"},
+		}},
 		{"closed listener stays closed", detectByTest(p2p, "TestClosedListenerIsOpenedAgain"), []edit{
 			{p2p + "/listen.go", "go t.restoreListener(address)", ""},
 		}},

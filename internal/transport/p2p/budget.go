@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/transport"
 )
@@ -19,6 +20,8 @@ const (
 	smallMessageHeadroom = 16 << 20
 	// maxReadBytes bounds the buffered bytes of reads alone. A reader that is refused has other holders.
 	maxReadBytes = 96 << 20
+	// Keys that are not members share these totals, in which a message counts as at least maxSmallSize. A newcomer needs only the control class.
+	maxOutsiderControlBytes, maxOutsiderBytes = 128 << 20, 16 << 20
 )
 
 // maxTotalBytes is, for each class, the total of buffered bytes of all peers and classes up to which its messages are admitted.
@@ -53,6 +56,8 @@ type inboundBudget struct {
 	mutex            sync.Mutex
 	bytes, readBytes int
 	requestCounts    [transport.ClassCount]int
+	// outsiderBytes counts the messages of keys that are not members once more.
+	outsiderBytes atomic.Int64
 }
 
 // reserve adds size bytes and requestCount requests, unless that exceeds a limit.
@@ -81,4 +86,39 @@ func (b *inboundBudget) release(class transport.Class, requestCount, size int) {
 	}
 	b.requestCounts[class] -= requestCount
 	b.bytes -= size
+}
+
+// checkMembership returns the share of the outsiders' total that r holds, once it is a member.
+func (t *Transport) checkMembership(r *remote) {
+	if r.isMember.Load() || !t.config.IsMember(r.key) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isMember.Store(true)
+	t.chargeOutsiderLocked(r, -r.outsiderBytes)
+}
+
+func (t *Transport) chargeOutsiderLocked(r *remote, bytes int64) (totalBytes int64) {
+	r.outsiderBytes += bytes
+	return t.budget.outsiderBytes.Add(bytes)
+}
+
+// reserveOutsiderLocked charges a message of size bytes to the outsiders' total, unless r is a member. It reports whether the message fits.
+func (t *Transport) reserveOutsiderLocked(r *remote, class transport.Class, size int) bool {
+	if r.isMember.Load() {
+		return true
+	}
+	totalBytes := t.chargeOutsiderLocked(r, int64(max(size, maxSmallSize)))
+	if totalBytes <= maxOutsiderBytes || class == transport.ClassControl && totalBytes <= maxOutsiderControlBytes {
+		return true
+	}
+	t.releaseOutsiderLocked(r, size)
+	return false
+}
+
+func (t *Transport) releaseOutsiderLocked(r *remote, size int) {
+	if !r.isMember.Load() {
+		t.chargeOutsiderLocked(r, -int64(max(size, maxSmallSize)))
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -160,14 +161,32 @@ func (t *Transport) runSweeper() {
 
 // startReclaim runs closeStalledConnections in the background, at most once per reclaimInterval.
 func (t *Transport) startReclaim() {
-	now, last := readClock(), t.lastReclaimAt.Load()
-	if now-instant(last) > reclaimInterval && t.lastReclaimAt.CompareAndSwap(last, int64(now)) {
+	if now := readClock(); claimReclaim(&t.lastReclaimAt, now) {
 		go t.closeStalledConnections(now)
 	}
 }
 
+// startOutsiderReclaim is startReclaim for the outsiders' total. It closes no member's connection.
+func (t *Transport) startOutsiderReclaim() {
+	if now := readClock(); claimReclaim(&t.lastOutsiderReclaimAt, now) {
+		go t.closeStalledConnectionsOf(now, func(r *remote) bool { return !r.isMember.Load() })
+	}
+}
+
+func claimReclaim(lastAt *atomic.Int64, now instant) bool {
+	last := lastAt.Load()
+	return now-instant(last) > reclaimInterval && lastAt.CompareAndSwap(last, int64(now))
+}
+
 func (t *Transport) closeStalledConnections(now instant) {
+	t.closeStalledConnectionsOf(now, func(*remote) bool { return true })
+}
+
+func (t *Transport) closeStalledConnectionsOf(now instant, isSelected func(*remote) bool) {
 	for _, c := range t.listConnections(func(c *connection) bool {
+		if !isSelected(c.remote) {
+			return false
+		}
 		incompleteSince := instant(c.incompleteSince.Load())
 		isSilent := now-instant(c.lastReceivedAt.Load()) > stallTimeout
 		return c.replyCount > 0 && c.writeStartedAt != 0 && now-c.writeStartedAt > stallTimeout ||

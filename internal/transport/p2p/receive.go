@@ -177,6 +177,9 @@ func (r *receiver) discardMessage(message *assembly) {
 
 // admitMessage reports whether to buffer the message that header starts. It refuses a request that exceeds a limit.
 func (r *receiver) admitMessage(header frameHeader, now instant) bool {
+	if header.frameType == frameRequest {
+		r.transport.checkMembership(r.remote)
+	}
 	r.remote.mutex.Lock()
 	defer r.remote.mutex.Unlock()
 	r.lastUsedAt = now
@@ -201,7 +204,12 @@ func (c *connection) reserveLocked(class transport.Class, requestCount, size int
 	if !usage.hasRoom(size) {
 		return false
 	}
+	if !c.transport.reserveOutsiderLocked(c.remote, class, size) {
+		c.transport.startOutsiderReclaim()
+		return false
+	}
 	if !c.transport.budget.reserve(class, requestCount, size) {
+		c.transport.releaseOutsiderLocked(c.remote, size)
 		c.transport.startReclaim()
 		return false
 	}
@@ -210,11 +218,16 @@ func (c *connection) reserveLocked(class transport.Class, requestCount, size int
 	return true
 }
 
-func (c *connection) releaseRequestLocked(header frameHeader) {
-	class, size := header.lane.getClass(), header.getMessageSize()
+// releaseLocked undoes reserveLocked.
+func (c *connection) releaseLocked(class transport.Class, requestCount, size int) {
 	c.remote.inbound[class].remove(size)
-	c.transport.budget.release(class, 1, size)
+	c.transport.releaseOutsiderLocked(c.remote, size)
+	c.transport.budget.release(class, requestCount, size)
 	c.requestCount--
+}
+
+func (c *connection) releaseRequestLocked(header frameHeader) {
+	c.releaseLocked(header.lane.getClass(), 1, header.getMessageSize())
 }
 
 func (c *connection) refuseLocked(callID uint32, reason uint8) {

@@ -62,6 +62,8 @@ type remote struct {
 	key identity.PublicKey
 	// progressAt is the instant at which a large message last advanced in either direction, or 0.
 	progressAt atomic.Int64
+	// isMember is set under mutex once Config.IsMember has accepted key.
+	isMember atomic.Bool
 
 	// mutex protects the fields below and those of the connections. It is never held during I/O or a call's callback.
 	mutex sync.Mutex
@@ -82,6 +84,8 @@ type remote struct {
 	timerDeadline instant
 
 	outbound, inbound [transport.ClassCount]usage
+	// outsiderBytes is the part of inboundBudget.outsiderBytes that inbound holds.
+	outsiderBytes int64
 
 	// addresses are those of the latest call that had any.
 	addresses []string

@@ -253,9 +253,7 @@ func (c *connection) dequeueLocked(item *outgoing) {
 	c.queue.remove(item)
 	switch size := getMessageSize(item.message); item.frameType {
 	case frameReply:
-		c.remote.inbound[item.lane.getClass()].remove(size)
-		c.transport.budget.release(item.lane.getClass(), 0, size)
-		c.requestCount--
+		c.releaseLocked(item.lane.getClass(), 0, size)
 		c.replyCount--
 	case frameTunnel:
 		c.tunnel.signalSent()

@@ -51,6 +51,8 @@ type Config struct {
 	MaxConnections int
 	// ListNeighbors, unless nil, returns the peers whose connections stay open while idle, at most maxNeighborCount.
 	ListNeighbors func() []identity.PublicKey
+	// IsMember, unless nil, tells members from other keys, whose requests share a small part of the buffers. It is not asked again about a connected member.
+	IsMember func(identity.PublicKey) bool
 	// UploadBytesPerSecond limits the frames sent to all peers. 0 is unlimited.
 	UploadBytesPerSecond int64
 	// NATTraversal enables port mapping, reachability detection, relaying and hole punching, which make a node behind a home
@@ -90,9 +92,9 @@ type Transport struct {
 	// addressesChanged receives when the result of GetAddresses may have changed.
 	addressesChanged chan struct{}
 
-	handler       atomic.Pointer[transport.Handler]
-	filter        atomic.Pointer[Filter]
-	lastReclaimAt atomic.Int64
+	handler                              atomic.Pointer[transport.Handler]
+	filter                               atomic.Pointer[Filter]
+	lastReclaimAt, lastOutsiderReclaimAt atomic.Int64
 	// idleSweepCount counts the sweeps since the last message of a read or a write.
 	idleSweepCount atomic.Int32
 	// neighbors has the result of Config.ListNeighbors at the last sweep.
@@ -310,6 +312,7 @@ func (t *Transport) lockRemote(key identity.PublicKey) *remote {
 			t.mutex.Lock()
 			if r = t.remotes[key]; r == nil {
 				r = &remote{key: key, calls: map[uint32]*call{}}
+				r.isMember.Store(t.config.IsMember == nil)
 				t.remotes[key] = r
 			}
 			t.mutex.Unlock()
