@@ -9,12 +9,14 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"text/template"
 
 	"github.com/multiformats/go-multiaddr"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/textfile"
 )
 
@@ -80,6 +82,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("prune_log_retention_days is %d, expected 1 to %d, or 0 for the default", c.PruneLogRetentionDays, maxRetentionDays)
 	case len(c.Peers.Listen) == 0:
 		return errors.New("peers.listen is empty, expected at least one multiaddress")
+	case len(c.Peers.Advertise) > identity.MaxAddressCount || slices.ContainsFunc(c.Peers.Advertise, func(address string) bool { return len(address) > identity.MaxAddressLength }):
+		return fmt.Errorf("peers.advertise exceeds the limit of %d addresses of %d bytes each", identity.MaxAddressCount, identity.MaxAddressLength)
 	case c.Peers.UploadLimit < 0 || c.Peers.MaxConnections < 0:
 		return fmt.Errorf("peers.upload_limit is %d and peers.max_connections is %d, expected no negative value", c.Peers.UploadLimit, c.Peers.MaxConnections)
 	case c.Peers.UploadLimit > 0 && c.Peers.UploadLimit < minUploadLimit:
