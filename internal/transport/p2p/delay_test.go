@@ -40,6 +40,7 @@ func TestExpiredRequestIsNotHandled(t *testing.T) {
 		return transport.Message{}
 	})
 	_, peer := attachRawPeer(node, 2)
+	expectError(t, peer.SetDeadline(time.Now().Add(testTimeout)), nil)
 	const hourMillis = 3_600_000
 	for _, request := range []struct {
 		name                        string
