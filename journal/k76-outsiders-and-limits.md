@@ -3,10 +3,12 @@
 Found by a tester, a model that did not write the code, by reading the manual and the code at 42cce5c.
 
 **Cause.** Any key can connect, and the totals of inbound sockets, requests and buffered bytes were shared by all. One host with many keys could take them, after which members got no connection and heartbeats were refused.
+The governor took a flow with the zero position for a local one, so the founder at that position had no limit on its waiting jobs.
 
 **Fix.** Once half of the sockets are in use, an IPv4 address or IPv6 /48 gets only what one node needs. A fixed limit per address was rejected, because many nodes can share one.
 Keys that are not members share 128 MiB for control messages and 16 MiB for the rest. A key leaves that total with its first request after the node has its record.
+A peer's flow is now marked as such.
 
-**Tests.** `TestOneHostCannotUseAllInboundSockets`, `TestKeysThatAreNotMembersCannotUseAllBuffers`.
+**Tests.** `TestOneHostCannotUseAllInboundSockets`, `TestKeysThatAreNotMembersCannotUseAllBuffers`, `TestPeerAtPositionZeroHasTheQueueLimit`.
 
 **Cost and limits.** One lookup in the member table for each new peer. With default settings, 65 addresses can still hold all sockets, and an outsider that fills its total delays newcomers at that node.

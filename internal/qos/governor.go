@@ -52,10 +52,16 @@ type Options struct {
 // GetSlotCount returns SlotCount or its default.
 func (o Options) GetSlotCount() int { return cmp.Or(max(o.SlotCount, 0), defaultSlotCount) }
 
-// Flow is the unit of fairness: the jobs of one class on behalf of one peer. Local jobs have the zero Peer.
+// Flow is the unit of fairness: the jobs of one class on behalf of one peer. A flow that is not from NewPeerFlow is local.
 type Flow struct {
-	Class Class
-	Peer  placement.Position
+	Class    Class
+	peer     placement.Position
+	isRemote bool
+}
+
+// NewPeerFlow returns the flow of the peer at position, which may be zero.
+func NewPeerFlow(class Class, position placement.Position) Flow {
+	return Flow{Class: class, peer: position, isRemote: true}
 }
 
 type job struct {
@@ -164,7 +170,7 @@ func (g *Governor) enqueue(flow Flow, bytes int) *job {
 			startTag, queuedCount = max(startTag, other.finishTag), queuedCount+1
 		}
 	}
-	if queuedCount >= maxQueuedPerFlow && flow.Peer != (placement.Position{}) {
+	if queuedCount >= maxQueuedPerFlow && flow.isRemote {
 		return nil
 	}
 	queued := &job{flow: flow, bytes: bytes, finishTag: startTag + float64(bytes)/weight, admitted: g.runtime.NewSignal()}

@@ -45,12 +45,22 @@ func (g *testGovernor) saturate(flow Flow, taskCount int) {
 
 func TestPeersShareEqually(t *testing.T) {
 	g := newTestGovernor(t, 0)
-	greedy, modest := Flow{Class: ClassAudit, Peer: placement.Position{1}}, Flow{Class: ClassAudit, Peer: placement.Position{2}}
+	greedy, modest := NewPeerFlow(ClassAudit, placement.Position{1}), NewPeerFlow(ClassAudit, placement.Position{2})
 	g.saturate(greedy, 100)
 	g.saturate(modest, 4)
 	g.scheduler.RunFor(10 * time.Second)
 	if g.doneCounts[modest] < g.doneCounts[greedy]*9/10 || g.refusedCounts[greedy] == 0 || g.refusedCounts[modest] > 0 {
 		t.Errorf("done %v, refused %v; expected equal shares, and refusals of the first peer only", g.doneCounts, g.refusedCounts)
+	}
+}
+
+func TestPeerAtPositionZeroHasTheQueueLimit(t *testing.T) {
+	g, peer, local := newTestGovernor(t, 0), NewPeerFlow(ClassRepair, placement.Position{}), Flow{Class: ClassRepair}
+	g.saturate(peer, 100)
+	g.saturate(local, 100)
+	g.scheduler.RunFor(time.Second)
+	if g.refusedCounts[peer] == 0 || g.refusedCounts[local] > 0 {
+		t.Errorf("refused %v, expected refusals of the peer only", g.refusedCounts)
 	}
 }
 

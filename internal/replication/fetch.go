@@ -181,7 +181,7 @@ func toJobClass(class transport.Class) qos.Class {
 // HandleFetch answers wire.MethodFetch.
 func (s *Service) HandleFetch(sender *identity.Member, class transport.Class, request *wire.Fetch) transport.Message {
 	reply := wire.StatusBusy.NewReply()
-	s.Governor.Run(qos.Flow{Class: toJobClass(class), Peer: sender.Position()}, int(min(request.MaxBytes, bulk.MaxBatchBytes)), fetchQueueTimeout, func() {
+	s.Governor.Run(qos.NewPeerFlow(toJobClass(class), sender.Position()), int(min(request.MaxBytes, bulk.MaxBatchBytes)), fetchQueueTimeout, func() {
 		reply = s.Stage.HandleFetch(sender.Position(), request)
 	})
 	return reply

@@ -30,6 +30,9 @@ func init() {
 		{"outsiders use the members' buffers", detectByTest(p2p, "TestKeysThatAreNotMembersCannotUseAllBuffers"), []edit{
 			{p2p + "/budget.go", "if totalBytes <= maxOutsiderBytes ||", "if true ||"},
 		}},
+		{"no queue limit at position zero", detectByTest("qos", "TestPeerAtPositionZeroHasTheQueueLimit"), []edit{
+			{"qos/governor.go", "&& flow.isRemote", "&& flow.peer != (placement.Position{})"},
+		}},
 		{"closed listener stays closed", detectByTest(p2p, "TestClosedListenerIsOpenedAgain"), []edit{
 			{p2p + "/listen.go", "go t.restoreListener(address)", ""},
 		}},
