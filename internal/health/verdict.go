@@ -175,7 +175,7 @@ func (l *problemList) addCopies(o Observation) {
 	case HasFewCopies(shares) && (downCount > 0 || o.FewCopiesDuration >= copyGracePeriod):
 		l.add(CodeFewCopies, api.HealthWarning,
 			fmt.Sprintf("%s%s of this node's keys have at most %d live copies instead of %d.", cause, FormatShare(shares.SumBelow(quorum.Write+1)), quorum.Write, quorum.GroupSize),
-			keepRunning+"The network restores the others by itself.")
+			keepRunning+"The network restores the others by itself, except on members that are full.")
 	case downCount > 0:
 		l.add(CodeNeighborsDown, api.HealthOK, cause+"Enough copies remain.", noAction)
 	}
