@@ -87,6 +87,7 @@ type Client struct {
 	stableAddresses map[identity.PublicKey][]string
 
 	sentBytes, receivedBytes atomic.Int64
+	localUsage               [transport.ClassCount]localUsage
 
 	mutex sync.Mutex // protects the fields below and those of peers
 	peers map[identity.PublicKey]*peerHealth
@@ -161,7 +162,7 @@ func (c *Client) IsConnected(peer *identity.Member) bool {
 // Send never blocks. It calls done, which must not block, exactly once.
 func (c *Client) Send(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration, done func(Reply)) {
 	if peer.Certificate.PublicKey == c.self {
-		c.runtime.Go(func() { done(Reply{Peer: peer, Message: c.handler(c.self, class, request)}) })
+		c.sendLocally(peer, class, request, done)
 		return
 	}
 	sentAt := c.runtime.Now()

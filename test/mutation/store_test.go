@@ -30,6 +30,12 @@ func init() {
 		{"damaged byte in the log is not corrected", detectByTest("store", "TestDamagedByteInTombstoneLogIsNoLoss"), []edit{
 			{"store/correction.go", "maxCorrectionCount = 256", "maxCorrectionCount = 0"},
 		}},
+		{"assembled records wait without a limit", detectByTest("sim", "TestScatteredWritesBehindASlowDiskAreBounded"), []edit{
+			{"replication/gather.go", "!s.uploads.beginStore(id)", "false"},
+		}},
+		{"local requests wait without a limit", detectByTest("rpc", "TestRequestsToTheLocalNodeAreBounded"), []edit{
+			{"rpc/local.go", "!usage.reserve(len(request.Body))", "false"},
+		}},
 		{"bad block stops the prune log", detectByTest("prunelog", "TestBadBlockStartsTheNextFile"), []edit{
 			{"prunelog/badblocks.go", "elapsed < badBlockTimeout", "true"},
 		}},
