@@ -3,7 +3,7 @@
 - **Found by** a tester, a model that did not write the code, at 42cce5c. With 5 of 12 members cut off, revoking one let the 7 evict the other 4, and both sides voted.
 - **Cause.** The eviction quorum assumed that whoever has vanished from a panel holds no lease. That is true of evicted members, but not of revoked ones.
 - **Fix.** Each vote bounds the revoked members on the panel that the subject knows. Heartbeats carry a digest of the sender's revocations, so a revocation stops counting once the subject has it.
-  While one counts, 2/3 of the panel must have had the subject's heartbeats, or the revoked and the silent members must be too few for any lease.
+  Until then it counts as a leased grant, under the rule of [the related find](newcomers-evict-lease-holders.md).
 - **Failed attempt.** Adding the revoked members to the panel's non-signers is not enough: newcomers are confirmed without revoked members, and then displace the silent ones. The collector therefore pings the whole network, up to 200 members.
-- **Tests.** `TestRevocationDuringPartitionEvictsNoLeaseHolder`, `TestNoLeasedQuorumSurvivesAnEvictionAfterRevocations`, `TestRevocationCountsUntilTheSubjectHasIt`.
+- **Tests.** `TestRevocationDuringPartitionEvictsNoLeaseHolder`, `TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins`, `TestRevocationCountsUntilTheSubjectHasIt`.
 - **Cost.** Up to 9 bytes per heartbeat (protocol 5). After a loss of over a third, revoking some of the lost members no longer lets the rest be evicted; the authority revokes them all.

@@ -58,7 +58,7 @@ func (t *EvictionTally) AddVote(isWitness bool, knownPanelSize int) {
 func (t EvictionTally) getKnownSize() int { return max(t.KnownPanelSize, t.PanelSize) }
 
 // IsQuorum reports whether the votes rule out every lease quorum of the subject. The subject may not know that members of its panel
-// were evicted, and may still get their grants, but those are not leased. RevocationTally accounts for the revoked ones.
+// were evicted, and may still get their grants, but those are not leased. HiddenGrantTally accounts for those that are.
 func (t EvictionTally) IsQuorum() bool {
 	knownSize := t.getKnownSize()
 	excludesUnleasedQuorum := t.WitnessCount >= quorum.OverOneThird(knownSize)

@@ -94,12 +94,12 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 		fanout.Send(member, request)
 	}
 	message, tally := subject.BuildEvictionMessage(s.network.Authority), lease.EvictionTally{PanelSize: len(panel)}
-	var revocations lease.RevocationTally
+	var hidden lease.HiddenGrantTally
 	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		if vote, _ := rpc.Decode[wire.EvictReply](reply); vote != nil && (isPoll || reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature)) {
 			votes = append(votes, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
 			tally.AddVote(vote.IsWitness, int(vote.KnownPanelSize))
-			revocations.AddVote(int(vote.RevokedCount), int(vote.KnownPanelSize))
+			hidden.AddVote(int(vote.RevokedCount), vote.IsWitness && vote.IsNewcomer)
 		}
 	}
 	if !view.isPanelQuorum(len(votes), len(panel)) {
@@ -110,28 +110,28 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 			"position", subject.Position(), "vote_count", tally.VoteCount, "witness_count", tally.WitnessCount)
 		return nil
 	}
-	if !s.excludesRevokedGrants(view, subject, tally, &revocations) {
-		s.logger.Warn("cannot evict a member, because revoked members may still grant it a lease; revoke it too if it is lost", "position", subject.Position())
+	if !s.excludesHiddenGrants(view, subject, tally, &hidden) {
+		s.logger.Warn("cannot evict a member, because revoked or displaced members may still grant it a lease; revoke it if it is lost", "position", subject.Position())
 		return nil
 	}
 	return votes
 }
 
-// excludesRevokedGrants is revocations.ExcludesLease. It counts the silent members only if the result depends on them.
+// excludesHiddenGrants is hidden.ExcludesLease. It counts the silent members only if the result depends on them.
 // Without a survey, every member that a newcomer has displaced from the panel knows of that.
-func (s *Service) excludesRevokedGrants(view *View, subject *identity.Member, tally lease.EvictionTally, revocations *lease.RevocationTally) bool {
+func (s *Service) excludesHiddenGrants(view *View, subject *identity.Member, tally lease.EvictionTally, hidden *lease.HiddenGrantTally) bool {
 	surveyed := slices.DeleteFunc(view.listSurveyed(), func(member *identity.Member) bool { return member == subject })
-	if revocations.SilentCount = len(surveyed); revocations.ExcludesLease(tally) {
+	if hidden.SilentCount = len(surveyed); hidden.ExcludesLease(tally) {
 		return true
 	}
 	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
 	s.sendToAll(fanout, surveyed, wire.MethodPing.NewRequest())
 	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		if reply.GetStatus() == wire.StatusOK {
-			revocations.SilentCount--
+			hidden.SilentCount--
 		}
 	}
-	return revocations.ExcludesLease(tally)
+	return hidden.ExcludesLease(tally)
 }
 
 // handleEvict answers wire.MethodEvict from the member with collectorKey.

@@ -100,6 +100,8 @@ type EvictReply struct {
 	KnownPanelSize uint8
 	// RevokedCount is an upper bound on the revoked members on the panel that the subject knows.
 	RevokedCount uint8
+	// IsNewcomer reports that the signer may have become active without the subject's knowledge.
+	IsNewcomer bool
 }
 
 // SignatureReply is a signed receipt.

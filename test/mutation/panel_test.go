@@ -35,6 +35,7 @@ func init() {
 		{"eviction on 10 votes", detectByTest("sim", "TestEvictionNeedsTwoThirdsOfPanel/10 signers"), []edit{
 			{"membership/eviction.go", "isPanelQuorum(len(votes),", "isPanelQuorum(len(votes)+1,"},
 			{"membership/eviction.go", "if !tally.IsQuorum() {", "if false {"},
+			{"membership/eviction.go", "if !s.excludesHiddenGrants(view, subject, tally, &hidden) {", "if false {"},
 		}},
 		{"eviction without witnesses", detectByTest("sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
 			{"membership/eviction.go", "AddVote(vote.IsWitness,", "AddVote(true,"},

@@ -5,11 +5,14 @@ func init() {
 		{"revoked member counts as unleased", detectByTest("sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
 			{"membership/merge.go", "s.leases.revocations.addMember(member)", ""},
 		}},
-		{"newcomers hide the silent members", detectByTest("lease", "TestNoLeasedQuorumSurvivesAnEvictionAfterRevocations"), []edit{
-			{"lease/revocation.go", "max(t.SilentCount, ", "max(0, "},
+		{"newcomers hide the silent members", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
+			{"lease/hidden.go", "max(t.SilentCount, ", "max(0, "},
 		}},
-		{"two signers deny a revocation", detectByTest("lease", "TestNoLeasedQuorumSurvivesAnEvictionAfterRevocations"), []edit{
-			{"lease/revocation.go", "min(quorum.MaxMissing, ", "min(1, "},
+		{"newcomer counts as known to the subject", detectByTest("sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
+			{"membership/witness.go", "s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0", "false"},
+		}},
+		{"two signers deny a revocation", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
+			{"lease/hidden.go", "min(quorum.MaxMissing, ", "min(1, "},
 		}},
 		{"any heartbeat acknowledges a revocation", detectByTest("membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
 			{"membership/revocation.go", "digest != l.digest || ", ""},

@@ -11,6 +11,8 @@ type knownPanel struct {
 	signerCount, silentCount, evictedCount, revokedCount int
 	// displacedCount members have been displaced by newcomers that sign, and replacedCount evicted or revoked ones by other signers.
 	displacedCount, replacedCount int
+	// displacedEvictedCount of the evicted members would have been displaced by newcomers that sign.
+	displacedEvictedCount int
 }
 
 func (p knownPanel) getSize() int {
@@ -18,8 +20,8 @@ func (p knownPanel) getSize() int {
 }
 
 func (p knownPanel) isEvicted() bool {
-	votes := EvictionTally{PanelSize: p.signerCount + p.silentCount + p.displacedCount + p.replacedCount}
-	revocations := RevocationTally{SilentCount: p.silentCount + p.displacedCount}
+	votes := EvictionTally{PanelSize: p.signerCount + p.silentCount + p.displacedCount + p.displacedEvictedCount + p.replacedCount}
+	hidden, witnessCount := HiddenGrantTally{SilentCount: p.silentCount + p.displacedCount}, p.signerCount+p.displacedCount+p.displacedEvictedCount
 	for index := range votes.PanelSize - p.silentCount {
 		knownSize, revokedCount := 0, p.revokedCount
 		if index < p.signerCount {
@@ -28,13 +30,13 @@ func (p knownPanel) isEvicted() bool {
 		if index < quorum.MaxMissing {
 			revokedCount = 0 // The signer lies.
 		}
-		votes.AddVote(index < p.signerCount+p.displacedCount, knownSize)
-		revocations.AddVote(revokedCount, knownSize)
+		votes.AddVote(index < witnessCount, knownSize)
+		hidden.AddVote(revokedCount, p.signerCount <= index && index < witnessCount)
 	}
-	return votes.IsQuorum() && revocations.ExcludesLease(votes)
+	return votes.IsQuorum() && hidden.ExcludesLease(votes)
 }
 
-func TestNoLeasedQuorumSurvivesAnEvictionAfterRevocations(t *testing.T) {
+func TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins(t *testing.T) {
 	const countLimit = quorum.PanelSize + 1
 	for code := range countLimit * countLimit * countLimit * countLimit * countLimit {
 		takeCount := func() (count int) {
@@ -43,21 +45,30 @@ func TestNoLeasedQuorumSurvivesAnEvictionAfterRevocations(t *testing.T) {
 		}
 		panel := knownPanel{signerCount: takeCount(), silentCount: takeCount(), evictedCount: takeCount(), revokedCount: takeCount(), displacedCount: takeCount()}
 		size := panel.getSize()
-		if size < quorum.GroupSize-1 || size > quorum.PanelSize || panel.revokedCount == 0 || panel.displacedCount > 0 && panel.evictedCount > 0 {
+		if size < quorum.GroupSize-1 || size > quorum.PanelSize {
 			continue
 		}
 		grants := GrantTally{PanelSize: size, GrantCount: size - panel.signerCount, LeasedCount: size - panel.signerCount - panel.evictedCount}
-		for panel.replacedCount = range panel.evictedCount + panel.revokedCount + 1 {
-			if voteCount := panel.signerCount + panel.displacedCount + panel.replacedCount; voteCount > quorum.MaxMissing && grants.IsQuorum() && panel.isEvicted() {
-				t.Fatalf("%+v gives both a lease and an eviction", panel)
+		if !grants.IsQuorum() {
+			continue
+		}
+		for panel.displacedEvictedCount = range panel.evictedCount + 1 {
+			for panel.replacedCount = range panel.evictedCount - panel.displacedEvictedCount + panel.revokedCount + 1 {
+				newcomerCount := panel.displacedCount + panel.displacedEvictedCount
+				// Only newcomers can evict a member that has a lease through evicted ones, and only while at most 3 of its side hold leases.
+				isTolerated := newcomerCount > 0 && grants.LeasedCount <= quorum.MaxMissing
+				if panel.signerCount+newcomerCount+panel.replacedCount > quorum.MaxMissing && !isTolerated && panel.isEvicted() {
+					t.Fatalf("%+v gives both a lease and an eviction", panel)
+				}
 			}
 		}
 	}
 }
 
-func TestEvictionsThatRevocationsAllow(t *testing.T) {
+func TestEvictionsThatHiddenGrantsAllow(t *testing.T) {
 	for _, panel := range []knownPanel{
 		{signerCount: 11, revokedCount: 5},
+		{displacedCount: 2, evictedCount: 14, displacedEvictedCount: 14},
 		{signerCount: 6, evictedCount: 8, revokedCount: 2, replacedCount: 10},
 		{signerCount: 6, silentCount: 3, evictedCount: 7, replacedCount: 7},
 	} {

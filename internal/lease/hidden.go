@@ -1,0 +1,38 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+)
+
+// HiddenGrantTally bounds the grants that the subject of an eviction can get from lease holders which are no longer on its panel in the
+// signers' view: members that were revoked, and members that newcomers have displaced without their knowledge.
+type HiddenGrantTally struct {
+	// revokedCounts has each signer's upper bound on the revoked members on the panel that the subject knows, in ascending order.
+	revokedCounts []int
+	// newcomerCount is the number of witnesses that the subject may not know. Each may have displaced one member.
+	newcomerCount int
+	// SilentCount is an upper bound on the other active members that can be unaware of a newcomer.
+	SilentCount int
+}
+
+// AddVote counts one vote. isNewcomer applies only to a witness.
+func (t *HiddenGrantTally) AddVote(revokedCount int, isNewcomer bool) {
+	t.revokedCounts = append(t.revokedCounts, revokedCount)
+	if slices.Sort(t.revokedCounts); isNewcomer {
+		t.newcomerCount++
+	}
+}
+
+// ExcludesLease reports whether the hidden grants give the subject of votes no lease, or at most 2 members can give leased ones.
+// With the subject, those are too few for any quorum of a group. There must be a vote.
+func (t *HiddenGrantTally) ExcludesLease(votes EvictionTally) bool {
+	// The bound of every honest signer is valid, and the lowest quorum.MaxMissing may be false.
+	revokedCount := t.revokedCounts[min(quorum.MaxMissing, len(t.revokedCounts)-1)]
+	knownSize, abstainingCount := votes.getKnownSize(), votes.PanelSize-votes.VoteCount
+	possible := GrantTally{
+		PanelSize: knownSize, GrantCount: knownSize - votes.WitnessCount + t.newcomerCount, LeasedCount: abstainingCount + revokedCount + t.newcomerCount,
+	}
+	return !possible.IsQuorum() || revokedCount+max(t.SilentCount, abstainingCount) <= quorum.MaxMissing
+}
