@@ -106,6 +106,9 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
 		}
 	}
+	for _, entry := range change.entries {
+		ledger.AddEntrant(entry.Position, entry.Keys)
+	}
 	s.applyPlannedDeferrals(ledger, next)
 	var delay time.Duration
 	if len(evictedKeys) > 0 && next.Self == standing.Self {

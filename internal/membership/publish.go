@@ -34,7 +34,7 @@ type viewChange struct {
 
 	// compute sets these fields.
 	next             *View
-	exits            []voting.FormerHolder
+	exits, entries   []voting.FormerHolder
 	nearbyDepartures []nearbyDeparture
 }
 
@@ -68,6 +68,7 @@ func (c *viewChange) compute() {
 	c.next = c.buildView(c.previous.presentRing)
 	c.next.inheritPanels(c.previous)
 	c.exits, c.nearbyDepartures = listGroupExits(c.previous, c.next), c.listNearbyDepartures()
+	c.entries = listGroupExits(c.next, c.previous)
 }
 
 // publishView publishes the table. The caller holds mutex.

@@ -4,34 +4,72 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/voting"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// A record is on exactly 5 members, which are evicted. The 2 members that have missed the write are complete, and so the liars claim to be.
+// hideRecord saves a record on the 5 farthest members of its group, and stops those. The other 2 stay complete without it.
+// addLiars returns members that have entered the group since, or will once the holders are evicted. A read must not answer "not found".
+func (f *guardFixture) hideRecord(addLiars func() []*member) {
+	skipped, holders := f.nearest[:maxDownCount], f.nearest[maxDownCount:groupSize]
+	f.sleep(f.networkFile.LeaseDuration())
+	tracked := f.createRecordInGroup()
+	for !slices.Equal(f.listNearest(tracked.Key, f.nearest)[:groupSize], f.getGroup()) {
+		tracked = f.createRecordInGroup()
+	}
+	f.separateMembers([]int{skipped[0].index, skipped[1].index})
+	f.callThrough(holders[0], f.writeRecord, tracked)
+	f.require(len(f.listHolders(tracked.Key)) == writeQuorum, "the record is on %v, expected %v", f.listHolders(tracked.Key), holders)
+	for _, m := range holders {
+		f.stopNode(m, false)
+	}
+	f.removeFilters()
+	liars := addLiars()
+	f.require(f.waitUntil(6*f.networkFile.DepartureTimeout(), settleDuration, func() bool {
+		return !slices.ContainsFunc(holders, func(m *member) bool { return f.getKnownState(skipped[0], m) != identity.StateDeparted })
+	}), "not all of %v are evicted", holders)
+	f.sleep(f.networkFile.LeaseDuration())
+	f.callThrough(f.getFarthest(), f.readRecord, tracked)
+	f.require(slices.ContainsFunc(liars, func(m *member) bool { return m.forgedKeys.Contains(tracked.Key) }), "no liar was asked about the record")
+}
+
+// claimContinuity is denyRecords, and also claims to have completed every cell.
+func (s *simulation) claimContinuity(m *member, class transport.Class, request transport.Message, answer func() transport.Message) (transport.Message, bool) {
+	forged, isForged := s.denyRecords(m, class, request, answer)
+	if reply, err := wire.Decode[wire.SummarizeReply](forged); wire.Method(request.Kind) == wire.MethodSummarize && err == nil {
+		for index := range reply.Answers {
+			reply.Answers[index].Report = voting.Report{Disk: voting.DiskComplete, HasHistory: true}
+		}
+		forged = wire.Encode(wire.StatusOK, reply)
+	}
+	return forged, isForged
+}
+
 func TestLyingSuccessorsHideNoRecord(t *testing.T) {
 	for liarCount := 1; liarCount <= maxLossCount; liarCount++ {
 		runGuardTest(t, fmt.Sprint(liarCount, " liars"), 24, func(f *guardFixture) {
-			holders, skipped, liars := f.nearest[:writeQuorum], f.nearest[writeQuorum:groupSize], f.nearest[groupSize:][:liarCount]
-			f.sleep(f.networkFile.LeaseDuration())
-			tracked := f.createRecordInGroup()
-			f.separateMembers([]int{skipped[0].index, skipped[1].index})
-			f.callThrough(holders[0], f.writeRecord, tracked)
-			f.require(len(f.listHolders(tracked.Key)) == writeQuorum, "the record is on %v, expected %v", f.listHolders(tracked.Key), holders)
-			for _, m := range holders {
-				f.stopNode(m, false)
-			}
-			f.removeFilters()
-			for _, m := range liars {
-				f.installDouble(m, f.denyRecords)
-			}
-			f.waitForActiveCount(skipped, len(f.members)-writeQuorum)
-			f.sleep(f.networkFile.LeaseDuration())
-			f.callThrough(f.getFarthest(), f.readRecord, tracked)
-			f.require(slices.ContainsFunc(liars, func(m *member) bool { return m.forgedKeys.Contains(tracked.Key) }), "no liar was asked about the record")
-			for _, m := range liars {
-				m.double = nil
-			}
-			f.restartAfter(0, holders...)
-			f.checkConvergence()
+			f.hideRecord(func() []*member {
+				liars := f.nearest[groupSize:][:liarCount]
+				for _, m := range liars {
+					f.installDouble(m, f.claimContinuity)
+				}
+				return liars
+			})
 		})
 	}
+}
+
+func TestLyingNewcomerHidesNoRecord(t *testing.T) {
+	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		f.hideRecord(func() []*member {
+			liar := f.admitAtKey()
+			f.announceState(liar, identity.StateActive, f.members...)
+			f.installDouble(liar, f.claimContinuity)
+			f.startNode(liar)
+			return []*member{liar}
+		})
+	})
 }

@@ -30,6 +30,7 @@ func (r *Report) listContinuousKeys(cell record.Range) record.RangeSet {
 //
 // Those receipts are for one key, and from one group. A group contains every member that is nearer than one of its own,
 // so one with a holder behind quorum.Intersecting continuous sources has saved no record without them.
+// An entrant does not count among those, because only its own word says that it has the records from before its entry.
 func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 	isQuorum := func(count int) bool { return count >= quorum.Write }
 	if !isQuorum(len(faulty)) {
@@ -45,7 +46,7 @@ func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 		}
 		for index := range s.Sources {
 			for _, keys := range s.Sources[index].Report.listContinuousKeys(s.Keys) {
-				if clipPart(&part, keys) && s.Group.Contains(s.Sources[index].Position) {
+				if clipPart(&part, keys) && s.Group.Contains(s.Sources[index].Position) && !s.isEntrant(s.Sources[index].Position) {
 					continuous = append(continuous, s.Sources[index].Position)
 				}
 			}

@@ -19,6 +19,7 @@ type Ledger struct {
 	isCatchingUp bool
 
 	formerHolders []FormerHolder // ascending by position, and then by incarnation
+	entrants      []entrant
 	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
 	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
 	previouslyComplete record.RangeSet
@@ -65,6 +66,7 @@ func (l *Ledger) SetResponsibility(responsibility, deferrable record.RangeSet, r
 	previous := l.spans.selectKeys(func(status keyStatus) bool { return status.state != StateOutside })
 	gained := responsibility.Subtract(previous)
 	l.applyEvent(previous.Subtract(responsibility), EventExit)
+	l.dropEntrants(previous.Subtract(responsibility), l.epoch)
 	l.previouslyComplete = l.previouslyComplete.Intersect(responsibility)
 	l.applyEvent(gained, EventEnter)
 	l.deferKeys(gained.Intersect(deferrable), repairAt)
@@ -182,6 +184,9 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 		l.unverified = l.unverified.Subtract(keys.Subtract(l.suspect))
 		isChanged = isChanged || !slices.Equal(l.unverified, previous.unverified)
 	}
+	if isComplete && l.dropEntrants(keys, finished.Epoch) {
+		isChanged = true
+	}
 	if isComplete && l.resolveFormerHolders(finished) {
 		isChanged = true
 	}
@@ -207,7 +212,7 @@ func (l *Ledger) resolveFormerHolders(finished Comparison) bool {
 
 // BuildReport returns the node's report on keys. A node without a lease may have been evicted, so its disk is suspect.
 func (l *Ledger) BuildReport(keys record.Range, hasLease bool) Report {
-	report := Report{FormerHolders: l.ListFormerHolders(keys), HasHistory: l.previouslyComplete.Covers(keys)}
+	report := Report{FormerHolders: l.ListFormerHolders(keys), Entrants: l.listEntrants(keys), HasHistory: l.previouslyComplete.Covers(keys)}
 	if !report.HasHistory && l.previouslyComplete.Overlaps(keys) {
 		firstPart, _ := l.previouslyComplete[l.previouslyComplete.Search(keys.First)].Intersect(keys)
 		report.PartialHistory = record.RangeSet{firstPart}

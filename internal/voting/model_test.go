@@ -153,6 +153,11 @@ func (member *modelMember) applyTable(next modelTable) {
 			member.ledger.AddFormerHolder(tenure, wholeCell, 0)
 		}
 	}
+	for _, tenure := range next.group {
+		if findTenure(member.table.group, tenure.Position) < 0 {
+			member.ledger.AddEntrant(tenure.Position, wholeCell)
+		}
+	}
 	for _, tenure := range next.evicted {
 		if !slices.Contains(member.table.evicted, tenure) {
 			member.ledger.AddFormerHolder(tenure, wholeCell, 0)

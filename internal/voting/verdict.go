@@ -38,6 +38,8 @@ type Report struct {
 	HasHistory bool
 	// PartialHistory is at most one range for which that holds, if it does not for the whole cell.
 	PartialHistory record.RangeSet
+	// Entrants has the members that have entered the group since the source last completed the cell.
+	Entrants []placement.Position
 }
 
 // Source is a member with the asker's group for the cell, all of whose keys there the asker has stored or marked as unfetchable.

@@ -6,6 +6,7 @@ func init() {
 	registerMutations("voting", []mutation{
 		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+3 >="}}},
 		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
+		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", " && !s.isEntrant(s.Sources[index].Position)", ""}}},
 		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{
 			{"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
