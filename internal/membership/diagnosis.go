@@ -38,6 +38,9 @@ func (s *Service) ListAlarms() (alarms []string) {
 	if s.leases.isDuplicated {
 		alarms = append(alarms, duplicateProcessText)
 	}
+	if s.table.isKeyRevoked(s.key.Public()) && s.getSelf().State != identity.StateRevoked {
+		alarms = append(alarms, "the authority has revoked this node's key under another certificate; create a new node, and have it admitted")
+	}
 	if other := s.findOtherPosition(); other != nil {
 		alarms = append(alarms, describeSharedKey(other.Position()))
 	}

@@ -171,7 +171,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 			break
 		}
 		reply := decodeHeartbeatReply(message)
-		if reply == nil {
+		if reply == nil || s.IsKeyRevoked(message.Peer.Certificate.PublicKey) {
 			continue
 		}
 		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled, message.Peer) // An invalid record is ignored.

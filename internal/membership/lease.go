@@ -190,7 +190,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
 		s.recordGrantee(lease.Grantee{Position: known.member.Position(), PanelSize: request.PanelSize}, request.RevocationDigest)
 		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
-		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed {
+		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed && !s.table.isKeyRevoked(senderKey) {
 			known.lastHeardAt = now
 			reply.EvictionSigned = s.leases.grantor.HasVoted(getMemberID(known.member))
 			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed && s.tableState.AllowsLeases()

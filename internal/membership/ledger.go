@@ -59,14 +59,14 @@ func (v *View) withHolder(member *identity.Member) *placement.Ring {
 	return v.Ring.WithHolder(member.Position(), member.Certificate.RingPrefixes)
 }
 
-// noteDeparture makes the next view account for member, which has just been stored, if it is evicted or leaving. The caller holds mutex.
+// noteDeparture makes the next view account for member, which has just been stored, if it is evicted, revoked or leaving. The caller holds mutex.
 func (s *Service) noteDeparture(member *identity.Member) {
-	if (len(member.Evictions) > 0 || member.State == identity.StateLeaving) && member.Position() != s.position {
+	if (len(member.Evictions) > 0 || member.State == identity.StateLeaving || member.State == identity.StateRevoked) && member.Position() != s.position {
 		s.departures = append(s.departures, member)
 	}
 }
 
-// nearbyDeparture is a member near the node that was evicted or began to leave.
+// nearbyDeparture is a member near the node that was evicted or revoked, or began to leave.
 // Gossip can skip records, so it may have been in groups without the node's knowledge, and in its place.
 type nearbyDeparture struct {
 	member *identity.Member
@@ -91,18 +91,24 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 	var evictedKeys, otherKeys record.RangeSet
 	for _, exit := range change.exits {
 		s.addFormerHolder(ledger, exit.Tenure, exit.Keys)
-		if slices.ContainsFunc(change.departures, func(member *identity.Member) bool { return member.Position() == exit.Position && !member.IsPresent() }) {
+		if slices.ContainsFunc(change.departures, func(member *identity.Member) bool {
+			return member.Position() == exit.Position && len(member.Evictions) > 0
+		}) {
 			evictedKeys = evictedKeys.Add(exit.Keys...)
 		} else {
 			otherKeys = otherKeys.Add(exit.Keys...)
 		}
 	}
 	for _, departure := range change.nearbyDepartures {
-		member, ring := departure.member, departure.ring
+		member, ring, known := departure.member, departure.ring, standing.GetMember(departure.member.Position())
+		if member.State == identity.StateRevoked { // Every newcomer learns of all revocations, and those from before its entry do not concern it.
+			departure.keys = departure.keys.Intersect(standing.Responsibility)
+		}
 		s.addFormerHolder(ledger, getTenure(member), departure.keys)
-		if !member.IsPresent() {
+		// Unlike an eviction, a leave or a revocation can follow an unseen take-over before the node's lease lapses.
+		if len(member.Evictions) > 0 {
 			ledger.NoteEviction(getTenure(member))
-		} else if known := standing.GetMember(member.Position()); known == nil || known.State == identity.StateJoining {
+		} else if known == nil || known.State != identity.StateActive && known.State != member.State {
 			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
 		}
 	}

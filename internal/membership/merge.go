@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -81,7 +82,7 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 		if order <= 0 {
 			continue
 		}
-		err := member.VerifyUpdate(s.network.Authority, known)
+		err := cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known))
 		if err == nil && member.Position() == s.position && member.Certificate.PublicKey != s.key.Public() {
 			s.conflictingKey.Store(&member.Certificate.PublicKey)
 			err = errors.New(describePositionConflict(s.position, member.Certificate.PublicKey))

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -64,12 +65,24 @@ func (s *Service) countRevokedGrantors(subject placement.Position) (count int) {
 	return count
 }
 
-// FindRevoked returns the revocation of the member with publicKey, or nil.
-func (s *Service) FindRevoked(publicKey identity.PublicKey) *identity.Member {
+// isKeyRevoked reports whether any position of publicKey is revoked. An authority that has lost part of its ledger may not know the others.
+// Those get no grant, and so are evicted.
+func (t *table) isKeyRevoked(publicKey identity.PublicKey) bool {
+	position, found := t.positions[publicKey]
+	return found && t.findMember(position).State == identity.StateRevoked
+}
+
+// IsKeyRevoked reports whether the authority has revoked a certificate of publicKey.
+func (s *Service) IsKeyRevoked(publicKey identity.PublicKey) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if position, found := s.table.positions[publicKey]; found && s.table.findMember(position).State == identity.StateRevoked {
-		return s.table.findMember(position)
+	return s.table.isKeyRevoked(publicKey)
+}
+
+// checkReturn returns an error if member, which supersedes known, would bring a revoked key back at another position.
+func (s *Service) checkReturn(member, known *identity.Member) error {
+	if known != nil && !known.IsPresent() && member.IsPresent() && s.IsKeyRevoked(member.Certificate.PublicKey) {
+		return fmt.Errorf("member %s cannot return, because its public key %s is revoked", member.Position(), member.Certificate.PublicKey)
 	}
 	return nil
 }

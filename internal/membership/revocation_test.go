@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 )
 
 func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
@@ -24,4 +27,44 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	expectCount("after a heartbeat without the revocation", 1)
 	n.scheduler.RunFor(8 * time.Second)
 	expectCount("after heartbeats with it", 0)
+}
+
+func TestRevocationExcludesEveryPositionOfAKey(t *testing.T) {
+	n := startTestNetwork(t, 10)
+	second := identity.IssueCertificate(n.authority, n.keys[0], placement.Position{7})
+	if err := n.services[5].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, second)}); err != nil {
+		t.Fatal(err)
+	}
+	if n.services[5].FindSender(n.keys[0]) != nil {
+		t.Error("the revoked key is a sender, expected it not to be")
+	}
+	n.scheduler.RunFor(8 * time.Second)
+	n.expectMissingLease(0, "revoked this node's key")
+	n.scheduler.RunFor(15 * time.Second)
+	for range 30 {
+		if n.scheduler.RunFor(time.Second); n.getState(9, 0) != identity.StateDeparted {
+			t.Fatalf("the first position is %s, expected departed", n.getState(9, 0))
+		}
+	}
+}
+
+// A newcomer has displaced the node, which learns only of its revocation.
+func TestUnseenRevokedNewcomerEndsCompleteness(t *testing.T) {
+	n := startTestNetwork(t, 20)
+	service := n.services[0]
+	completeRange(service, service.GetStanding())
+	keys := record.Span(record.Key(n.certificates[3].Position))
+	keys.First[0]++ // The node is now the seventh nearest.
+	keys.Last = keys.First
+	newcomer := identity.IssueCertificate(n.authority, deriveTestKey(99).Public(), placement.Position(keys.First))
+	if state := service.GetStanding().Ledger.GetState(keys); state != voting.StateComplete {
+		t.Fatalf("the key has state %d before the revocation, expected complete", state)
+	}
+	if err := service.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, newcomer)}); err != nil {
+		t.Fatal(err)
+	}
+	ledger := service.GetStanding().Ledger
+	if state, holder := ledger.GetState(keys), ledger.ListFormerHolders(keys).FindHolder(newcomer.Position); state != voting.StateFetching || holder == nil {
+		t.Errorf("the key has state %d and the former holder %v, expected fetching and the newcomer", state, holder)
+	}
 }

@@ -86,7 +86,7 @@ type Service struct {
 	subscribers  []sched.Signal
 	// The view has the changes up to viewVersion.
 	tableVersion, viewVersion tableVersion
-	// departures has the members that were evicted or began to leave since the last view.
+	// departures has the members that were evicted or revoked, or began to leave, since the last view.
 	departures []*identity.Member
 	// plannedDeferrals has the arguments of DeferOnEntry, for keys that the node has not gained yet.
 	plannedDeferrals []plannedDeferral

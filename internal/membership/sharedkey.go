@@ -12,7 +12,7 @@ import (
 // so that node takes no lease while another position of its key is present. It answers a request only if it has the sender's group,
 // and so knows of both positions wherever both would count.
 
-// indexKey makes positions name the record of key that is present, or else revoked, after the record at position has changed or was removed.
+// indexKey makes positions name the record of key that is revoked, or else present, after the record at position has changed or was removed.
 func (t *table) indexKey(key identity.PublicKey, position placement.Position) {
 	candidates := append(t.sharedKeys[key], position)
 	if indexed, found := t.positions[key]; found {
@@ -28,8 +28,8 @@ func (t *table) indexKey(key identity.PublicKey, position placement.Position) {
 		t.sharedKeys[key] = candidates
 	}
 	for _, isPreferred := range []func(*identity.Member) bool{
-		(*identity.Member).IsPresent,
 		func(member *identity.Member) bool { return member.State == identity.StateRevoked },
+		(*identity.Member).IsPresent,
 		func(*identity.Member) bool { return true },
 	} {
 		if index := slices.IndexFunc(candidates, func(candidate placement.Position) bool { return isPreferred(t.findMember(candidate)) }); index >= 0 {
@@ -50,6 +50,6 @@ func (s *Service) findOtherPosition() *identity.Member {
 }
 
 func describeSharedKey(other placement.Position) string {
-	return fmt.Sprintf("this node's key also has position %s, so the node does not vote until that is evicted or revoked; "+
+	return fmt.Sprintf("this node's key also has position %s, so the node does not vote until that is evicted; "+
 		"\"fenwick admit --gateway\" returns a key's existing certificate", other)
 }

@@ -13,7 +13,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return n.membership.HandleRequest(senderKey, request)
 	}
 	sender := n.membership.FindSender(senderKey)
-	if sender == nil && n.membership.FindRevoked(senderKey) != nil {
+	if sender == nil && n.membership.IsKeyRevoked(senderKey) {
 		return n.replication.HandleRevokedRequest(senderKey, request)
 	} else if sender == nil {
 		return wire.StatusUnknownPeer.NewReply()

@@ -104,7 +104,7 @@ func (s *Service) handleHandOver(senderKey identity.PublicKey, item record.Recor
 
 // runHandOver waits for the node's revocation, and returns once each member of their groups has confirmed its records.
 func (s *Service) runHandOver() {
-	for changed := s.Membership.Subscribe(); s.Membership.GetStanding().Self.State != identity.StateRevoked; {
+	for changed := s.Membership.Subscribe(); !s.Membership.IsKeyRevoked(s.Key.Public()); {
 		changed.Wait(sched.Forever)
 	}
 	s.setAlarm(alarmHandOver, handOverText)

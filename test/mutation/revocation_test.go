@@ -11,6 +11,15 @@ func init() {
 		{"newcomer counts as known to the subject", detectByTest("sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
 			{"membership/witness.go", "s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0", "false"},
 		}},
+		{"unseen revoked newcomer displaces nobody", detectByTest("membership", "TestUnseenRevokedNewcomerEndsCompleteness"), []edit{
+			{"membership/ledger.go", " || member.State == identity.StateRevoked) &&", ") &&"},
+		}},
+		{"revoked key keeps a lease at another position", detectByTest("membership", "TestRevocationExcludesEveryPositionOfAKey"), []edit{
+			{"membership/lease.go", " && !s.table.isKeyRevoked(senderKey)", ""},
+		}},
+		{"revoked key returns at another position", detectByTest("membership", "TestRevocationExcludesEveryPositionOfAKey"), []edit{
+			{"membership/merge.go", "s.checkReturn(&member, known)", "nil"},
+		}},
 		{"two signers deny a revocation", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"lease/hidden.go", "min(quorum.MaxMissing, ", "min(1, "},
 		}},
