@@ -87,7 +87,7 @@ func (l *Log) resumeFile(file *parsedFile, content []byte) error {
 		return err
 	}
 	if file.size != file.committedSize {
-		if err := handle.Truncate(int64(file.validSize)); err != nil {
+		if err := l.account.RetryWithReserve(func() error { return handle.Truncate(int64(file.validSize)) }); err != nil {
 			return err
 		}
 		l.setSize(int64(file.validSize))

@@ -20,6 +20,12 @@ type segmentContent struct {
 	unreadable extentSet
 }
 
+// hasUnexplainedHoles reports whether the file info, which has content, lacks blocks that should hold entries. A footer outlasts
+// the entries that it lists, so it takes their tombstones to know that they have been punched out.
+func (c *segmentContent) hasUnexplainedHoles(info vfs.FileInfo) bool {
+	return len(c.footerSpans) > 0 && info.AllocatedBytes < vfs.RoundUp(info.Size)-computeDeadSpace(c.dead, c.dataEnd, c.footerSpans, false).holeBytes
+}
+
 // segmentParser reads segment files. It reuses its buffers, so a result is valid until the next call.
 type segmentParser struct {
 	file         io.ReaderAt
@@ -58,14 +64,14 @@ func (p *segmentParser) findFooter(size uint32) (dataEnd uint32, isSealed bool) 
 }
 
 // parse lists the entries outside tombstones in a file of size bytes. It trusts the intact footer
-// blocks, and scans only the data that neither they nor the tombstones account for.
-func (p *segmentParser) parse(size uint32, tombstones extentSet) segmentContent {
+// blocks unless scansAll, and scans only the data that neither they nor the tombstones account for.
+func (p *segmentParser) parse(size uint32, tombstones extentSet, scansAll bool) segmentContent {
 	content := segmentContent{dataEnd: size}
 	p.entries = p.entries[:0]
 	dataEnd, isSealed := p.findFooter(size)
 	if isSealed {
 		content.dataEnd, content.footerSpans = dataEnd, p.readFooter(dataEnd, size)
-		p.entries = slices.DeleteFunc(p.entries, func(entry indexEntry) bool { return tombstones.overlaps(entry.getExtent()) })
+		p.entries = slices.DeleteFunc(p.entries, func(entry indexEntry) bool { return scansAll || tombstones.overlaps(entry.getExtent()) })
 	}
 	listedCount := len(p.entries)
 	for _, gap := range p.findGaps(content.dataEnd).subtract(tombstones) {

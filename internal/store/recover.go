@@ -265,7 +265,15 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	if cataloged := l.logContent.catalog[loaded.salt]; !isSealed && cataloged.isSealed {
 		parsedSize, l.parser.hasReadError = min(size, cataloged.dataEnd), false // The rest is the footer, which has no entry even if it is unreadable.
 	}
-	content := l.parser.parse(parsedSize, tombstones)
+	content := l.parser.parse(parsedSize, tombstones, false)
+	if content.hasUnexplainedHoles(info) || len(l.logContent.correctedTombstones[loaded.salt]) > 0 {
+		if l.isWritable { // After a kill, a power loss could still undo a hole, and bring back its entries.
+			if err := l.disk.sync(file); err != nil {
+				return err
+			}
+		}
+		content = l.parser.parse(parsedSize, tombstones, true)
+	}
 	if err := l.compareWithCatalog(loaded, &content, size, tombstones); err != nil {
 		return err
 	}

@@ -122,11 +122,11 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 	monitor := diskhealth.Wrap(runtime, fs)
 	s := &Store{
 		runtime: runtime, account: account, options: options,
-		disk:          &disk{runtime: runtime, fs: monitor},
+		disk:          &disk{runtime: runtime, fs: monitor, account: account},
 		files:         &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
 		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
 		streamMutex:   sched.NewMutex(runtime),
-		tasks:         sched.NewTaskGroup(runtime, 4),
+		tasks:         sched.NewTaskGroup(runtime, 5),
 		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
 		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
@@ -158,6 +158,9 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	s.tasks.Go(s.runRewriter)
 	s.tasks.Go(s.runCataloger)
 	s.tasks.Go(s.runReloader)
+	if len(s.losses) > 0 {
+		s.tasks.Go(s.verifyAllRecords)
+	}
 	return s, nil
 }
 

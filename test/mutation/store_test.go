@@ -36,6 +36,15 @@ func init() {
 		{"local requests wait without a limit", detectByTest("rpc", "TestRequestsToTheLocalNodeAreBounded"), []edit{
 			{"rpc/local.go", "!usage.reserve(len(request.Body))", "false"},
 		}},
+		{"footer is trusted over holes", detectByTest("store", "TestPunchedRecordsAreNoCopies/holes kept"), []edit{
+			{"store/recover.go", "content.hasUnexplainedHoles(info)", "false"},
+		}},
+		{"no verification after a loss", detectByTest("store", "TestFilledHolesAreFoundAfterALoss"), []edit{
+			{"store/store.go", "s.tasks.Go(s.verifyAllRecords)", ""},
+		}},
+		{"truncation without the reserve", detectByTest("store", "TestRecoveryTruncatesWithTheReserve"), []edit{
+			{"store/disk.go", "d.account.RetryWithReserve(func() error { return file.Truncate(size) })", "file.Truncate(size)"},
+		}},
 		{"bad block stops the prune log", detectByTest("prunelog", "TestBadBlockStartsTheNextFile"), []edit{
 			{"prunelog/badblocks.go", "elapsed < badBlockTimeout", "true"},
 		}},
