@@ -51,8 +51,11 @@ func (s *Service) applyPlannedDeferrals(ledger *voting.Ledger, next *View) {
 }
 
 // EndDeferral makes the copy of those of keys that are deferred due now.
-func (s *Service) EndDeferral(keys record.Range) {
+func (s *Service) EndDeferral(keys record.Range) { s.ShortenDeferral(keys, 0) }
+
+// ShortenDeferral makes the copy of those of keys that are deferred due after delay at the latest.
+func (s *Service) ShortenDeferral(keys record.Range, delay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.changeLedger(func(ledger *voting.Ledger) { ledger.EndDeferral(record.RangeSet{keys}, s.runtime.Now()) })
+	s.changeLedger(func(ledger *voting.Ledger) { ledger.EndDeferral(record.RangeSet{keys}, s.runtime.Now().Add(delay)) })
 }

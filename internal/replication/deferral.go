@@ -19,13 +19,17 @@ import (
 // pollConfirmationDivisor gives the part of a lease after which a poll with a silent member is repeated, so that a short stall starts no copy.
 const pollConfirmationDivisor = 16
 
-// deferredCell is the polling state of one deferred cell. Its task owns missingBytes while isPolling.
+// hintTimeout is the time within which a hint follows a write that got no reply.
+const hintTimeout = requestTimeout + 5*maintenanceInterval
+
+// deferredCell is the polling state of one deferred cell. Its task owns missingBytes and deficit while isPolling.
 type deferredCell struct {
 	cell      placement.Cell
 	pollAt    sched.Instant
 	isPolling atomic.Bool
 	// missingBytes has what each incomplete member lacked at the previous poll.
 	missingBytes map[placement.Position]int64
+	deficit      voting.Deficit
 }
 
 // runDeferralPolls polls the group of each deferred cell when that group changes, and once per lease.
@@ -41,7 +45,10 @@ func (s *Service) runDeferralPolls() {
 		for cell := range standing.Ring.SplitCells(waiting) {
 			deferred := cells[cell.Range]
 			if deferred == nil || !slices.Equal(deferred.cell.Group, cell.Group) {
-				deferred = &deferredCell{cell: cell}
+				previous := deferred
+				if deferred = (&deferredCell{cell: cell}); previous != nil && !previous.isPolling.Load() {
+					deferred.deficit = previous.deficit
+				}
 			}
 			if now >= deferred.pollAt {
 				if deferred.pollAt = now.Add(s.Network.LeaseDuration()); !deferred.isPolling.Swap(true) {
@@ -58,6 +65,7 @@ func (s *Service) runDeferralPolls() {
 // reviewDeferral ends the deferral of a cell if a poll gives a reason.
 func (s *Service) reviewDeferral(deferred *deferredCell) {
 	defer deferred.isPolling.Store(false)
+	earlierCount, _ := s.Store.CountRange(deferred.cell.Range)
 	standing, answers := s.pollHolders(deferred.cell)
 	if slices.ContainsFunc(deferred.cell.Group, func(position placement.Position) bool {
 		return answers[position] == nil && position != standing.Self.Position()
@@ -66,9 +74,41 @@ func (s *Service) reviewDeferral(deferred *deferredCell) {
 		standing, answers = s.pollHolders(deferred.cell)
 	}
 	poll := s.buildPoll(standing, deferred, answers)
-	if _, isSameGroup := s.Membership.GetStanding().MatchGroup(deferred.cell.Range, deferred.cell.Group.ComputeID()); isSameGroup {
-		s.endDeferral(deferred.cell.Range, poll.FindRepairReason())
+	poll.HasMissedWrite = s.hasMissedWrite(deferred, answers, earlierCount)
+	if _, isSameGroup := s.Membership.GetStanding().MatchGroup(deferred.cell.Range, deferred.cell.Group.ComputeID()); !isSameGroup {
+		return
 	}
+	s.endDeferral(deferred.cell.Range, poll.FindRepairReason())
+	delay := sched.Forever
+	for _, answer := range answers {
+		if answer != nil && answer.InheritedDelay > 0 {
+			delay = min(delay, answer.InheritedDelay)
+		}
+	}
+	// A difference below the time of a poll is noise, and not worth a write of the ledger.
+	if delay < s.getRemainingDelay(s.Membership.GetStanding(), deferred.cell.Range)-s.Network.LeaseDuration()/pollConfirmationDivisor {
+		s.Membership.ShortenDeferral(deferred.cell.Range, delay)
+	}
+}
+
+// getRemainingDelay returns the time until the first deadline at either end of keys. It is not positive unless they are deferred.
+func (s *Service) getRemainingDelay(standing *membership.Standing, keys record.Range) time.Duration {
+	if !standing.Ledger.GetState(keys).IsDeferred() {
+		return 0
+	}
+	return min(standing.Ledger.GetDeadline(keys.First), standing.Ledger.GetDeadline(keys.Last)).Sub(s.Runtime.Now())
+}
+
+// hasMissedWrite updates deferred.deficit. The node had earlierCount records of the cell before it asked for answers.
+func (s *Service) hasMissedWrite(deferred *deferredCell, answers map[placement.Position]*wire.SummaryAnswer, earlierCount int64) bool {
+	var counts []int64
+	for _, position := range deferred.cell.Group {
+		if answer := answers[position]; answer != nil && answer.IsWholeCopy() {
+			counts = append(counts, answer.Parts[0].Count)
+		}
+	}
+	ownCount, _ := s.Store.CountRange(deferred.cell.Range)
+	return len(counts) >= quorum.Intersecting && deferred.deficit.AddPoll(s.Runtime.Now(), slices.Min(counts)-ownCount, slices.Max(counts)-earlierCount, hintTimeout)
 }
 
 // endDeferral starts the copy of the deferred cells that keys touches, unless reason is empty.
@@ -105,7 +145,7 @@ func (s *Service) endSuspension(keys record.Range, reason string) {
 	}
 }
 
-// pollHolders returns the totals and reports of the group of cell, and of its former holders that are joining.
+// pollHolders returns the totals and reports of the group of cell, of its former holders that are joining, and of the members that will enter it.
 func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer) {
 	standing := s.Membership.GetStanding()
 	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member == standing.Self })
@@ -114,15 +154,41 @@ func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[pl
 			members = append(members, member)
 		}
 	}
+	for _, member := range standing.GetMembers(listDisplacers(standing, cell)) {
+		if !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
 	results, answers := sched.NewQueue[summaryResult](s.Runtime), map[placement.Position]*wire.SummaryAnswer{}
+	query := wire.SummaryQuery{Range: cell.Range, Group: cell.Group.ComputeID(), RemainingDelay: s.getRemainingDelay(standing, cell.Range)}
 	for _, member := range members {
-		s.summaries.request(member, wire.SummaryQuery{Range: cell.Range, Group: cell.Group.ComputeID()}, results.Push)
+		s.summaries.request(member, query, results.Push)
 	}
 	for range members {
 		result, _ := results.Pop(sched.Forever)
 		answers[result.reply.Peer.Position()] = result.answer
 	}
 	return standing, answers
+}
+
+// listDisplacers returns the joining members that will enter the group of cell, if the node will be outside of it then.
+func listDisplacers(standing *membership.Standing, cell placement.Cell) []placement.Position {
+	future := standing.GetFutureRing().FindGroup(cell.Range.First)
+	if future.Contains(standing.Self.Position()) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(future), cell.Group.Contains)
+}
+
+// listAdvancingDisplacers is listDisplacers, but returns none if any of them is silent or blocked, and so may never take the cell over.
+func listAdvancingDisplacers(standing *membership.Standing, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer) []placement.Position {
+	displacers := listDisplacers(standing, cell)
+	if slices.ContainsFunc(displacers, func(position placement.Position) bool {
+		return answers[position] == nil || answers[position].IsJoinBlocked
+	}) {
+		return nil
+	}
+	return displacers
 }
 
 // buildPoll also replaces deferred.missingBytes. A complete member counts in any view, because it may not have heard of the eviction yet.
@@ -146,12 +212,11 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 		poll.Holdings = append(poll.Holdings, holding)
 	}
 	deferred.missingBytes = missingBytes
-	future := standing.GetFutureRing().FindGroup(cell.Range.First)
-	poll.IsNewcomerDue = !future.Contains(standing.Self.Position()) && slices.ContainsFunc(future, func(position placement.Position) bool {
-		_, isAsked := answers[position]
-		return !isAsked
+	formerHolders := standing.Ledger.ListFormerHolders(cell.Range)
+	poll.IsNewcomerDue = slices.ContainsFunc(listAdvancingDisplacers(standing, cell, answers), func(position placement.Position) bool {
+		return formerHolders.FindHolder(position) == nil
 	})
-	for _, named := range standing.Ledger.ListFormerHolders(cell.Range) {
+	for _, named := range formerHolders {
 		switch answer, isAsked := answers[named.Tenure.Position]; {
 		case cell.Group.Contains(named.Tenure.Position):
 		case answer != nil:
@@ -167,13 +232,13 @@ func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCel
 // The 6 members that stay must be whole copies, and either the displaced member has deferred the cell, or a newcomer will displace this node in turn.
 // The member whose eviction caused the deferral does not inherit it.
 func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
-	standing, answer := s.pollDisplaced(cell, cellBytes)
+	standing, answers, answer := s.pollDisplaced(cell, cellBytes)
 	if answer == nil {
 		return false
 	}
 	self := standing.Self.Position()
 	isReturner := answer.Report.FormerHolders.FindHolder(self) != nil
-	isCopyNeeded := !answer.IsDeferred && standing.GetFutureRing().FindGroup(cell.Range.First).Contains(self)
+	isCopyNeeded := !answer.IsDeferred && len(listAdvancingDisplacers(standing, cell, answers)) == 0
 	if isReturner || isCopyNeeded {
 		return false
 	}
@@ -181,17 +246,17 @@ func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 	return true
 }
 
-// pollDisplaced returns the answer of the member that this joining node would displace from cell.
+// pollDisplaced returns all answers, and that of the member that this joining node would displace from cell.
 // That is nil unless the 6 members that stay are whole copies, and the seventh copy may wait.
-func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membership.Standing, *wire.SummaryAnswer) {
+func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer, *wire.SummaryAnswer) {
 	// A node has about 7 cells on each ring. The estimate spares a small archive the poll.
 	if s.Network.Scale(voting.ComputeRepairDelay(cellBytes, s.Network.GetRepairDelayBytes()))*time.Duration(quorum.GroupSize*s.Network.GetRingCount()) <= s.Network.LeaseDuration() {
-		return nil, nil
+		return nil, nil, nil
 	}
 	standing, answers := s.pollHolders(cell)
 	members := standing.GetMembers(cell.Group)
 	if len(members) < quorum.GroupSize {
-		return nil, nil
+		return nil, nil, nil
 	}
 	displaced := members[0]
 	for _, member := range members {
@@ -204,13 +269,13 @@ func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membersh
 		other := answers[member.Position()]
 		return member != displaced && (other == nil || !other.IsWholeCopy())
 	}) {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return standing, answer
+	return standing, answers, answer
 }
 
 // fetchMissedWrites fetches the records of a hinted part of a deferred cell, which stays deferred. It returns true on success.
 func (s *Service) fetchMissedWrites(part placement.Cell) bool {
 	c := s.newCellSync(part, transport.ClassRepair)
-	return c != nil && c.askMembers(c.standing.GetMembers(part.Group)).Outcome != voting.OutcomeFailed && !c.fetcher.isStopped()
+	return c != nil && c.askMembers(c.standing.GetMembers(part.Group), nil).Outcome != voting.OutcomeFailed && !c.fetcher.isStopped()
 }

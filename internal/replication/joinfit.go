@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -53,4 +54,14 @@ func (j *join) mayJoinFull() bool {
 		return totalBytes
 	}
 	return len(j.future.Subtract(j.copied).Subtract(j.measured)) == 0 && countBytes(j.view.Retained) >= j.measuredBytes-countBytes(j.measured)
+}
+
+// isJoinBlocked reports whether the node is joining, and is too small, full or unreachable for that.
+func (s *Service) isJoinBlocked(standing *membership.Standing) bool {
+	if standing.Self.GetState() != identity.StateJoining {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.IsTooSmall || s.alarms[alarmTooSmall]+s.alarms[alarmFull]+s.alarms[alarmUnreachable] != ""
 }

@@ -52,6 +52,6 @@ func (j *join) estimateCellBytes() int64 {
 
 // mayDisplaceHolder reports whether cell can do without the copies of the member that this joining node displaces.
 func (s *Service) mayDisplaceHolder(cell placement.Cell, cellBytes int64) bool {
-	_, answer := s.pollDisplaced(cell, cellBytes)
+	_, _, answer := s.pollDisplaced(cell, cellBytes)
 	return answer != nil
 }

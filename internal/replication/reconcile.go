@@ -45,6 +45,10 @@ type cellSync struct {
 	hasAskedNearby bool
 	// adoptable has the former holders that the possible holders have named. Other nearby members also name those that the group has resolved.
 	adoptable voting.HolderList
+	// denied has the keys that each member has listed, and that nobody has supplied.
+	denied map[*identity.Member][]record.Key
+	// postponed has the members of the group for which mayPostpone holds.
+	postponed []sourceAnswer
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
 }
@@ -61,7 +65,7 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &cellSync{service: s, standing: standing, startedAt: s.Runtime.Now(), cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
+	c := &cellSync{service: s, standing: standing, startedAt: s.Runtime.Now(), cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report, denied: map[*identity.Member][]record.Key{}}
 	c.fetcher = s.newFetcher(class, cell.Range, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
 }
@@ -104,7 +108,12 @@ func (s *Service) copyCell(cell placement.Cell) pieceEvent {
 
 // run asks the group first, then the former holders, and then every nearby member, until the verdict is complete.
 func (c *cellSync) run() voting.Outcome {
-	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group))
+	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group), c.mayPostpone)
+	if c.coverSavedRecords() {
+		return c.finishWithoutVerdict()
+	} else if len(c.postponed) > 0 {
+		verdict = c.evaluate()
+	}
 	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() && c.fetcher.isRetained() {
 		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
 		// The nearby members cannot replace a silent or evicted holder, and the comparison after the take-over fetches their records.
@@ -114,7 +123,7 @@ func (c *cellSync) run() voting.Outcome {
 		} else if len(members) == 0 {
 			members, c.hasAskedNearby = slices.Concat(c.standing.ListNearby(c.cell.Range.First, nil), c.standing.ListNearby(c.cell.Range.Last, nil)), true
 		}
-		verdict = c.askMembers(members)
+		verdict = c.askMembers(members, nil)
 	}
 	return c.applyVerdict(verdict)
 }
@@ -141,8 +150,8 @@ func (c *cellSync) listUnasked(candidates []*identity.Member) []*identity.Member
 	return members
 }
 
-// askMembers asks members for a summary at once, and compares with each in the order of their replies.
-func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
+// askMembers asks members for a summary at once, and compares with each in the order of their replies, unless mayPostpone is set and accepts it.
+func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourceAnswer) bool) voting.Verdict {
 	s, pending := c.service, c.listUnasked(members)
 	results := sched.NewQueue[sourceAnswer](s.Runtime)
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1}
@@ -164,11 +173,10 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 			break
 		}
 		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.member })
-		if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0], answer.DiskEpoch) && answer.Agrees {
-			// The nearby members matter only all together.
-			if c.answers = append(c.answers, result); !c.hasAskedNearby && outcome != voting.OutcomeComplete {
-				outcome = c.evaluateOutcome()
-			}
+		if mayPostpone != nil && mayPostpone(result) {
+			c.postponed = append(c.postponed, result)
+		} else if c.addSource(result) && !c.hasAskedNearby && outcome != voting.OutcomeComplete { // The nearby members matter only all together.
+			outcome = c.evaluateOutcome()
 		}
 	}
 	verdict := c.evaluate()
@@ -176,6 +184,14 @@ func (c *cellSync) askMembers(members []*identity.Member) voting.Verdict {
 		c.adoptable = verdict.FormerHolders
 	}
 	return verdict
+}
+
+// addSource compares with the member of result, and reports whether that has made it a source.
+func (c *cellSync) addSource(result sourceAnswer) (isSource bool) {
+	if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0], answer.DiskEpoch) && answer.Agrees {
+		c.answers, isSource = append(c.answers, result), true
+	}
+	return isSource
 }
 
 // getReplyTimeout returns how long the replies of pending are worth waiting for.
@@ -220,7 +236,7 @@ func (c *cellSync) evaluate() voting.Verdict {
 		// The source lacks a record that may be saved, and this node does not know that record.
 		if len(result.answer.Unfetchable) >= maxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
 			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
-		}) {
+		}) || c.hasLostRecord(result.member) {
 			source.Report.Disk = voting.DiskSuspect
 		}
 		sources = append(sources, source)
@@ -236,6 +252,11 @@ func (c *cellSync) evaluate() voting.Verdict {
 	return survey.Evaluate()
 }
 
+// hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.
+func (c *cellSync) hasLostRecord(member *identity.Member) bool {
+	return slices.ContainsFunc(c.denied[member], func(key record.Key) bool { return !c.service.Store.Has(key) })
+}
+
 // applyVerdict publishes the result of the comparison.
 func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
@@ -247,11 +268,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 		return voting.OutcomeFailed
 	}
 	// The cell must stop counting as a copy before the ledger shows it as compared.
-	s.shortage.applyComparison(keys, c.startedAt, c.fetcher.isFull)
-	if c.fetcher.isFull && verdict.Outcome == voting.OutcomeComplete && !c.isCopy {
-		retryAt := s.Runtime.Now().Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
-		s.shortage.blockCell(keys, blockedCell{group: c.groupID, size: c.fetcher.missingSize, retryAt: retryAt})
-	}
+	c.updateShortage(verdict.Outcome == voting.OutcomeComplete && !c.isCopy)
 	// Before the confirmation of a take-over, the sources can restart without it, and then save records in the old group.
 	if c.fetcher.isFull || c.standing.Unconfirmed.Overlaps(keys) {
 		finished.Outcome = voting.OutcomeIncomplete
@@ -268,6 +285,15 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)
 	return finished.Outcome
+}
+
+// updateShortage records whether the cell lacks space. With isOtherwiseComplete, nothing else calls for another comparison.
+func (c *cellSync) updateShortage(isOtherwiseComplete bool) {
+	s := c.service
+	if s.shortage.applyComparison(c.cell.Range, c.startedAt, c.fetcher.isFull); c.fetcher.isFull && isOtherwiseComplete {
+		retryAt := s.Runtime.Now().Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
+		s.shortage.blockCell(c.cell.Range, blockedCell{group: c.groupID, size: c.fetcher.missingSize, retryAt: retryAt})
+	}
 }
 
 func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {

@@ -67,6 +67,7 @@ type Service struct {
 	downloader       *bulk.Downloader
 	refused          refusedRecords
 	replacements     replacementTable
+	deadlines        deadlineTable
 	shortage         spaceShortage
 	revokedIntake    revokedIntake
 	cache            *recordCache

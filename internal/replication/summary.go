@@ -152,6 +152,11 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	} else if query.PartCount == 0 {
 		answer.RepairDelay = s.Membership.ComputeRepairDelay(standing.Self)
 	}
+	if query.RemainingDelay > 0 && standing.Responsibility.Overlaps(query.Range) {
+		delay := min(query.RemainingDelay, s.Network.Scale(voting.MaxRepairDelay))
+		answer.InheritedDelay = s.deadlines.exchangeDeadline(query.Range, s.Runtime.Now(), delay, deadlineTimeoutCount*s.Network.DepartureTimeout())
+	}
+	answer.IsJoinBlocked = s.isJoinBlocked(standing)
 	// Before its first lease, the node's table may lack former holders.
 	answer.Agrees = isSameGroup && standing.LeasedAt != 0 && !s.Membership.GetStanding().Ledger.IsDistrustedSince(standing.Ledger.GetEpoch())
 	if query.HasFoundDifference && answer.Agrees && report.Disk == voting.DiskComplete {

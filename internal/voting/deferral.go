@@ -26,7 +26,7 @@ func (l *Ledger) GetDeadline(key record.Key) sched.Instant {
 	return l.spans[l.spans.findIndex(key)].repairAt
 }
 
-// EndDeferral moves the deadline of those of keys that are deferred to now.
+// EndDeferral moves the deadline of those of keys that are deferred to now, unless it is earlier.
 func (l *Ledger) EndDeferral(keys record.RangeSet, now sched.Instant) {
 	l.spans = l.spans.update(keys, func(status keyStatus) keyStatus {
 		status.repairAt = min(status.repairAt, now)
@@ -78,8 +78,10 @@ type Poll struct {
 	CellBytes, OwnBytes int64
 	// IsHolderAway reports that a former holder is evicted, or joining and silent.
 	IsHolderAway bool
-	// IsNewcomerDue reports that a joining member which is no former holder will displace this node.
+	// IsNewcomerDue reports that a joining member which is no former holder will displace this node, and is not blocked.
 	IsNewcomerDue bool
+	// HasMissedWrite is the result of Deficit.AddPoll.
+	HasMissedWrite bool
 	// ReturnerBytes is the most that a former holder which is joining again stores in the cell.
 	ReturnerBytes int64
 }
@@ -95,6 +97,8 @@ func (p *Poll) FindRepairReason() string {
 	switch {
 	case holderCount < quorum.Proof:
 		return "fewer than 6 members have the cell or are copying it"
+	case p.HasMissedWrite:
+		return "this node has missed a write that no hint has named"
 	case p.CellBytes-p.OwnBytes <= p.CellBytes/cheapCopyDivisor:
 		return "little is left to copy"
 	case !p.IsHolderAway && !p.IsNewcomerDue && p.ReturnerBytes < p.CellBytes/2:

@@ -247,6 +247,8 @@ type SummaryQuery struct {
 	PartCount int
 	// HasFoundDifference reports that two members of Group differ in Range. A replier that is complete there compares with the group.
 	HasFoundDifference bool
+	// RemainingDelay, if positive, is for how long the asker still defers Range.
+	RemainingDelay time.Duration
 }
 
 // IsReportRequested reports whether the answer has more than IsDeferred and Parts.
@@ -293,6 +295,10 @@ type SummaryAnswer struct {
 	LacksSpace bool
 	// RepairDelay is what remains of that deferral, or the delay of a new one. It is set only with a report and a PartCount of zero.
 	RepairDelay time.Duration
+	// InheritedDelay answers a RemainingDelay. It is positive, and ends at the first deadline that a member has recently announced for the range.
+	InheritedDelay time.Duration
+	// IsJoinBlocked reports that the replier is joining, and can take nothing over. It is set only with a report.
+	IsJoinBlocked bool
 	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.
 	Unfetchable KeyList
 	Parts       []Summary
