@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
@@ -43,6 +45,10 @@ func (c *Client) Get(ctx context.Context, key Key) ([]byte, error) {
 		}
 		return nil
 	}})
+	// Under a wrong URL such as GATEWAY/ipfs/CID, a gateway says "not found" about something other than the record.
+	if statusErr, ok := errors.AsType[*StatusError](err); ok && errors.Is(statusErr.cause, ErrNotFound) && !strings.Contains(statusErr.Message, key.String()) {
+		statusErr.cause = nil
+	}
 	if err != nil {
 		return nil, err
 	}

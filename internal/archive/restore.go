@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -127,12 +128,17 @@ func (r *restorer) restoreRecord(ctx context.Context, key client.Key, path strin
 }
 
 func (r *restorer) checkExistingFile(path string, info fs.FileInfo, expected client.Key) error {
-	if info.Mode().IsRegular() && info.Size() <= client.MaxRecordSize {
-		data, err := r.root.ReadFile(path)
+	if info.Mode().IsRegular() {
+		file, err := r.root.Open(path)
 		if err != nil {
 			return err
 		}
-		if client.ComputeKey(data) == expected {
+		defer file.Close()
+		digest := sha256.New()
+		if _, err := io.Copy(digest, file); err != nil {
+			return err
+		}
+		if client.Key(digest.Sum(nil)) == expected {
 			r.presentCount.Add(1)
 			return nil
 		}

@@ -85,3 +85,20 @@ func TestRestoreAcceptsManifestOfParentDirectory(t *testing.T) {
 	expectFile(t, "output/windows/file", "content")
 	expectContains(t, f.stderr.String(), "backslash")
 }
+
+func TestRestoreAcceptsLargeExistingFile(t *testing.T) {
+	f, content := newFixture(t), strings.Repeat("a", client.MaxRecordSize+1)
+	writeFile("output/large", content)
+	writeFile("manifest", record.ComputeKey([]byte(content)).String()+"  large\n")
+	must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
+	expectContains(t, f.stderr.String(), "1 already present")
+}
+
+func TestWrongURLUnderTreeIsNotErrNotFound(t *testing.T) {
+	f := newFixture(t)
+	key := f.node.Store([]byte("content"), client.GroupSize)
+	_, err := must(client.New(f.gateway.URL()+"/ipfs/QmUNLLsPACCz1vLxQVkXqqLX5R1X345qqfHbsf67hvA3Nn")).Get(t.Context(), key)
+	if statusErr, ok := errors.AsType[*client.StatusError](err); !ok || statusErr.StatusCode != http.StatusNotFound || errors.Is(err, client.ErrNotFound) {
+		t.Errorf("Get() = %v, expected a 404 that is not ErrNotFound", err)
+	}
+}

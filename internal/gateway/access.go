@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
@@ -50,10 +51,18 @@ func (p *accessPolicy) authorizeWrite(r *http.Request) error {
 		}
 		return nil
 	}
+	if isForwarded(r) {
+		return newError(schema.CodeForbidden, "%s through a proxy needs a token, and this gateway has none configured", r.Method)
+	}
 	if !isLoopback(r.RemoteAddr) {
 		return newError(schema.CodeForbidden, "%s from %s needs a token, and this gateway has none configured", r.Method, r.RemoteAddr)
 	}
 	return checkHost(r)
+}
+
+// isForwarded reports whether a proxy has marked r, whose address is then the proxy's and not the client's.
+func isForwarded(r *http.Request) bool {
+	return slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}, func(name string) bool { return r.Header[name] != nil })
 }
 
 // requireAdmin restricts serve to requests with the administration token.

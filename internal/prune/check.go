@@ -55,6 +55,7 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 	c := &copyCheck{service: s, startedAt: s.Runtime.Now(), keys: slices.Compact(slices.SortedFunc(slices.Values(keys), record.Key.Compare))}
 	s.Runtime.FillRandom(c.nonce[:])
 	c.readRecords(readRecord)
+	c.refreshHolders(s.Membership.GetStanding().View)
 	delays := sched.Backoff{First: firstCheckRetryDelay, Max: checkRoundTimeout}
 	for passCount := 1; c.challengeGroups(s.Membership.GetStanding().View) && passCount < maxCheckPassCount && c.mayStartRound(); passCount++ {
 		sched.Sleep(s.Runtime, delays.NextDelay())
@@ -123,6 +124,16 @@ func (c *copyCheck) listPending() (pending []record.Entry) {
 		}
 	}
 	return pending
+}
+
+// refreshHolders keeps an old failure from excluding a holder, because a round challenges no stalled member.
+func (c *copyCheck) refreshHolders(view *membership.View) {
+	var holders []placement.Position
+	for _, entry := range c.listPending() {
+		holders = append(holders, view.Ring.FindGroup(entry.Key)...)
+	}
+	slices.SortFunc(holders, placement.Position.Compare)
+	c.service.Client.RefreshStalled(view.GetMembers(slices.Compact(holders)))
 }
 
 // challengeGroups challenges the groups in view of the records that need it, and reports whether any still does.

@@ -162,9 +162,25 @@ func (m *Mirror) saveCopy(position placement.Position, id fileID, content []byte
 	// Entries after the last commit marker may be lost in a power failure, so they need not match.
 	if file, err := parseFile(path, local); err == nil && !bytes.HasPrefix(content, local[:max(0, file.committedSize-len(commitMarker))]) && !isRepairOf(file, content) {
 		conflictPath := fmt.Sprintf("%s%s%d.log", path, conflictInfix, len(content))
-		return errors.Join(fmt.Errorf("%w: its file does not extend %s, and was saved as %s", ErrRewritten, path, conflictPath), renameio.WriteFile(conflictPath, content, 0o644))
+		return errors.Join(fmt.Errorf("%w: its file does not extend %s, and was saved as %s", ErrRewritten, path, conflictPath), saveConflict(path, conflictPath, content))
 	}
 	return renameio.WriteFile(path, content, 0o644)
+}
+
+// saveConflict writes content to conflictPath, and then removes the other conflicting copies of the file path that it extends.
+func saveConflict(path, conflictPath string, content []byte) error {
+	if err := renameio.WriteFile(conflictPath, content, 0o644); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if other := filepath.Join(filepath.Dir(path), entry.Name()); other != conflictPath && strings.HasPrefix(other, path+conflictInfix) {
+			if earlier, readErr := os.ReadFile(other); readErr == nil && bytes.HasPrefix(content, earlier) {
+				err = errors.Join(err, os.Remove(other))
+			}
+		}
+	}
+	return err
 }
 
 // isRepairOf reports whether local is damaged, and content is an intact file that has each of its readable entries.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +18,10 @@ import (
 // ErrIncomplete reports that a leaver has handed over only a part of its log.
 var ErrIncomplete = errors.New("the log was not handed over completely")
 
+// finalMarkerFormat names an empty file, by position and incarnation, which shows that the mirror has all of a leaver's log.
+// The expiry of the kept copies is then no loss.
+const finalMarkerFormat = ".final-%s-%d"
+
 // memberConcurrency is the number of members that FetchAll reads at a time.
 const memberConcurrency = 32
 
@@ -23,7 +29,7 @@ const memberConcurrency = 32
 type Census struct {
 	// MemberCount is the present members, and LeaverCount the others whose logs members keep.
 	MemberCount, LeaverCount int
-	// AbsentCount is the departed members whose logs no member keeps: they were evicted, or deleted nothing.
+	// AbsentCount is the departed members whose logs no member keeps: they were evicted or deleted nothing, or the copies have expired or are lost.
 	AbsentCount int
 	// Outdated has the evicted or revoked nodes whose logs members keep from an earlier leave. Their later deletions are only on their disks.
 	Outdated []placement.Position
@@ -53,9 +59,16 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		}
 	}
 	copies, census := findCopies(ctx, gateway, members, report)
-	isCurrent := map[placement.Position]bool{}
+	isCurrent, markerPaths := map[placement.Position]bool{}, map[placement.Position]string{}
 	for _, member := range members {
-		isCurrent[member.Position] = !isExcluded(member)
+		position := member.Position
+		if isCurrent[position] = !isExcluded(member); member.State != client.StateDeparted || isExcluded(member) {
+			continue
+		}
+		markerPaths[position] = filepath.Join(m.directory, fmt.Sprintf(finalMarkerFormat, position, member.Incarnation))
+		if _, err := os.Stat(markerPaths[position]); err != nil && copies[position] == nil && m.earlierPaths[position] != nil {
+			report(fmt.Errorf("node %s: %w: it has left since the last fetch, and no member that answered keeps its log", position, ErrDiscarded))
+		}
 	}
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
@@ -65,6 +78,9 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			err := m.Fetch(ctx, pruner, remote)
 			if remote.missingErr != nil {
 				err = errors.Join(err, fmt.Errorf("node %s: %w", pruner, remote.missingErr))
+			}
+			if path := markerPaths[pruner]; err == nil && path != "" {
+				err = os.WriteFile(path, nil, 0o644)
 			}
 			if err != nil {
 				for _, address := range addresses {

@@ -158,3 +158,40 @@ func TestOpenLogCountsLostDeletions(t *testing.T) {
 		}
 	}
 }
+
+func TestVanishedLogOfLeaverIsReported(t *testing.T) {
+	mirror := writeLogAtLeave(t)
+	if _, reported := (auditedNetwork{pruner: leftPruner}).fetchAll(t, mirror); !errors.Is(reported, ErrDiscarded) {
+		t.Errorf("without a kept copy the fetch reported %v, expected ErrDiscarded", reported)
+	}
+	auditedNetwork{pruner: evictedPruner}.requireAudit(t, mirror, 3)
+	auditedNetwork{pruner: leftPruner, keptDirectories: []string{newDraft().sign().writeTo(t, t.TempDir())}}.requireAudit(t, mirror, 9)
+	auditedNetwork{pruner: leftPruner}.requireAudit(t, mirror, 9) // The kept copy has expired.
+}
+
+func TestForkedLogShowsBothBranches(t *testing.T) {
+	m, mirror, served := newMachine(t, 1), t.TempDir(), t.TempDir()
+	gateway := serveDirectory(t, served)
+	logAndFetch := func() {
+		requireNoError(t, m.logBatch(1))
+		id := must(listFileIDs(m.fs))[0]
+		writeFile(t, filepath.Join(served, id.formatName()), must(vfs.ReadFile(m.fs, id.formatPath())))
+		if _, err := fetchLog(t, testPruner, gateway, mirror); err != nil && !errors.Is(err, ErrRewritten) {
+			t.Fatal(err)
+		}
+	}
+	logAndFetch()
+	backup := m.fs.Clone()
+	logAndFetch()
+	m.stop(false)
+	m.fs = backup
+	m.start()
+	for range 3 {
+		logAndFetch()
+	}
+	deletionCount := 0
+	err := ReadDeletions([]string{mirror}, func(Deletion) error { deletionCount++; return nil })
+	if err == nil || deletionCount != 5 || len(listFiles(mirror)) != 2 {
+		t.Errorf("ReadDeletions visited %d deletions in %v and returned %v, expected 5 in 2 files and the contradiction", deletionCount, listFiles(mirror), err)
+	}
+}

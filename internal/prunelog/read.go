@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -146,10 +147,13 @@ func ReadDeletionsFS(filesystem vfs.FS, visit func(Deletion) error) error {
 func readDeletions(sources []source, visit func(Deletion) error) error {
 	var problems problemList
 	var visitErr error
-	walkFiles(sources, problems.add, func(file *parsedFile) bool {
+	walkFiles(sources, problems.add, func(file *parsedFile, others []*parsedFile) bool {
 		batches, malformed := file.decodeBatches()
 		for _, problem := range malformed {
 			problems.add(problem)
+		}
+		for _, other := range others {
+			batches = appendOtherBatches(batches, other)
 		}
 		for _, current := range batches {
 			if visitErr = current.visitDeletions(visit); visitErr != nil {
@@ -162,6 +166,16 @@ func readDeletions(sources []source, visit func(Deletion) error) error {
 		return visitErr
 	}
 	return problems.join()
+}
+
+// appendOtherBatches adds the batches of another copy of their file that batches lacks. A node that was restored from a backup has forked its log.
+func appendOtherBatches(batches []*batch, other *parsedFile) []*batch {
+	isListed := map[identity.Signature]bool{}
+	for _, listed := range batches {
+		isListed[listed.entry.signature] = true
+	}
+	added, _ := other.decodeBatches()
+	return append(batches, slices.DeleteFunc(added, func(next *batch) bool { return isListed[next.entry.signature] })...)
 }
 
 // ListRecent returns the newest limit batches that deleted a record, newest first, from the log directory of a

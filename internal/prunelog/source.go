@@ -154,9 +154,9 @@ func findOSSources(paths []string) ([]source, error) {
 	return sources, nil
 }
 
-// walkFiles parses sources one at a time in the order of their chains. Of several copies of a file it visits the longest.
+// walkFiles parses sources one at a time in the order of their chains. Of several copies of a file it visits the longest, and passes the others along.
 // It reports each file that is unreadable or that contradicts another copy, and stops when visit returns false.
-func walkFiles(sources []source, report func(Problem), visit func(*parsedFile) bool) {
+func walkFiles(sources []source, report func(Problem), visit func(longest *parsedFile, others []*parsedFile) bool) {
 	// A chain belongs to its pruner, so that a node cannot invalidate another's log by copying its chain ID.
 	type ownedID struct {
 		pruner identity.Certificate
@@ -180,6 +180,7 @@ func walkFiles(sources []source, report func(Problem), visit func(*parsedFile) b
 	})
 	for _, id := range ids {
 		var longest *parsedFile
+		var others []*parsedFile
 		for _, current := range copies[id] {
 			file, err := current.readFile()
 			if err != nil {
@@ -193,10 +194,11 @@ func walkFiles(sources []source, report func(Problem), visit func(*parsedFile) b
 				longest, file = file, longest
 			}
 			if file != nil {
+				others = append(others, file)
 				compareCopies(file, longest, report)
 			}
 		}
-		if longest != nil && !visit(longest) {
+		if longest != nil && !visit(longest, others) {
 			return
 		}
 	}

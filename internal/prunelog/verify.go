@@ -100,7 +100,7 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 	}
 	v.signatureWorkers.SetLimit(runtime.GOMAXPROCS(0))
 	v.fetchWorkers.SetLimit(fetchConcurrency)
-	walkFiles(sources, v.problems.add, func(file *parsedFile) bool {
+	walkFiles(sources, v.problems.add, func(file *parsedFile, _ []*parsedFile) bool {
 		v.checkFile(file)
 		return !v.isStopped()
 	})

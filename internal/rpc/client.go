@@ -64,6 +64,8 @@ type peerHealth struct {
 	// probeSentAt is when the latest ping was sent, and unansweredSince when the first one after the last reply was.
 	probeSentAt, unansweredSince sched.Instant
 	isProbing                    bool
+	// failedAt is when a request last ended without a reply.
+	failedAt sched.Instant
 	// stallEndedAt is when the peer last replied after a stall.
 	stallEndedAt sched.Instant
 	// roundTrip is smoothed over control and read requests.
@@ -201,7 +203,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 		case errors.Is(err, transport.ErrOverloaded):
 			message = wire.StatusBusy.NewReply()
 		default:
-			message = wire.StatusNoReply.NewReply()
+			message, health.failedAt = wire.StatusNoReply.NewReply(), now
 			if health.lastReplyAt < sentAt {
 				health.unansweredSince = 1 // The earliest instant, so that the peer is stalled at once.
 			}

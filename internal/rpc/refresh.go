@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+const (
+	// staleFailureAge exceeds the timeout of a ping, so a peer that is in use and stays down is never refreshed.
+	staleFailureAge = 3 * time.Second
+	refreshTimeout  = 2 * time.Second
+)
+
+// RefreshStalled pings those of peers that count as stalled without a recent failure, and waits for the results.
+// A peer stays stalled until it replies, however long ago it was last asked.
+func (c *Client) RefreshStalled(peers []*identity.Member) {
+	fanout, now := c.NewFanout(transport.ClassControl, refreshTimeout), c.runtime.Now()
+	for _, peer := range peers {
+		c.mutex.Lock()
+		health := c.getHealth(peer)
+		isStale := health.unansweredSince == 1 && now.Sub(health.failedAt) > staleFailureAge
+		c.mutex.Unlock()
+		if isStale {
+			fanout.Send(peer, wire.MethodPing.NewRequest())
+		}
+	}
+	for fanout.CountPending() > 0 {
+		fanout.Receive(refreshTimeout)
+	}
+}
