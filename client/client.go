@@ -47,6 +47,8 @@ type Client struct {
 	httpClient    *http.Client
 	authorization string
 	retryCount    int
+	// stallTimeout bounds one read of a stream.
+	stallTimeout  time.Duration
 	lastSuccessAt atomic.Pointer[time.Time]
 }
 
@@ -86,7 +88,8 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 		return nil, fmt.Errorf("invalid gateway URL %q: expected http://HOST:PORT or https://HOST:PORT", parsed.Redacted())
 	}
 	c := &Client{
-		baseURL: strings.TrimRight(parsed.String(), "/"),
+		baseURL:      strings.TrimRight(parsed.String(), "/"),
+		stallTimeout: transferTimeout,
 		httpClient: &http.Client{Transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
 			DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
@@ -115,7 +118,7 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 type request struct {
 	method, path string
 	body         []byte
-	// isStream lifts transferTimeout for a response of unbounded length. It is not retried once consume has started.
+	// isStream applies transferTimeout to each read of a response of unbounded length. It is not retried once consume has started.
 	isStream bool
 	// consume, if set, reads a successful response.
 	consume func(*http.Response) error
@@ -156,6 +159,8 @@ func (c *Client) isBackpressure(err error) bool {
 }
 
 func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, err error) {
+	ctx, cancelStream := context.WithCancelCause(ctx)
+	defer cancelStream(nil)
 	if !call.isStream {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, transferTimeout)
@@ -175,6 +180,9 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return true, err
+	}
+	if call.isStream {
+		response.Body = stallGuard{response.Body, c.stallTimeout, cancelStream}
 	}
 	defer func() {
 		// Only a connection whose response was read to the end is reused.

@@ -16,7 +16,7 @@ import (
 
 // Causes of a failed call, for errors.Is.
 var (
-	// ErrNotFound is the network's authoritative answer that a record is not stored.
+	// ErrNotFound is the network's answer that it has no copy of a record: 5 of its close group voted it absent, and no member objected.
 	ErrNotFound = api.ErrNotFound
 	// ErrUnavailable reports that too few members answered to decide. A failed write may still have stored copies.
 	ErrUnavailable = api.ErrUnavailable

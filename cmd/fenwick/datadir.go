@@ -29,7 +29,7 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "init --data-dir DIR --capacity SIZE", Short: "Create a node's key and configuration, and print its public key", Args: cobra.NoArgs}
 	path, config := addDataDirectoryFlag(command), datadir.NewConfig()
 	flags := command.Flags()
-	flags.Var(&config.Capacity, "capacity", "hard limit on the directory's size, such as 2TB or \"2 TiB\"")
+	flags.Var(&config.Capacity, "capacity", "limit on the directory's size, such as 2TB or \"2 TiB\"")
 	flags.Var(&config.Peers.UploadLimit, "upload-limit", "limit on the bytes per second sent to other nodes; 0 is unlimited")
 	flags.StringSliceVar(&config.Peers.Listen, "listen", config.Peers.Listen, "multiaddresses on which to accept other nodes")
 	flags.StringSliceVar(&config.Peers.Advertise, "advertise", nil, "multiaddresses that other nodes dial (default: detected)")

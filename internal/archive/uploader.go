@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync/atomic"
 
@@ -140,7 +141,7 @@ func (u *uploader) markSaved(ctx context.Context, current batch) error {
 
 func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 	if !u.options.Force {
-		if err := u.markSaved(ctx, current); err != nil {
+		if err := u.markSaved(ctx, current); err != nil && !isRequestFailure(err) { // Without the check, the records are sent again.
 			return fmt.Errorf("check for saved records: %w", err)
 		}
 	}
@@ -163,7 +164,7 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 				u.uploadedCount.Add(1)
 				u.uploadedBytes.Add(int64(len(item.Data)))
 			}
-			if !errors.Is(item.err, client.ErrUnavailable) && !errors.Is(item.err, client.ErrGroupFull) {
+			if !isRequestFailure(item.err) {
 				return item.err
 			}
 			if u.failedCount.Add(1) >= maxFailureCount {
@@ -173,6 +174,12 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 		})
 	}
 	return group.Wait()
+}
+
+// isRequestFailure reports whether err is a response that concerns one request. A wrong URL or token, or a gateway that is unreachable, fails all.
+func isRequestFailure(err error) bool {
+	statusErr, isResponse := errors.AsType[*client.StatusError](err)
+	return isResponse && !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, statusErr.StatusCode)
 }
 
 func (u *uploader) reportBatch(current batch) error {

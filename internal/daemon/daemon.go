@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options) error {
 	for _, contact := range credentials.Contacts {
 		bootstrap = append(bootstrap, transport.Peer{PublicKey: contact.PublicKey, Addresses: contact.Addresses})
 	}
-	logger := slog.New(slog.NewTextHandler(options.LogOutput, &slog.HandlerOptions{Level: config.LogLevel}))
+	logger := slog.New(slog.NewTextHandler(newLogWriter(options.LogOutput), &slog.HandlerOptions{Level: config.LogLevel}))
 	startCollectorTuning()
 	// Background jobs must leave the Go scheduler processors for reads, or those wait up to 10 ms for a preemption.
 	if processorCount := tuning.Background.GetSlotCount() + 2; runtime.GOMAXPROCS(0) < processorCount {

@@ -1,0 +1,21 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+)
+
+// stallGuard is a response body that cancels its request once a single read has blocked for timeout.
+type stallGuard struct {
+	io.ReadCloser
+	timeout time.Duration
+	cancel  context.CancelCauseFunc
+}
+
+func (g stallGuard) Read(destination []byte) (int, error) {
+	timer := time.AfterFunc(g.timeout, func() { g.cancel(fmt.Errorf("the gateway has sent nothing for %v", g.timeout)) })
+	defer timer.Stop()
+	return g.ReadCloser.Read(destination)
+}
