@@ -4,5 +4,6 @@
 - **Cause.** The displaced member learned only of the revocation, so it never left the group and stayed complete: a third complete member without the record. Skipped records were allowed for only after an eviction or a leave.
 - **Fix.** A revoked member that the view did not have as active is a former holder of the node's keys near it, and the node enters anew the groups from which it would have been displaced.
   Since [rule 1 needs 5 sources](k69-lying-successor.md), the tester's script had already stopped failing, but only by using up the margin for liars.
-- **Test.** `TestUnseenRevokedNewcomerEndsCompleteness`.
+- **The same mistake** was in the rule for leavers, which tried one at a time. Those that arrive together now displace the node together. Two that arrive in separate views do not, which leaves at most one more complete member without the record for each pair.
+- **Tests.** `TestUnseenRevokedNewcomerEndsCompleteness`, `TestUnseenLeaversDisplaceTogether`.
 - **Cost.** After the revocation of a member that was not active, the seventh member of each of its groups gives no absent vote there until it has compared again.

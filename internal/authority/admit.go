@@ -79,8 +79,12 @@ func (a *Authority) issueCertificate(applicant Applicant, positions []placement.
 		position = new(placement.ChoosePosition(positions))
 		copy(position[balancedPrefixSize:], applicant.PublicKey[:])
 	}
-	prefixes := planner.ChoosePrefixes(*position, a.network.CountAffordableRings(applicant.CapacityBytes))
+	ringCount := a.network.CountAffordableRings(applicant.CapacityBytes)
+	prefixes := planner.ChoosePrefixes(*position, ringCount)
 	if applicant.Position != nil {
+		if !prefixes.HasRing(placement.FindRingIndex(record.Key(*position), a.network.GetRingCount())) {
+			prefixes = planner.ChoosePrefixes(*position, ringCount-1) // The ring of the position replaces the last choice.
+		}
 		prefixes = prefixes.WithKey(record.Key(*position))
 	}
 	return identity.IssueCertificate(a.key, applicant.PublicKey, *position).AssignRings(a.key, cmp.Or(applicant.Prefixes, prefixes))

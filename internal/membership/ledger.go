@@ -70,17 +70,26 @@ func (s *Service) noteDeparture(member *identity.Member) {
 // Gossip can skip records, so it may have been in groups without the node's knowledge, and in its place.
 type nearbyDeparture struct {
 	member *identity.Member
-	// ring is that of the next view if member were active, and keys is the member's responsibility there.
-	ring *placement.Ring
+	// keys is the member's responsibility in the next view if it were active.
 	keys record.RangeSet
+	// unseenRing is nil unless the member may have taken keys over unnoticed. It then has the member, and the earlier such leavers of the change.
+	unseenRing *placement.Ring
 }
 
 func (c *viewChange) listNearbyDepartures() (nearby []nearbyDeparture) {
+	withLeavers := c.next.Ring
 	for _, member := range c.departures {
-		if slices.Contains(c.next.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), c.self.Position()) {
-			ring := c.next.withHolder(member)
-			nearby = append(nearby, nearbyDeparture{member, ring, ring.FindResponsibility(member.Position())})
+		if !slices.Contains(c.next.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), c.self.Position()) {
+			continue
 		}
+		departure := nearbyDeparture{member: member, keys: c.next.withHolder(member).FindResponsibility(member.Position())}
+		// Unlike an eviction, a leave or a revocation can follow an unseen take-over before the node's lease lapses.
+		if known := c.previous.GetMember(member.Position()); len(member.Evictions) == 0 && (known == nil || known.State != identity.StateActive && known.State != member.State) {
+			if departure.unseenRing = withLeavers.WithHolder(member.Position(), member.Certificate.RingPrefixes); member.IsPresent() {
+				withLeavers = departure.unseenRing
+			}
+		}
+		nearby = append(nearby, departure)
 	}
 	return nearby
 }
@@ -100,15 +109,14 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 		}
 	}
 	for _, departure := range change.nearbyDepartures {
-		member, ring, known := departure.member, departure.ring, standing.GetMember(departure.member.Position())
+		member := departure.member
 		if member.State == identity.StateRevoked { // Every newcomer learns of all revocations, and those from before its entry do not concern it.
 			departure.keys = departure.keys.Intersect(standing.Responsibility)
 		}
 		s.addFormerHolder(ledger, getTenure(member), departure.keys)
-		// Unlike an eviction, a leave or a revocation can follow an unseen take-over before the node's lease lapses.
 		if len(member.Evictions) > 0 {
 			ledger.NoteEviction(getTenure(member))
-		} else if known == nil || known.State != identity.StateActive && known.State != member.State {
+		} else if ring := departure.unseenRing; ring != nil {
 			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
 		}
 	}

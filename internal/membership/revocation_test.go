@@ -68,3 +68,21 @@ func TestUnseenRevokedNewcomerEndsCompleteness(t *testing.T) {
 		t.Errorf("the key has state %d and the former holder %v, expected fetching and the newcomer", state, holder)
 	}
 }
+
+func TestUnseenLeaversDisplaceTogether(t *testing.T) {
+	n := startTestNetwork(t, 20)
+	service := n.services[0]
+	completeRange(service, service.GetStanding())
+	key := record.Key(n.certificates[3].Position)
+	key[0]-- // The node is now the sixth nearest.
+	var leavers []*identity.Member
+	for index := range 2 {
+		position := placement.Position(key)
+		position[1] += byte(index)
+		leavers = append(leavers, &identity.Member{Certificate: identity.IssueCertificate(n.authority, deriveTestKey(98+index).Public(), position), Incarnation: 1, State: identity.StateLeaving})
+	}
+	service.storeMembers(leavers, originPulled)
+	if state := service.GetStanding().Ledger.GetState(record.Span(key)); state != voting.StateFetching {
+		t.Errorf("the key has state %d, expected fetching", state)
+	}
+}

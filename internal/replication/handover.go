@@ -23,7 +23,7 @@ import (
 const (
 	// revokedShareDivisor gives the part of its capacity that one process accepts from one revoked member.
 	revokedShareDivisor     = 32
-	concurrentHandOverCount = 4
+	concurrentHandOverCount = 16
 
 	handOverText = "this node is revoked and is handing its records over, some of which may have no other copy; keep it running until this alarm clears"
 )

@@ -66,3 +66,12 @@ func (s *Survey) isEntrant(position placement.Position) bool {
 		return slices.Contains(source.Report.Entrants, position) && len(source.Report.listContinuousKeys(s.Keys)) > 0
 	})
 }
+
+// selectCredible returns those of continuous that may dismiss holder. Only its own word says that an entrant has the records from before
+// its entry, so it dismisses no holder that could still have them unseen. If a source lacks one, that record has had fewer than 5 copies since.
+func (s *Survey) selectCredible(continuous []placement.Position, holder placement.Position) []placement.Position {
+	if source := s.findSource(holder); source != nil && !source.Report.HasUnreadableData {
+		return continuous
+	}
+	return slices.DeleteFunc(slices.Clone(continuous), s.isEntrant)
+}

@@ -30,7 +30,6 @@ func (r *Report) listContinuousKeys(cell record.Range) record.RangeSet {
 //
 // Those receipts are for one key, and from one group. A group contains every member that is nearer than one of its own,
 // so one with a holder behind quorum.Intersecting continuous sources has saved no record without them.
-// An entrant does not count among those, because only its own word says that it has the records from before its entry.
 func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 	isQuorum := func(count int) bool { return count >= quorum.Write }
 	if !isQuorum(len(faulty)) {
@@ -46,7 +45,7 @@ func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 		}
 		for index := range s.Sources {
 			for _, keys := range s.Sources[index].Report.listContinuousKeys(s.Keys) {
-				if clipPart(&part, keys) && s.Group.Contains(s.Sources[index].Position) && !s.isEntrant(s.Sources[index].Position) {
+				if clipPart(&part, keys) && s.Group.Contains(s.Sources[index].Position) {
 					continuous = append(continuous, s.Sources[index].Position)
 				}
 			}
@@ -54,7 +53,7 @@ func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 		for count, remaining := 0, holders; isQuorum(count + len(remaining)); remaining = remaining[1:] {
 			if isQuorum(count) {
 				return true
-			} else if !s.isBehindSources(part, remaining[0], continuous) {
+			} else if !s.isBehindSources(part, remaining[0], s.selectCredible(continuous, remaining[0])) {
 				count++
 			}
 		}

@@ -20,6 +20,12 @@ func init() {
 		{"revoked key returns at another position", detectByTest("membership", "TestRevocationExcludesEveryPositionOfAKey"), []edit{
 			{"membership/merge.go", "s.checkReturn(&member, known)", "nil"},
 		}},
+		{"unseen leavers displace only one by one", detectByTest("membership", "TestUnseenLeaversDisplaceTogether"), []edit{
+			{"membership/ledger.go", "withLeavers = departure.unseenRing", ""},
+		}},
+		{"fixed position adds a ring", detectByTest("authority", "TestFixedPositionAddsNoRing"), []edit{
+			{"authority/admit.go", "ringCount-1)", "ringCount)"},
+		}},
 		{"two signers deny a revocation", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"lease/hidden.go", "min(quorum.MaxMissing, ", "min(1, "},
 		}},

@@ -6,7 +6,8 @@ func init() {
 	registerMutations("voting", []mutation{
 		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+3 >="}}},
 		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
-		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", " && !s.isEntrant(s.Sources[index].Position)", ""}}},
+		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", "s.selectCredible(continuous, remaining[0])", "continuous"}}},
+		{"entrant dismisses no source", detectByTest("voting", "TestEntrantDismissesOnlyASource"), []edit{{"voting/entrant.go", "source != nil && ", "false && "}}},
 		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{
 			{"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
