@@ -32,6 +32,9 @@ const (
 	minHedgeDelay = 200 * time.Millisecond
 	// On congested links, a part is overdue only after this multiple of the queueing delay.
 	congestedHedgeFactor = 3
+	// A peer is also late once its oldest request has taken overtakenFactor times as long as a repetition that overtook it.
+	// Behind a queue that all peers share, a repetition takes as long as the original.
+	overtakenFactor = 6
 )
 
 // request is one part in transfer with one peer.
@@ -56,6 +59,8 @@ type peerState struct {
 	requests []request
 	// progressAt is the time of the peer's last reply, or of the request that ended its idleness.
 	progressAt sched.Instant
+	// overtakenAfter, unless zero, is the latency of the last later request that finished one of the peer's parts first.
+	overtakenAfter time.Duration
 
 	isFailed bool
 	// isLate hands the peer's parts to other peers, and isAbandoned stops the wait for it. Progress clears both.
@@ -75,6 +80,8 @@ type schedule struct {
 	hedgesOnlySilence bool
 	// queueDelay is the usual latency of a request while the links are congested, and otherwise zero.
 	queueDelay time.Duration
+	// firstHedgeDelay, unless zero, is when one part is repeated although none has arrived, which a slow peer that has them all would prevent.
+	firstHedgeDelay time.Duration
 
 	// partInterval, unless zero, is the mean time between two requests. nextSendAt is the earliest time of the next.
 	partInterval time.Duration
@@ -128,6 +135,9 @@ func (s *schedule) observeHealth(now sched.Instant, peerIndex int, health rpc.He
 	if len(peer.requests) > 0 {
 		timeout, silence := max(minLateTimeout, lateFactor*max(s.getMeanLatency(), s.queueDelay)), now.Sub(max(peer.progressAt, health.LastTransferAt))
 		peer.isLate = health.IsStalled || silence > timeout || now.Sub(peer.progressAt) > timeout+maxQueueDelay
+		if peer.overtakenAfter > 0 && now.Sub(peer.requests[0].sentAt) > max(s.minHedgeDelay, overtakenFactor*peer.overtakenAfter) {
+			peer.isLate = true
+		}
 		peer.isAbandoned = silence > timeout && (health.IsStalled || silence > abandonTimeout)
 	}
 }
@@ -179,6 +189,12 @@ func (s *schedule) choosePart(now sched.Instant, peerIndex, depth int, responsiv
 	if s.successCount > 0 && s.remainingHedgeCount > 0 {
 		if partIndex, found = s.findOverduePart(now, peerIndex, responsive, hedgeDelay, s.hedgesOnlySilence || s.remainingHedgeCount == 1); found {
 			s.remainingHedgeCount--
+			return partIndex, true
+		}
+	}
+	if s.successCount == 0 && s.firstHedgeDelay > 0 {
+		if partIndex, found = s.findOverduePart(now, peerIndex, responsive, max(hedgeDelay, s.firstHedgeDelay), true); found {
+			s.firstHedgeDelay = 0
 			return partIndex, true
 		}
 	}
@@ -250,9 +266,21 @@ func (s *schedule) finishRequest(now sched.Instant, finished request, outcome Ou
 	case PartDone:
 		s.totalLatency += now.Sub(finished.sentAt)
 		s.successCount++
+		s.noteOvertaking(now, finished)
 		s.markDone(finished.partIndex)
 	case PeerFailed:
 		peer.isFailed = true
+	}
+}
+
+// noteOvertaking marks the peers that were asked for the part of finished earlier, and have not answered.
+func (s *schedule) noteOvertaking(now sched.Instant, finished request) {
+	for index, peer := range s.peers {
+		if slices.ContainsFunc(peer.requests, func(other request) bool {
+			return other.partIndex == finished.partIndex && other.sentAt < finished.sentAt
+		}) {
+			s.peers[index].overtakenAfter = max(now.Sub(finished.sentAt), 1)
+		}
 	}
 }
 

@@ -89,6 +89,9 @@ func (t *Transfer) Run() bool {
 		plan.useReadHedging()
 	}
 	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
+	if t.Class == transport.ClassRead { // A repeated part of an upload would cross a whole group's links.
+		plan.firstHedgeDelay = widenInterval
+	}
 	for {
 		now := t.Runtime.Now()
 		plan.queueDelay = max(t.Link.GetBacklogDelay(), hopCount*t.Congestion.GetQueueDelay(now))

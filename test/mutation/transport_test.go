@@ -33,6 +33,12 @@ func init() {
 		{"no queue limit at position zero", detectByTest("qos", "TestPeerAtPositionZeroHasTheQueueLimit"), []edit{
 			{"qos/governor.go", "&& flow.isRemote", "&& flow.peer != (placement.Position{})"},
 		}},
+		{"overtaken holder keeps its parts", detectByTest("stripe", "TestOneSlowHolderDoesNotDelayARead"), []edit{
+			{"stripe/schedule.go", "s.noteOvertaking(now, finished)", ""},
+		}},
+		{"no hedge before the first part", detectByTest("stripe", "TestOneSlowHolderDoesNotDelayARead"), []edit{
+			{"stripe/schedule.go", "s.successCount == 0 && s.firstHedgeDelay > 0", "false"},
+		}},
 		{"closed listener stays closed", detectByTest(p2p, "TestClosedListenerIsOpenedAgain"), []edit{
 			{p2p + "/listen.go", "go t.restoreListener(address)", ""},
 		}},
