@@ -12,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/partition"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/transport/p2p"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 // link joins the transport to the node that starts after it: members go to the transport, and addresses to the node.
@@ -30,6 +31,7 @@ func startLink(directory *datadir.Directory, config datadir.Config, credentials 
 		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
 		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, OnAddressesChanged: func([]string) { l.publishAddresses() },
 		ListNeighbors: l.listNeighbors, IsMember: l.isMember, Logger: logger,
+		IsHeartbeat: func(kind uint8) bool { return wire.Method(kind) == wire.MethodHeartbeat },
 	}); err != nil {
 		return nil, fmt.Errorf("peers.listen: %w", err)
 	}

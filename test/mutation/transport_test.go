@@ -39,6 +39,9 @@ func init() {
 		{"no hedge before the first part", detectByTest("stripe", "TestOneSlowHolderDoesNotDelayARead"), []edit{
 			{"stripe/schedule.go", "s.successCount == 0 && s.firstHedgeDelay > 0", "false"},
 		}},
+		{"heartbeats wait behind large messages", detectByTest(p2p, "TestDelayedHeartbeatsGetAConnectionOfTheirOwn"), []edit{
+			{p2p + "/remote.go", "r.dialForDelayedHeartbeatLocked(now)", ""},
+		}},
 		{"closed listener stays closed", detectByTest(p2p, "TestClosedListenerIsOpenedAgain"), []edit{
 			{p2p + "/listen.go", "go t.restoreListener(address)", ""},
 		}},

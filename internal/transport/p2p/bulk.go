@@ -29,12 +29,13 @@ const (
 	kindMain connectionKind = iota
 	kindBulk
 	kindParallel
+	kindHeartbeat
 	kindCount
 )
 
 var (
-	protocolSuffixes = [kindCount]protocol.ID{kindBulk: "/bulk", kindParallel: "/parallel"}
-	idleTimeouts     = [kindCount]time.Duration{kindBulk: bulkIdleTimeout, kindParallel: idleTimeout}
+	protocolSuffixes = [kindCount]protocol.ID{kindBulk: "/bulk", kindParallel: "/parallel", kindHeartbeat: "/heartbeat"}
+	idleTimeouts     = [kindCount]time.Duration{kindBulk: bulkIdleTimeout, kindParallel: idleTimeout, kindHeartbeat: idleTimeout}
 )
 
 // chooseConnectionLocked returns the connection for a call that may use extraCount connections besides r.current.
@@ -124,7 +125,7 @@ func (t *Transport) dialExtra(ctx context.Context, key identity.PublicKey, kind 
 func (r *remote) retireExtraLocked() {
 	r.extraRedialAt = 0
 	for _, c := range r.connections {
-		if c.kind == kindParallel || c.kind == kindBulk && !c.isServer {
+		if c.kind == kindParallel || c.kind == kindHeartbeat || c.kind == kindBulk && !c.isServer {
 			c.retireLocked()
 		}
 	}

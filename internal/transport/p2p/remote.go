@@ -22,6 +22,8 @@ type call struct {
 	outgoing
 	size      int
 	heapIndex int
+	// delayedAt is 0 unless the call is a heartbeat.
+	delayedAt instant
 	// connection is nil while the call waits for a dial, and for a call that the filter dropped.
 	connection *connection
 	isDropped  bool
@@ -156,6 +158,7 @@ func (r *remote) expireCalls() {
 	r.mutex.Lock()
 	now := readClock()
 	r.retireStalledLocked(now)
+	r.dialForDelayedHeartbeatLocked(now)
 	for len(r.deadlines) > 0 && r.deadlines[0].deadline <= now {
 		expired = append(expired, r.deadlines[0])
 		r.removeCallLocked(r.deadlines[0])

@@ -77,7 +77,7 @@ func (p punchingTransport) DialWithUpdates(ctx context.Context, address multiadd
 // newSwarm returns libp2p's dialer and listener. The listener selects kindMain whenever a dialer offers it.
 func (t *Transport) newSwarm(bus event.Bus) (*swarm.Swarm, libp2ptransport.Upgrader, error) {
 	privateKey, id := convertPrivateKey(t.config.Key), derivePeerID(t.publicKey)
-	dialer, connectionUpgrader, err := t.newTCPTransport(kindMain, kindBulk, kindParallel)
+	dialer, connectionUpgrader, err := t.newTCPTransport(kindMain, kindBulk, kindParallel, kindHeartbeat)
 	if err != nil {
 		return nil, nil, err
 	}

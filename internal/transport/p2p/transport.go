@@ -53,6 +53,8 @@ type Config struct {
 	ListNeighbors func() []identity.PublicKey
 	// IsMember, unless nil, tells members from other keys, whose requests share a small part of the buffers. It is not asked again about a connected member.
 	IsMember func(identity.PublicKey) bool
+	// IsHeartbeat, unless nil, selects the requests that get a connection of their own if large messages delay them.
+	IsHeartbeat func(kind uint8) bool
 	// UploadBytesPerSecond limits the frames sent to all peers. 0 is unlimited.
 	UploadBytesPerSecond int64
 	// NATTraversal enables port mapping, reachability detection, relaying and hole punching, which make a node behind a home
@@ -125,8 +127,9 @@ func New(config Config) (*Transport, error) {
 				heldCounts: map[source]int{},
 			},
 			extraSockets: [kindCount]counter{
-				kindBulk:     {unit: "outbound bulk sockets", limit: int64(config.MaxConnections)},
-				kindParallel: {unit: "outbound parallel sockets", limit: int64(config.MaxConnections + maxParallelDialCount)},
+				kindBulk:      {unit: "outbound bulk sockets", limit: int64(config.MaxConnections)},
+				kindHeartbeat: {unit: "outbound heartbeat sockets", limit: int64(config.MaxConnections)},
+				kindParallel:  {unit: "outbound parallel sockets", limit: int64(config.MaxConnections + maxParallelDialCount)},
 			},
 			memberWindows:   counter{unit: "bytes of members' stream windows", limit: maxMemberWindowBytes},
 			outsiderWindows: counter{unit: "bytes of other keys' stream windows", limit: maxOutsiderWindowBytes},
@@ -163,7 +166,7 @@ func (t *Transport) start() error {
 	if t.swarm, upgrader, err = t.newSwarm(bus); err != nil {
 		return fmt.Errorf("start libp2p: %w", err)
 	}
-	for _, kind := range []connectionKind{kindBulk, kindParallel} {
+	for _, kind := range []connectionKind{kindBulk, kindParallel, kindHeartbeat} {
 		if t.extraDialers[kind], _, err = t.newTCPTransport(kind); err != nil {
 			return fmt.Errorf("start libp2p: %w", err)
 		}
@@ -212,6 +215,10 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 	now, size := readClock(), getMessageSize(request)
 	call := &call{size: size, done: done}
 	call.outgoing = outgoing{frameType: frameRequest, lane: selectLane(class, size), deadline: now + min(max(timeout, 0), maxTimeout), message: request}
+	isHeartbeat := t.config.IsHeartbeat != nil && t.config.IsHeartbeat(request.Kind)
+	if isHeartbeat {
+		call.delayedAt = now + (call.deadline-now)/heartbeatDelayDivisor
+	}
 	_, call.isDropped = t.applyFilter(peer.PublicKey)
 
 	r := t.lockRemote(peer.PublicKey)
@@ -224,6 +231,9 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 		return fmt.Errorf("%w: %d calls of class %d with %d bytes are in flight to %s", transport.ErrOverloaded, usage.count, class, usage.bytes, r.key)
 	case call.isDropped:
 		r.addCallLocked(call, now)
+	case r.current != nil && isHeartbeat:
+		r.addCallLocked(call, now)
+		r.chooseHeartbeatLocked(now).assignCallLocked(call, now)
 	case r.current != nil:
 		r.addCallLocked(call, now)
 		t.chooseConnectionLocked(r, request.ExtraConnectionCount, class, now).assignCallLocked(call, now)

@@ -1,0 +1,18 @@
+# K71: leases lapsed on a saturated link
+
+Found in [the check of 1c66dc2](promise-check-1c66dc2.md), by a model that did not write the code: nobody voted for 40 to 60 s, and reads failed.
+
+**Reproduction.** 16 nodes shared one link of 40 Mbit/s with 1% loss and a queue of 0.6 s, while 48 clients read and wrote records of 200 kB for 60 s. With `hour` = 1m, as in the scenarios, a lease lasts 5 s.
+In 3 of 3 runs all 16 had lost theirs after 9 s, and at most one voted again within the run. With the default hour, and so a lease of 5 minutes, all kept voting.
+
+**Cause.** A heartbeat goes first in its connection's queue, but not ahead of the batch being written and the 64 KiB in the kernel. With 120 pairs on one link, a connection moves about 20 kB/s in each direction,
+so those bytes take seconds, once for the request and again for the reply.
+
+**Fix.** A heartbeat that has waited a tenth of the lease duration, to a peer with which large messages are moving, makes the transport dial a connection that carries only heartbeats.
+A peer that is merely slow to answer gets none, so an overload of processors causes no further handshakes. All 16 voted in every sample of 4 runs, with queues of 0.3 to 1.2 s, and no read failed, against 14 to 25 before.
+
+**Rejected.** A smaller `TCP_NOTSENT_LOWAT` leaves a chunk of up to 32 KiB ahead of the heartbeat, and costs fast links system calls.
+
+**Test.** `TestDelayedHeartbeatsGetAConnectionOfTheirOwn`.
+
+**Cost and limits.** One more socket for each affected pair, in peer protocol 5. Pairs that are connected through a relay or a punched hole get none. Some uploads still get 503 on such a link: 9 to 21 of about 100, against 73 to 89.
