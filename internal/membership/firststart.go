@@ -53,6 +53,23 @@ func (s *Service) establishTable() {
 	}
 }
 
+// saveFirstTable establishes the table of a new node whose panel has granted its first lease, and reports whether that is durable.
+// After a power loss, the founders that have voted must be able to supply a table to those that have lost their disks.
+func (s *Service) saveFirstTable() bool {
+	s.mutex.Lock()
+	if s.tableState == lifecycle.TableInitial {
+		s.establishTable()
+		s.firstTableChangeCount = s.state.changeCount.Load()
+	}
+	requiredCount := s.firstTableChangeCount
+	s.mutex.Unlock()
+	err := s.state.saveFirstChanges(requiredCount)
+	if err != nil {
+		s.logger.Warn("cannot save the member table", "error", err)
+	}
+	return err == nil
+}
+
 // recoverTable replaces a lost table by that of peer, which is established, and reports whether it has.
 func (s *Service) recoverTable(peer *identity.Member) bool {
 	if !s.exchangeTables(peer) {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -81,4 +82,31 @@ func TestLostTableNeitherGrantsNorTakesALease(t *testing.T) {
 			n.expectLeases("after the start", 0, 5, false)
 		})
 	}
+}
+
+func TestFirstLeaseFollowsTheSaveOfTheTable(t *testing.T) {
+	const memberCount, emptiedCount = 8, 3
+	n := newTestNetwork(t, placement.SpreadPositions(memberCount))
+	for index := range memberCount {
+		n.startMember(index)
+		n.disks[index].SetInterceptor(func(memfs.Operation, string) error {
+			if n.hasLease(index) {
+				return syscall.EROFS // No save succeeds after the first vote.
+			}
+			return nil
+		})
+	}
+	n.scheduler.RunFor(time.Second)
+	n.expectLeases("after the start", 0, memberCount, true)
+	for index := range memberCount {
+		n.processes[index].Crash()
+		if n.disks[index].SetInterceptor(nil); index < emptiedCount {
+			n.disks[index] = memfs.New(1)
+		}
+	}
+	for index := range memberCount {
+		n.restartAfterPowerLoss(index)
+	}
+	n.scheduler.RunFor(5 * time.Second)
+	n.expectLeases("after the power loss", 0, memberCount, true)
 }

@@ -71,6 +71,9 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	round.AddReply(lease.Reply{
 		From: lease.MemberID{Position: position, Incarnation: reply.Incarnation}, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned,
 	})
+	if round.IsGranted(false) && !s.saveFirstTable() {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
@@ -92,7 +95,6 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 		return
 	}
 	s.logger.Info("acquired a lease")
-	s.establishTable()
 	s.updateStanding(func(standing *Standing) {
 		standing.Ledger.RestartCatchUp()
 		standing.hasLapsed, standing.LeasedAt, standing.LeaseExpiry = standing.LeasedAt != 0, now, expiry

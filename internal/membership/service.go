@@ -76,14 +76,16 @@ type Service struct {
 	// viewMutex and comparisonMutex precede mutex. They keep all but one call of publishVersion, and of ApplyComparison, out of its queue.
 	viewMutex, comparisonMutex sync.Mutex
 
-	mutex        sync.RWMutex // protects the fields below
-	table        table
-	tableState   lifecycle.TableState
-	leases       leaseState
-	confirmation confirmationState
-	addresses    []string
-	intent       lifecycle.Intent
-	subscribers  []sched.Signal
+	mutex      sync.RWMutex // protects the fields below
+	table      table
+	tableState lifecycle.TableState
+	// firstTableChangeCount changes must be durable before a lease.
+	firstTableChangeCount int64
+	leases                leaseState
+	confirmation          confirmationState
+	addresses             []string
+	intent                lifecycle.Intent
+	subscribers           []sched.Signal
 	// The view has the changes up to viewVersion.
 	tableVersion, viewVersion tableVersion
 	// departures has the members that were evicted or revoked, or began to leave, since the last view.

@@ -20,6 +20,9 @@ func init() {
 		{"any peer's table replaces a lost one", detectByTest("membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
 			{"membership/heartbeat.go", "reply.IsTableEstablished && ", ""},
 		}},
+		{"the first lease precedes the save of the table", detectByTest("membership", "TestFirstLeaseFollowsTheSaveOfTheTable"), []edit{
+			{"membership/firststart.go", "saveFirstChanges(requiredCount)", "saveFirstChanges(0 * requiredCount)"},
+		}},
 		{"a lost table grants leases", detectByTest("membership", "TestLostTableNeitherGrantsNorTakesALease"), []edit{
 			{"membership/lease.go", " && s.tableState.AllowsLeases()", ""},
 		}},
