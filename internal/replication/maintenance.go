@@ -31,6 +31,7 @@ const (
 func (s *Service) runMaintenance() {
 	var catchUp catchUpProgress
 	var isReplacing atomic.Bool
+	var refused record.RangeSet
 	for {
 		sleptAt, timeout := s.Runtime.Now(), maintenanceInterval
 		if !s.Membership.GetStanding().Ledger.IsCatchingUp() && !isReplacing.Load() {
@@ -44,6 +45,7 @@ func (s *Service) runMaintenance() {
 			s.pauseSignal.Notify() // The process was paused, so it has missed writes.
 		}
 		s.sendRepairHints()
+		refused = s.compareRefusedWrites(refused)
 		s.checkCatchUp(&catchUp)
 		if isReplacing.Load() {
 			continue

@@ -27,10 +27,9 @@ const (
 type cellSync struct {
 	service *Service
 	// standing is from before the first request.
-	standing  *membership.Standing
-	startedAt sched.Instant
-	cell      placement.Cell
-	groupID   placement.GroupID
+	standing *membership.Standing
+	cell     placement.Cell
+	groupID  placement.GroupID
 	// matchedView is the latest view in which cell was found to have its group.
 	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
@@ -65,7 +64,7 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &cellSync{service: s, standing: standing, startedAt: s.Runtime.Now(), cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report, denied: map[*identity.Member][]record.Key{}}
+	c := &cellSync{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report, denied: map[*identity.Member][]record.Key{}}
 	c.fetcher = s.newFetcher(class, cell.Range, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
 }
@@ -290,7 +289,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 // updateShortage records whether the cell lacks space. With isOtherwiseComplete, nothing else calls for another comparison.
 func (c *cellSync) updateShortage(isOtherwiseComplete bool) {
 	s := c.service
-	if s.shortage.applyComparison(c.cell.Range, c.startedAt, c.fetcher.isFull); c.fetcher.isFull && isOtherwiseComplete {
+	if s.shortage.applyComparison(c.cell.Range, c.fetcher.isFull); c.fetcher.isFull && isOtherwiseComplete {
 		retryAt := s.Runtime.Now().Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
 		s.shortage.blockCell(c.cell.Range, blockedCell{group: c.groupID, size: c.fetcher.missingSize, retryAt: retryAt})
 	}

@@ -104,7 +104,9 @@ type Service struct {
 	// missedWrites has the hints to send, and hintedKeys those that the repair task has not taken yet.
 	missedWrites []missedWrites
 	hintedKeys   record.RangeSet
-	alarms       map[alarmKind]string
+	// refusedKeys has the writes that the node has refused for lack of space, and not compared yet.
+	refusedKeys record.RangeSet
+	alarms      map[alarmKind]string
 	// alarmKeys has the cells that an alarm is about.
 	alarmKeys [alarmKindCount]record.RangeSet
 }

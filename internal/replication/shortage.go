@@ -11,14 +11,12 @@ import (
 )
 
 // A full node stays complete, because the quorums allow 2 members of a group to lack each record. But it is no copy of a cell
-// in which it has refused a record. A restart forgets these cells, and its comparisons find them again.
+// in which a comparison has found records that do not fit. A restart forgets these cells, and its comparisons find them again.
 
 // spaceShortage has the cells in which the node may lack records for lack of space. It performs no I/O. The zero value has none.
 type spaceShortage struct {
 	mutex sync.Mutex // protects the fields below
 	keys  record.RangeSet
-	// settledAt is when the other members have stored the latest write that this node refused.
-	settledAt sched.Instant
 	// blocked has the cells whose latest comparison lacked nothing but space.
 	blocked map[record.Range]blockedCell
 }
@@ -36,22 +34,13 @@ func (s *spaceShortage) listKeys() record.RangeSet {
 	return s.keys
 }
 
-// addRefusal marks cells, in which the other members have stored a refused write by settledAt.
-func (s *spaceShortage) addRefusal(cells []record.Range, settledAt sched.Instant) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.settledAt = max(s.settledAt, settledAt); len(cells) > 0 {
-		s.keys = s.keys.Add(cells...)
-	}
-}
-
-// applyComparison records a comparison of keys that began at startedAt.
-func (s *spaceShortage) applyComparison(keys record.Range, startedAt sched.Instant, isFull bool) {
+// applyComparison records a comparison of keys.
+func (s *spaceShortage) applyComparison(keys record.Range, isFull bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if delete(s.blocked, keys); isFull {
 		s.keys = s.keys.Add(keys)
-	} else if startedAt >= s.settledAt && s.keys.Overlaps(keys) {
+	} else if s.keys.Overlaps(keys) {
 		s.keys = s.keys.Subtract(record.RangeSet{keys})
 	}
 }
@@ -82,19 +71,26 @@ func (s *spaceShortage) removeObsolete(retained record.RangeSet, now sched.Insta
 // ListShortKeys returns the cells in which the node may lack records because it had no space for them.
 func (s *Service) ListShortKeys() record.RangeSet { return s.shortage.listKeys() }
 
-// noteRefusedWrite marks the cell of key until a later comparison has fetched all of its records. It never blocks.
+// noteRefusedWrite has the cell of key compared. Only that shows whether the others have saved the record. It never blocks.
 func (s *Service) noteRefusedWrite(key record.Key) {
-	if s.Store.Has(key) {
-		return
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.refusedKeys) == 0 {
+		s.missedWriteSignal.Notify()
 	}
-	keys := record.RangeSet{record.Span(key)}
-	var cells []record.Range
-	if !s.ListShortKeys().Contains(key) {
-		cells = listTouchedCells(s.Membership.GetStanding(), keys)
-	}
-	if s.shortage.addRefusal(cells, s.Runtime.Now().Add(retryTimeout)); len(cells) > 0 {
+	s.refusedKeys = addHintedKeys(s.refusedKeys, []record.Range{record.Span(key)}, s.Network.GetRingCount(), maxHintedRangeCount)
+}
+
+// compareRefusedWrites requests the comparison of the writes that were refused since the last call, and returns their keys.
+// It repeats that of previous, its last result, which the other members may not have stored in time.
+func (s *Service) compareRefusedWrites(previous record.RangeSet) (refused record.RangeSet) {
+	s.mutex.Lock()
+	refused, s.refusedKeys = s.refusedKeys, nil
+	s.mutex.Unlock()
+	if keys := refused.Add(previous...); len(keys) > 0 {
 		s.requestComparison(keys)
 	}
+	return refused
 }
 
 // hasSpaceFor reports whether a repair could store a record of size bytes. A failed disk has no space. It may write to the disk.

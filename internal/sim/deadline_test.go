@@ -73,7 +73,10 @@ func TestRefusedUploadsStayOutOfTheRepairSpace(t *testing.T) {
 				}
 			}, refused)
 		}
-		f.sleep(4 * f.networkFile.DepartureTimeout())
+		for range 4 * f.networkFile.DepartureTimeout() / time.Second { // The client goes on trying.
+			f.callThrough(f.getFarthest(), f.writeRecord, refused)
+			f.sleep(time.Second)
+		}
 		f.inspectSyncedDisks()
 		for _, m := range full {
 			f.require(!m.disk.keys[refused.Key], "%v has fetched an upload that it refused", m)

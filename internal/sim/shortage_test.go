@@ -95,10 +95,12 @@ func TestFullMemberWithMoreRecordsIsNoLiveCopy(t *testing.T) {
 }
 
 func TestRefusedWriteEndsTheCopyAtOnce(t *testing.T) {
-	runGuardTest(t, "no comparison", guardMemberCount, func(f *guardFixture) {
+	runGuardTest(t, "no periodic check", guardMemberCount, func(f *guardFixture) {
 		full := f.nearest[0]
 		free := fillers["filesystem"](f, full)
-		f.limitResponders(wire.MethodSummarize, full)
+		for _, m := range f.nearest[1:] {
+			f.limitResponders(wire.MethodSummarize, m)
+		}
 		refused := f.writeRefusedRecords(4, full)
 		f.checkReportedCopies()
 		f.removeFilters()

@@ -6,7 +6,7 @@ func init() {
 			{"node/operator.go", "compared.Subtract(n.replication.ListShortKeys())", "compared"},
 		}},
 		{"a refused write leaves the copy", detectByTest("sim", "TestRefusedWriteEndsTheCopyAtOnce"), []edit{
-			{"replication/shortage.go", "if s.Store.Has(key) {", "if true {"},
+			{"replication/shortage.go", "s.requestComparison(keys)", ""},
 		}},
 		{"a full member is a holder of a deferred cell", detectByTest("sim", "TestFullMemberIsNoHolderOfADeferredCell"), []edit{
 			{"replication/summary.go", "answer.LacksSpace = s.ListShortKeys().Overlaps(query.Range)", ""},
