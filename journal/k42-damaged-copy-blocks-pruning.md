@@ -11,4 +11,8 @@ A leaver does not wait for a copy whose bytes were readable and wrong at every a
 
 **Tests.** `internal/sim/damage_test.go`.
 
-**Cost.** Up to 32 MiB of memory for an audit with damaged copies. On btrfs, which reports corruption as a read error, a corrupt last copy still blocks a leave.
+**Cost.** Up to 32 MiB of memory for an audit with damaged copies.
+
+**Still open.** A second tester showed that a bad sector, or corruption on btrfs, gives a read error, so such a last copy blocks the leave. An alarm now names it.
+A timeout would be unsafe: if the group has completed the cell because no other disk can have the record, it answers 404 as soon as the leaver is gone, although the copy may become readable.
+That tester also pointed out that without holes a corrupt copy keeps its file from being freed, for which the leave waited too. It no longer does.

@@ -89,13 +89,23 @@ func (n *Node) runLeave() {
 // An irreparable copy is no record, and stays on the disk, because no deletion may skip its proofs.
 func (n *Node) isEmpty() bool {
 	stats := n.store.GetStats()
-	return n.getDiskFailure() == nil && !n.store.IsRecoveringData() && stats.RecordCount <= stats.DamagedCount &&
-		n.store.GetStats().RecordCount == int64(len(n.replication.ListIrreparable())) && !n.prune.IsAuditing() && n.store.GetStats().UnreclaimedBytes == 0
+	if n.getDiskFailure() != nil || n.store.IsRecoveringData() || stats.RecordCount > stats.DamagedCount {
+		return false
+	}
+	// Without holes, such a copy keeps its whole file.
+	keptCount := int64(len(n.replication.ListIrreparable()))
+	return n.store.GetStats().RecordCount == keptCount && !n.prune.IsAuditing() && (keptCount > 0 || n.store.GetStats().UnreclaimedBytes == 0)
 }
 
 func (n *Node) listLeaveAlarms() []string {
 	alarms := n.logKeeper.HandOver.ListAlarms()
-	if n.membership.GetStanding().Self.GetState() == identity.StateLeaving && n.store.HasUnreadableData() {
+	if n.membership.GetStanding().Self.GetState() != identity.StateLeaving {
+		return alarms
+	}
+	if keys := n.replication.ListUnreadable(); len(keys) > 0 {
+		alarms = append(alarms, fmt.Sprintf("the leave waits for %d records that this node cannot read and the others cannot prove, such as %s: upload them again, or stop the node and keep its disk", len(keys), keys[0]))
+	}
+	if n.store.HasUnreadableData() {
 		alarms = append(alarms, "a part of the store is unreadable, so the leave waits until it can be read or, after an hour, until the other members can rule out that it has the only copy of a record")
 	}
 	return alarms

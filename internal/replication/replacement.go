@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -22,6 +23,8 @@ type replacementState struct {
 	retryAt sched.Instant
 	// corruptSince, unless zero, is the first of the latest attempts at which the node had a lease and read wrong bytes from the copy.
 	corruptSince sched.Instant
+	// failingSince is the first attempt.
+	failingSince sched.Instant
 }
 
 // listDue forgets the copies that are not in damaged, and returns those whose next attempt is due at now.
@@ -72,7 +75,7 @@ func (s *Service) replaceCopy(key record.Key) {
 	now := s.Runtime.Now()
 	s.replacements.updateState(key, func(state *replacementState) {
 		state.backoff.First, state.backoff.Max = maintenanceInterval, s.Network.LeaseDuration()
-		state.retryAt = now.Add(state.backoff.NextDelay())
+		state.retryAt, state.failingSince = now.Add(state.backoff.NextDelay()), cmp.Or(state.failingSince, now)
 		if !store.IsCorruption(readErr) || !s.Membership.GetStanding().HasLease(now) {
 			state.corruptSince = 0
 		} else if state.corruptSince == 0 {
@@ -83,11 +86,26 @@ func (s *Service) replaceCopy(key record.Key) {
 
 // ListIrreparable returns the stored copies that have had wrong bytes at every read for a departure timeout, and have been neither replaced nor pruned.
 func (s *Service) ListIrreparable() []record.Key {
+	return s.listLastingDamage(func(state replacementState) sched.Instant { return state.corruptSince })
+}
+
+// ListUnreadable returns the stored copies that have awaited their replacement for a departure timeout, and may be intact.
+func (s *Service) ListUnreadable() []record.Key {
+	return s.listLastingDamage(func(state replacementState) sched.Instant {
+		if state.corruptSince != 0 {
+			return 0
+		}
+		return state.failingSince
+	})
+}
+
+// listLastingDamage returns the damaged copies for which getStart is not zero, and at least a departure timeout ago.
+func (s *Service) listLastingDamage(getStart func(replacementState) sched.Instant) []record.Key {
 	damaged, now := s.Store.ListDamaged(maxDamagedPerRound), s.Runtime.Now()
 	s.replacements.mutex.Lock()
 	defer s.replacements.mutex.Unlock()
 	return slices.DeleteFunc(damaged, func(key record.Key) bool {
-		since := s.replacements.states[key].corruptSince
+		since := getStart(s.replacements.states[key])
 		return since == 0 || now.Sub(since) < s.Network.DepartureTimeout()
 	})
 }

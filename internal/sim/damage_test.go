@@ -2,11 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -81,6 +83,7 @@ func TestUnreadableLastCopyBlocksALeave(t *testing.T) {
 		f.askToLeave([]*member{leaver})
 		f.sleep(6 * f.networkFile.DepartureTimeout())
 		f.require(!leaver.isRetired, "%v has left with a copy that it could not read", leaver)
+		f.requireAlarm(leaver, tracked.Key.String(), true)
 		leaver.disk.fs.SetReadErrorRate(0)
 		f.checkConvergence()
 		f.require(len(f.listHolders(tracked.Key)) == groupSize, "the record is on %v, expected %d members", f.listHolders(tracked.Key), groupSize)
@@ -101,4 +104,22 @@ func TestNodeDownloadsNoReplacementThatItCannotStore(t *testing.T) {
 			f.require(getCount() == 0, "%v has sent %d reads, expected none", holder, getCount())
 		})
 	}
+}
+
+func TestFileOfACorruptCopyDoesNotBlockALeave(t *testing.T) {
+	runGuardTest(t, "no holes", guardMemberCount, func(f *guardFixture) {
+		leaver := f.nearest[0]
+		for range 8 {
+			f.callThrough(f.getFarthest(), f.writeRecord, f.createRecordInGroup())
+		}
+		f.damageCopy(leaver, f.storeOnlyCopy(leaver))
+		leaver.disk.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationPunchHole {
+				return errors.ErrUnsupported
+			}
+			return nil
+		})
+		f.askToLeave([]*member{leaver})
+		f.require(f.waitUntil(f.networkFile.Scale(30*time.Minute), time.Second, func() bool { return leaver.isRetired }), "%v has not finished its leave", leaver)
+	})
 }

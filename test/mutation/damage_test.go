@@ -8,6 +8,9 @@ func init() {
 		{"a corrupt copy blocks a leave", detectByTest("sim", "TestCorruptLastCopyDoesNotBlockALeave"), []edit{
 			{"replication/replacement.go", "state.corruptSince = now", ""},
 		}},
+		{"a leave waits for the file of a corrupt copy", detectByTest("sim", "TestFileOfACorruptCopyDoesNotBlockALeave"), []edit{
+			{"node/leave.go", "keptCount > 0 ||", ""},
+		}},
 		{"an unreadable copy counts as corrupt", detectByTest("sim", "TestUnreadableLastCopyBlocksALeave"), []edit{
 			{"store/corruption.go", "errors.Is(err, errChecksum)", "errors.Is(err, ErrDamaged)"},
 		}},
