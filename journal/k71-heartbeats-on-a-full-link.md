@@ -16,3 +16,6 @@ A peer that is merely slow to answer gets none, so an overload of processors cau
 **Test.** `TestDelayedHeartbeatsGetAConnectionOfTheirOwn`.
 
 **Cost and limits.** One more socket for each affected pair, in peer protocol 5. Pairs that are connected through a relay or a punched hole get none. Some uploads still get 503 on such a link: 9 to 21 of about 100, against 73 to 89.
+
+**Still failing.** The original emulator was not rebuilt. One full-size run of `lost-files` on a shared link of 240 Mbit/s with 1% loss and a queue of 1 s, on 4 cores of an overloaded machine, held P7,
+but missed P2 with 318 reads, and P6. All requests together got 327 replies of 429 and 8 of 503.

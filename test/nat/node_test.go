@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -13,7 +14,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,6 +37,8 @@ const (
 	delayLineVariable  = "FENWICK_TEST_DELAY_LINE"
 )
 
+const minParallelTestCount = 4
+
 func TestMain(m *testing.M) {
 	var err error
 	switch {
@@ -46,7 +51,10 @@ func TestMain(m *testing.M) {
 	case os.Getenv(delayLineVariable) != "":
 		err = waitAfterStart(startDelayLine())
 	default:
-		os.Exit(m.Run())
+		// The tests mostly wait for timers, so several run at once on few processors too.
+		if err = flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), minParallelTestCount))); err == nil {
+			os.Exit(m.Run())
+		}
 	}
 	if err != nil {
 		log.Fatal(err)
