@@ -7,6 +7,8 @@ Found by a tester, a model that did not write the code, at 42cce5c.
 **Fix.** Once an inventory shows 6 holders, the pruner reads a good copy into memory, checks its hash, and verifies the proofs against that. The deletion is proved and logged like any other.
 A leaver does not wait for a copy whose bytes were readable and wrong at every attempt for a departure timeout. It leaves that copy on its disk, and logs its key. A copy that gives read errors may be intact, and still blocks the leave.
 
+**Failed attempt.** An audit at first kept its first 8 damaged copies and skipped the others, so 8 irreparable ones starved the rest, as a second tester showed. A batch now ends before the ninth (`TestIrreparableCopiesStarveNoOther`).
+
 **Rejected.** Storing the replacement in the reserve would take the space that the prune log needs.
 
 **Tests.** `internal/sim/damage_test.go`.

@@ -2,7 +2,6 @@ package prune
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -19,15 +18,18 @@ const (
 
 func isDamaged(entry record.Entry) bool { return entry.Damaged }
 
-// limitDamaged removes the damaged ones of entries after the first maxCount.
-func limitDamaged(entries []record.Entry, maxCount int) []record.Entry {
+// limitDamaged returns the longest prefix of entries with at most maxDamagedPerAudit damaged ones. The next batch begins with the rest, so none starves.
+func limitDamaged(entries []record.Entry) []record.Entry {
 	damagedCount := 0
-	return slices.DeleteFunc(entries, func(entry record.Entry) bool {
+	for index, entry := range entries {
 		if entry.Damaged {
 			damagedCount++
 		}
-		return entry.Damaged && damagedCount > maxCount
-	})
+		if damagedCount > maxDamagedPerAudit {
+			return entries[:index]
+		}
+	}
+	return entries
 }
 
 // readGoodCopies returns the bytes of those damaged records of listed that have enough holders and can be read.

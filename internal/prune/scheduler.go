@@ -311,12 +311,12 @@ func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, [
 	if prepared := s.service.prepared.findAudit(entries[0].Key); prepared != nil {
 		entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return !prepared.keys.Contains(entry.Key) })
 	}
-	bounds.Last = entries[len(entries)-1].Key
-	maxDamagedCount := 0
 	if state.needsInventory {
-		maxDamagedCount = maxDamagedPerAudit
+		entries = limitDamaged(entries)
 	}
-	entries = limitDamaged(entries, maxDamagedCount)
+	if bounds.Last = entries[len(entries)-1].Key; !state.needsInventory {
+		entries = slices.DeleteFunc(entries, isDamaged)
+	}
 	keys, _ := record.TakeBatch(entries, maxBytes>>state.halvingCount)
 	if len(keys) == 0 {
 		state.applyResult(s.service.Runtime, auditResult{reason: reasonDamaged})

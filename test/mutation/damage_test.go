@@ -3,7 +3,11 @@ package mutation
 func init() {
 	registerMutations("damage", []mutation{
 		{"a damaged copy needs a stored replacement", detectByTest("sim", "TestFullNodePrunesADamagedCopy"), []edit{
-			{"prune/scheduler.go", "maxDamagedCount = maxDamagedPerAudit", ""},
+			{"prune/scheduler.go", "Key; !state.needsInventory {", "Key; true {"},
+		}},
+		{"irreparable copies starve the next damaged one", detectByTest("prune", "TestIrreparableCopiesStarveNoOther"), []edit{
+			{"prune/scheduler.go", "entries = limitDamaged(entries)", "_ = entries"},
+			{"prune/scheduler.go", "keys, _ := record.TakeBatch(entries,", "entries = limitDamaged(entries)\nkeys, _ := record.TakeBatch(entries,"},
 		}},
 		{"a corrupt copy blocks a leave", detectByTest("sim", "TestCorruptLastCopyDoesNotBlockALeave"), []edit{
 			{"replication/replacement.go", "state.corruptSince = now", ""},
