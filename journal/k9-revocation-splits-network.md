@@ -5,5 +5,6 @@
 - **Fix.** Each vote bounds the revoked members on the panel that the subject knows. Heartbeats carry a digest of the sender's revocations, so a revocation stops counting once the subject has it.
   Until then it counts as a leased grant, under the rule of [the related find](newcomers-evict-lease-holders.md).
 - **Failed attempt.** Adding the revoked members to the panel's non-signers is not enough: newcomers are confirmed without revoked members, and then displace the silent ones. The collector therefore pings the whole network, up to 200 members.
+  The first version also kept the subjects' acknowledgements only in memory. A tester found that old revocations then blocked an eviction for good after the signers had restarted, so they are saved with the table.
 - **Tests.** `TestRevocationDuringPartitionEvictsNoLeaseHolder`, `TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins`, `TestRevocationCountsUntilTheSubjectHasIt`.
 - **Cost.** Up to 9 bytes per heartbeat (protocol 5). After a loss of over a third, revoking some of the lost members no longer lets the rest be evicted; the authority revokes them all.

@@ -8,6 +8,8 @@ func TestDisputeTally(t *testing.T) {
 		{AgreeingCount: 3, ObjectingCount: 3}:  {false, true},
 		{AgreeingCount: 2}:                     {false, false},
 		{AgreeingCount: 1, ObjectingCount: 15}: {false, true},
+		{AgreeingCount: 5, ObjectingCount: 11}: {false, true},
+		{AgreeingCount: 6, ObjectingCount: 10}: {true, false},
 		{ObjectingCount: 16}:                   {false, false},
 	} {
 		if actual := [2]bool{tally.IsConfirmed(), tally.IsContested()}; actual != expected {

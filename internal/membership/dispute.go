@@ -73,14 +73,27 @@ func (s *Service) pollDisputes() {
 	}
 }
 
-// supersedeEviction raises the node's incarnation if some tables have an eviction of it although it holds a lease.
-// The signers have been revoked or evicted since, or do not exist.
+// supersedeEviction raises the node's incarnation if some tables have an eviction of it although it holds a lease. The signers have been
+// revoked since or do not exist, or the lease rests on members that were evicted too. So it assumes the eviction if enough of its panel have it.
 func (s *Service) supersedeEviction(incarnation uint64) {
+	isApplicable := func() bool {
+		return s.getSelf().Incarnation == incarnation && s.getSelf().State != identity.StateJoining && s.hasLease()
+	}
+	s.mutex.Lock()
+	standing, isAllowed := s.GetStanding(), isApplicable() && s.leases.holder.TryRaise(s.runtime.Now())
+	if s.mutex.Unlock(); !isAllowed {
+		return
+	}
+	tallies, _ := s.pollEvictions(standing.findPanel(s.position, 1), []*identity.Member{standing.Self})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if self := s.getSelf(); self.Incarnation == incarnation && self.State != identity.StateJoining && s.hasLease() && s.leases.holder.TryRaise(s.runtime.Now()) {
-		s.raiseIncarnation()
+	if !isApplicable() {
+		return
 	}
+	if tallies[0].IsCredible() {
+		s.changeLedger(s.addUnknownSuccessors)
+	}
+	s.raiseIncarnation()
 }
 
 // pollEvictions asks peers for their records of the subjects of evicted, and returns a tally for each.

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -98,5 +99,45 @@ func TestConcurrentEvictionsDoNotSplitTheSigners(t *testing.T) {
 	n.scheduler.RunFor(20 * time.Second)
 	if actual := n.services[4].GetStanding().ActiveCount; actual != 7 {
 		t.Errorf("%d members are active, expected 7", actual)
+	}
+}
+
+// evictFirstMembers gives the other members evictions of the first count, whose signers have left since, so that no votes verify.
+func (n *testNetwork) evictFirstMembers(count int) {
+	for _, service := range n.services[count:] {
+		for _, founder := range n.file.Founders[:count] {
+			service.storeMembers([]*identity.Member{forgeEviction(founder)}, originPulled)
+		}
+	}
+}
+
+func TestReturnersDoNotOutvoteTheirEvictions(t *testing.T) {
+	const memberCount, returnerCount = 17, 10
+	n := startTestNetwork(t, memberCount)
+	n.scheduler.RunFor(10 * time.Second)
+	n.evictFirstMembers(returnerCount)
+	for index := range returnerCount {
+		n.restartAfterPowerLoss(index)
+	}
+	n.scheduler.RunFor(20 * time.Second)
+	for index := range returnerCount {
+		if actual := n.getState(memberCount-1, index); actual != identity.StateJoining {
+			t.Errorf("member %d is %s, expected joining", index, actual)
+		}
+	}
+}
+
+func TestReturnersWithLeasesCatchUp(t *testing.T) {
+	const memberCount, returnerCount = 22, 15
+	n := startTestNetwork(t, memberCount)
+	for _, service := range n.services {
+		completeRange(service, service.GetStanding())
+	}
+	n.evictFirstMembers(returnerCount)
+	n.scheduler.RunFor(20 * time.Second)
+	for index, service := range n.services[:returnerCount] {
+		if state, complete := n.getState(memberCount-1, index), service.GetStanding().Ledger.ListKeys(voting.StateComplete); state == identity.StateDeparted || len(complete) > 0 {
+			t.Errorf("member %d is %s and complete in %d ranges, expected it to be present and complete in none", index, state, len(complete))
+		}
 	}
 }

@@ -48,6 +48,7 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity)
 	s.confirmation.laterActivations, s.leases.grantor = latest.LaterActivations, lease.Grantor{Grantees: latest.Grantees, Votes: votes}
 	s.leases.holder.Basis, s.leases.evictedSinceLapse = latest.LeaseBasis, latest.EvictedSinceLapse
+	s.leases.revocations.restore(latest.Acknowledgements)
 	for _, saved := range latest.Version2Grantees {
 		s.leases.grantor.RecordGrantee(lease.Grantee{Position: saved.Position})
 	}
@@ -91,7 +92,7 @@ func (s *Service) takeChanges(hasEveryMember bool) savedState {
 		Authority: &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
 		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
 		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
-		IsProvisional: s.tableState != lifecycle.TableEstablished,
+		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),
 	}
 }
 

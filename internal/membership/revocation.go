@@ -2,10 +2,12 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -29,15 +31,59 @@ func (l *revocationLog) addMember(member *identity.Member) {
 	}
 }
 
-// noteHeartbeat records that the member at position has the revocations with digest.
-func (l *revocationLog) noteHeartbeat(position placement.Position, digest wire.Version) {
-	if digest != l.digest || len(l.positions) == 0 {
-		return
+// noteHeartbeat records that the member at position has the revocations with digest, and reports whether that is new.
+func (l *revocationLog) noteHeartbeat(position placement.Position, digest wire.Version) (isChanged bool) {
+	if digest != l.digest || l.acknowledgedCounts[position] == len(l.positions) {
+		return false
 	}
 	if l.acknowledgedCounts == nil {
 		l.acknowledgedCounts = map[placement.Position]int{}
 	}
 	l.acknowledgedCounts[position] = len(l.positions)
+	return true
+}
+
+// savedAcknowledgements is the durable part of a revocationLog. The member table has the revocations, but not their order.
+type savedAcknowledgements struct {
+	_      struct{} `cbor:",toarray"`
+	Digest wire.Version
+	// Latest is the end of revocationLog.positions.
+	Latest   []placement.Position
+	Grantees []savedAcknowledgement
+}
+
+// savedAcknowledgement is a grantee that has all but the last MissingCount revocations.
+type savedAcknowledgement struct {
+	_            struct{} `cbor:",toarray"`
+	Position     placement.Position
+	MissingCount uint8
+}
+
+// export returns nil if there is nothing to save. It leaves out the grantees that lack more revocations than a panel has members.
+func (l *revocationLog) export() *savedAcknowledgements {
+	if len(l.acknowledgedCounts) == 0 {
+		return nil
+	}
+	saved, latestCount := &savedAcknowledgements{Digest: l.digest}, 0
+	for _, position := range slices.SortedFunc(maps.Keys(l.acknowledgedCounts), placement.Position.Compare) {
+		if missingCount := len(l.listUnacknowledged(position)); missingCount <= quorum.PanelSize {
+			saved.Grantees, latestCount = append(saved.Grantees, savedAcknowledgement{Position: position, MissingCount: uint8(missingCount)}), max(latestCount, missingCount)
+		}
+	}
+	saved.Latest = slices.Clone(l.positions[len(l.positions)-latestCount:])
+	return saved
+}
+
+// restore follows the loading of the table. If that has other revocations than at the save, no grantee is known to have any.
+func (l *revocationLog) restore(saved *savedAcknowledgements) {
+	if saved == nil || saved.Digest != l.digest {
+		return
+	}
+	l.positions = append(slices.DeleteFunc(l.positions, func(position placement.Position) bool { return slices.Contains(saved.Latest, position) }), saved.Latest...)
+	l.acknowledgedCounts = map[placement.Position]int{}
+	for _, grantee := range saved.Grantees {
+		l.acknowledgedCounts[grantee.Position] = len(l.positions) - int(grantee.MissingCount)
+	}
 }
 
 // listUnacknowledged returns the revoked members that the member at position may still regard as present.

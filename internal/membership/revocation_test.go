@@ -27,6 +27,17 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	expectCount("after a heartbeat without the revocation", 1)
 	n.scheduler.RunFor(8 * time.Second)
 	expectCount("after heartbeats with it", 0)
+	n.processes[1].Crash()
+	if err := signer.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[3])}); err != nil {
+		t.Fatal(err)
+	}
+	n.scheduler.RunFor(2 * time.Second)
+	n.restartAfterPowerLoss(0)
+	signer = n.services[0]
+	expectCount("after a second revocation and a restart", 1)
+	if actual := signer.leases.revocations.listUnacknowledged(subject); actual[0] != n.certificates[3].Position {
+		t.Errorf("the subject may lack the revocation of %v, expected the second", actual)
+	}
 }
 
 func TestRevocationExcludesEveryPositionOfAKey(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 	stateDirectory = "membership"
 	// stateFormatVersion 2 adds the log and the fields from Generation on. Version 1 loads with those at zero.
 	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 10 to 13, and adds the later fields.
-	// Version 4 adds IsProvisional. It may have member records with an address sequence, and those that a founder has signed at incarnation 0.
+	// Version 4 adds IsProvisional and Acknowledgements. It may have member records with an address sequence, and those that a founder has signed at incarnation 0.
 	stateFormatVersion = 4
 	logLengthSize      = 4
 )
@@ -52,7 +52,8 @@ type savedState struct {
 	LeaseBasis        lease.Basis          `cbor:"18,keyasint,omitzero"`
 	EvictedSinceLapse []lease.MemberID     `cbor:"19,keyasint,omitempty"`
 	// IsProvisional marks a table that is not lifecycle.TableEstablished.
-	IsProvisional bool `cbor:"20,keyasint,omitempty"`
+	IsProvisional    bool                   `cbor:"20,keyasint,omitempty"`
+	Acknowledgements *savedAcknowledgements `cbor:"21,keyasint,omitempty"`
 }
 
 type version2Grantee struct {

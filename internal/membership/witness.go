@@ -16,7 +16,7 @@ func (s *Service) recordGrantee(grantee lease.Grantee, revocationDigest wire.Ver
 	if grantor.FindGrantee(grantee.Position) == nil && !s.GetStanding().isOnPanel(grantee.Position) {
 		return
 	}
-	if s.leases.revocations.noteHeartbeat(grantee.Position, revocationDigest); grantor.RecordGrantee(grantee) {
+	if isAcknowledged := s.leases.revocations.noteHeartbeat(grantee.Position, revocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged {
 		s.state.noteChange()
 	}
 }

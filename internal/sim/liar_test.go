@@ -73,3 +73,23 @@ func TestLyingNewcomerHidesNoRecord(t *testing.T) {
 		})
 	})
 }
+
+// The emptied members learn of old evictions, and cannot tell that those are resolved. Only 4 members of a group may be complete.
+func TestOldEvictionsDoNotBlockEmptyDisks(t *testing.T) {
+	runGuardTest(t, "script", 17, func(f *guardFixture) {
+		for evicted := range slices.Chunk(slices.Clone(f.nearest[:6]), 2) {
+			for _, m := range evicted {
+				f.wipeDisk(m)
+				m.isRetired = true
+			}
+			f.waitForActiveCount(f.nearest[6:], len(f.selectMembers((*member).isStaying)))
+			f.sleep(settleDuration)
+		}
+		for _, m := range f.nearest[6:9] {
+			f.wipeDisk(m)
+		}
+		f.restartAfter(0, f.nearest[6:9]...)
+		f.expectLossAlarm("after the replacements", 2*f.networkFile.DepartureTimeout(), false)
+		f.require(f.nearest[6].run.node.GetStatus().Synchronized, "%v is not synchronized", f.nearest[6])
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
@@ -74,4 +75,16 @@ func (s *Survey) selectCredible(continuous []placement.Position, holder placemen
 		return continuous
 	}
 	return slices.DeleteFunc(slices.Clone(continuous), s.isEntrant)
+}
+
+// countCredible returns the number of complete sources without up to quorum.MaxMissing entrants, which may lie.
+// A source that lacks a saved record has completed the cell before its write, and so reports every later entrant.
+func countCredible(complete []*Source) int {
+	entrantCount := 0
+	for _, source := range complete {
+		if slices.ContainsFunc(complete, func(other *Source) bool { return slices.Contains(other.Report.Entrants, source.Position) }) {
+			entrantCount++
+		}
+	}
+	return len(complete) - min(entrantCount, quorum.MaxMissing)
 }

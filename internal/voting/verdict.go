@@ -138,6 +138,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	}
 	verdict.FormerHolders = slices.Grow(verdict.FormerHolders, len(named))
 	counts, faulty := tally{peerCount: len(s.Sources) - 1}, make([]faultyHolder, 0, 2*quorum.GroupSize)
+	complete := make([]*Source, 0, quorum.GroupSize)
 	countPresent := func(position placement.Position, keys record.Range) {
 		if source := s.findSource(position); source == nil {
 			verdict.Silent, faulty = append(verdict.Silent, position), append(faulty, faultyHolder{position, keys})
@@ -146,7 +147,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 				verdict.Unreadable = append(verdict.Unreadable, position)
 			}
 		} else if source.Report.Disk == DiskComplete && s.Group.Contains(position) {
-			counts.completeCount++
+			complete = append(complete, source)
 		}
 	}
 	for _, position := range s.Group {
@@ -167,6 +168,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		}
 		verdict.FormerHolders = append(verdict.FormerHolders, holder)
 	}
+	counts.completeCount = countCredible(complete)
 	// The search for a faulty quorum is expensive, and most outcomes are complete even with one.
 	if counts.silentCount, counts.hasFaultyQuorum = len(verdict.Silent), true; counts.decide() != OutcomeComplete {
 		counts.hasFaultyQuorum = s.containsWriteQuorum(faulty)
@@ -184,29 +186,25 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 type tally struct {
 	// peerCount is the number of sources other than the asker.
 	peerCount int
-	// completeCount is of sources in the group with DiskComplete.
+	// completeCount is the result of countCredible for the sources in the group with DiskComplete.
 	completeCount int
 	silentCount   int
 	// hasFaultyQuorum is the result of Survey.containsWriteQuorum.
 	hasFaultyQuorum, isEveryDiskListed bool
 }
 
-// maxLyingSuccessorCount members may have entered the group after a write and falsely claim to be complete. They come in addition
-// to the members that missed the write. A group without former holders needs no such margin, and has no faulty quorum beside 3 complete members.
-const maxLyingSuccessorCount = 2
-
 // decide states the rules. A saved record has had quorum.Write holders, and is missing on at most quorum.MaxMissing complete members.
 func (t tally) decide() Outcome {
 	switch {
 	case t.peerCount < quorum.Intersecting: // Fewer peers could all be dishonest.
 		return OutcomeFailed
-	case t.completeCount >= quorum.Intersecting+maxLyingSuccessorCount: // One of the honest ones has the record.
+	case t.completeCount >= quorum.Intersecting: // One of them has the record.
 		return OutcomeComplete
 	case !t.hasFaultyQuorum: // One of the record's holders is a source with an intact disk.
 		return OutcomeComplete
 	case t.isEveryDiskListed: // No other disk can have the record.
 		return OutcomeComplete
-	case t.silentCount <= quorum.MaxMissing || t.completeCount >= quorum.Intersecting:
+	case t.silentCount <= quorum.MaxMissing:
 		return OutcomeIncomplete
 	}
 	return OutcomeFailed

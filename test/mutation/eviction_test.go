@@ -5,6 +5,12 @@ func init() {
 		{"three reporters outweigh the panel", detectByTest("membership", "TestThreeMembersCannotForgeAnEviction"), []edit{
 			{"lease/dispute.go", " && t.AgreeingCount > t.ObjectingCount", ""},
 		}},
+		{"returners outvote their evictions", detectByTest("membership", "TestReturnersDoNotOutvoteTheirEvictions"), []edit{
+			{"lease/dispute.go", " || t.AgreeingCount >= quorum.OverOneThird(quorum.PanelSize)", ""},
+		}},
+		{"superseded eviction needs no catch-up", detectByTest("membership", "TestReturnersWithLeasesCatchUp"), []edit{
+			{"membership/dispute.go", "tallies[0].IsCredible()", "tallies == nil"},
+		}},
 		{"contested eviction is never superseded", detectByTest("membership", "TestThreeMembersCannotForgeAnEviction"), []edit{
 			{"membership/eviction.go", "s.supersedeEviction(request.Incarnation)", ""},
 		}},

@@ -26,6 +26,9 @@ func init() {
 		{"fixed position adds a ring", detectByTest("authority", "TestFixedPositionAddsNoRing"), []edit{
 			{"authority/admit.go", "ringCount-1)", "ringCount)"},
 		}},
+		{"restart forgets the acknowledged revocations", detectByTest("membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
+			{"membership/persist.go", "s.leases.revocations.restore(latest.Acknowledgements)", ""},
+		}},
 		{"two signers deny a revocation", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"lease/hidden.go", "min(quorum.MaxMissing, ", "min(1, "},
 		}},

@@ -4,8 +4,9 @@ func init() {
 	byEnumeration := detectByTest("voting", "TestEveryCombinationOfFates/intact entrant")
 	byLapses, byKeys := detectByTest("voting", "TestEveryWriteDuringALapse"), detectByTest("voting", "TestFaultyHoldersAreCountedForEachKey")
 	registerMutations("voting", []mutation{
-		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+3 >="}}},
-		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
+		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
+		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/entrant.go", "entrantCount, quorum.MaxMissing)", "entrantCount, quorum.MaxMissing-1)"}}},
+		{"old members count as entrants", detectByTest("sim", "TestOldEvictionsDoNotBlockEmptyDisks"), []edit{{"voting/entrant.go", "min(entrantCount, ", "max(entrantCount, "}}},
 		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", "s.selectCredible(continuous, remaining[0])", "continuous"}}},
 		{"entrant dismisses no source", detectByTest("voting", "TestEntrantDismissesOnlyASource"), []edit{{"voting/entrant.go", "source != nil && ", "false && "}}},
 		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
