@@ -1,5 +1,7 @@
 package lifecycle
 
+import "github.com/fenwick-commons/fenwick/internal/quorum"
+
 // TableState is how far a node may rely on its member table.
 type TableState uint8
 
@@ -10,7 +12,7 @@ const (
 	TableLost TableState = iota
 	// TableInitial belongs to a new identity that has never held a lease. Its founders may be starting the network.
 	TableInitial
-	// TableEstablished has been the basis of a lease, or includes such a table of a peer.
+	// TableEstablished has been the basis of a lease, or has been recovered from peers.
 	TableEstablished
 )
 
@@ -27,3 +29,9 @@ func ClassifyTable(isEstablished, isNewIdentity bool) TableState {
 
 // AllowsLeases reports whether the node may take and grant leases. Nodes with lost tables would otherwise start a second network.
 func (s TableState) AllowsLeases() bool { return s != TableLost }
+
+// IsTableRecovered reports whether a lost table is established after exchanges with sourceCount members whose own are.
+// A member without a lease may have been away while the network changed, but at most a third of a panel can have missed the first such change.
+func IsTableRecovered(hasLeasedSource bool, sourceCount, panelSize int) bool {
+	return hasLeasedSource || sourceCount >= quorum.OverOneThird(panelSize)
+}

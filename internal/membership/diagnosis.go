@@ -65,7 +65,7 @@ func (s *Service) ExplainMissingLease() string {
 	case isRecent(&contacts.incompatibleAt):
 		return "members use another protocol version or belong to another network; run the same release with the same network file on every node"
 	case s.getTableState() == lifecycle.TableLost:
-		return "its member table is missing or damaged, and it reaches no member that has one; check its connection, or add a current member to peers.bootstrap"
+		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap"
 	case !isRecent(&contacts.repliedAt):
 		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
 	}

@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -70,12 +71,18 @@ func (s *Service) saveFirstTable() bool {
 	return err == nil
 }
 
-// recoverTable replaces a lost table by that of peer, which is established, and reports whether it has.
-func (s *Service) recoverTable(peer *identity.Member) bool {
-	if !s.exchangeTables(peer) {
+// recoverTable adds the table of peer, which is established, to a lost one, and reports whether that is recovered now.
+func (h *heartbeater) recoverTable(peer *identity.Member, isLeased bool) bool {
+	s, isSource := h.service, slices.Contains(h.tableSources, peer.Position())
+	if isSource && !isLeased || !s.exchangeTables(peer) {
 		return false
 	}
-	s.refreshView()
+	if !isSource {
+		h.tableSources = append(h.tableSources, peer.Position())
+	}
+	if !lifecycle.IsTableRecovered(isLeased, len(h.tableSources), len(s.refreshView().findPanel(s.position, 1))) {
+		return false
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.establishTable()

@@ -20,7 +20,7 @@ func (n *testNetwork) damageFile(index int, name string) error {
 }
 
 func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
-	const memberCount, lostCount = 7, 6
+	const memberCount, lostCount = 7, 5
 	for name, loseTable := range map[string]func(n *testNetwork, index int) error{
 		"empty disk": func(n *testNetwork, index int) error {
 			n.disks[index] = memfs.New(1)
@@ -59,7 +59,15 @@ func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
 			}
 			heal()
 			n.scheduler.RunFor(5 * time.Second)
-			n.expectLeases("after the heal", 0, memberCount, true)
+			n.expectLeases("beside two members whose tables may be old", 0, memberCount, false)
+			for index := range lostCount {
+				if err := CreateFirstStartFile(n.disks[index], n.keys[index]); err != nil {
+					t.Fatal(err)
+				}
+				n.restartAfterPowerLoss(index)
+			}
+			n.scheduler.RunFor(5 * time.Second)
+			n.expectLeases("with first-start files", 0, memberCount, true)
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -48,6 +49,8 @@ type heartbeater struct {
 	// signal starts the next round at once.
 	signal   sched.Signal
 	contacts contactHistory
+	// tableSources has the members whose tables a lost one includes.
+	tableSources []placement.Position
 	// nextExchangeAt is the earliest time at which a node with a lease acts on a differing table digest.
 	nextExchangeAt sched.Instant
 
@@ -179,7 +182,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		if !reply.DiskFailed && (!isPartial || !reply.IsInterleaved) {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
 		}
-		if reply.IsTableEstablished && s.getTableState() == lifecycle.TableLost && s.recoverTable(message.Peer) {
+		if reply.IsTableEstablished && s.getTableState() == lifecycle.TableLost && h.recoverTable(message.Peer, reply.Leased) {
 			h.signal.Notify() // The panel of this round is from the lost table.
 			return nil
 		}

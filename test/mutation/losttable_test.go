@@ -23,6 +23,9 @@ func init() {
 		{"the first lease precedes the save of the table", detectByTest("membership", "TestFirstLeaseFollowsTheSaveOfTheTable"), []edit{
 			{"membership/firststart.go", "saveFirstChanges(requiredCount)", "saveFirstChanges(0 * requiredCount)"},
 		}},
+		{"two old tables replace a lost one", detectByTest("membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
+			{"lifecycle/table.go", "quorum.OverOneThird(panelSize)", "quorum.OneThird(panelSize)"},
+		}},
 		{"a lost table grants leases", detectByTest("membership", "TestLostTableNeitherGrantsNorTakesALease"), []edit{
 			{"membership/lease.go", " && s.tableState.AllowsLeases()", ""},
 		}},
