@@ -40,6 +40,8 @@ type partRequest struct {
 	holder           *holder
 	index, size      int
 	sentAt, deadline sched.Instant
+	// isOverdue reports that the request was withdrawn before its reply.
+	isOverdue bool
 }
 
 func (d *Downloader) addBatch(contents *share, first *source) *batch {
@@ -126,7 +128,7 @@ func (d *Downloader) chooseHolder(now sched.Instant) (next *batch, chosen *holde
 			if len(candidate.unrequested) == 0 || candidate.isReplaced(held, now) {
 				continue
 			}
-			if held.source.window.hasRoom(d.partSize, d.getDrainedBytes()) && (chosen == nil || held.source.isDueBefore(chosen.source)) {
+			if held.source.hasRoom(d.partSize, d.getDrainedBytes()) && (chosen == nil || held.source.isDueBefore(chosen.source)) {
 				next, chosen = candidate, held
 			}
 		}
@@ -151,9 +153,15 @@ func (d *Downloader) withdrawPart(pending *partRequest) bool {
 	}
 	d.parts = slices.Delete(d.parts, index, index+1)
 	if d.addInFlight(pending.holder.source, -pending.size); !pending.batch.hasPart[pending.index] {
-		pending.batch.unrequested = slices.Insert(pending.batch.unrequested, 0, pending.index)
+		pending.batch.unrequested = append(pending.batch.unrequested, pending.index) // The reply may yet come before its turn.
 	}
 	return true
+}
+
+func (d *Downloader) expirePart(pending *partRequest) {
+	d.withdrawPart(pending)
+	pending.isOverdue = true
+	pending.holder.source.overdueBytes += pending.size
 }
 
 // expireParts repeats the overdue requests. A holder stays for as long as it delivers some part, however slowly.
@@ -162,13 +170,17 @@ func (d *Downloader) expireParts(now sched.Instant) {
 		target := pending.holder.source
 		hasStalled := d.hasStalled(target, pending.batch.share.job, pending.sentAt, now)
 		// A queue that has grown since the request delays the part, and looks like a stall.
-		if now < pending.deadline.Add(target.path.latestRoundTrip) {
+		deadline := pending.deadline.Add(target.path.latestRoundTrip)
+		if !d.hasFasterSource(pending.sentAt, now) { // Otherwise a slow source would hold up the end of its batch.
+			deadline = deadline.Add(d.getQueuedTime(target, pending.sentAt))
+		}
+		if now < deadline {
 			if pending.batch.isReplaced(pending.holder, now) {
-				d.withdrawPart(pending)
+				d.expirePart(pending)
 			}
 			continue
 		}
-		d.withdrawPart(pending)
+		d.expirePart(pending)
 		if target.noteTimeout(pending.sentAt, now); hasStalled || target.timeoutCount == maxTimeoutCount {
 			d.dropHolder(pending.batch, pending.holder)
 		}
@@ -195,7 +207,9 @@ func (d *Downloader) releaseHolder(owner *job, held *holder) {
 func (d *Downloader) handlePartReply(answered *partRequest, reply rpc.Reply) {
 	defer releaseMessage(reply.Message)
 	current, sender := answered.batch, answered.holder.source
-	current.share.job.CountBytes(len(reply.Body))
+	if current.share.job.CountBytes(len(reply.Body)); answered.isOverdue {
+		sender.overdueBytes -= answered.size
+	}
 	if reply.GetStatus() != wire.StatusOK || len(reply.Body) != answered.size {
 		if d.withdrawPart(answered) {
 			d.dropHolder(current, answered.holder)

@@ -86,6 +86,7 @@ type Downloader struct {
 	sources            []*source
 	sourcesByKey       map[identity.PublicKey]*source
 	window             window
+	deliveries         deliveries
 	partSize           int
 	isLinkFast         bool
 	adjustmentCount    int
@@ -161,6 +162,10 @@ func (d *Downloader) send(target *source, class transport.Class, request transpo
 		d.events.Push(func() {
 			if len(reply.Body) >= d.partSize {
 				d.isLinkFast = reply.Elapsed < maxFastReplyTime
+			}
+			if now := d.Runtime.Now(); len(reply.Body) > 0 {
+				d.deliveries.observe(now, reply.Elapsed)
+				target.deliveries.observe(now, reply.Elapsed)
 			}
 			handle(reply)
 		})

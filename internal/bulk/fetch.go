@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -16,6 +17,8 @@ const (
 	maxWholePartCount = 8
 	// Such a reply is lost as a whole if it is overdue. So the latest reply with a part's bytes must have come within maxFastReplyTime.
 	maxFastReplyTime = 100 * time.Millisecond
+	// An overdue reply still arrives. So its share moves only to a source that is fasterSourceFactor times as fast, and stays if all are slow.
+	fasterSourceFactor = 4
 )
 
 // fetch is a pending request that source reads a batch from share.
@@ -71,7 +74,7 @@ func (d *Downloader) withdrawFetch(pending *fetch) {
 	}
 }
 
-// expireFetches withdraws the fetches from stalled sources, and the overdue ones that a healthy source can take.
+// expireFetches withdraws the fetches from stalled sources, and the overdue ones that a healthy and much faster source can take.
 func (d *Downloader) expireFetches(now sched.Instant) {
 	for _, pending := range d.fetches {
 		switch {
@@ -79,14 +82,30 @@ func (d *Downloader) expireFetches(now sched.Instant) {
 		case d.hasStalled(pending.source, pending.share.job, pending.sentAt, now):
 			pending.share.noteFailure(pending.source)
 			d.withdrawFetch(pending)
-		case now >= pending.deadline:
+		case now >= pending.deadline.Add(d.getQueuedTime(pending.source, pending.sentAt)):
 			pending.source.noteTimeout(pending.sentAt, now)
-			if len(removeItem(d.listHealthy(pending.share, now), pending.source)) > 0 && !slices.Contains(pending.share.overdue, pending.source) {
+			isFaster := func(other *source) bool {
+				return other != pending.source && fasterSourceFactor*d.estimateWait(other, now) < now.Sub(pending.sentAt)
+			}
+			// If more sources are late than faults explain, an idle one is probably as slow.
+			isCongested := pending.inlineBytes > 0 && d.countLateSources(now) > quorum.MaxMissing && !d.hasFasterSource(pending.sentAt, now)
+			if !isCongested && slices.ContainsFunc(d.listHealthy(pending.share, now), isFaster) && !slices.Contains(pending.share.overdue, pending.source) {
 				pending.share.overdue = append(pending.share.overdue, pending.source)
 				d.withdrawFetch(pending)
 			}
 		}
 	}
+}
+
+// estimateWait returns the least time that a further request to target is likely to take.
+func (d *Downloader) estimateWait(target *source, now sched.Instant) time.Duration {
+	wait := target.latency
+	for _, pending := range d.fetches {
+		if pending.source == target && pending.sentAt != 0 {
+			wait = max(wait, now.Sub(pending.sentAt))
+		}
+	}
+	return wait
 }
 
 // hasStalled gives a source that had stalled before waitingSince one pollInterval to answer.
@@ -98,7 +117,9 @@ func (d *Downloader) handleFetchReply(answered *fetch, reply rpc.Reply) {
 	d.fetches = removeItem(d.fetches, answered)
 	requested, staged := answered.share, decodeStagedBatch(reply)
 	requested.job.CountBytes(len(reply.Body))
-	if staged != nil || reply.GetStatus() == wire.StatusOK {
+	if reply.GetStatus() == wire.StatusOK && reply.Elapsed > answered.source.latency {
+		answered.source.noteLatency(reply.Elapsed)
+	} else if staged != nil || reply.GetStatus() == wire.StatusOK {
 		answered.source.timeoutCount = 0
 	}
 	isStagedInUse := false

@@ -34,15 +34,18 @@ const (
 
 // source is what the downloader knows about one member.
 type source struct {
-	member *identity.Member
-	window window
-	path   path
+	member     *identity.Member
+	window     window
+	path       path
+	deliveries deliveries
 	// partLatency exceeds the base round trip by the time that a part takes on the link.
 	partLatency baseline
 	// latency is smoothed over the parts. shortestLatency is that of the fastest one since the last adjustment, or zero.
 	latency, shortestLatency time.Duration
-	isProbing                bool
-	lastSentAt               sched.Instant
+	// overdueBytes are those of the withdrawn requests that the source has not answered. They are probably in its send queue.
+	overdueBytes int
+	isProbing    bool
+	lastSentAt   sched.Instant
 	// timeoutCount counts the timeouts since the last reply, of which the latest was at timedOutAt.
 	timeoutCount int
 	timedOutAt   sched.Instant
@@ -91,8 +94,22 @@ func (s *source) notePart(now sched.Instant, latency time.Duration, isFullSize b
 	if s.shortestLatency == 0 || latency < s.shortestLatency {
 		s.shortestLatency = latency
 	}
-	s.latency, s.timeoutCount = s.latency+(latency-s.latency)/8, 0
+	s.noteLatency(latency)
 	s.recentPartCount++
+}
+
+// noteLatency adopts a sample at once if it is near the timeout. The requests behind it wait in the same queue, which the probes may overtake.
+func (s *source) noteLatency(sample time.Duration) {
+	if s.timeoutCount = 0; sample > s.getOverdueTimeout()/2 {
+		s.latency = sample
+	} else {
+		s.latency += (sample - s.latency) / 8
+	}
+}
+
+// hasRoom counts the overdue bytes too, but always allows one request, because those may be lost.
+func (s *source) hasRoom(partSize, yieldedBytes int) bool {
+	return s.window.hasRoom(partSize, yieldedBytes) && (s.window.inFlightBytes == 0 || s.window.inFlightBytes+s.overdueBytes < s.window.getBytes(partSize))
 }
 
 func (s *source) getTargetDelay() time.Duration {

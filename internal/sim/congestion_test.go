@@ -100,20 +100,14 @@ type slowCatchUp struct {
 }
 
 func (s *simulation) countStepBacks(plan slowCatchUp) {
-	// The link has a finite buffer, because the downloader cannot measure a queue that its probes overtake.
-	const transferTime, bufferBytes = 10 * time.Second, 160 << 10
-	byteTime := transferTime / time.Duration(plan.recordCount*plan.recordSize)
+	const transferTime = 10 * time.Second
 	s.startRingNetwork(plan.ringCount, 8, 24*time.Second)
 	returner, busyUntil := s.members[1], time.Duration(0)
 	s.stopNode(returner, false)
 	s.writeRandomRecords(plan.recordCount, plan.recordSize)
 	s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
-		switch size := len(packet.Message.Body); {
-		case size == 0 || s.membersByKey[packet.To] != returner:
-		case busyUntil > packet.SentAt+bufferBytes*byteTime:
-			packet.IsDropped = true
-		default:
-			busyUntil = max(busyUntil, packet.SentAt) + time.Duration(size)*byteTime
+		if size := len(packet.Message.Body); size > 0 && s.membersByKey[packet.To] == returner {
+			busyUntil = max(busyUntil, packet.SentAt) + transferTime*time.Duration(size)/time.Duration(plan.recordCount*plan.recordSize)
 			packet.Delay += busyUntil - packet.SentAt
 		}
 	}}}
