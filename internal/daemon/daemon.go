@@ -87,11 +87,6 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	absolutePath, pathErr := filepath.Abs(options.DataDirectory)
-	adminToken, tokenErr := directory.LoadAdminToken()
-	if err := errors.Join(pathErr, tokenErr); err != nil { // A node with a full or failed disk must still start.
-		logger.Warn("cannot load the administration token, so the node refuses to leave until it is restarted", "error", err)
-	}
 	link, err := startLink(directory, config, credentials, logger)
 	if err != nil {
 		return err
@@ -110,6 +105,15 @@ func Run(ctx context.Context, options Options) error {
 	link.attachNode(running)
 	running.StartMonitor()
 
+	absolutePath, pathErr := filepath.Abs(options.DataDirectory)
+	var adminToken string
+	tokenErr := running.RetryWithReserve(func() (err error) {
+		adminToken, err = directory.LoadAdminToken()
+		return err
+	})
+	if err := errors.Join(pathErr, tokenErr); err != nil { // A node with a full or failed disk must still start.
+		logger.Warn("cannot load the administration token, so the node refuses to leave until it is restarted", "error", err)
+	}
 	server := gateway.New(gateway.Config{
 		Node: running, Network: running, PruneLogDirectory: directory.GetPath(datadir.PruneLogDirectory),
 		AdminToken: adminToken, DataDirectory: absolutePath,

@@ -199,6 +199,9 @@ func (n *Node) ApplyRevocations(revocations []identity.Member) error {
 // SetAddresses publishes the node's addresses if they have changed.
 func (n *Node) SetAddresses(addresses []string) { n.membership.SetAddresses(addresses) }
 
+// RetryWithReserve runs write, which creates a small file in the data directory, with the space that the node reserves for a full disk.
+func (n *Node) RetryWithReserve(write func() error) error { return n.account.RetryWithReserve(write) }
+
 // SaveState writes the member table, which shortens the next start, and the count of freed bytes.
 func (n *Node) SaveState() error {
 	_ = n.store.FlushCatalog() // The next start then notices damage to the latest records. A failed disk has its own alarm.
