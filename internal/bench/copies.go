@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -16,11 +15,13 @@ type copyTracker struct {
 	departureTimeout time.Duration
 	holders          map[placement.Position]*trackedHolder
 	// ring has the nodes that run, are paused, or stopped less than departureTimeout ago.
-	ring      *placement.Ring
-	entries   []record.Entry
-	indexes   map[record.Key]uint32 // into entries
-	isCounted []bool                // parallel to entries
-	returns   []*trackedReturn
+	ring    *placement.Ring
+	entries []record.Entry
+	indexes map[record.Key]uint32 // into entries
+	returns []*trackedReturn
+	// samples has those of the sampleCount samples that await a key list.
+	samples     []*copySample
+	sampleCount int
 	// A live copy is on a node that runs or is paused.
 	fewestLiveCount, fewestRunningCount int
 	// scarceCount of the sampledCount samples of a record had fewer live copies than a write quorum.
@@ -34,6 +35,8 @@ type trackedHolder struct {
 	stoppedAt        time.Time
 	isMember, isFull bool
 	held             []uint32 // ascending indexes of records
+	// listedEntryCount records were acknowledged before held was requested.
+	listedEntryCount int
 	// surplus has the copies that returns have displaced, until their blocks are free.
 	surplus []surplusCopy
 }
@@ -69,7 +72,7 @@ func newCopyTracker(departureTimeout time.Duration) *copyTracker {
 // setEntries replaces the records with entries, of which they are a prefix.
 func (t *copyTracker) setEntries(entries []record.Entry) {
 	for index := len(t.entries); index < len(entries); index++ {
-		t.indexes[entries[index].Key], t.isCounted = uint32(index), append(t.isCounted, false)
+		t.indexes[entries[index].Key] = uint32(index)
 	}
 	t.entries = entries
 }
@@ -86,6 +89,7 @@ func (t *copyTracker) setStates(states map[*node]devnet.ProcessState, now time.T
 		}
 		if state == devnet.ProcessStopped && holder.state != state {
 			holder.stoppedAt, holder.surplus = now, nil
+			t.abandonHolder(holder)
 		}
 		isMember := state != devnet.ProcessStopped || now.Sub(holder.stoppedAt) < t.departureTimeout
 		if hasChanged, holder.state, holder.isMember = hasChanged || isMember != holder.isMember, state, isMember; isMember {
@@ -135,7 +139,7 @@ func (t *copyTracker) startReturn(returner *node, states map[*node]devnet.Proces
 
 // setKeys notes what holder lists. It returns false if one of keys is not among the records yet.
 func (t *copyTracker) setKeys(holder *trackedHolder, keys []record.Key) (isComplete bool) {
-	holder.held = holder.held[:0]
+	holder.held = make([]uint32, 0, len(keys)) // Samples share the previous list.
 	for _, key := range keys {
 		if index, isKnown := t.indexes[key]; isKnown {
 			holder.held = append(holder.held, index)
@@ -155,30 +159,6 @@ func (h *trackedHolder) noteReclaimed(entries []record.Entry, now time.Time) {
 		cause.freed, cause.freedBytes = append(cause.freed, freedCopy{now.Sub(cause.startedAt), size}), cause.freedBytes+int64(size)
 		return true
 	})
-}
-
-// countCopies samples the copies of each record, from when the lists first show those of its receipts, because a list may be older than an upload.
-func (t *copyTracker) countCopies() {
-	counts := make([]struct{ listed, live, running int }, len(t.entries))
-	for holder := range maps.Values(t.holders) {
-		for _, index := range holder.held {
-			if counts[index].listed++; holder.state != devnet.ProcessStopped {
-				counts[index].live++
-			}
-			if holder.state == devnet.ProcessRunning {
-				counts[index].running++
-			}
-		}
-	}
-	for index, count := range counts {
-		if t.isCounted[index] = t.isCounted[index] || count.listed >= quorum.Write; !t.isCounted[index] {
-			continue
-		}
-		t.fewestLiveCount, t.fewestRunningCount = min(t.fewestLiveCount, count.live), min(t.fewestRunningCount, count.running)
-		if t.sampledCount++; count.live < quorum.Write {
-			t.scarceCount++
-		}
-	}
 }
 
 // findDelayQuantile returns the delay in seconds within which fraction of the bytes of copies, which is not empty, were freed.

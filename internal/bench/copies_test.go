@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -34,7 +35,8 @@ func newReturnFixture(fullCount int) returnFixture {
 	f.returner = f.holders[group[0]]
 	f.states[f.returner.node] = devnet.ProcessStopped
 	f.setStates(f.states, time.Unix(0, 0))
-	f.countCopies()
+	f.sampleCopies(nil)
+	f.confirmAllKeys()
 	f.setStates(f.states, time.Unix(10, 0))
 	f.successor = f.holders[slices.DeleteFunc(slices.Clone(f.ring.FindGroup(key)), group.Contains)[0]]
 	f.setKeys(f.successor, []record.Key{key})
@@ -78,14 +80,58 @@ func TestSurplusBehindTwoFullMembersIsNotTimed(t *testing.T) {
 	newReturnFixture(2).requireFigures(t, map[string]float64{"return_untimed_mb": 2, "return_freed_mb": 0})
 }
 
-func TestRecordCountsOnceItsReceiptsAreListed(t *testing.T) {
-	f := newReturnFixture(0)
-	f.setEntries(append(f.entries, record.Entry{Key: record.Key{2}}))
-	f.countCopies()
-	f.requireFigures(t, map[string]float64{"fewest_live_copy_count": 6})
+// sampleCopies starts a sample in which each of receipts has given a receipt for the second record.
+func (f returnFixture) sampleCopies(receipts []*trackedHolder) {
+	f.startSample(func(holder *trackedHolder, _ int) []uint32 {
+		if slices.Contains(receipts, holder) {
+			return []uint32{1}
+		}
+		return nil
+	})
+}
+
+func (f returnFixture) confirmAllKeys() {
 	for _, holder := range f.holders {
+		f.confirmKeys(holder, f.beginList())
+	}
+}
+
+func (f returnFixture) listFirstHolders() []*trackedHolder {
+	return slices.DeleteFunc(slices.Collect(maps.Values(f.holders)), func(holder *trackedHolder) bool { return !holder.isHeld(0) })
+}
+
+func TestNewRecordCountsFromItsAcknowledgement(t *testing.T) {
+	for _, storedCount := range []int{5, 4, 0} {
+		f := newReturnFixture(0)
+		receipts := f.listFirstHolders()[:5]
+		f.setEntries(append(f.entries, record.Entry{Key: record.Key{2}}))
+		staleRequest := f.beginList()
+		f.sampleCopies(receipts)
+		for _, holder := range f.holders {
+			f.confirmKeys(holder, staleRequest)
+		}
+		for _, holder := range receipts[:storedCount] {
+			f.setKeys(holder, []record.Key{{1}, {2}})
+		}
+		f.confirmAllKeys()
+		f.requireFigures(t, map[string]float64{"fewest_live_copy_count": float64(storedCount)})
+	}
+}
+
+func TestStaleListCountsNoCopy(t *testing.T) {
+	f := newReturnFixture(0)
+	holders := f.listFirstHolders()
+	f.sampleCopies(nil)
+	for _, holder := range holders[:4] {
 		f.setKeys(holder, nil)
 	}
-	f.countCopies()
-	f.requireFigures(t, map[string]float64{"fewest_live_copy_count": 0})
+	for _, holder := range f.holders {
+		if !slices.Contains(holders, holder) {
+			f.setKeys(holder, []record.Key{{1}}) // This copy may be newer than the sample.
+		}
+	}
+	f.states[holders[4].node] = devnet.ProcessStopped
+	f.setStates(f.states, f.returnedAt)
+	f.confirmAllKeys()
+	f.requireFigures(t, map[string]float64{"fewest_live_copy_count": 3})
 }

@@ -55,7 +55,9 @@ func (b Churn) runEmulated(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
-		c.observer = c.startObserver(ctx, b.Hour, full)
+		if c.observer, err = c.startObserver(ctx, b.Hour, full); err != nil {
+			return err
+		}
 		err = b.measureFaults(ctx, c, s.newFullSizeTraffic(setup.getRates()), full)
 		// The nodes have freed everything by now, unless the run has failed.
 		ctx, cancel := context.WithTimeout(ctx, 10*idleObservationInterval)

@@ -23,26 +23,41 @@ type copyObserver struct {
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup
 
-	mutex   sync.Mutex // protects tracker
+	mutex   sync.Mutex // protects the fields below
 	tracker *copyTracker
+	// isStopping ends the samples.
+	isStopping bool
 }
 
 // startObserver follows the copies in c, whose network has the time scale hour. full has the nodes without free space.
-func (c *cluster) startObserver(ctx context.Context, hour time.Duration, full []*node) *copyObserver {
+func (c *cluster) startObserver(ctx context.Context, hour time.Duration, full []*node) (*copyObserver, error) {
 	network := identity.Network{Hour: identity.Duration(hour)}
 	o := &copyObserver{cluster: c, tracker: newCopyTracker(network.DepartureTimeout())}
-	ctx, o.cancel = context.WithCancel(ctx)
+	ledger := &c.session.workload.Ledger
+	o.tracker.setEntries(ledger.ListEntries())
 	o.tracker.setStates(c.getStates(), time.Now())
 	for _, current := range full {
 		o.tracker.holders[current.position].isFull = true
 	}
+	// The first sample needs an earlier key list of every node.
+	if err := visitNodes(c.listRunning(), maxParallelCalls, func(_ int, current *node) error {
+		_, err := o.listKeys(ctx, o.tracker.holders[current.position])
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	ctx, o.cancel = context.WithCancel(ctx)
 	o.tasks.Go(func() {
 		isPolled := map[*trackedHolder]bool{}
 		for ; ctx.Err() == nil; _ = sleep(ctx, observationInterval) {
 			o.mutex.Lock()
-			o.tracker.setEntries(c.session.workload.Ledger.ListEntries())
+			o.tracker.setEntries(ledger.ListEntries())
 			o.tracker.setStates(c.getStates(), time.Now())
-			o.tracker.countCopies()
+			if !o.isStopping {
+				o.tracker.startSample(func(holder *trackedHolder, firstIndex int) []uint32 {
+					return ledger.ListCopyIndexes(holder.position, firstIndex)
+				})
+			}
 			for _, holder := range o.tracker.holders {
 				if !isPolled[holder] {
 					isPolled[holder] = true
@@ -52,24 +67,37 @@ func (c *cluster) startObserver(ctx context.Context, hour time.Duration, full []
 			o.mutex.Unlock()
 		}
 	})
-	return o
+	return o, nil
 }
 
-// pollHolder lists the keys of holder whenever its status shows a change, until ctx is done. A node that does not answer keeps its last list.
+// pollHolder lists the keys of holder whenever its status shows a change, until ctx is done.
 func (o *copyObserver) pollHolder(ctx context.Context, holder *trackedHolder) {
-	var listed api.Status
+	// listed is the status before the last key list, or nil if that list may be incomplete or is of an earlier process.
+	var listed *api.Status
 	for polledAt := (time.Time{}); ctx.Err() == nil; _ = sleep(ctx, observationInterval) {
 		o.mutex.Lock()
 		isDue := holder.state == devnet.ProcessRunning && (len(holder.surplus) > 0 || time.Since(polledAt) >= idleObservationInterval)
+		if holder.state == devnet.ProcessStopped {
+			listed = nil
+		}
+		request := o.tracker.beginList()
 		o.mutex.Unlock()
 		if !isDue {
 			continue
 		}
 		polledAt = time.Now()
 		status, err := holder.getStatus(ctx)
-		if err == nil && (status.RecordCount != listed.RecordCount || status.PrunedCount != listed.PrunedCount) {
-			if listed = status; !o.listKeys(ctx, holder) {
-				listed = api.Status{}
+		if err != nil {
+			continue
+		}
+		if listed != nil && status.RecordCount == listed.RecordCount && status.PrunedCount == listed.PrunedCount {
+			o.mutex.Lock()
+			o.tracker.confirmKeys(holder, request)
+			o.mutex.Unlock()
+		} else {
+			listed = nil
+			if isComplete, _ := o.listKeys(ctx, holder); isComplete { // After an error, the next poll lists again.
+				listed = new(status)
 			}
 			// Only a status from after the list covers the blocks of every deletion that the list shows.
 			status, err = holder.getStatus(ctx)
@@ -83,11 +111,19 @@ func (o *copyObserver) pollHolder(ctx context.Context, holder *trackedHolder) {
 }
 
 // listKeys returns false if the keys of holder have to be listed again.
-func (o *copyObserver) listKeys(ctx context.Context, holder *trackedHolder) bool {
+func (o *copyObserver) listKeys(ctx context.Context, holder *trackedHolder) (isComplete bool, err error) {
+	o.mutex.Lock()
+	request := o.tracker.beginList()
+	o.mutex.Unlock()
 	keys, err := holder.client.ListLocalKeys(ctx)
+	if err != nil {
+		return false, err
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return err == nil && o.tracker.setKeys(holder, keys)
+	isComplete = o.tracker.setKeys(holder, keys)
+	o.tracker.confirmKeys(holder, request)
+	return isComplete, nil
 }
 
 // noteReturn precedes the start of the process of returner, which the cluster then counts as running.
@@ -102,21 +138,25 @@ func (o *copyObserver) noteReturn(returner *node) {
 	o.tracker.startReturn(returner, o.cluster.getStates(), time.Now())
 }
 
-// stopObserving first waits until the surplus of every return is freed, unless ctx is done.
+// stopObserving first waits until the surplus of every return is freed and every sample has its key lists, unless ctx is done.
 func (o *copyObserver) stopObserving(ctx context.Context) (err error) {
-	for pendingCount := 1; pendingCount > 0 && err == nil; {
+	for isDone := false; !isDone; {
 		o.mutex.Lock()
-		pendingCount = 0
+		surplusCount, sampleCount := 0, len(o.tracker.samples)
 		for _, holder := range o.tracker.holders {
-			pendingCount += len(holder.surplus)
+			surplusCount += len(holder.surplus)
 		}
+		o.isStopping = true
 		o.mutex.Unlock()
-		if pendingCount > 0 && sleep(ctx, observationInterval) != nil {
-			err = fmt.Errorf("%d copies that returns have displaced are not freed: %w", pendingCount, context.Cause(ctx))
+		if isDone = surplusCount+sampleCount == 0 || sleep(ctx, observationInterval) != nil; isDone && surplusCount > 0 {
+			err = fmt.Errorf("%d copies that returns have displaced are not freed: %w", surplusCount, context.Cause(ctx))
 		}
 	}
 	o.cancel()
 	o.tasks.Wait()
+	for _, holder := range o.tracker.holders {
+		o.tracker.abandonHolder(holder)
+	}
 	return err
 }
 

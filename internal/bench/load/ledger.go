@@ -22,18 +22,21 @@ type Ledger struct {
 // Add notes an acknowledged record and the members that gave a receipt for it.
 func (l *Ledger) Add(key record.Key, size int, replicas []placement.Position) {
 	l.mutex.Lock()
-	index := len(l.entries)
-	l.entries = append(l.entries, record.Entry{Key: key, Size: uint32(size)})
-	l.mutex.Unlock()
+	defer l.mutex.Unlock()
 	for _, holder := range replicas {
-		l.AddCopies(holder, uint32(index))
+		l.appendCopies(holder, uint32(len(l.entries)))
 	}
+	l.entries = append(l.entries, record.Entry{Key: key, Size: uint32(size)})
 }
 
 // AddCopies notes that holder has stored the records at indexes.
 func (l *Ledger) AddCopies(holder placement.Position, indexes ...uint32) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.appendCopies(holder, indexes...)
+}
+
+func (l *Ledger) appendCopies(holder placement.Position, indexes ...uint32) {
 	if l.copies == nil {
 		l.copies = map[placement.Position][]uint32{}
 	}
@@ -59,6 +62,13 @@ func (l *Ledger) ListCopies(holder placement.Position, minSize uint32) (keys []r
 		}
 	}
 	return keys
+}
+
+// ListCopyIndexes returns the indexes, from firstIndex on, of the records that holder is known to have stored at some time.
+func (l *Ledger) ListCopyIndexes(holder placement.Position, firstIndex int) []uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.copies[holder]), func(index uint32) bool { return int(index) < firstIndex })
 }
 
 // DrawSample returns entries in random order, up to the first with which they have maxBytes.
