@@ -96,15 +96,17 @@ func (s *Service) runScrub() {
 		sched.Sleep(s.Runtime, scrubInterval)
 		entries = s.Store.AppendEntries(entries[:0], remainder, scrubBatchCount)
 		keys, byteCount := record.TakeBatch(entries, scrubBatchBytes)
-		hasMore := len(keys) > 0
-		if hasMore {
+		if len(keys) > 0 {
 			s.Governor.Run(qos.Flow{Class: qos.ClassMaintenance}, byteCount, sched.Forever, func() { s.Store.VerifyBatch(keys) })
+		}
+		hasMore := len(keys) < len(entries) || len(entries) == scrubBatchCount
+		if hasMore {
 			remainder, hasMore = remainder.After(keys[len(keys)-1])
 		}
 		if !hasMore {
 			remainder = record.FullRange
-			sched.Sleep(s.Runtime, s.Network.Scale(maxScrubDelay))
-		} else if len(keys) < len(entries) || len(entries) == scrubBatchCount {
+			sched.Sleep(s.Runtime, max(s.Network.Scale(maxScrubDelay)-scrubInterval, 0))
+		} else {
 			s.spaceScrubBatches()
 		}
 	}

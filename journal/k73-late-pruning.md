@@ -1,0 +1,27 @@
+# K73: late pruning and late convergence
+
+Found by a tester, a model that did not write the code, at 42cce5c.
+
+## Seeds that converge late: fixed
+
+- **Cause.** All 7 late seeds of about 2,700 waited for the scrub. It spent one interval on finding that a pass had ended, and another after the delay between passes. With `hour` = 1m, a cycle took 30 s in place of 20.
+- **Fix.** A pass ends with its last batch, and the delay includes the interval.
+- **Test.** `TestUnreadDamageIsRepairedWithin30Minutes`.
+- **What remains** are request timeouts, which do not scale. In one seed, a leaver with an empty store waited 35 s beside a misbehaving member.
+
+## Pauses end deferrals: open
+
+A successor cannot tell a paused holder from a dead one. The capacity model ran a rule that counts silent holders until their eviction; 1,000 nodes, 15 days, one run each:
+
+| Silent holders that count | No pauses: keys under 5 copies | 5% paused: keys under 5 copies | Fewest copies | Late surplus | Mbit/s |
+| --- | --- | --- | --- | --- | --- |
+| **None, as now** | 0.0058% | 0.0021% | 3 | 25% | 43 |
+| 1 | 0.0096% | 0.0057% | 3 | 13% | 30 |
+| 2 | 0.010% | 0.0097% | 2 | 7.2% | 23 |
+
+Either rule costs copies in every network, and neither comes near the target of 1% late. Late pruning loses nothing, so the rule stays. `TestKnownBugPauseEndsADeferral` is expected to fail.
+
+## An fsync that takes a proof lifetime: open
+
+The proofs must be synced before the deletion (P5), and the deletion must come within the proof lifetime (P4). So that fsync has to fit in the lifetime, and any fix weakens one of the two.
+`TestKnownBugSlowLogSyncBlocksPruning` is expected to fail, and requires that pruning resumes with the disk.
