@@ -3,10 +3,12 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
@@ -31,9 +33,12 @@ func (s *simulation) checkConvergence() {
 		defer s.scheduler.After(timeout, s.checkSurplusIsGone).Stop()
 	}
 	if s.waitUntil(timeout+repairDelay, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
+		hasDouble := slices.ContainsFunc(s.members, func(m *member) bool { return m.double != nil })
 		for _, m := range s.members {
 			m.converged.run, m.converged.incarnation = m.run, m.getIncarnation()
-			clear(m.disk.lostDuplicates)
+			if clear(m.disk.lostDuplicates); !hasDouble {
+				m.forgedKeys = nil
+			}
 			if m.isStaying() && m.double == nil && m.run.node.GetStatus().DamagedCount > 0 {
 				s.useExemption(exemptIrreparableCopy)
 			}
@@ -58,18 +63,35 @@ func (s *simulation) checkSurplusIsGone() {
 	}
 }
 
-// restartOrphans gives a working bootstrap peer to each newcomer that has never reached the network, because all of its
-// bootstrap peers were gone by then. No voting member knows it and it has the address of none, so only its operator can correct that.
+// restartOrphans gives a working bootstrap peer to each orphan. Only its operator can do that.
 func (s *simulation) restartOrphans() {
-	voting := s.selectMembers((*member).isVoting)
-	for _, m := range s.selectMembers((*member).isServing) {
-		if len(voting) > 0 && !slices.ContainsFunc(voting, func(other *member) bool { return m.knows(other) || other.knows(m) || m.hasBootstrapPeer(other) }) {
-			m.extraBootstrap = []transport.Peer{voting[0].getPeer()}
-			s.useExemption(exemptOrphanRestart)
-			s.stopNode(m, false)
-			s.startNode(m)
-		}
+	for _, m := range s.listOrphans() {
+		m.extraBootstrap = []transport.Peer{s.selectMembers((*member).isVoting)[0].getPeer()}
+		s.useExemption(exemptOrphanRestart)
+		s.stopNode(m, false)
+		s.startNode(m)
 	}
+}
+
+// listOrphans returns the newcomers from which no chain of contacts leads to a voting member, provided that one exists.
+// Two running members are in contact if either has a record or the address of the other.
+func (s *simulation) listOrphans() []*member {
+	connected := s.selectMembers((*member).isVoting)
+	if len(connected) == 0 {
+		return nil
+	}
+	orphans := s.selectMembers(func(m *member) bool { return m.isServing() && !m.isVoting() })
+	for index := 0; index < len(connected); index++ {
+		orphans = slices.DeleteFunc(orphans, func(m *member) bool {
+			other := connected[index]
+			hasContact := m.knows(other) || other.knows(m) || m.hasBootstrapPeer(other) || other.hasBootstrapPeer(m)
+			if hasContact {
+				connected = append(connected, m)
+			}
+			return hasContact
+		})
+	}
+	return orphans
 }
 
 // hasBootstrapPeer reports whether the process of m was configured with the current address of other.
@@ -128,7 +150,7 @@ func (s *simulation) describeDivergence() string {
 		if !m.isServing() {
 			return fmt.Sprintf("%v has not started", m)
 		}
-		if status := m.run.node.GetStatus(); !status.Voting || !status.Synchronized || status.ActiveMemberCount != len(staying) || status.UnreclaimedBytes != 0 || status.DamagedCount > s.countIrreparableCopies(m) {
+		if status := m.run.node.GetStatus(); !status.Voting || !status.Synchronized || status.ActiveMemberCount != len(staying) || status.UnreclaimedBytes != 0 || status.DamagedCount != s.countIrreparableCopies(m) {
 			return fmt.Sprintf("%v has status %+v, expected it to vote, synchronized, among %d members, with all space reclaimed and no damaged copy", m, status, len(staying))
 		}
 	}
@@ -140,10 +162,10 @@ func (s *simulation) describeDivergence() string {
 	return ""
 }
 
-// countIrreparableCopies returns the number of records that were never saved, whose copy on m a fault has destroyed, and that no disk has.
+// countIrreparableCopies counts the keys that m lists as damaged, if the record was never saved, a fault has destroyed that copy, and no disk has another.
 func (s *simulation) countIrreparableCopies(m *member) (count int64) {
-	for _, tracked := range s.records {
-		if tracked.savedAt == 0 && m.destroyedAt[tracked.Key] != 0 && len(s.listHolders(tracked.Key)) == 0 {
+	for _, entry := range m.run.node.ListEntries(record.FullRange, math.MaxInt) {
+		if tracked := s.recordsByKey[entry.Key]; entry.Damaged && tracked != nil && tracked.savedAt == 0 && m.destroyedAt[entry.Key] != 0 && len(s.listHolders(entry.Key)) == 0 {
 			count++
 		}
 	}

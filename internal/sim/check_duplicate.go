@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/store"
@@ -25,10 +26,17 @@ func (s *simulation) noteLostDuplicates(m *member, previousCounts map[record.Key
 	counts := s.countDuplicates(m)
 	for key, previousCount := range previousCounts {
 		if counts[key] < previousCount {
-			m.disk.lostDuplicates[key] = true
+			m.disk.lostDuplicates[key] = math.MaxInt
 		}
 	}
-	maps.DeleteFunc(m.disk.lostDuplicates, func(key record.Key, _ bool) bool { return !m.disk.keys[key] })
+	maps.DeleteFunc(m.disk.lostDuplicates, func(key record.Key, _ int) bool { return !m.disk.keys[key] })
+}
+
+// limitLostDuplicates follows a fault that a path check detects. Only the tombstones that are being synced or are queued can precede that check.
+func (d *disk) limitLostDuplicates() {
+	for key, limit := range d.lostDuplicates {
+		d.lostDuplicates[key] = min(limit, d.tombstoneSyncCount+2)
+	}
 }
 
 // expireLostDuplicates precedes a start. Recovery can see which copy is lost, so only a discard that is already written stays excused.
@@ -43,7 +51,7 @@ func (s *simulation) expireLostDuplicates(m *member) {
 
 // tryAttributeToFault reports whether key, which has just disappeared from m's disk, had lost its other copy to a fault.
 func (s *simulation) tryAttributeToFault(m *member, key record.Key) bool {
-	if !m.disk.lostDuplicates[key] {
+	if limit, isLost := m.disk.lostDuplicates[key]; !isLost || m.disk.tombstoneSyncCount > limit {
 		return false
 	}
 	if delete(m.disk.lostDuplicates, key); m.disk.findIntent(key) != nil {

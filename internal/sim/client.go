@@ -116,7 +116,7 @@ func (s *simulation) writeRecord(entry *member, tracked *trackedRecord) {
 	s.inspectSyncedDisks()
 	copies := s.selectMembers(func(m *member) bool { return m.hasHeldSince(tracked.Key, startedAt) })
 	forgers := s.selectMembers(func(m *member) bool {
-		return m.forgedKeys.Contains(tracked.Key) && slices.Contains(result.Replicas, m.certificate.Position) && !slices.Contains(copies, m)
+		return m.receiptForgedAt[tracked.Key] >= startedAt && slices.Contains(result.Replicas, m.certificate.Position) && !slices.Contains(copies, m)
 	})
 	if len(copies)+len(forgers) < writeQuorum || len(result.Replicas) < writeQuorum {
 		s.fail(CheckWriteQuorum, "%v acknowledged %.8s with %d receipts and synced copies on %v", entry, tracked.Key, len(result.Replicas), copies)

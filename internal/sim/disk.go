@@ -14,7 +14,8 @@ import (
 const (
 	storeDirectory = "store"
 	// probeFileName is the file that a node syncs to test its device. It holds no record.
-	probeFileName = storeDirectory + "/probe"
+	probeFileName     = storeDirectory + "/probe"
+	tombstoneFileName = storeDirectory + "/tombstones"
 )
 
 // disk is a member's filesystem, its faults, and what the checks last found on it.
@@ -35,7 +36,9 @@ type disk struct {
 	keys    map[record.Key]bool
 	intents map[record.Key][]*loggedIntent
 	// lostDuplicates has the keys of which a fault has destroyed one synced copy, but not the last, since the last convergence.
-	lostDuplicates map[record.Key]bool
+	// Each value is the highest tombstoneSyncCount at which a discard of the other copy is excused.
+	lostDuplicates     map[record.Key]int
+	tombstoneSyncCount int
 	// hasDamagedLog is set once a fault has changed the prune log.
 	hasDamagedLog              bool
 	isStoreSynced, isLogSynced bool
@@ -44,7 +47,7 @@ type disk struct {
 func (s *simulation) newDisk() *disk {
 	return &disk{
 		fs: memfs.New(s.random.Uint64()), syncLatency: drawOne[time.Duration](s, 1, 5, 5, 30) * time.Millisecond,
-		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{}, lostDuplicates: map[record.Key]bool{},
+		keys: map[record.Key]bool{}, intents: map[record.Key][]*loggedIntent{}, lostDuplicates: map[record.Key]int{},
 	}
 }
 
@@ -73,6 +76,9 @@ func (s *simulation) attachDisk(m *member) {
 		}
 		if s.options.LogMessages {
 			s.logEvent("    %v disk: %s %s", m, operation, name)
+		}
+		if isSync && name == tombstoneFileName {
+			d.tombstoneSyncCount++
 		}
 		if isSync && name != probeFileName {
 			s.markSynced(m, name == "." || strings.HasPrefix(name, storeDirectory), name == "." || strings.HasPrefix(name, prunelog.Directory))

@@ -36,6 +36,7 @@ func (s *simulation) loseFile(m *member, name string) {
 			m.disk.fs.LoseFile(name)
 		}
 	})
+	m.disk.limitLostDuplicates()
 }
 
 // loseFiles has up to maxSurvivableLossCount members lose one file each, and restarts them after an outage.

@@ -40,7 +40,10 @@ func (s *simulation) installDouble(m *member, forge forgery) {
 		if !isForged {
 			return answer()
 		}
-		s.forgingMember, m.forgedKeys = m, m.forgedKeys.Add(findClaimedKeys(request, reply)...)
+		claimed := findClaimedKeys(request, reply)
+		if s.forgingMember, m.forgedKeys = m, m.forgedKeys.Add(claimed...); wire.Method(request.Kind) == wire.MethodWrite && len(claimed) > 0 {
+			m.receiptForgedAt[claimed[0].First] = s.scheduler.Now()
+		}
 		return reply
 	}
 }

@@ -44,8 +44,10 @@ type member struct {
 	missingSince, destroyedAt map[record.Key]time.Duration
 	// votes has the receipts and proofs that the member gave for each key.
 	votes map[record.Key][]interval
-	// forgedKeys has the keys about which the member's test double has forged a claim of possession.
+	// forgedKeys has the keys about which the member's test double has forged a claim of possession, since the last convergence without a double.
 	forgedKeys record.RangeSet
+	// receiptForgedAt has the last time at which the double forged a receipt for each key.
+	receiptForgedAt map[record.Key]time.Duration
 	// converged describes the member at the last convergence.
 	converged struct {
 		run         *nodeRun
@@ -113,6 +115,7 @@ func (s *simulation) admitMember(position placement.Position) *member {
 	m := &member{
 		index: len(s.members), key: identity.DeriveKey(s.drawBytes()), capacityBytes: defaultCapacityBytes,
 		missingSince: map[record.Key]time.Duration{}, destroyedAt: map[record.Key]time.Duration{}, votes: map[record.Key][]interval{},
+		receiptForgedAt: map[record.Key]time.Duration{},
 	}
 	m.certificate, m.address, m.disk = identity.IssueCertificate(s.authority, m.key.Public(), position), s.drawAddress(), s.newDisk()
 	m.certificate = m.certificate.AssignRings(s.authority, s.drawPrefixes(position))

@@ -39,7 +39,12 @@ func getSeedCount() uint64 {
 	return cmp.Or(*seedCount, 300)
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, getSeedCount(), *ringCount) }
+
+// TestDefaultRingCount runs the first seeds on the ring count of a new network. Each costs about 8 seeds of TestSeeds.
+func TestDefaultRingCount(t *testing.T) { runSeeds(t, max(getSeedCount()/20, 1), 32) }
+
+func runSeeds(t *testing.T, count uint64, ringCount int) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap of most seeds is a few megabytes.
 	var (
 		nextIndex   atomic.Uint64
@@ -50,8 +55,8 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for index := nextIndex.Add(1) - 1; index < getSeedCount(); index = nextIndex.Add(1) - 1 {
-				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults, RingCount: *ringCount})
+			for index := nextIndex.Add(1) - 1; index < count; index = nextIndex.Add(1) - 1 {
+				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults, RingCount: ringCount})
 				mutex.Lock()
 				for name, count := range result.Counts {
 					totals[name] += count
@@ -69,7 +74,7 @@ func TestSeeds(t *testing.T) {
 						totals["failed seeds"]++
 					}
 					if totals["failed seeds"] >= *maxFailureCount {
-						nextIndex.Store(getSeedCount())
+						nextIndex.Store(count)
 					}
 				}
 				mutex.Unlock()
@@ -88,7 +93,7 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	if t.Failed() {
-		t.Log("replay a seed with: go test ./internal/sim -v -run TestReplay -sim.seed SEED")
+		t.Logf("replay a seed with: go test ./internal/sim -v -run TestReplay -sim.rings %d -sim.seed SEED", ringCount)
 	}
 }
 
