@@ -15,3 +15,7 @@ A temporary patch read and hashed every store throughout the faults, and counted
 | Nodes; rings | Departures; pauses | Passes | Fewest copies on the disks | Of those, live | `fewest_live_copy_count` |
 | --- | --- | --- | --- | --- | --- |
 | 30; 4 | 18; 156 | 31 | 5 | 4 | 4 |
+| 64; 32 | 16; 202 | 11 | 5 | 4 | 4 |
+
+No record was lost, and the final checks of the disks passed; the second run was void by read latency. The first comparison of each run is left out: it included records that were acknowledged after the earlier pass had begun,
+and showed 3 and 0 copies. The next one found the same records on 6 and 7 disks. 200 nodes were not run.
