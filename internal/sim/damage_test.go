@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // damageCopy flips a bit of the copy of tracked on m, and has m notice that.
@@ -88,6 +89,28 @@ func TestUnreadableLastCopyBlocksALeave(t *testing.T) {
 		f.checkConvergence()
 		f.require(len(f.listHolders(tracked.Key)) == groupSize, "the record is on %v, expected %d members", f.listHolders(tracked.Key), groupSize)
 	})
+}
+
+// No member has given a receipt for the record but the leaver, so its copy is of no saved record.
+func TestKnownBugUnreadableCopyOfAFailedWriteBlocksALeave(t *testing.T) {
+	var symptom error
+	result := runScript(1, Options{}, func(s *simulation) {
+		f := newGuardFixture(s, guardMemberCount)
+		leaver := f.nearest[0]
+		f.storeOnlyCopy(leaver)
+		leaver.disk.fs.SetReadErrorRate(1)
+		leaver.disk.fs.DropPageCache()
+		f.askToLeave([]*member{leaver})
+		if !f.waitUntil(f.networkFile.Scale(2*time.Hour), time.Second, func() bool { return leaver.isRetired }) {
+			status := leaver.run.node.GetStatus()
+			f.require(status.RecordCount == 1 && status.DamagedCount == 1, "%v has status %+v, expected only the unreadable copy", leaver, status)
+			symptom = errors.New("the node is still leaving after 2 scaled hours")
+		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	knownbug.Expect(t, "K42", symptom)
 }
 
 func TestNodeDownloadsNoReplacementThatItCannotStore(t *testing.T) {
