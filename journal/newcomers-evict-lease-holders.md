@@ -5,5 +5,6 @@
 - **Cause.** A newcomer is confirmed once all but 5 active members know it, on the argument that 5 cannot keep leases. That overlooked the grants of evicted members. The newcomer then counted as a witness, although the subject did not know it.
 - **Fix.** A witness that has had no heartbeat, and is not a founder that has always been active, counts as one leased grant that the subject may still get, as a revoked member does.
 - **Rejected.** Without an exception, a member that dies before its panel is replaced could never be evicted. So the rule is waived if at most 2 other members are silent: at most 3 could then vote on that side, which is no quorum.
-- **Tests.** `TestJoinsAfterEvictionsDoNotSplitTheNetwork`, `TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins`.
-- **Cost.** While 4 or more members are silent, one whose panel has gained several newcomers since its last heartbeat stays in its groups until it or the others return, or are revoked.
+- **Failed attempt.** The first version counted every newcomer, even on a panel that was not full. A tester found that 4 lost members of 14 were then never evicted after 3 joins. The hidden grants are now also at most the silent members.
+- **Tests.** `TestNewcomersDoNotBlockTheEvictionOfLostMembers`, `TestJoinsAfterEvictionsDoNotSplitTheNetwork`, `TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins`.
+- **Cost.** While 5 or more members are silent, one that has sent heartbeats to under 2/3 of its present panel can stay in its groups until another of them returns, is evicted or is revoked. With 4 silent, that takes under 1/3.

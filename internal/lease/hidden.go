@@ -30,9 +30,11 @@ func (t *HiddenGrantTally) AddVote(revokedCount int, isNewcomer bool) {
 func (t *HiddenGrantTally) ExcludesLease(votes EvictionTally) bool {
 	// The bound of every honest signer is valid, and the lowest quorum.MaxMissing may be false.
 	revokedCount := t.revokedCounts[min(quorum.MaxMissing, len(t.revokedCounts)-1)]
-	knownSize, abstainingCount := votes.getKnownSize(), votes.PanelSize-votes.VoteCount
+	// A newcomer on a panel that was not full has displaced nobody, and a displaced member that answers is aware of it.
+	knownSize, abstainingCount := max(votes.KnownPanelSize, votes.PanelSize-t.newcomerCount), votes.PanelSize-votes.VoteCount
+	silentCount := max(t.SilentCount, abstainingCount)
 	possible := GrantTally{
-		PanelSize: knownSize, GrantCount: knownSize - votes.WitnessCount + t.newcomerCount, LeasedCount: abstainingCount + revokedCount + t.newcomerCount,
+		PanelSize: knownSize, GrantCount: knownSize - votes.WitnessCount + t.newcomerCount, LeasedCount: revokedCount + min(abstainingCount+t.newcomerCount, silentCount),
 	}
-	return !possible.IsQuorum() || revokedCount+max(t.SilentCount, abstainingCount) <= quorum.MaxMissing
+	return !possible.IsQuorum() || revokedCount+silentCount <= quorum.MaxMissing
 }

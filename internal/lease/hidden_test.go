@@ -13,6 +13,8 @@ type knownPanel struct {
 	displacedCount, replacedCount int
 	// displacedEvictedCount of the evicted members would have been displaced by newcomers that sign.
 	displacedEvictedCount int
+	// addedCount newcomers sign, and have displaced nobody.
+	addedCount int
 }
 
 func (p knownPanel) getSize() int {
@@ -20,8 +22,8 @@ func (p knownPanel) getSize() int {
 }
 
 func (p knownPanel) isEvicted() bool {
-	votes := EvictionTally{PanelSize: p.signerCount + p.silentCount + p.displacedCount + p.displacedEvictedCount + p.replacedCount}
-	hidden, witnessCount := HiddenGrantTally{SilentCount: p.silentCount + p.displacedCount}, p.signerCount+p.displacedCount+p.displacedEvictedCount
+	votes := EvictionTally{PanelSize: p.signerCount + p.silentCount + p.displacedCount + p.displacedEvictedCount + p.replacedCount + p.addedCount}
+	hidden, witnessCount := HiddenGrantTally{SilentCount: p.silentCount + p.displacedCount}, p.signerCount+p.displacedCount+p.displacedEvictedCount+p.addedCount
 	for index := range votes.PanelSize - p.silentCount {
 		knownSize, revokedCount := 0, p.revokedCount
 		if index < p.signerCount {
@@ -54,11 +56,13 @@ func TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins(t *testing.T) {
 		}
 		for panel.displacedEvictedCount = range panel.evictedCount + 1 {
 			for panel.replacedCount = range panel.evictedCount - panel.displacedEvictedCount + panel.revokedCount + 1 {
-				newcomerCount := panel.displacedCount + panel.displacedEvictedCount
-				// Only newcomers can evict a member that has a lease through evicted ones, and only while at most 3 of its side hold leases.
-				isTolerated := newcomerCount > 0 && grants.LeasedCount <= quorum.MaxMissing
-				if panel.signerCount+newcomerCount+panel.replacedCount > quorum.MaxMissing && !isTolerated && panel.isEvicted() {
-					t.Fatalf("%+v gives both a lease and an eviction", panel)
+				for panel.addedCount = range quorum.PanelSize - size + 1 {
+					newcomerCount := panel.displacedCount + panel.displacedEvictedCount + panel.addedCount
+					// Only newcomers can evict a member that has a lease through evicted ones, and only while at most 3 of its side hold leases.
+					isTolerated := newcomerCount > 0 && grants.LeasedCount <= quorum.MaxMissing
+					if panel.signerCount+newcomerCount+panel.replacedCount > quorum.MaxMissing && !isTolerated && panel.isEvicted() {
+						t.Fatalf("%+v gives both a lease and an eviction", panel)
+					}
 				}
 			}
 		}
@@ -68,6 +72,8 @@ func TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins(t *testing.T) {
 func TestEvictionsThatHiddenGrantsAllow(t *testing.T) {
 	for _, panel := range []knownPanel{
 		{signerCount: 11, revokedCount: 5},
+		{signerCount: 10, silentCount: 4, addedCount: 2},
+		{signerCount: 10, silentCount: 1, displacedCount: 2, evictedCount: 3, displacedEvictedCount: 3},
 		{displacedCount: 2, evictedCount: 14, displacedEvictedCount: 14},
 		{signerCount: 6, evictedCount: 8, revokedCount: 2, replacedCount: 10},
 		{signerCount: 6, silentCount: 3, evictedCount: 7, replacedCount: 7},

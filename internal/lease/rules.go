@@ -55,12 +55,10 @@ func (t *EvictionTally) AddVote(isWitness bool, knownPanelSize int) {
 	}
 }
 
-func (t EvictionTally) getKnownSize() int { return max(t.KnownPanelSize, t.PanelSize) }
-
 // IsQuorum reports whether the votes rule out every lease quorum of the subject. The subject may not know that members of its panel
 // were evicted, and may still get their grants, but those are not leased. HiddenGrantTally accounts for those that are.
 func (t EvictionTally) IsQuorum() bool {
-	knownSize := t.getKnownSize()
+	knownSize := max(t.KnownPanelSize, t.PanelSize)
 	excludesUnleasedQuorum := t.WitnessCount >= quorum.OverOneThird(knownSize)
 	excludesLeasedQuorum := t.WitnessCount >= quorum.TwoThirds(knownSize) || t.PanelSize-t.VoteCount < quorum.LeasedGrants
 	return t.VoteCount >= quorum.TwoThirds(t.PanelSize) && excludesUnleasedQuorum && excludesLeasedQuorum

@@ -43,3 +43,17 @@ func (s *simulation) displaceEvictedSupporters() {
 func TestJoinsAfterEvictionsDoNotSplitTheNetwork(t *testing.T) {
 	runSimpleScript(t, (*simulation).displaceEvictedSupporters)
 }
+
+func TestNewcomersDoNotBlockTheEvictionOfLostMembers(t *testing.T) {
+	runGuardTest(t, "script", 14, func(f *guardFixture) {
+		f.sleep(f.networkFile.LeaseDuration())
+		for _, m := range f.members[:4] {
+			f.stopNode(m, false)
+		}
+		for range 3 {
+			f.startNode(f.admitMember(f.drawBytes()))
+		}
+		f.waitForActiveCount(f.members[4:5], 17)
+		f.waitForActiveCount(f.members[4:5], 13)
+	})
+}

@@ -29,6 +29,9 @@ func init() {
 		{"restart forgets the acknowledged revocations", detectByTest("membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
 			{"membership/persist.go", "s.leases.revocations.restore(latest.Acknowledgements)", ""},
 		}},
+		{"newcomer always displaces a member", detectByTest("lease", "TestEvictionsThatHiddenGrantsAllow"), []edit{
+			{"lease/hidden.go", "votes.PanelSize-t.newcomerCount", "votes.PanelSize"},
+		}},
 		{"two signers deny a revocation", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"lease/hidden.go", "min(quorum.MaxMissing, ", "min(1, "},
 		}},
