@@ -8,6 +8,6 @@
   The hand-over now includes the members that revoked ones evicted and that answer a ping. A revoked node that had evicted the whole other side could not find it once its own side was gone (6 of 30 scripts), so a node without a lease now also tries evicted members.
   The alarm lasts at least a lease, because a node that was destroyed at once left the rest of its side uninformed (1 of 40).
 - **What remains.** With 3 or more revoked members in a group, each side can answer 404 for the other's new records until the hand-over. No rule avoids that: the revoking side sees exactly what it sees after a real loss, where it must recover,
-  and the cut-off side sees an ordinary partition, in which 5 of a group must keep working.
+  and the cut-off side sees an ordinary partition, in which 5 of a group must keep working. `TestRecordOfARevokedSideIsFoundBeforeTheHeal` is expected to fail.
 - **Tests.** `TestRevokedSideHandsItsRecordsOver`, `TestRandomRevocationsDuringPartitions`, `TestRevokedKeyStoresOnlyItsAllowance`.
 - **Cost.** Two peer methods (protocol 5). A revoked node sends its key lists once to each member of its groups, and again after each start.
