@@ -9,6 +9,9 @@ A block that fails 12 times while another is readable is damage: the file stays 
 **Footer.** Without the last block, recovery did not know where the entries end, so the footer could have held some. It now takes that end from the catalog, scans, and writes a new footer.
 A segment that was sealed under 10 s before a crash has no such entry, and still counts as partly unreadable.
 
+My first version trusted the cataloged end alone, and so lost data. A tester started a node with a truncated segment, whose end the catalog then had, and put the complete file back: the next start cut off its other 150 records.
+The end now counts only after a read error, and only if the zeros before a footer follow it (`TestSegmentThatIsPutBackKeepsItsRecords`). One segment in 500 has too few of those, and counts as partly unreadable.
+
 **Tests.** `TestBadBlockStartsTheNextFile`, `TestUnreadableFileCountsAsDamagedOnlyAfterAnHour` and `TestUnreadableFooterCostsOnlyAScan`, each with a mutation.
 
 **Cost.** Such a start votes about 3 s later. If the block becomes readable after all, `verify` reports the break in the chain.

@@ -63,6 +63,17 @@ func (p *segmentParser) findFooter(size uint32) (dataEnd uint32, isSealed bool) 
 	return p.salt.parseFooterHeader(p.read(extent{size - vfs.BlockSize, size}), size-vfs.BlockSize)
 }
 
+// isEndOfEntries reports whether the padding before a footer follows offset. The catalog alone does not show that:
+// it has the end of a truncated file, which may since have been replaced by the complete one.
+func (p *segmentParser) isEndOfEntries(offset uint32) bool {
+	var checksum [8]byte // No entry has a zero checksum, and no hole starts within a block.
+	if vfs.RoundUp(int64(offset))-int64(offset) < int64(len(checksum)) {
+		return false
+	}
+	_, err := p.file.ReadAt(checksum[:], int64(offset))
+	return err == nil && byteOrder.Uint64(checksum[:]) == 0
+}
+
 // parse lists the entries outside tombstones in a file of size bytes. It trusts the intact footer
 // blocks unless scansAll, and scans only the data that neither they nor the tombstones account for.
 func (p *segmentParser) parse(size uint32, tombstones extentSet, scansAll bool) segmentContent {

@@ -262,7 +262,7 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 		}
 	}
 	tombstones, parsedSize := l.logContent.getTombstones(loaded.salt), size
-	if cataloged := l.logContent.catalog[loaded.salt]; !isSealed && cataloged.isSealed {
+	if cataloged := l.logContent.catalog[loaded.salt]; !isSealed && cataloged.isSealed && l.parser.hasReadError && l.parser.isEndOfEntries(cataloged.dataEnd) {
 		parsedSize, l.parser.hasReadError = min(size, cataloged.dataEnd), false // The rest is the footer, which has no entry even if it is unreadable.
 	}
 	content := l.parser.parse(parsedSize, tombstones, false)

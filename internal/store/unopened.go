@@ -26,18 +26,15 @@ func (d *disk) openExisting(name string) (vfs.File, vfs.FileInfo, error) {
 	return file, info, nil
 }
 
-// loadUnopened makes all of loaded unreadable that no tombstone covers. Its dataEnd is maxFileSize unless the catalog has it.
+// loadUnopened makes all of loaded unreadable that no tombstone covers.
+// Its dataEnd is maxFileSize, because a file that was put back can be longer than the catalog states.
 func (l *segmentLoader) loadUnopened(loaded *segment, cause error) {
 	info, _ := vfs.RetryLookup(l.disk.fs.Stat, loaded.name) // The quota has counted nothing if this fails.
 	loaded.chargedBytes, loaded.cataloged, loaded.dataEnd = info.AllocatedBytes, l.logContent.catalog[loaded.salt], maxFileSize
-	if loaded.cataloged.isSealed {
-		loaded.dataEnd = loaded.cataloged.dataEnd
-	}
 	data := extentSet{}.append(extent{0, loaded.dataEnd})
 	loaded.setUnreadable(data.subtract(l.logContent.getTombstones(loaded.salt)))
 	loaded.dead = computeDeadSpace(data.subtract(loaded.unreadable), loaded.dataEnd, nil, false)
 	loaded.punched, loaded.punchedBytes = loaded.dead.holes, loaded.dead.holeBytes // No further hole could be punched.
-	if l.openErr = errors.Join(l.openErr, cause); len(loaded.unreadable) > 0 {
-		l.addLoss(loaded.name + " cannot be opened: " + cause.Error())
-	}
+	l.openErr = errors.Join(l.openErr, cause)
+	l.addLoss(loaded.name + " cannot be opened: " + cause.Error())
 }

@@ -131,3 +131,42 @@ func TestDamagedByteInTombstoneLogIsNoLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestSegmentThatIsPutBackKeepsItsRecords(t *testing.T) {
+	for name, runStart := range map[string]func(f *fixture, name string, size int64){
+		"readable": func(f *fixture, _ string, _ int64) { f.restart() },
+		"last block unreadable": func(f *fixture, name string, size int64) {
+			f.fs.SetBlockUnreadable(name, size-1, true)
+			f.restart()
+			f.fs.SetBlockUnreadable(name, size-1, false)
+		},
+		"does not open": func(f *fixture, name string, _ int64) {
+			f.damageInode(name)
+			f.restart()
+			f.fs.SetInterceptor(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+				records := makeEqualRecords(1, 16, 6*vfs.BlockSize+vfs.BlockSize/16-entryHeaderSize) // The file ends with a block, as a sealed one does.
+				f.check(f.Put(quota.PriorityRepair, records))
+				f.sleep(time.Minute)
+				f.kill()
+				segmentName := f.listSegments()[0]
+				content, err := vfs.ReadFile(f.fs, segmentName)
+				f.check(err)
+				f.truncateFile(segmentName, int64(len(content)/4))
+				f.restart()
+				f.AcknowledgeLosses()
+				f.sleep(settleTime)
+				f.kill()
+				f.check(vfs.ReplaceFile(f.fs, segmentName, content))
+				runStart(f, segmentName, int64(len(content)))
+				f.sleep(time.Hour)
+				f.checkContent(records)
+				f.restart()
+				f.checkContent(records)
+			})
+		})
+	}
+}

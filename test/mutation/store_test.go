@@ -22,7 +22,7 @@ func init() {
 			{"node/coverage.go", "errors.Is(err, api.ErrNotFound)", "errors.Is(err, api.ErrNotFound) || true"},
 		}},
 		{"segment that does not open is no loss", detectByTest("store", "TestSegmentThatDoesNotOpenIsUnreadable"), []edit{
-			{"store/unopened.go", "len(loaded.unreadable) > 0 {", "false {"},
+			{"store/unopened.go", `l.addLoss(loaded.name + " cannot be opened: " + cause.Error())`, ""},
 		}},
 		{"unreadable footer may hold entries", detectByTest("store", "TestUnreadableFooterCostsOnlyAScan"), []edit{
 			{"store/recover.go", "!isSealed && cataloged.isSealed", "false && cataloged.isSealed"},
@@ -44,6 +44,9 @@ func init() {
 		}},
 		{"truncation without the reserve", detectByTest("store", "TestRecoveryTruncatesWithTheReserve"), []edit{
 			{"store/disk.go", "d.account.RetryWithReserve(func() error { return file.Truncate(size) })", "file.Truncate(size)"},
+		}},
+		{"cataloged end cuts off a file that was put back", detectByTest("store", "TestSegmentThatIsPutBackKeepsItsRecords"), []edit{
+			{"store/recover.go", " && l.parser.isEndOfEntries(cataloged.dataEnd)", ""},
 		}},
 		{"bad block stops the prune log", detectByTest("prunelog", "TestBadBlockStartsTheNextFile"), []edit{
 			{"prunelog/badblocks.go", "elapsed < badBlockTimeout", "true"},
