@@ -8,6 +8,6 @@ Found by a tester, a model that did not write the code, at 42cce5c. All writes f
 A loop of the transport's own replaces libp2p's AutoRelay, which could not be told to return to a relay or to leave a silent one. A node keeps advertising its last relay until it has another,
 and after its own restart asks its previous relays at once. The clock that made AutoRelay renew without regard to wall clocks went with it.
 
-**Test.** `TestRelayedNetworkSurvivesTheLossOfARelay` in `test/nat`.
+**Tests.** `TestOnlyPublicMemberActsAsRelay` and `TestRelayedNetworkSurvivesTheLossOfARelay` in `test/nat`.
 
 **Cost.** None measured.

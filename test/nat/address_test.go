@@ -62,6 +62,16 @@ func TestOneMemberConfirmsTheAddressesOfAForwardedPort(t *testing.T) {
 	network.startNode(network.addPublicHost(20), nodeConfig{Index: 20}).expectSuccess(buildEcho(11, 16))
 }
 
+func TestOnlyPublicMemberActsAsRelay(t *testing.T) {
+	network := newTopology(t)
+	network.startNode(network.addPublicHost(1), nodeConfig{Index: 1, NATTraversal: true})
+	host, _ := network.addHome(11, symmetricNAT)
+	home := network.startNode(host, nodeConfig{Index: 11, NATTraversal: true})
+	home.expectSuccess(buildEcho(1, 16))
+	waitUntilAdvertised(network, home, 11, "/p2p-circuit")
+	network.startNode(network.addPublicHost(20), nodeConfig{Index: 20}).expectSuccess(buildEcho(11, 16))
+}
+
 func TestPortIsMappedWhenTheGatewayStartsLate(t *testing.T) {
 	network := newTopology(t)
 	startPublicNodes(network)
