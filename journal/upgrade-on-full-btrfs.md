@@ -5,6 +5,6 @@ On any full filesystem the upgrade could not write `admin.token` either, so `lea
 
 **Cause.** Btrfs needs space to shorten a file. The truncations of an open segment and of a torn prune log, and the creation of the token, did not use the reserve.
 
-**Fix.** All three do. The token is therefore created after the node has opened its quota.
+**Fix.** All three do, and so do the files `left` and `prune-totals`. The token is therefore created after the node has opened its quota.
 
-**Test.** `TestRecoveryTruncatesWithTheReserve`, with a mutation. The other two calls have no test of their own. **Cost.** None.
+**Test.** `TestRecoveryTruncatesWithTheReserve`, with a mutation. The other calls have no test of their own. **Cost.** None.

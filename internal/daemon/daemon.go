@@ -126,7 +126,7 @@ func Run(ctx context.Context, options Options) error {
 	go func() { finished <- server.Serve(listener) }()
 	go func() {
 		running.WaitDeparted()
-		err := directory.MarkLeft()
+		err := running.RetryWithReserve(directory.MarkLeft)
 		logger.Info("node has left the network")
 		time.Sleep(departureLinger)
 		finished <- err

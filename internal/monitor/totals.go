@@ -100,14 +100,21 @@ func (t *totals) save() error {
 		if err = t.account.Reserve(quota.PriorityReserve, vfs.BlockSize); err != nil {
 			return err
 		}
-		if file, err = t.fs.Create(health.TotalsFile); err != nil {
+		err = t.account.RetryWithReserve(func() (err error) {
+			file, err = t.fs.Create(health.TotalsFile)
+			return err
+		})
+		if err != nil {
 			t.account.Release(vfs.BlockSize)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(current.encode(), 0)
+	err = t.account.RetryWithReserve(func() error {
+		_, err := file.WriteAt(current.encode(), 0)
+		return err
+	})
 	return errors.Join(err, file.Close())
 }
 

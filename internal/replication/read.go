@@ -166,7 +166,7 @@ func (r *readAttempt) readLocally() bool {
 	if r.refusal = r.admit(int(entry.Size)); r.refusal != nil {
 		return true
 	}
-	data, err := r.service.readStore(r.key)
+	data, err := r.service.readStoreWithTimeout(r.key)
 	r.data = data
 	return err == nil && record.ComputeKey(data) == r.key
 }

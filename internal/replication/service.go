@@ -73,6 +73,7 @@ type Service struct {
 	cache            *recordCache
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
+	overdueReadCount atomic.Int32
 	blocks           blockCache
 	uplink, downlink *stripe.LinkQueue
 	// firstRequests admits the first request of each read, whose reply has up to smallRecordSize bytes.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -33,4 +35,21 @@ func TestScatteredWritesBehindASlowDiskAreBounded(t *testing.T) {
 			f.require(actual == expected, "write %d after the first %d has status %q, expected %q", nonce, maxWaitingCount, actual, expected)
 		}
 	})
+}
+
+func TestGatewayWithHungDiskReadsFromTheGroup(t *testing.T) {
+	for name, size := range map[string]int{"small": 1000, "large": 2 << 20} {
+		runGuardTest(t, name, groupSize, func(f *guardFixture) {
+			data := make([]byte, size)
+			f.operator.FillRandom(data)
+			tracked, gateway := f.trackRecord(record.New(data)), f.members[1]
+			f.callThrough(f.members[0], f.writeRecord, tracked)
+			f.sleep(time.Second)
+			gateway.disk.hungUntil = f.scheduler.Now() + time.Minute
+			var actual []byte
+			gateway.run.process.Go(func() { actual, _ = gateway.run.node.ReadRecord(tracked.Key, api.AdmitAll) })
+			f.sleep(5 * time.Second)
+			f.require(bytes.Equal(actual, data), "the read has returned %d bytes after 5 s, expected %d", len(actual), size)
+		})
+	}
 }

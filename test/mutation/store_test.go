@@ -48,6 +48,9 @@ func init() {
 		{"cataloged end cuts off a file that was put back", detectByTest("store", "TestSegmentThatIsPutBackKeepsItsRecords"), []edit{
 			{"store/recover.go", " && l.parser.isEndOfEntries(cataloged.dataEnd)", ""},
 		}},
+		{"gateway waits for its hung disk", detectByTest("sim", "TestGatewayWithHungDiskReadsFromTheGroup"), []edit{
+			{"replication/localread.go", "results.Pop(localReadTimeout)", "results.Pop(sched.Forever)"},
+		}},
 		{"bad block stops the prune log", detectByTest("prunelog", "TestBadBlockStartsTheNextFile"), []edit{
 			{"prunelog/badblocks.go", "elapsed < badBlockTimeout", "true"},
 		}},
