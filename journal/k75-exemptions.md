@@ -11,3 +11,5 @@
 | Newcomer with dead contacts | It has no working address. | One whose contact was a joining or leaving member, or was known to one | No chain of contacts leads to a voting member. `TestOrphanHasNoChainOfContacts` |
 
 `TestDefaultRingCount` runs 15 seeds on 32 rings in the default suite.
+
+**Failed attempt.** At first a newcomer also had contact with a member that had it as a bootstrap peer. Seed 204000512 on 32 rings showed that this was wrong: a member with a lease dials none.

@@ -74,7 +74,7 @@ func (s *simulation) restartOrphans() {
 }
 
 // listOrphans returns the newcomers from which no chain of contacts leads to a voting member, provided that one exists.
-// Two running members are in contact if either has a record or the address of the other.
+// A member has contact with one whose record or address it has, or that has its record. A member with a lease dials no bootstrap peer.
 func (s *simulation) listOrphans() []*member {
 	connected := s.selectMembers((*member).isVoting)
 	if len(connected) == 0 {
@@ -84,7 +84,7 @@ func (s *simulation) listOrphans() []*member {
 	for index := 0; index < len(connected); index++ {
 		orphans = slices.DeleteFunc(orphans, func(m *member) bool {
 			other := connected[index]
-			hasContact := m.knows(other) || other.knows(m) || m.hasBootstrapPeer(other) || other.hasBootstrapPeer(m)
+			hasContact := m.knows(other) || other.knows(m) || m.hasBootstrapPeer(other)
 			if hasContact {
 				connected = append(connected, m)
 			}

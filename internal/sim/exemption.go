@@ -22,7 +22,7 @@ var maxExemptionRates = map[exemption]float64{
 	exemptForgedReceipt:   0.02,
 	exemptAbsentVote:      0.001,
 	exemptNotFound:        0.0002,
-	exemptUnscaledDelay:   0.004,
+	exemptUnscaledDelay:   0.001,
 	exemptOrphanRestart:   0.0002,
 	exemptRevocation:      0.037,
 	exemptLostDuplicate:   0.0002,
