@@ -81,11 +81,11 @@ func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
 
 func TestKeptLogsTakeAFiftiethOfTheCapacity(t *testing.T) {
 	const capacityBytes = 100 << 20
-	for _, announcedSize := range []int64{1, 20 << 10} {
+	for _, announcedSize := range []int64{1, 100 << 10} {
 		s, _ := startKeeper(t, capacityBytes, 0)
 		emptyBytes := s.Account.GetUsedBytes()
-		for index := range byte(200) {
-			sendLog(s, placement.Position{1, index / 10}, placement.Position{2, index}, announcedSize, 20<<10)
+		for index := range byte(40) {
+			sendLog(s, placement.Position{1, index / 2}, placement.Position{2, index}, announcedSize, 100<<10)
 		}
 		if keptBytes := s.Account.GetUsedBytes() - emptyBytes; keptBytes > capacityBytes/50 || keptBytes < capacityBytes/60 {
 			t.Errorf("kept logs take %d bytes, expected just under %d", keptBytes, capacityBytes/50)
