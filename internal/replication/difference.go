@@ -40,6 +40,7 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, dis
 	isListed := search.compareParts(c.cell.Range, []wire.Summary{remote}, 0) && search.fetchUnlisted()
 	isFetched := c.fetcher.finishMember(member)
 	c.denied[member] = slices.Clone(c.fetcher.unfetched[earlierCount:])
+	c.unreadable[member] = s.selectUnreadable(member, c.denied[member])
 	// A member of the group prunes nothing here. If it shows fewer records than in its summary, it has lost its disk or left the group since.
 	hasShrunk := search.comparedCount < remote.Count && c.cell.Group.Contains(member.Position()) && !c.fetcher.isStopped()
 	return isListed && isFetched && !hasShrunk

@@ -46,6 +46,8 @@ type cellSync struct {
 	adoptable voting.HolderList
 	// denied has the keys that each member has listed, and that nobody has supplied.
 	denied map[*identity.Member][]record.Key
+	// unreadable has those of denied whose copy on that member may be intact.
+	unreadable map[*identity.Member][]record.Key
 	// postponed has the members of the group for which mayPostpone holds.
 	postponed []sourceAnswer
 	// covered has the fingerprints of the cell that need no further comparison.
@@ -64,7 +66,8 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &cellSync{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report, denied: map[*identity.Member][]record.Key{}}
+	c := &cellSync{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
+	c.denied, c.unreadable = map[*identity.Member][]record.Key{}, map[*identity.Member][]record.Key{}
 	c.fetcher = s.newFetcher(class, cell.Range, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
 }
@@ -230,6 +233,7 @@ func (c *cellSync) evaluate() voting.Verdict {
 	s := c.service
 	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
 	sources = slices.Grow(sources, len(c.answers))
+	hasUnreadableCopy := false
 	for _, result := range c.answers {
 		source := voting.Source{Position: result.member.Position(), Report: result.answer.Report}
 		// The source lacks a record that may be saved, and this node does not know that record.
@@ -237,6 +241,9 @@ func (c *cellSync) evaluate() voting.Verdict {
 			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
 		}) || c.hasLostRecord(result.member) {
 			source.Report.Disk = voting.DiskSuspect
+		}
+		if !s.hasRecords(c.unreadable[result.member]) {
+			source.Report.HasUnreadableData, hasUnreadableCopy = true, true
 		}
 		sources = append(sources, source)
 	}
@@ -246,14 +253,18 @@ func (c *cellSync) evaluate() voting.Verdict {
 			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData)
 		},
 		IsNearer:        s.Membership.IsNearer,
-		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked),
+		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked) && !hasUnreadableCopy,
 	}
 	return survey.Evaluate()
 }
 
 // hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.
 func (c *cellSync) hasLostRecord(member *identity.Member) bool {
-	return slices.ContainsFunc(c.denied[member], func(key record.Key) bool { return !c.service.Store.Has(key) })
+	return !c.service.hasRecords(c.denied[member])
+}
+
+func (s *Service) hasRecords(keys []record.Key) bool {
+	return !slices.ContainsFunc(keys, func(key record.Key) bool { return !s.Store.Has(key) })
 }
 
 // applyVerdict publishes the result of the comparison.

@@ -89,6 +89,17 @@ func (s *Service) ListIrreparable() []record.Key {
 	return s.listLastingDamage(func(state replacementState) sched.Instant { return state.corruptSince })
 }
 
+// isIrreparable reports whether ListIrreparable has key, or had it at the latest maintenance.
+func (s *Service) isIrreparable(key record.Key) bool {
+	s.replacements.mutex.Lock()
+	defer s.replacements.mutex.Unlock()
+	return s.isLasting(s.replacements.states[key].corruptSince)
+}
+
+func (s *Service) isLasting(since sched.Instant) bool {
+	return since != 0 && s.Runtime.Now().Sub(since) >= s.Network.DepartureTimeout()
+}
+
 // ListUnreadable returns the stored copies that have awaited their replacement for a departure timeout, and may be intact.
 func (s *Service) ListUnreadable() []record.Key {
 	return s.listLastingDamage(func(state replacementState) sched.Instant {
@@ -101,11 +112,8 @@ func (s *Service) ListUnreadable() []record.Key {
 
 // listLastingDamage returns the damaged copies for which getStart is not zero, and at least a departure timeout ago.
 func (s *Service) listLastingDamage(getStart func(replacementState) sched.Instant) []record.Key {
-	damaged, now := s.Store.ListDamaged(maxDamagedPerRound), s.Runtime.Now()
+	damaged := s.Store.ListDamaged(maxDamagedPerRound)
 	s.replacements.mutex.Lock()
 	defer s.replacements.mutex.Unlock()
-	return slices.DeleteFunc(damaged, func(key record.Key) bool {
-		since := getStart(s.replacements.states[key])
-		return since == 0 || now.Sub(since) < s.Network.DepartureTimeout()
-	})
+	return slices.DeleteFunc(damaged, func(key record.Key) bool { return !s.isLasting(getStart(s.replacements.states[key])) })
 }

@@ -139,7 +139,8 @@ func (s *Service) answerQueries(queries []wire.SummaryQuery) []wire.SummaryAnswe
 func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
 	answer.IsDeferred = s.Membership.GetStanding().Ledger.GetState(query.Range).IsDeferred()
 	if !query.IsReportRequested() {
-		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, Parts: s.summarizeParts(query), DiskEpoch: s.Membership.GetDiskEpoch()}
+		isCorrupt := query.Range.First == query.Range.Last && s.isIrreparable(query.Range.First)
+		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, IsCorrupt: isCorrupt, Parts: s.summarizeParts(query), DiskEpoch: s.Membership.GetDiskEpoch()}
 	}
 	standing, report := s.buildReport(query.Range)
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)

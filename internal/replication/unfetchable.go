@@ -4,10 +4,14 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// A key is unfetchable if a member lists it but no member can supply its record. It does not block a comparison, and is never voted absent.
+// A key is unfetchable if a member lists it but no member can supply its record. It is never voted absent.
+// The set is in memory and forgets a key that nobody lists, so no comparison may complete while a saved record in it can have an intact copy.
 
 // maxReportedUnfetchableCount bounds the unfetchable keys in a summary. A list of that length may be truncated.
 const maxReportedUnfetchableCount = 32
@@ -46,4 +50,18 @@ func (s *Service) listUnfetchable(keys record.Range) (listed []record.Key) {
 	}
 	slices.SortFunc(listed, record.Key.Compare)
 	return listed[:min(len(listed), maxReportedUnfetchableCount)]
+}
+
+// selectUnreadable returns those of denied, which lister has listed and not supplied, that it does not report as corrupt. A read error can pass.
+func (s *Service) selectUnreadable(lister *identity.Member, denied []record.Key) (unreadable []record.Key) {
+	results := sched.NewQueue[summaryResult](s.Runtime)
+	for _, key := range denied {
+		s.summaries.request(lister, wire.SummaryQuery{Range: record.Span(key)}, results.Push)
+	}
+	for range denied {
+		if result, _ := results.Pop(sched.Forever); result.answer == nil || !result.answer.IsCorrupt {
+			unreadable = append(unreadable, result.keys.First)
+		}
+	}
+	return unreadable
 }

@@ -299,6 +299,8 @@ type SummaryAnswer struct {
 	InheritedDelay time.Duration
 	// IsJoinBlocked reports that the replier is joining, and can take nothing over. It is set only with a report.
 	IsJoinBlocked bool
+	// IsCorrupt reports that the range is one key, and that the replier's copy has had wrong bytes for a departure timeout. It is set only without a report.
+	IsCorrupt bool
 	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.
 	Unfetchable KeyList
 	Parts       []Summary
