@@ -186,16 +186,31 @@ func copyMembers(members []*identity.Member) []identity.Member {
 	return copies
 }
 
-// AnnounceSelf pushes the node's record to its panel, and returns once they have saved it or stalled. If a restart of the whole
-// network forgot a departure, the member would count as silent in every panel.
+// AnnounceSelf repeats TryAnnounceSelf until a member has saved the node's record, for at most 2 departure timeouts.
+// A leaver whose departure nobody has is evicted, and then counts as a holder that may return.
 func (s *Service) AnnounceSelf() {
+	for deadline := s.runtime.Now().Add(2 * s.network.DepartureTimeout()); !s.TryAnnounceSelf(); sched.Sleep(s.runtime, time.Second) {
+		if s.runtime.Now() >= deadline {
+			s.logger.Warn("no member has confirmed the departure, so the network may evict this node instead")
+			return
+		}
+	}
+}
+
+// TryAnnounceSelf pushes the node's record to its panel, waits until they have saved it or stalled, and reports whether any has saved it.
+// If a restart of the whole network forgot a departure, the member would count as silent in every panel.
+func (s *Service) TryAnnounceSelf() (isSaved bool) {
 	view := s.GetStanding().View
 	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
 	for _, member := range view.findPanel(s.position, 1) {
 		fanout.Send(member, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*view.Self}, IsSaveRequired: true}))
 	}
-	for ok := true; ok; {
-		_, ok = fanout.ReceiveUnlessStalled(controlTimeout)
+	for {
+		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
+		if !ok {
+			return isSaved
+		}
+		isSaved = isSaved || reply.GetStatus() == wire.StatusOK
 	}
 }
 

@@ -150,7 +150,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.prune.Start()
 	if n.membership.HasLeft() { // The previous process may have stopped before it announced that.
 		runtime.Go(func() {
-			n.membership.AnnounceSelf()
+			n.membership.TryAnnounceSelf()
 			n.departed.Notify()
 		})
 	} else {
