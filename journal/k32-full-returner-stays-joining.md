@@ -14,3 +14,5 @@ that it displaces keeps whatever lacks 6 proofs. The wait for other newcomers is
 **Tests.** `TestFullMemberReturnsFromAnEviction`, `TestNewcomerWithoutSpaceDisplacesNoHolder` and `TestFurtherCopyDoesNotRestartTheWaitOfAJoin`.
 
 **Cost.** A returning full member refuses writes in its groups again. One with less than half of its share still stays joining, with the warning `full`, until it gets space.
+
+**Open.** Such a returner keeps copies that it does not serve: `TestKnownBugFullReturnerWithLessThanHalfOfItsShare` is expected to fail. Both remedies are the rejected ones above.

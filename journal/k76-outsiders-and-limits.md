@@ -12,3 +12,7 @@ A peer's flow is now marked as such.
 **Tests.** `TestOneHostCannotUseAllInboundSockets`, `TestKeysThatAreNotMembersCannotUseAllBuffers`, `TestPeerAtPositionZeroHasTheQueueLimit`.
 
 **Cost and limits.** One lookup in the member table for each new peer. With default settings, 65 addresses can still hold all sockets, and an outsider that fills its total delays newcomers at that node.
+`TestKnownBugManyHostsUseAllInboundSockets` is expected to fail. A socket is admitted before its key is known, so a fix would have to close other sockets to make room.
+
+**The periodic check.** A holder that asked nobody left its follower without a write whose hint was lost. Each node now asks the next 2 complete members, at twice the queries for a changed cell, and still none for an idle one.
+Two dishonest members in a row can still break the cycle. `TestOneMemberCannotBreakThePeriodicCheck` shows the fix.

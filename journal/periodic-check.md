@@ -28,7 +28,7 @@ After a pause a node checks every cell. It first waits for a second, or each wri
 ## Cost
 
 A dishonest member can break the cycle: it has the record, and does not ask its follower. If the hint was lost too, that follower lacks its copy until its cell next changes.
-The write was acknowledged by 5 others.
+The write was acknowledged by 5 others. Each node has [since asked 2 members](k76-outsiders-and-limits.md).
 
 ## Result
 

@@ -11,6 +11,11 @@ Such a comparison changes no voting state.
 
 **Rejected.** The quota of uploads for all missed writes would leave saved records at 5 copies beside free space.
 
-**Test.** `TestRefusedUploadsStayOutOfTheRepairSpace`.
+A comparison that must complete a cell, after a restart or a change of the group, takes the same order, and stops once a rule holds with the other members counted as silent.
 
-**Cost.** A comparison that must complete a cell, after a restart or a change of the group, still fetches every listed record, refused uploads included.
+**Tests.** `TestRefusedUploadsStayOutOfTheRepairSpace` and `TestCompletionLeavesRefusedUploadsOut`.
+
+**Cost.** A nearly full node waits up to 0.5 s for further summaries before it fetches.
+
+**Open.** Where a rule needs the member with the uploads, as after a restart of the whole group, its copy may be the last of a saved record, so it is fetched.
+`TestKnownBugRestartOfAGroupFetchesRefusedUploads` is expected to fail. A joining node's copy does not postpone members either.

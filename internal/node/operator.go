@@ -48,7 +48,7 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 	}
 	// A joining node copies keys before it takes them over.
 	compared := standing.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(standing.Ledger.ListKeys(voting.StateFetching).Intersect(standing.Self.Reach)...)
-	snapshot.Held = compared.Subtract(n.replication.ListShortKeys())
+	snapshot.Held = compared.Subtract(n.replication.ListShortKeys()).Subtract(n.replication.ListUnreplacedCells())
 	if !snapshot.HasLease {
 		for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys())) {
 			if standing.Ledger.BuildReport(cell.Range, false).HasHistory {

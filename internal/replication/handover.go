@@ -26,6 +26,9 @@ const (
 	concurrentHandOverCount = 16
 
 	handOverText = "this node is revoked and is handing its records over, some of which may have no other copy; keep it running until this alarm clears"
+	// unreadableHandOverText replaces handOverText once only unreadable data remains.
+	unreadableHandOverText = "this node is revoked and is handing its records over, but cannot read a part of its disk, which may have records with no other copy; " +
+		"it goes on trying, so repair the disk, or keep it when you stop the node"
 )
 
 // revokedIntake counts the bytes that each revoked member has had stored.
@@ -109,23 +112,37 @@ func (s *Service) runHandOver() {
 	}
 	s.setAlarm(alarmHandOver, handOverText)
 	// The other members on its side of a partition may learn of their revocations only through their heartbeats to this node.
-	earliestEnd, confirmed := s.Runtime.Now().Add(s.Network.LeaseDuration()), map[placement.Position]record.RangeSet{}
+	earliestEnd := s.Runtime.Now().Add(s.Network.LeaseDuration())
+	for {
+		hadUnreadableData := s.Store.HasUnreadableData()
+		recordCount, _ := s.Store.CountRange(record.FullRange)
+		if s.handOverIndexedRecords(); !hadUnreadableData {
+			break
+		}
+		for count := recordCount; count == recordCount && s.Store.HasUnreadableData(); count, _ = s.Store.CountRange(record.FullRange) {
+			s.setAlarm(alarmHandOver, unreadableHandOverText)
+			sched.Sleep(s.Runtime, s.getMaxRetryDelay())
+		}
+		s.setAlarm(alarmHandOver, handOverText)
+	}
+	sched.Sleep(s.Runtime, max(earliestEnd.Sub(s.Runtime.Now()), 0))
+	s.setAlarm(alarmHandOver, "")
+}
+
+// handOverIndexedRecords returns once every record that the index had at the call is on a full group.
+func (s *Service) handOverIndexedRecords() {
+	confirmed := map[placement.Position]record.RangeSet{}
 	backoff := sched.Backoff{First: s.getMaxRetryDelay(), Max: max(s.Network.LeaseDuration()/4, s.getMaxRetryDelay())}
 	for !s.runHandOverPass(confirmed) {
 		sched.Sleep(s.Runtime, sched.AddJitter(s.Runtime, backoff.NextDelay()))
 	}
-	sched.Sleep(s.Runtime, max(earliestEnd.Sub(s.Runtime.Now()), 0))
-	s.setAlarm(alarmHandOver, "")
 }
 
 // runHandOverPass offers each member the keys of its groups that are not in confirmed, and adds those that it then has.
 // It reports whether every record is on a full group.
 func (s *Service) runHandOverPass(confirmed map[placement.Position]record.RangeSet) bool {
 	published := s.Membership.GetStanding().View
-	view, isFinished := s.Membership.BuildHandOverView(), !s.Store.IsRecoveringData()
-	if !isFinished {
-		defer clear(confirmed) // The store may yet gain keys in the confirmed ranges.
-	}
+	view, isFinished := s.Membership.BuildHandOverView(), true
 	hasRefused := map[placement.Position]bool{}
 	for cell := range view.Ring.SplitCells(record.RangeSet{record.FullRange}) {
 		if count, _ := s.Store.CountRange(cell.Range); count == 0 {

@@ -12,12 +12,15 @@ import (
 )
 
 // The periodic check finds missed writes whose hint was lost. The members of a group form a cycle, in the order of their positions.
-// Each asks only the next complete one, and only about cells that have changed since the two last agreed. If any member lacks a record,
-// some holder is followed by one that lacks it, and that holder has the whole group compare. A member that lacks space is left out, because it knows that it differs.
+// Each asks only the next checkedFollowerCount complete ones, and only about cells that have changed since they last agreed. If any member lacks a record,
+// some honest holder asks one that lacks it, and that holder has the whole group compare. A member that lacks space is left out, because it knows that it differs.
 // See journal/periodic-check.md.
 
 // checkTimeoutCount is the period in departure timeouts. A missed write must be repaired within 3, jitter included.
 const checkTimeoutCount = 2
+
+// checkedFollowerCount keeps the cycle whole if one member asks nobody, or claims to agree.
+const checkedFollowerCount = 2
 
 // cellVersion identifies the group of a cell and this node's keys in it.
 type cellVersion struct {
@@ -30,6 +33,8 @@ type cellCheck struct {
 	version   cellVersion
 	followers []*identity.Member
 	index     int
+	// agreedCount is the number of followers that have version.
+	agreedCount int
 }
 
 // runPeriodicChecks checks the changed cells once per period, and every cell after a pause of the process.
@@ -45,7 +50,7 @@ func (s *Service) runPeriodicChecks() {
 	}
 }
 
-// checkCells checks the complete cells whose version is not in previous. It returns the versions that the next member is known to have.
+// checkCells checks the complete cells whose version is not in previous. It returns the versions that the next members are known to have.
 func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bool) map[record.Range]cellVersion {
 	standing, results := s.Membership.GetStanding(), sched.NewQueue[summaryResult](s.Runtime)
 	agreed, checks := map[record.Range]cellVersion{}, map[record.Range]*cellCheck{}
@@ -62,13 +67,13 @@ func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bo
 		result, _ := results.Pop(sched.Forever)
 		check, answer := checks[result.keys], result.answer
 		query := wire.SummaryQuery{Range: result.keys, Group: check.version.group, PartCount: 1}
+		isWholeCopy := answer != nil && answer.Agrees && answer.IsWholeCopy()
+		isEqual := isWholeCopy && answer.Parts[0].Fingerprint == check.version.fingerprint
+		if check.index++; isEqual {
+			check.agreedCount++
+		}
 		switch {
-		case answer == nil || !answer.Agrees || !answer.IsWholeCopy():
-			if check.index++; check.index < len(check.followers) {
-				s.summaries.request(check.followers[check.index], query, results.Push)
-				continue
-			}
-		case answer.Parts[0].Fingerprint != check.version.fingerprint:
+		case isWholeCopy && !isEqual:
 			s.requestComparison(record.RangeSet{result.keys})
 			// A node that is behind after a pause has found only its own missed writes.
 			if ownCount, _ := s.Store.CountRange(result.keys); !wasPaused || ownCount >= answer.Parts[0].Count {
@@ -77,7 +82,10 @@ func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bo
 					s.summaries.request(member, query, func(summaryResult) {})
 				}
 			}
-		case check.index == 0:
+		case check.agreedCount < checkedFollowerCount && check.index < len(check.followers):
+			s.summaries.request(check.followers[check.index], query, results.Push)
+			continue
+		case check.agreedCount == check.index:
 			agreed[result.keys] = check.version
 		}
 		delete(checks, result.keys)

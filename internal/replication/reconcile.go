@@ -111,10 +111,12 @@ func (s *Service) copyCell(cell placement.Cell) pieceEvent {
 // run asks the group first, then the former holders, and then every nearby member, until the verdict is complete.
 func (c *cellSync) run() voting.Outcome {
 	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group), c.mayPostpone)
-	if c.coverSavedRecords() {
-		return c.finishWithoutVerdict()
-	} else if len(c.postponed) > 0 {
+	if len(c.postponed) > 0 {
+		if c.coverSavedRecords() {
+			return c.finishWithoutVerdict()
+		}
 		verdict = c.evaluate()
+		c.adoptable = verdict.FormerHolders
 	}
 	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() && c.fetcher.isRetained() {
 		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
@@ -170,13 +172,23 @@ func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourc
 	}
 	c.asked, c.answers = append(c.asked, pending...), slices.Grow(c.answers, len(pending))
 	for outcome := c.evaluateOutcome(); !c.isCopy || outcome != voting.OutcomeComplete; {
-		result, ok := results.Pop(c.getReplyTimeout(outcome, pending))
-		if !ok {
+		timeout := c.getReplyTimeout(outcome, pending)
+		// A silent member must not delay a repair that the postponed ones can complete.
+		isCoverDue := mayPostpone != nil && timeout > stragglerDelay && len(c.postponed) > 0 && c.needsVerdict()
+		if isCoverDue {
+			timeout = stragglerDelay
+		}
+		result, ok := results.Pop(timeout)
+		if !ok && isCoverDue {
+			c.coverUntilComplete()
+			outcome = c.evaluateOutcome()
+			continue
+		} else if !ok {
 			break
 		}
 		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.member })
 		if mayPostpone != nil && mayPostpone(result) {
-			c.postponed = append(c.postponed, result)
+			c.postponeMember(result)
 		} else if c.addSource(result) && !c.hasAskedNearby && outcome != voting.OutcomeComplete { // The nearby members matter only all together.
 			outcome = c.evaluateOutcome()
 		}

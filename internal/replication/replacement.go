@@ -14,8 +14,10 @@ import (
 
 // replacementTable has the state of each damaged copy that awaits its replacement. The zero value is empty.
 type replacementTable struct {
-	mutex  sync.Mutex // protects states
+	mutex  sync.Mutex // protects the fields below
 	states map[record.Key]replacementState
+	// unreplaced has the keys with lacksSpace at the latest listDue, in ascending order.
+	unreplaced []record.Key
 }
 
 type replacementState struct {
@@ -25,16 +27,22 @@ type replacementState struct {
 	corruptSince sched.Instant
 	// failingSince is the first attempt.
 	failingSince sched.Instant
+	// lacksSpace reports that a good copy did not fit at the latest attempt.
+	lacksSpace bool
 }
 
-// listDue forgets the copies that are not in damaged, and returns those whose next attempt is due at now.
+// listDue forgets the copies that are not in damaged, which is in ascending order, and returns those whose next attempt is due at now.
 func (t *replacementTable) listDue(damaged []record.Key, now sched.Instant) (due []record.Key) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	states := make(map[record.Key]replacementState, len(damaged))
+	t.unreplaced = nil
 	for _, key := range damaged {
 		if states[key] = t.states[key]; now >= states[key].retryAt {
 			due = append(due, key)
+		}
+		if states[key].lacksSpace {
+			t.unreplaced = append(t.unreplaced, key)
 		}
 	}
 	t.states = states
@@ -47,6 +55,28 @@ func (t *replacementTable) updateState(key record.Key, change func(*replacementS
 	state := t.states[key]
 	change(&state)
 	t.states[key] = state
+}
+
+// hasUnreplacedCopy reports whether keys has a damaged copy whose replacement does not fit.
+func (t *replacementTable) hasUnreplacedCopy(keys record.Range) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index, _ := slices.BinarySearchFunc(t.unreplaced, keys.First, record.Key.Compare)
+	return index < len(t.unreplaced) && keys.Contains(t.unreplaced[index])
+}
+
+// ListUnreplacedCells returns the node's cells with a damaged copy whose replacement does not fit. The node is no copy of those.
+func (s *Service) ListUnreplacedCells() (cells record.RangeSet) {
+	if !s.replacements.hasUnreplacedCopy(record.FullRange) {
+		return nil
+	}
+	standing := s.Membership.GetStanding()
+	for cell := range standing.Ring.SplitCells(standing.Retained) {
+		if s.replacements.hasUnreplacedCopy(cell.Range) {
+			cells = record.AppendRange(cells, cell.Range)
+		}
+	}
+	return cells
 }
 
 // replaceDamaged reads good copies of keys from the network. The store keeps the damaged bytes until then.
@@ -66,7 +96,8 @@ func (s *Service) replaceCopy(key record.Key) {
 	if readErr == nil || !isStored { // The read error was transient, or the copy has been pruned.
 		return
 	}
-	if s.hasSpaceFor(entry.Size) {
+	hasSpace := s.hasSpaceFor(entry.Size)
+	if hasSpace {
 		if data, err := s.ReadForCheck(key); err == nil && s.Store.Has(key) {
 			s.Governor.Pace(qos.ClassRepair, len(data))
 			s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
@@ -76,6 +107,7 @@ func (s *Service) replaceCopy(key record.Key) {
 	s.replacements.updateState(key, func(state *replacementState) {
 		state.backoff.First, state.backoff.Max = maintenanceInterval, s.Network.LeaseDuration()
 		state.retryAt, state.failingSince = now.Add(state.backoff.NextDelay()), cmp.Or(state.failingSince, now)
+		state.lacksSpace = !hasSpace
 		if !store.IsCorruption(readErr) || !s.Membership.GetStanding().HasLease(now) {
 			state.corruptSince = 0
 		} else if state.corruptSince == 0 {

@@ -147,6 +147,7 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)
 	answer.LacksSpace = s.ListShortKeys().Overlaps(query.Range)
+	answer.LacksSpace = answer.LacksSpace || s.replacements.hasUnreplacedCopy(query.Range)
 	answer.DiskEpoch = s.Membership.GetDiskEpoch()
 	if query.PartCount == 0 && answer.IsDeferred {
 		answer.RepairDelay = max(standing.Ledger.GetDeadline(query.Range.First), standing.Ledger.GetDeadline(query.Range.Last)).Sub(s.Runtime.Now())

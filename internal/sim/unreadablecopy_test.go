@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -44,5 +46,37 @@ func TestLastCopyThatNobodyCanFetch(t *testing.T) {
 		f.sleep(time.Minute)
 		err := f.readThrough(f.getFarthest(), f.createRecordInGroup().Key)
 		f.require(errors.Is(err, api.ErrNotFound) && !f.hasLossAlarm(), "the read of an unwritten key returned %v, expected %v without an alarm", err, api.ErrNotFound)
+	})
+}
+
+func TestHandOverWaitsForUnreadableData(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startNetworkAt(placement.SpreadPositions(9), time.Hour)
+		f := &guardFixture{simulation: s, saved: s.saveLargeRecord()}
+		f.nearest = s.listNearest(f.saved.Key, s.members)
+		revoked := f.nearest[0]
+		for _, m := range f.getGroup() {
+			f.stopNode(m, true)
+		}
+		name := listSegments(revoked)[0]
+		revoked.disk.fs.SetBlockUnreadable(name, 2*vfs.BlockSize, true)
+		for _, m := range f.getGroup()[1:] {
+			f.wipeDisk(m)
+		}
+		f.restartAndSettle(f.getGroup()...)
+		f.revokeThrough(f.getFarthest(), []*member{revoked})
+		f.sleep(time.Minute)
+		for _, m := range f.members { // An hour without events takes no time to simulate.
+			resume := f.pauseNode(m)
+			f.operator.Go(func() {
+				f.sleep(time.Hour)
+				resume()
+			})
+		}
+		f.sleep(time.Hour + 10*time.Minute)
+		f.requireAlarm(revoked, "handing its records over, but cannot read", true)
+		revoked.disk.fs.SetBlockUnreadable(name, 2*vfs.BlockSize, false)
+		f.destroyAfterHandOver([]*member{revoked})
+		f.require(len(f.listHolders(f.saved.Key)) == groupSize, "the record is on %v, expected %d members", f.listHolders(f.saved.Key), groupSize)
 	})
 }

@@ -38,7 +38,7 @@ func (n *natTraversal) keepReservation(ctx context.Context) {
 	backoff := sched.Backoff{First: firstRelaySearchDelay, Max: maxRelaySearchDelay}
 	for {
 		for _, key := range n.drawRelayCandidates() {
-			if ctx.Err() == nil && n.useRelay(ctx, key) {
+			if ctx.Err() == nil && n.useRelay(ctx, key, renewalInterval) {
 				backoff.Reset()
 				break
 			}
@@ -74,8 +74,8 @@ func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
 	return candidates
 }
 
-// useRelay returns once the relay with key has no reservation for this node, and reports whether it has had one.
-func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey) (wasReserved bool) {
+// useRelay returns once the relay with key has no reservation for this node, and reports whether it has had one. It renews it once per interval.
+func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, interval time.Duration) (wasReserved bool) {
 	var isInUse bool
 	n.changeState(func(state *reachability) {
 		if _, isInUse = state.reservations[key]; !isInUse {
@@ -96,7 +96,7 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey) (wa
 		n.changeState(func(state *reachability) { state.reservations[key] = addresses })
 		n.transport.setPinned(key, true)
 		n.transport.watchRelay(key)
-		for renewAt := readClock() + renewalInterval; readClock() < renewAt; {
+		for renewAt := readClock() + interval; readClock() < renewAt; {
 			if !waitUnlessDone(ctx.Done(), reservationCheckInterval) {
 				if c.streamCount.Load() == 0 {
 					c.retire() // Only the end of the connection frees the reservation.
