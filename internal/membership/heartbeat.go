@@ -37,6 +37,19 @@ func (s *Service) getExchangeInterval() time.Duration {
 	return min(time.Duration(len(s.GetStanding().members))*exchangeIntervalPerMember, s.network.LeaseDuration()/2)
 }
 
+// computeRoundTimeout returns how long a round waits for its replies. It grows with retryDelay, the result of rpc.Client.GetRetryDelay:
+// a partial round that fails only for a congestion adds a full one to it, and a reply after the timeout starts no lease.
+func computeRoundTimeout(network *identity.Network, isPartial, hasLease bool, retryDelay time.Duration) time.Duration {
+	switch interval := getHeartbeatInterval(network); {
+	case isPartial:
+		return min(interval/partialTimeoutDivisor+retryDelay, network.LeaseDuration()/4)
+	case hasLease: // Late replies extend it, and a longer wait would delay the next round.
+		return interval
+	default:
+		return min(interval+retryDelay, network.LeaseDuration()/2)
+	}
+}
+
 func newRetryBackoff(network *identity.Network) sched.Backoff {
 	return sched.Backoff{First: firstRetryInterval, Max: min(getHeartbeatInterval(network), maxRetryInterval)}
 }
@@ -79,7 +92,7 @@ func (h *heartbeater) run() {
 		if s.hasLease() {
 			backoff.Reset()
 		} else {
-			interval = backoff.NextDelay()
+			interval = backoff.NextDelay() + min(s.client.GetRetryDelay(), s.network.LeaseDuration()) // A longer silence could end in an eviction.
 		}
 		delay := sched.AddJitter(s.runtime, interval)
 		if isQuiet {
@@ -154,10 +167,10 @@ func (h *heartbeater) runPartialRound() bool {
 // runRound takes ownership of targets, and returns those that gave no healthy reply.
 func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity.Member, isPartial bool) (silent []*identity.Member) {
 	s := h.service
-	round, timeout := s.beginLeaseRound(self, panel), getHeartbeatInterval(s.network)
+	round, timeout := s.beginLeaseRound(self, panel), computeRoundTimeout(s.network, isPartial, s.hasLease(), s.client.GetRetryDelay())
 	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
 	if fanout.Observe = h.observeReply; isPartial {
-		fanout.Quorum, timeout = len(targets), timeout/partialTimeoutDivisor // One wake-up for all replies.
+		fanout.Quorum = len(targets) // One wake-up for all replies.
 	}
 	s.sendToAll(fanout, targets, wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
 		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID, RevocationDigest: s.getRevocationDigest(),

@@ -59,6 +59,8 @@ func Decode[Header any](reply Reply) (*Header, wire.Status) {
 
 type peerHealth struct {
 	lastReplyAt sched.Instant
+	// lastRequestAt is when the peer's latest ping or heartbeat arrived.
+	lastRequestAt sched.Instant
 	// waitingSince is when the first request after the last reply was sent, or zero.
 	waitingSince sched.Instant
 	// probeSentAt is when the latest ping was sent, and unansweredSince when the first one after the last reply was.
@@ -112,6 +114,7 @@ func NewClient(runtime sched.Runtime, network transport.Transport, self identity
 func (c *Client) Serve(handler transport.Handler) {
 	c.handler, handler = handler, wire.LimitDecoding(handler)
 	c.transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
+		c.observeRequest(sender, wire.Method(request.Kind))
 		reply := handler(sender, class, request)
 		c.receivedBytes.Add(measureMessage(request))
 		c.sentBytes.Add(measureMessage(reply))
@@ -204,6 +207,9 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 			message = wire.StatusBusy.NewReply()
 		default:
 			message, health.failedAt = wire.StatusNoReply.NewReply(), now
+			if errors.Is(err, transport.ErrTimeout) && isControlMethod(method) {
+				c.sampleTimeout(health, sentAt, now)
+			}
 			if health.lastReplyAt < sentAt {
 				health.unansweredSince = 1 // The earliest instant, so that the peer is stalled at once.
 			}
@@ -227,7 +233,7 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	if class <= transport.ClassRead && !isDelayed && !isTransfer || elapsed < health.baseRoundTrip {
 		c.sampleBaseRoundTrip(health, elapsed, now)
 	}
-	if method == wire.MethodPing || method == wire.MethodHeartbeat {
+	if isControlMethod(method) {
 		c.sampleQueueDelay(health, elapsed, now)
 	}
 	if isTransfer {
@@ -303,7 +309,10 @@ func (c *Client) startProbe(health *peerHealth, class transport.Class, now, wait
 			delay = max(delay, 2*c.writeLatency)
 		}
 	}
-	if health.isProbing || now.Sub(max(waitingSince, health.lastReplyAt, health.probeSentAt)) < min(delay, maxProbeDelay)+health.roundTrip {
+	if delay = min(delay, maxProbeDelay); class != transport.ClassRead && class != transport.ClassWrite {
+		delay += c.computeRetryDelay()
+	}
+	if health.isProbing || now.Sub(max(waitingSince, health.lastReplyAt, health.probeSentAt)) < delay+health.roundTrip {
 		return false
 	}
 	health.isProbing, health.probeSentAt = true, now

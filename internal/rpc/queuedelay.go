@@ -3,7 +3,9 @@ package rpc
 import (
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	toleratedQueueDelay = 60 * time.Millisecond
 	// A peer's idle round trip rises by 1/idleDriftDivisor of the time that passes, so that it follows a change of route: 100 ms in 100 s.
 	idleDriftDivisor = 1000
+	// GetRetryDelay is retryDelayFactor times the congestion, and at most maxRetryDelay.
+	retryDelayFactor = 8
+	maxRetryDelay    = 20 * time.Second
 )
 
 // idleRoundTrip is the shortest recent round trip to a peer. Unlike the base round trip, it outlasts a congestion of minutes.
@@ -35,10 +40,48 @@ func (c *Client) sampleQueueDelay(health *peerHealth, sample time.Duration, now 
 	c.queueDelay += (min(health.idleRoundTrip.addSample(sample, now), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
 }
 
+// isControlMethod reports whether a request of method needs no work, so that the time to its reply is that of the queues.
+func isControlMethod(method wire.Method) bool {
+	return method == wire.MethodPing || method == wire.MethodHeartbeat
+}
+
+func (c *Client) observeRequest(sender identity.PublicKey, method wire.Method) {
+	if !isControlMethod(method) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if health := c.peers[sender]; health != nil {
+		health.lastRequestAt = c.runtime.Now()
+	}
+}
+
+// sampleTimeout takes the timeout of such a request for a late reply, if a request of the peer has arrived meanwhile: that one is neither down nor cut off.
+// A queue that exceeds the timeouts gives no other sample. The caller holds the mutex.
+func (c *Client) sampleTimeout(health *peerHealth, sentAt, now sched.Instant) {
+	if health.lastRequestAt > sentAt {
+		c.queueDelay += (min(now.Sub(sentAt), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+	}
+}
+
 // GetCongestion returns by how much pings and heartbeats wait longer than toleratedQueueDelay, for the CPU or the link of this node or of most peers.
 // It is zero in a healthy network. Work that can wait slows down with it, so that leases do not lapse. See journal/congestion.md.
 func (c *Client) GetCongestion() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(c.queueDelay-toleratedQueueDelay, 0)
+	return c.computeCongestion()
 }
+
+// computeCongestion requires the mutex.
+func (c *Client) computeCongestion() time.Duration { return max(c.queueDelay-toleratedQueueDelay, 0) }
+
+// GetRetryDelay returns how much longer than usual to wait for a reply before a further ping or heartbeat. At their usual rate, those of an overloaded network
+// keep it overloaded. A partition delays no reply, and so no retry.
+func (c *Client) GetRetryDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.computeRetryDelay()
+}
+
+// computeRetryDelay requires the mutex.
+func (c *Client) computeRetryDelay() time.Duration { return min(retryDelayFactor*c.computeCongestion(), maxRetryDelay) }
