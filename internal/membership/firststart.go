@@ -51,24 +51,23 @@ func (s *Service) establishTable() {
 		s.tableState = lifecycle.TableEstablished
 		s.state.noteChange()
 		s.state.requestSave()
+		s.firstTableChangeCount = s.state.changeCount.Load()
 	}
 }
 
-// saveFirstTable establishes the table of a new node whose panel has granted its first lease, and reports whether that is durable.
-// After a power loss, the founders that have voted must be able to supply a table to those that have lost their disks.
-func (s *Service) saveFirstTable() bool {
+// saveFirstTable precedes a lease. It establishes the table of a new node, and saves a table that has just been established: after a power loss,
+// the members that have voted must be able to supply one to those that have lost their disks. No vote depends on it, so a failure is only logged.
+func (s *Service) saveFirstTable() {
 	s.mutex.Lock()
 	if s.tableState == lifecycle.TableInitial {
 		s.establishTable()
-		s.firstTableChangeCount = s.state.changeCount.Load()
 	}
 	requiredCount := s.firstTableChangeCount
+	s.firstTableChangeCount = 0
 	s.mutex.Unlock()
-	err := s.state.saveFirstChanges(requiredCount)
-	if err != nil {
+	if err := s.state.saveFirstChanges(requiredCount); err != nil {
 		s.logger.Warn("cannot save the member table", "error", err)
 	}
-	return err == nil
 }
 
 // recoverTable adds the table of peer, which is established, to a lost one, and reports whether that is recovered now.

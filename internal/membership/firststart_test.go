@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
@@ -117,4 +118,21 @@ func TestFirstLeaseFollowsTheSaveOfTheTable(t *testing.T) {
 	}
 	n.scheduler.RunFor(5 * time.Second)
 	n.expectLeases("after the power loss", 0, memberCount, true)
+}
+
+func TestRecoveredTableIsSavedBeforeTheLease(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	n.restartFrom(0, memfs.New(1))
+	n.disks[0].SetInterceptor(func(memfs.Operation, string) error {
+		if n.hasLease(0) {
+			return syscall.EROFS // No save succeeds after the first vote.
+		}
+		return nil
+	})
+	n.scheduler.RunFor(time.Second)
+	n.expectLeases("after the recovery", 0, 1, true)
+	n.disks[0].SetInterceptor(nil)
+	if n.restartAfterPowerLoss(0); n.services[0].tableState != lifecycle.TableEstablished {
+		t.Errorf("the table has state %d after a power loss, expected it to be established", n.services[0].tableState)
+	}
 }

@@ -71,8 +71,8 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	round.AddReply(lease.Reply{
 		From: lease.MemberID{Position: position, Incarnation: reply.Incarnation}, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned,
 	})
-	if round.IsGranted(false) && !s.saveFirstTable() {
-		return
+	if round.IsGranted(false) {
+		s.saveFirstTable()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -79,7 +79,7 @@ type Service struct {
 	mutex      sync.RWMutex // protects the fields below
 	table      table
 	tableState lifecycle.TableState
-	// firstTableChangeCount changes must be durable before a lease.
+	// firstTableChangeCount changes are saved before the next lease.
 	firstTableChangeCount int64
 	leases                leaseState
 	confirmation          confirmationState

@@ -24,11 +24,14 @@ const (
 func (n *Node) StartLeave() error {
 	for {
 		standing := n.membership.GetStanding()
-		switch standing.Self.GetState() {
+		switch standing.Self.State { // State disregards an eviction.
 		case identity.StateLeaving, identity.StateDeparted:
 			return nil
 		case identity.StateRevoked:
 			return fmt.Errorf("%w: the node's certificate is revoked", api.ErrRefused)
+		}
+		if !standing.Self.IsPresent() {
+			return fmt.Errorf("%w: the node was evicted after its disk had failed, and cannot hand its records over", api.ErrRefused)
 		}
 		if !standing.Ring.HasFullGroups(standing.Self.Position()) {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)

@@ -84,4 +84,6 @@ func (c *Client) GetRetryDelay() time.Duration {
 }
 
 // computeRetryDelay requires the mutex.
-func (c *Client) computeRetryDelay() time.Duration { return min(retryDelayFactor*c.computeCongestion(), maxRetryDelay) }
+func (c *Client) computeRetryDelay() time.Duration {
+	return min(retryDelayFactor*c.computeCongestion(), maxRetryDelay)
+}

@@ -26,6 +26,9 @@ func init() {
 		{"two old tables replace a lost one", detectByTest("membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
 			{"lifecycle/table.go", "quorum.OverOneThird(panelSize)", "quorum.OneThird(panelSize)"},
 		}},
+		{"a lease precedes the save of a recovered table", detectByTest("membership", "TestRecoveredTableIsSavedBeforeTheLease"), []edit{
+			{"membership/firststart.go", "saveFirstChanges(requiredCount)", "saveFirstChanges(0 * requiredCount)"},
+		}},
 		{"a lost table grants leases", detectByTest("membership", "TestLostTableNeitherGrantsNorTakesALease"), []edit{
 			{"membership/lease.go", " && s.tableState.AllowsLeases()", ""},
 		}},

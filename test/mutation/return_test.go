@@ -17,6 +17,9 @@ func init() {
 		{"a start undoes a finished leave", detectByTest("membership", "TestFinishedLeaveLastsUntilRejoin"), []edit{
 			{"lifecycle/return.go", " || hasLeft && intent == IntentStayOut", ""},
 		}},
+		{"an evicted node accepts a leave", detectByTest("sim", "TestEvictedNodeWithAFailedDiskRefusesALeave"), []edit{
+			{"node/leave.go", "switch standing.Self.State {", "switch standing.Self.GetState() {"},
+		}},
 		{"a failed disk returns", detectByTest("membership", "TestEvictedMemberReturnsOnlyWithAWorkingDisk"), []edit{
 			{"lifecycle/return.go", "case isDiskFailed || ", "case "},
 		}},
