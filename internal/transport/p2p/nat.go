@@ -52,6 +52,7 @@ type natTraversal struct {
 	hasPublicInbound atomic.Bool
 
 	mapper portMapper
+	slots  reservationSlots
 
 	// mutex protects the fields below.
 	mutex sync.Mutex

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -23,9 +24,9 @@ const (
 // because a circuit carries all traffic of a pair for which hole punching fails. The upload limit applies to it.
 var relayResources = relay.Resources{
 	ReservationTTL:        reservationLifetime,
-	MaxReservations:       32,
-	MaxReservationsPerIP:  32,
-	MaxReservationsPerASN: 32,
+	MaxReservations:       math.MaxInt, // reservationSlots has the limit.
+	MaxReservationsPerIP:  math.MaxInt,
+	MaxReservationsPerASN: math.MaxInt,
 	MaxCircuits:           maxTunnelStreamCount - freeTunnelStreamCount,
 	BufferSize:            16 << 10,
 }
@@ -76,10 +77,17 @@ func (m *memberCache) isPrivateNetwork() bool {
 // relayFilter implements relay.ACLFilter.
 type relayFilter struct{ transport *Transport }
 
-// AllowReserve lets only members use this node as their relay.
+// AllowReserve lets only members use this node as their relay, while it has a slot.
 func (f relayFilter) AllowReserve(id peer.ID, _ multiaddr.Multiaddr) bool {
 	key, err := extractPublicKey(id)
-	return err == nil && f.transport.nat.members.isMember(key)
+	if err != nil || !f.transport.nat.members.isMember(key) {
+		return false
+	}
+	isGranted, freed := f.transport.nat.slots.claimSlot(key, readClock(), f.transport.IsConnected)
+	for _, holder := range freed {
+		f.transport.setPinned(holder, false)
+	}
+	return isGranted
 }
 
 // AllowConnect lets any key reach a member that has a reservation, as it could directly, while isCircuitAllowed.

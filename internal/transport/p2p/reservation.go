@@ -20,10 +20,10 @@ import (
 
 const (
 	// reservationLifetime exceeds any plausible difference between two wall clocks: a relay states the expiry by its own,
-	// and libp2p's client refuses a reservation that seems expired. A reservation ends with its connection.
+	// and libp2p's client refuses a reservation that seems expired. A reservation ends with its connection, or once it is abandoned.
 	reservationLifetime = 250 * 365 * 24 * time.Hour
-	// renewalInterval restores a reservation that a relay has dropped while the connection stayed open, and follows the relay's addresses.
-	renewalInterval = time.Minute
+	// renewalInterval keeps the relay's slot, restores a reservation that it has dropped while the connection stayed open, and follows its addresses.
+	renewalInterval = 30 * time.Second
 	// relayCount is the number of reservations of a private node, and maxRelayAddressCount that of its addresses through one relay.
 	relayCount, maxRelayAddressCount = 2, 4
 	// One search asks up to maxRelayCandidateCount members. A relay refuses a new member until gossip has reached it,
@@ -99,7 +99,7 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 		for renewAt := readClock() + interval; readClock() < renewAt; {
 			if !waitUnlessDone(ctx.Done(), reservationCheckInterval) {
 				if c.streamCount.Load() == 0 {
-					c.retire() // Only the end of the connection frees the reservation.
+					c.retire() // That frees the slot before abandonmentTimeout.
 				}
 				return true
 			}

@@ -1,0 +1,9 @@
+package mutation
+
+func init() {
+	registerMutations("reservation", []mutation{
+		{"an abandoned reservation keeps its slot", detectByTest("transport/p2p", "TestAbandonedReservationFreesItsSlot"), []edit{
+			{"transport/p2p/slots.go", "now-renewedAt > abandonmentTimeout ||", "now < renewedAt ||"},
+		}},
+	})
+}
