@@ -7,3 +7,5 @@
   Not chosen: a hedge budget per successful read, which one member with a hung disk would exhaust.
 - **Test.** `TestSaturatedLink`. The script now serves all 2,000 reads, and receives 65 MB for 48 MB (one run).
 - **Cost.** A mutex and an allocation for each remote read. A burst after 2 s of idleness starts with 32 reads at a time.
+- **Failed attempt.** At first a hedge kept its slot until its reply. A second tester showed that 12 disks that hung on reads, among 48 nodes, took every slot for 25 s and blocked a healthy gateway.
+  A hedge now loses its slot once a reply has overtaken it: `TestSlowMembersDoNotLookLikeAFullLink`.

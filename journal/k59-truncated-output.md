@@ -5,4 +5,5 @@
 - **Fix.** Package `outputfile` writes and syncs a temporary file, and renames it. SIGHUP cancels a command like SIGTERM, unless it is ignored as under `nohup`.
   Not used: `renameio`, whose temporary name contains the final one and so fails for long names, and hard links, which FAT and exFAT lack.
 - **Test.** `TestInterruptedExportLeavesNoTruncatedFile`, `TestFailedGetKeepsOutputFile`, and the tests of `outputfile`.
-- **Cost.** One fsync and one rename for each file. `get -o` needs write access to the directory. The check for an existing entry is atomic within the process only.
+- **Cost.** One fsync and one rename for each file. The check for an existing entry is atomic within the process only.
+- **Failed attempt.** `get -o` at first always renamed. A second tester showed that this failed in read-only directories and on bind mounts, and changed the owner. In those cases it writes in place, as before: `TestReplaceKeepsOtherNamesOfTheFile`.

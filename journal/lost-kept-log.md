@@ -6,3 +6,4 @@
   A lost kept copy is not made again, and a first fetch cannot tell a lost copy from an expired one; its summary says so.
 - **Test.** `TestVanishedLogOfLeaverIsReported`.
 - **Cost.** One empty file in the mirror for each leaver.
+- **Revoked leavers.** A revocation hides whether the node had left, so the fetch cannot tell a lost copy from an eviction. It names the node in a notice and exits 0: `TestRevokedNodeInTheMirrorGetsANotice`.

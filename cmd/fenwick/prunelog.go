@@ -154,7 +154,7 @@ func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *clie
 	command.PrintErrf("asked for the logs of %d members and %d leavers; %d departed members have no kept log, because they were evicted or had deleted nothing, or their copies have expired or are lost\n",
 		census.MemberCount, census.LeaverCount, census.AbsentCount)
 	for _, position := range census.Outdated {
-		command.PrintErrf("notice: node %s was evicted or revoked after it had handed its log over; any later deletions are only on its disk\n", position)
+		command.PrintErrf("notice: node %s was evicted or revoked, so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)
 	}
 	if failureCount > 0 {
 		return fmt.Errorf("the copy is incomplete: %d failures are listed above", failureCount)

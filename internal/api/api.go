@@ -60,6 +60,9 @@ type WriteResult struct {
 	Replicas []placement.Position `json:"replicas"`
 }
 
+// NotCheckedPrefix starts the Error of a CopyCheck that says nothing about its record, unlike that of a failed read.
+const NotCheckedPrefix = "not checked: "
+
 // CopyCheck lists the members that proved possession of a record against a fresh challenge.
 type CopyCheck struct {
 	Key     record.Key           `json:"key"`

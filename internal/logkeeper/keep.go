@@ -34,7 +34,10 @@ func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) t
 	if !s.isActive() {
 		return wire.StatusRefused.NewReply()
 	}
-	earlier, _ := s.readManifest(log) // A damaged one is replaced.
+	earlier, _ := s.readManifest(log)                   // A damaged one is replaced.
+	if sender == offer.Pruner && len(offer.Files) > 0 { // What precedes its oldest file is from an earlier leave, and may be unsealed.
+		earlier.Files = slices.DeleteFunc(earlier.Files, func(file api.PruneLogFile) bool { return file.Name < offer.Files[0].Name })
+	}
 	files := mergeFiles(earlier.Files, offer.Files)
 	if len(files) > maxManifestFileCount {
 		return wire.StatusFull.NewReply()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 )
 
 // TemporaryPrefix starts the name of an incomplete file. The name does not contain the final one, which may have the maximum length.
@@ -42,13 +43,28 @@ func checkAbsent(root *os.Root, name string) error {
 	return nil
 }
 
-// Replace is os.WriteFile, except that a failure leaves a regular file at path as it was. It keeps that file's permissions.
+// Replace is os.WriteFile, except that a failure leaves the caller's own regular file at path as it was, if its directory allows a rename.
 func Replace(path string, data []byte) error {
 	existing, err := os.Lstat(path)
-	// A rename would replace a device, a pipe or a link such as /dev/stdout, and would ignore write protection.
-	if err == nil && (!existing.Mode().IsRegular() || existing.Mode()&0o200 == 0) {
-		return os.WriteFile(path, data, 0o666)
+	if err != nil || isReplaceable(existing) {
+		err := replaceByRename(path, data, existing)
+		// A bind mount gives EBUSY, or EROFS in a read-only container.
+		if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EBUSY) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
 	}
+	return os.WriteFile(path, data, 0o666)
+}
+
+// isReplaceable reports whether a new file can stand for existing: not a device, a pipe or a link such as /dev/stdout, not write-protected,
+// and without another owner or name.
+func isReplaceable(existing fs.FileInfo) bool {
+	status, ok := existing.Sys().(*syscall.Stat_t)
+	return ok && existing.Mode().IsRegular() && existing.Mode()&0o200 != 0 && status.Nlink == 1 && int(status.Uid) == os.Geteuid() && int(status.Gid) == os.Getegid()
+}
+
+// replaceByRename gives the new file the permissions of existing, unless that is nil.
+func replaceByRename(path string, data []byte, existing fs.FileInfo) error {
 	directory, name := filepath.Split(path)
 	root, err := os.OpenRoot(cmp.Or(directory, "."))
 	if err != nil {

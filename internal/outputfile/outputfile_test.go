@@ -72,3 +72,12 @@ func TestReplaceKeepsPermissionsAndLinks(t *testing.T) {
 		t.Errorf("Stat() = %v, %v, expected the mode 0600", info, err)
 	}
 }
+
+func TestReplaceKeepsOtherNamesOfTheFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	requireNoError(t, os.WriteFile("file", []byte("old"), 0o600))
+	requireNoError(t, os.Link("file", "other"))
+	requireNoError(t, Replace("other", []byte("new")))
+	requireNoError(t, os.Remove("other"))
+	expectOnlyFile(t, "file", "new")
+}

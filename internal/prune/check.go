@@ -28,8 +28,8 @@ const (
 	maxCheckPassCount    = 6
 	firstCheckRetryDelay = 50 * time.Millisecond
 
-	textTimeout      = "not checked: the request timed out"
-	textViewMismatch = "not checked: the members disagree about the record's close group"
+	textTimeout      = api.NotCheckedPrefix + "the request timed out"
+	textViewMismatch = api.NotCheckedPrefix + "the members disagree about the record's close group"
 )
 
 // checkedRecord is one record of a check of copies.

@@ -31,7 +31,7 @@ type Census struct {
 	MemberCount, LeaverCount int
 	// AbsentCount is the departed members whose logs no member keeps: they were evicted or deleted nothing, or the copies have expired or are lost.
 	AbsentCount int
-	// Outdated has the evicted or revoked nodes whose logs members keep from an earlier leave. Their later deletions are only on their disks.
+	// Outdated has the evicted or revoked nodes whose logs members keep from an earlier leave, and the revoked ones in the mirror. Their later deletions are only on their disks.
 	Outdated []placement.Position
 }
 
@@ -62,6 +62,9 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	isCurrent, markerPaths := map[placement.Position]bool{}, map[placement.Position]string{}
 	for _, member := range members {
 		position := member.Position
+		if member.State == client.StateRevoked && copies[position] == nil && m.earlierPaths[position] != nil {
+			census.Outdated = append(census.Outdated, position) // The revocation hides whether it had left, and handed a log over.
+		}
 		if isCurrent[position] = !isExcluded(member); member.State != client.StateDeparted || isExcluded(member) {
 			continue
 		}

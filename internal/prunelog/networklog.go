@@ -33,6 +33,8 @@ type networkLog struct {
 	// ListPruneLogFiles sets the fields below. candidates has the copies of each file, by name, in the order of preference.
 	candidates    map[string][]candidate
 	expectedSizes map[string]int64
+	// isContinued has the files that were handed over together with a later one, and so were sealed by then.
+	isContinued map[string]bool
 	// missingErr is set if the copies of a leaver's log together lack a part of it.
 	missingErr error
 }
@@ -55,7 +57,7 @@ func checkComplete(served map[string]client.PruneLogFile, expected []client.Prun
 
 // ListPruneLogFiles returns the pruner's own version of each file, or else the longest.
 func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error) {
-	l.candidates, l.expectedSizes = map[string][]candidate{}, map[string]int64{}
+	l.candidates, l.expectedSizes, l.isContinued = map[string][]candidate{}, map[string]int64{}, map[string]bool{}
 	var expected []client.PruneLogFile
 	var missingCount int64
 	var keeperErr error
@@ -72,6 +74,13 @@ func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFi
 		}
 		for _, file := range listing.ExpectedFiles {
 			l.expectedSizes[file.Name] = max(l.expectedSizes[file.Name], file.Size)
+		}
+		handedOver := listing.ExpectedFiles
+		if len(handedOver) == 0 && address.Kept != nil {
+			handedOver = listing.Files
+		}
+		for _, file := range handedOver[:max(0, len(handedOver)-1)] { // A listing is in ascending order of index.
+			l.isContinued[file.Name] = true
 		}
 		for _, file := range listing.Files {
 			if address.Kept == nil {
@@ -126,7 +135,7 @@ func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, dest
 		if err := l.gateway.DownloadMemberPruneLogFile(ctx, next.address, name, &download); err != nil {
 			failure = cmp.Or(failure, err)
 		} else if file := parseIntactFile(download.content); file != nil {
-			if !file.isSealed() && next.size >= l.expectedSizes[name] && l.hasSuccessor(file.header.id) {
+			if !file.isSealed() && !l.isContinued[name] && next.size >= l.expectedSizes[name] && l.hasSuccessor(file.header.id) {
 				return errSuperseded
 			}
 			content, failure = download.content, nil

@@ -195,3 +195,18 @@ func TestForkedLogShowsBothBranches(t *testing.T) {
 		t.Errorf("ReadDeletions visited %d deletions in %v and returned %v, expected 5 in 2 files and the contradiction", deletionCount, listFiles(mirror), err)
 	}
 }
+
+func TestTruncatedFileOfLeaverIsNotTakenForAnEarlierLeave(t *testing.T) {
+	truncated, mirror := newDraft().sign(), t.TempDir()
+	truncated[1] = truncated[1][:1+2]
+	_, reported := auditedNetwork{pruner: leftPruner, keptDirectories: []string{truncated.writeTo(t, t.TempDir())}}.fetchAll(t, mirror)
+	if _, err := verifyPaths(mirror); reported != nil || err == nil || len(listFiles(mirror)) != 3 {
+		t.Errorf("the fetch reported %v and saved %v, and Verify returned %v; expected 3 files that Verify rejects", reported, listFiles(mirror), err)
+	}
+}
+
+func TestRevokedNodeInTheMirrorGetsANotice(t *testing.T) {
+	if census := (auditedNetwork{pruner: client.Member{State: client.StateRevoked}}).requireAudit(t, writeLogAtLeave(t), 3); len(census.Outdated) != 1 {
+		t.Errorf("the census is %+v, expected one outdated log", census)
+	}
+}

@@ -33,6 +33,8 @@ type attempt struct {
 	// queuedDeadline, unless zero, is the latest that deadline may become while the uplink is saturated. isQueued reports that it was at the last timeout.
 	queuedDeadline sched.Instant
 	isQueued       bool
+	// turn is the zero value unless the attempt sends whole copies on the uplink.
+	turn uplinkTurn
 	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.
 	tableSync sched.Signal
 }

@@ -175,14 +175,14 @@ func (r *readAttempt) send(member *identity.Member) { r.fanout.Send(member, r.bu
 
 // sendHedge asks the first of unasked for which a hedge slot is free, and returns the others.
 func (r *readAttempt) sendHedge(unasked []*identity.Member) (remaining []*identity.Member, isSent bool) {
-	hedges := &r.service.hedges
-	index := slices.IndexFunc(unasked, func(member *identity.Member) bool { return hedges.tryAcquire(member.Position()) })
-	if index < 0 {
-		return unasked, false
+	hedges, now := &r.service.hedges, r.service.Runtime.Now()
+	for index, member := range unasked {
+		if slot := hedges.tryAcquire(member.Position(), now); slot != nil {
+			r.fanout.SendObserved(member, r.buildRequest(), func() { hedges.release(slot) })
+			return slices.Concat(unasked[:index], unasked[index+1:]), true
+		}
 	}
-	member := unasked[index]
-	r.fanout.SendObserved(member, r.buildRequest(), func() { hedges.release(member.Position()) })
-	return slices.Concat(unasked[:index], unasked[index+1:]), true
+	return unasked, false
 }
 
 func (r *readAttempt) buildRequest() transport.Message {
@@ -246,6 +246,9 @@ func (r *readAttempt) askGroup() bool {
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay, r.deadline.Sub(s.Runtime.Now())))
 		if ok && reply.GetStatus() != wire.StatusNoReply {
 			link.Complete()
+		}
+		if ok && reply.Err == nil && reply.Peer.Position() != r.view.Self.Position() {
+			s.hedges.observeReply(s.Runtime.Now(), max(reply.Elapsed, s.hedgeDelay.getUpperBound()))
 		}
 		switch sendCount = 1; {
 		case !ok && len(unasked) > 0 && r.fanout.LimitOptionalWait(hedgeDelay) > 0:

@@ -55,7 +55,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	}
 	defer func() { link.Release() }()
 	s.Stage.YieldUplink(sentBytes)
-	header, deliveredBytes := wire.Write{Key: item.Key}, len(item.Data)
+	header := wire.Write{Key: item.Key}
 	var receipts []wire.Receipt
 	if !needsScatter {
 		if receipts = s.forwardWrite(item); len(receipts) > 0 {
@@ -66,7 +66,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		if needsScatter {
 			var isDelivered bool
 			header.Scatter, isDelivered = s.scatterRecord(item, deadline, link)
-			needsScatter, deliveredBytes = !isDelivered, 0
+			needsScatter = !isDelivered
 			link.Release()
 		}
 		view := s.Membership.GetStanding().View
@@ -76,9 +76,10 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 		}
 		if header.Scatter.Size == 0 {
 			current.queuedDeadline = deadline
+			current.turn = uplinkTurn{link: link, copyBytes: len(item.Data), startedAt: s.Runtime.Now()}
 		}
 		header.Group = current.group.ComputeID()
-		if receipts = s.collectReceipts(view, current, header, item.Data, func() { link.AddProgress(deliveredBytes) }); len(receipts) >= quorum.Write {
+		if receipts = s.collectReceipts(view, current, header, item.Data); len(receipts) >= quorum.Write {
 			link.Complete()
 			break
 		}
@@ -140,8 +141,7 @@ func buildWholeWrite(header wire.Write, data []byte) transport.Message {
 }
 
 // collectReceipts asks the whole group to store data, and returns on a quorum of receipts or once none can be expected.
-// It calls onDelivered at each receipt from another node.
-func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte, onDelivered func()) []wire.Receipt {
+func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte) []wire.Receipt {
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Observe, fanout.Quorum = s.observeMissedWrites(header.Key), min(quorum.Write, len(current.group))
 	for _, member := range view.GetMembers(current.group) {
@@ -170,7 +170,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 			continue
 		}
 		if reply.Peer.Position() != view.Self.Position() {
-			onDelivered()
+			current.turn.addReceipt(reply.Elapsed)
 		}
 		receipt := wire.Receipt{Signer: reply.Peer.Position()}
 		if header.Mode == wire.WriteSigned {
@@ -197,6 +197,9 @@ func (s *Service) extendQueuedAttempt(current *attempt) bool {
 
 // receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.
 func (s *Service) receiveWriteReply(fanout *rpc.Fanout, current *attempt, receiptCount int) (rpc.Reply, bool) {
+	if reply, ok := current.turn.receiveWhileSending(fanout, s.Runtime.Now(), current.deadline); ok {
+		return reply, true
+	}
 	timeout := current.deadline.Sub(s.Runtime.Now())
 	// Views converge, and a newcomer starts to give receipts, a few round trips after a take-over.
 	if current.tableSync != nil || receiptCount+current.countStatus(wire.StatusNotVoting) >= quorum.Write {
@@ -306,7 +309,7 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 		return wire.StatusViewMismatch.NewReply()
 	case header.Mode == wire.WriteForward && isSameGroup:
 		header.Mode = wire.WriteSigned
-		receipts := s.collectReceipts(standing.View, &attempt{group: group, deadline: s.Runtime.Now().Add(requestTimeout)}, *header, data, func() {})
+		receipts := s.collectReceipts(standing.View, &attempt{group: group, deadline: s.Runtime.Now().Add(requestTimeout)}, *header, data)
 		return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
 	case header.Mode == wire.WriteForward:
 		return wire.StatusViewMismatch.NewReply()

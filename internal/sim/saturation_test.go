@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,13 +93,44 @@ func repeatCall[Result any](count int, call func() Result) []Result {
 }
 
 func TestRefusedReceiptEndsASuspension(t *testing.T) {
-	runDeferralTest(t, "restarted successor", func(f *guardFixture, _, successor *member) {
-		f.restartAndSettle(successor)
-		f.requireDeferral(successor, true)
-		tracked := f.createDeferredRecord(successor)
-		f.requireVoteInReply(f.callHandler(f.getFarthest(), successor, f.buildWrite(tracked.Record)), false, receiptVote)
-		f.sleep(time.Second)
-		f.requireDeferral(successor, false)
-		f.requireVoteInReply(f.callHandler(f.getFarthest(), successor, f.buildWrite(tracked.Record)), true, receiptVote)
+	for name, isWholeNetwork := range map[string]bool{"successor": false, "whole network": true} {
+		runDeferralTest(t, name, func(f *guardFixture, _, successor *member) {
+			if isWholeNetwork {
+				f.restartAndSettle(f.nearest...)
+			} else {
+				f.restartAndSettle(successor)
+			}
+			f.requireDeferral(successor, true)
+			tracked := f.createDeferredRecord(successor)
+			f.requireVoteInReply(f.callHandler(f.getFarthest(), successor, f.buildWrite(tracked.Record)), false, receiptVote)
+			f.sleep(time.Second)
+			f.requireDeferral(successor, false)
+			f.requireVoteInReply(f.callHandler(f.getFarthest(), successor, f.buildWrite(tracked.Record)), true, receiptVote)
+		})
+	}
+}
+
+func TestSlowMembersDoNotLookLikeAFullLink(t *testing.T) {
+	runGuardTest(t, "hung disks in many groups", 40, func(f *guardFixture) {
+		entry, records := f.getFarthest(), repeatCall(1500, func() record.Record { return f.createRecord().Record })
+		f.countBurstSuccesses(f.nearest[0], records, func(item record.Record) error { _, err := f.nearest[0].run.node.WriteRecord(item); return err })
+		f.sleep(settleDuration)
+		f.dropRequests(wire.MethodRead, func(_, receiver *member) bool { return slices.Index(f.members, receiver)%4 == 0 })
+		startedAt := f.scheduler.Now()
+		successCount := f.countBurstSuccesses(entry, records, func(item record.Record) error {
+			_, err := entry.run.node.ReadRecord(item.Key, api.AdmitAll)
+			return err
+		})
+		f.require(successCount == len(records) && f.scheduler.Now()-startedAt < 5*time.Second, "%d reads succeeded in %v, expected %d within 5 s", successCount, f.scheduler.Now()-startedAt, len(records))
+	})
+	runGuardTest(t, "slow fifth receipt", guardMemberCount, func(f *guardFixture) {
+		entry, records := f.nearest[3], repeatCall(400, func() record.Record { return f.createRecordInGroup().Record })
+		f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, sender, _ *member) {
+			if packet.Request != nil && slices.Contains(f.nearest[:3], sender) {
+				packet.Delay += 3 * time.Second
+			}
+		})
+		successCount := f.countBurstSuccesses(entry, records, func(item record.Record) error { _, err := entry.run.node.WriteRecord(item); return err })
+		f.require(successCount == len(records), "%d writes succeeded, expected %d", successCount, len(records))
 	})
 }
