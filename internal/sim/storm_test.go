@@ -55,5 +55,5 @@ func TestOverloadEndsAfterAPause(t *testing.T) {
 
 func TestOverloadOfABusyProcessorEndsInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "K28", pauseOnASharedProcessor(t, 1100*time.Microsecond))
+	knownbug.Expect(t, "K28", pauseOnASharedProcessor(t, 950*time.Microsecond))
 }
