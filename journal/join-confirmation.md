@@ -24,7 +24,7 @@ The script that works draws the low bytes of each position until its panel has t
 | Each member registers its panel, and changes it by joint consensus | Exact while its members stay. It needs a durable registry on each panel member, and an unsound escape once a third of a panel is lost. Not built. |
 | An activation needs the subjects of the panels that it enters, and the members that it displaces | Chosen. It extends the existing confirmation, and costs nothing when idle. |
 
-One silent member would then block most activations in a small network, so up to 200 members "all but 5" is enough too. Above that, a newcomer stays joining until the silent member returns or is evicted.
+One silent member would then block most activations in a small network, so up to 200 members "all but 5" is enough too ([now 4](newcomers-evict-lease-holders.md)). Above that, a newcomer stays joining until the silent member returns or is evicted.
 Finding the subjects hashes every member's panel points: 160 ms at 40,000 members, so a retry first pings the members that were silent.
 
 Two newcomers that know each other both attribute the first displaced member to the other. Each therefore saves which members became active after itself, and compares with the panels without those.

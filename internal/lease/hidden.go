@@ -6,8 +6,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
-// HiddenGrantTally bounds the grants that the subject of an eviction can get from lease holders which are no longer on its panel in the
-// signers' view: members that were revoked, and members that newcomers have displaced without their knowledge.
+// HiddenGrantTally bounds the grants that the subject of an eviction can get because revoked members may hold leases: their own, and
+// those of members that newcomers have displaced. MaxUnawareCount rules the latter out only if no revoked member adds to them.
 type HiddenGrantTally struct {
 	// revokedCounts has each signer's upper bound on the revoked members on the panel that the subject knows, in ascending order.
 	revokedCounts []int
@@ -25,8 +25,8 @@ func (t *HiddenGrantTally) AddVote(revokedCount int, isNewcomer bool) {
 	}
 }
 
-// ExcludesLease reports whether the hidden grants give the subject of votes no lease, or at most 2 members can give leased ones.
-// With the subject, those are too few for any quorum of a group. There must be a vote.
+// ExcludesLease reports whether no revoked member can grant the subject of votes a lease, or the hidden grants give it none,
+// or at most 2 members can give leased ones. With the subject, those are too few for any quorum of a group. There must be a vote.
 func (t *HiddenGrantTally) ExcludesLease(votes EvictionTally) bool {
 	// The bound of every honest signer is valid, and the lowest quorum.MaxMissing may be false.
 	revokedCount := t.revokedCounts[min(quorum.MaxMissing, len(t.revokedCounts)-1)]
@@ -36,5 +36,5 @@ func (t *HiddenGrantTally) ExcludesLease(votes EvictionTally) bool {
 	possible := GrantTally{
 		PanelSize: knownSize, GrantCount: knownSize - votes.WitnessCount + t.newcomerCount, LeasedCount: revokedCount + min(abstainingCount+t.newcomerCount, silentCount),
 	}
-	return !possible.IsQuorum() || revokedCount+silentCount <= quorum.MaxMissing
+	return revokedCount == 0 || !possible.IsQuorum() || revokedCount+silentCount <= quorum.MaxMissing
 }

@@ -58,8 +58,12 @@ func TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins(t *testing.T) {
 			for panel.replacedCount = range panel.evictedCount - panel.displacedEvictedCount + panel.revokedCount + 1 {
 				for panel.addedCount = range quorum.PanelSize - size + 1 {
 					newcomerCount := panel.displacedCount + panel.displacedEvictedCount + panel.addedCount
-					// Only newcomers can evict a member that has a lease through evicted ones, and only while at most 3 of its side hold leases.
-					isTolerated := newcomerCount > 0 && grants.LeasedCount <= quorum.MaxMissing
+					// A newcomer signs only if at most MaxUnawareCount active members are unaware of it. A revoked member is not active.
+					if newcomerCount > 0 && 1+panel.silentCount+panel.displacedCount > MaxUnawareCount && panel.revokedCount == 0 {
+						continue
+					}
+					// Only newcomers can evict a member that has a lease through evicted ones, and only while its side is no write quorum.
+					isTolerated := newcomerCount > 0 && (grants.LeasedCount <= quorum.MaxMissing || panel.revokedCount == 0 && 1+grants.LeasedCount < quorum.Write)
 					if panel.signerCount+newcomerCount+panel.replacedCount > quorum.MaxMissing && !isTolerated && panel.isEvicted() {
 						t.Fatalf("%+v gives both a lease and an eviction", panel)
 					}
@@ -73,6 +77,8 @@ func TestEvictionsThatHiddenGrantsAllow(t *testing.T) {
 	for _, panel := range []knownPanel{
 		{signerCount: 11, revokedCount: 5},
 		{signerCount: 10, silentCount: 4, addedCount: 2},
+		{signerCount: 10, silentCount: 3, revokedCount: 1, addedCount: 3},
+		{signerCount: 2, silentCount: 4, displacedCount: 10},
 		{signerCount: 10, silentCount: 1, displacedCount: 2, evictedCount: 3, displacedEvictedCount: 3},
 		{displacedCount: 2, evictedCount: 14, displacedEvictedCount: 14},
 		{signerCount: 6, evictedCount: 8, revokedCount: 2, replacedCount: 10},

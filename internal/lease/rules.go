@@ -38,6 +38,10 @@ func (t GrantTally) IsQuorum() bool {
 	return t.GrantCount >= overOneThird && t.LeasedCount >= min(overOneThird, quorum.LeasedGrants) || t.GrantCount >= quorum.TwoThirds(t.PanelSize)
 }
 
+// MaxUnawareCount is the number of active members that may be unaware of a newcomer which signs evictions. Even with the grants of
+// evicted members, they cannot give each other quorum.LeasedGrants, and they are no quorum of a group.
+const MaxUnawareCount = min(quorum.LeasedGrants, quorum.Write-1, quorum.Absent-1)
+
 // EvictionTally counts a panel's votes for one eviction.
 type EvictionTally struct {
 	PanelSize, VoteCount int

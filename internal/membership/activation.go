@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -24,8 +25,7 @@ const (
 	surveyDelay = 50 * time.Millisecond
 )
 
-// maxUnreachedCount members cannot give each other leases.
-var maxUnreachedCount = quorum.OneThird(quorum.PanelSize)
+const maxUnreachedCount = lease.MaxUnawareCount
 
 // IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not take over keys otherwise.
 // It would enter the groups on its side of a partition only, and give receipts that the other side's catch-ups cannot see.
@@ -35,10 +35,10 @@ func (s *Service) IsPanelReachable() bool { return s.newPingRound().reachPanel()
 // on its panels until then, so many unconfirmed ones would prevent the eviction of the silent members that they wait for. One task calls it.
 func (s *Service) MayActivate() bool {
 	round := s.newPingRound()
-	if round.view.ActiveCount <= quorum.PanelSize {
-		return round.reachPanel()
-	}
 	surveyed := round.view.listSurveyed()
+	if round.view.ActiveCount <= quorum.PanelSize {
+		return round.reachPanel() && round.reachSurveyed(surveyed)
+	}
 	// Listing the affected members takes 160 ms at 40,000 members, so a retry begins with those that were silent.
 	if surveyed == nil && !round.reachAll(round.view.GetMembers(s.confirmation.silentAffected)) {
 		return false
@@ -108,6 +108,12 @@ func (r *pingRound) reachEither(affected, surveyed []*identity.Member) bool {
 	}
 	r.pingMembers(surveyed)
 	return r.receiveUntil(controlTimeout, func() bool { return isAffectedReached() || len(r.listSilent(surveyed)) <= maxUnreachedCount })
+}
+
+// reachSurveyed reports whether all but maxUnreachedCount of surveyed answer.
+func (r *pingRound) reachSurveyed(surveyed []*identity.Member) bool {
+	r.pingMembers(surveyed)
+	return r.receiveUntil(controlTimeout, func() bool { return len(r.listSilent(surveyed)) <= maxUnreachedCount })
 }
 
 func (r *pingRound) reachPanel() bool {

@@ -69,14 +69,15 @@ func (n *testNetwork) sendHeartbeat(sender, receiver int) *wire.HeartbeatReply {
 	return reply
 }
 
-func TestActivationNeedsTheAffectedMembersOrAllButFive(t *testing.T) {
+func TestActivationNeedsTheAffectedMembersOrAllButFour(t *testing.T) {
 	for _, testCase := range []struct {
 		name                           string
 		affectedCount, unaffectedCount int
 		expected                       bool
 	}{
 		{"six unaffected members are cut off", 0, 6, true},
-		{"five members are cut off", 1, 4, true},
+		{"four members are cut off", 1, 3, true},
+		{"five members are cut off", 1, 4, false},
 		{"six members are cut off", 1, 5, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -111,7 +111,7 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 		return nil
 	}
 	if !s.excludesHiddenGrants(view, subject, tally, &hidden) {
-		s.logger.Warn("cannot evict a member, because revoked or displaced members may still grant it a lease; revoke it if it is lost", "position", subject.Position())
+		s.logger.Warn("cannot evict a member, because revoked members may still grant it a lease; revoke it if it is lost", "position", subject.Position())
 		return nil
 	}
 	return votes

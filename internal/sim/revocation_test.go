@@ -132,6 +132,7 @@ func TestRevocationDuringPartitionEvictsNoLeaseHolder(t *testing.T) {
 	runPlan(t, "one revocation", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 1})
 	runPlan(t, "restart", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 2, shouldRestart: true})
 	runPlan(t, "newcomers", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 2, newcomerCount: 3})
+	runPlan(t, "confirmed newcomers", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 14, sideCount: 6, revokedCount: 2, newcomerCount: 3})
 }
 
 func TestRevokedSideHandsItsRecordsOver(t *testing.T) {

@@ -8,8 +8,17 @@ func init() {
 		{"newcomers hide the silent members", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"lease/hidden.go", "max(t.SilentCount, ", "max(0, "},
 		}},
-		{"newcomer counts as known to the subject", detectByTest("sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
+		{"newcomer counts as known to the subject", detectByTest("sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/confirmed newcomers"), []edit{
 			{"membership/witness.go", "s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0", "false"},
+		}},
+		{"five members may be unaware of a newcomer", detectByTest("sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
+			{"lease/rules.go", "quorum.Absent-1)", "quorum.Absent-1) + 1"},
+		}},
+		{"newcomers hide grants without a revocation", detectByTest("sim", "TestNewcomersEvictTheLostFounders"), []edit{
+			{"lease/hidden.go", "revokedCount == 0 || ", ""},
+		}},
+		{"newcomer activates although it cannot be confirmed", detectByTest("sim", "TestJoinsDoNotBlockTheEvictionOfAThird"), []edit{
+			{"membership/activation.go", " && round.reachSurveyed(surveyed)", ""},
 		}},
 		{"unseen revoked newcomer displaces nobody", detectByTest("membership", "TestUnseenRevokedNewcomerEndsCompleteness"), []edit{
 			{"membership/ledger.go", " || member.State == identity.StateRevoked) &&", ") &&"},

@@ -1,0 +1,9 @@
+# A loss of just under a third can need a revocation (open)
+
+- **Found by** the model that repaired [the rule on newcomers](newcomers-evict-lease-holders.md), with random histories of joins and 3 losses of under a third each, in networks of up to 28.
+  A lost member was still active after 12 departure timeouts in 10 of 96 histories, both at 42cce5c and with that repair. In 19 of those 20, at least 7 members were lost at once.
+- **Cause.** Panels are samples, so 7 lost members of 22 can be 6 of a panel of 16. Behind a partition, such members keep their leases, and the others cannot tell that from a loss.
+  A newcomer that has had no heartbeat from the lost member is also no witness if it ranks behind an evicted member, however old that eviction is.
+- **Effect.** The members stay in their groups until they return or are revoked. Writes fail in groups with 3 of them, and with 5 or more silent members newcomers stay joining.
+- **Not tried.** Fewer losses would stall if a signer knew which evictions the lost member had learned of. The first cause needs another lease quorum.
+- **Test.** `TestLossOfUnderAThirdNeedsNoRevocation` is expected to fail, and shows the first cause. `TestRandomJoinsAndLossesNeedNoRevocation` leaves both out.
