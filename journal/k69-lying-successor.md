@@ -7,5 +7,5 @@
 - **Failed attempts.** Requiring 5 complete sources passed 6,000 seeds, but a tester found that an emptied disk, which names every old eviction, and 2 failed members then left cells incomplete for good.
   Letting entrants dismiss no holder at all kept a false alarm in seed 3000530 on 32 rings: a member displaced 4 s before 2 losses and 2 restarts counted as the fifth.
 - **What remains.** A lying newcomer can still hide a record if one of its 5 holders has also lost it, and the other 4 are unreachable. So can a liar that gave one of the 5 receipts.
-- **Tests.** `TestLyingSuccessorsHideNoRecord`, with one liar and with two, `TestLyingNewcomerHidesNoRecord`, `TestEntrantDismissesOnlyASource`, `TestOldEvictionsDoNotBlockEmptyDisks`.
+- **Tests.** `TestLyingSuccessorsHideNoRecord`, with one liar and with two, `TestLyingNewcomerHidesNoRecord`, `TestEntrantDismissesOnlyASource`, `TestOldEvictionsDoNotBlockEmptyDisks`. `TestLyingNewcomerAndAnEmptiedHolderHideNoRecord` is expected to fail.
 - **Cost.** Reports have a further field (protocol 5), and each view change lists the entries into groups as well as the exits. With 5 faulty holders, a recent entrant may not be the third complete source.

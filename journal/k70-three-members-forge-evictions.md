@@ -7,5 +7,5 @@
 - **Rejected.** A fixed quorum of the panel: a newcomer's table has only the founders, and most of its panel may be evicted ones that never answer. So silent members do not object.
 - **Failed attempt.** With a majority alone, a tester found that 10 evicted founders which returned together to 7 members outvoted each other's evictions for good. So 6 agreeing members, more than a third of a panel, outweigh any objections.
 - **What remains.** 6 colluders suffice if 3 are on the node's panel. 3 colluders can still deceive a node that reaches at most 2 honest members of its panel. That node sees what it would see after a long absence. Telling the two apart needs the whole ordered history of panels, which no node keeps.
-- **Tests.** `TestThreeMembersCannotForgeAnEviction`, `TestReturnersDoNotOutvoteTheirEvictions`, `TestDisputeTally`.
+- **Tests.** `TestThreeMembersCannotForgeAnEviction`, `TestReturnersDoNotOutvoteTheirEvictions`, `TestDisputeTally`. `TestSixMembersCannotForgeAnEviction` is expected to fail.
 - **Cost.** One request to at most 19 members per 64 such evictions. One member can make any other raise its incarnation once per lease; before, only the 16 whose panels it is on. Three on its panel can make it catch up as often.

@@ -11,9 +11,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// hideRecord saves a record on the 5 farthest members of its group, and stops those. The other 2 stay complete without it.
-// addLiars returns members that have entered the group since, or will once the holders are evicted. A read must not answer "not found".
-func (f *guardFixture) hideRecord(addLiars func() []*member) {
+// saveOnFarthestMembers saves a record on the 5 farthest members of its group, and stops those. The other 2 stay complete without it.
+func (f *guardFixture) saveOnFarthestMembers() (*trackedRecord, []*member) {
 	skipped, holders := f.nearest[:maxDownCount], f.nearest[maxDownCount:groupSize]
 	f.sleep(f.networkFile.LeaseDuration())
 	tracked := f.createRecordInGroup()
@@ -27,9 +26,17 @@ func (f *guardFixture) hideRecord(addLiars func() []*member) {
 		f.stopNode(m, false)
 	}
 	f.removeFilters()
+	return tracked, holders
+}
+
+// hideRecord calls saveOnFarthestMembers. addLiars returns members that have entered the group since, or will once the holders are evicted.
+// A read must not answer "not found".
+func (f *guardFixture) hideRecord(addLiars func() []*member) {
+	skipped := f.nearest[0]
+	tracked, holders := f.saveOnFarthestMembers()
 	liars := addLiars()
 	f.require(f.waitUntil(6*f.networkFile.DepartureTimeout(), settleDuration, func() bool {
-		return !slices.ContainsFunc(holders, func(m *member) bool { return f.getKnownState(skipped[0], m) != identity.StateDeparted })
+		return !slices.ContainsFunc(holders, func(m *member) bool { return f.getKnownState(skipped, m) != identity.StateDeparted })
 	}), "not all of %v are evicted", holders)
 	f.sleep(f.networkFile.LeaseDuration())
 	f.callThrough(f.getFarthest(), f.readRecord, tracked)
