@@ -19,3 +19,15 @@ A peer that is merely slow to answer gets none, so an overload of processors cau
 
 **Still failing.** The original emulator was not rebuilt. One full-size run of `lost-files` on a shared link of 240 Mbit/s with 1% loss and a queue of 1 s, on 4 cores of an overloaded machine, held P7,
 but missed P2 with 318 reads, and P6. All requests together got 327 replies of 429 and 8 of 503.
+
+**Repetition with a control.** An emulator like the first (one queue of 20,000 packets per second and up to 0.5 s, 40 ms of delay, 1% loss) ran two of the full-size scenarios on 32 rings, once each, on 4 cores of a busy machine.
+The scenarios' reads alone need about as much as that link carries, or more.
+
+| Scenario | 42cce5c | With the fixes, and admission for small requests |
+| --- | --- | --- |
+| `lost-files` | P2 (5,019 reads), P6 and P7 violated; 4,697 of 14,465 reads served | P2 (4,755 reads), P6 and P7 violated; 5,594 of 15,066 served |
+| `crash-in-commit`, stopped after 7 minutes without a verdict | 6,870 reads served, 18,561 got 503; 14 of 24 newcomers did not vote within 2 minutes | 9,419 served, 17,016 got 429 and 2,331 got 503; 21 of 24 |
+
+P1, P3, P4 and P5 held in both runs of `lost-files`. With either build, members stopped voting and almost no upload succeeded after the preload, so such an overload is still a collapse.
+A tester also found that members behind relays lose their leases on full links, as at 42cce5c: all classes of a circuit share one lane.
+`TestKnownBugRequestsFailOnASharedSaturatedLink` is expected to fail. It shows the refused reads and uploads, but not the lost votes or the late pruning.

@@ -99,6 +99,11 @@ func (t *Transport) addNATTraversal(bus event.Bus, upgrader libp2ptransport.Upgr
 		return err
 	}
 	t.closers = append(t.closers, holePuncher)
+	t.swarm.Notify(&network.NotifyBundle{ConnectedF: func(_ network.Network, conn network.Conn) {
+		if conn.Stat().Direction == network.DirInbound && isRelayAddress(conn.RemoteMultiaddr()) {
+			go repeatHolePunch(n.ctx.Done(), holePunchRetryDelay, conn.IsClosed, func() error { return holePuncher.DirectConnect(conn.RemotePeer()) })
+		}
+	}})
 	identifications, err := bus.Subscribe(new(event.EvtPeerIdentificationCompleted))
 	if err != nil {
 		return err
