@@ -13,6 +13,8 @@ type knownPanel struct {
 	displacedCount, replacedCount int
 	// displacedEvictedCount of the evicted members would have been displaced by newcomers that sign.
 	displacedEvictedCount int
+	// displacedRevokedCount of the revoked members would have been, too.
+	displacedRevokedCount int
 	// addedCount newcomers sign, and have displaced nobody.
 	addedCount int
 }
@@ -22,8 +24,8 @@ func (p knownPanel) getSize() int {
 }
 
 func (p knownPanel) isEvicted() bool {
-	votes := EvictionTally{PanelSize: p.signerCount + p.silentCount + p.displacedCount + p.displacedEvictedCount + p.replacedCount + p.addedCount}
-	hidden, witnessCount := HiddenGrantTally{SilentCount: p.silentCount + p.displacedCount}, p.signerCount+p.displacedCount+p.displacedEvictedCount+p.addedCount
+	votes := EvictionTally{PanelSize: p.signerCount + p.silentCount + p.displacedCount + p.displacedEvictedCount + p.displacedRevokedCount + p.replacedCount + p.addedCount}
+	hidden, witnessCount := HiddenGrantTally{SilentCount: p.silentCount + p.displacedCount}, p.signerCount+p.displacedCount+p.displacedEvictedCount+p.displacedRevokedCount+p.addedCount
 	for index := range votes.PanelSize - p.silentCount {
 		knownSize, revokedCount := 0, p.revokedCount
 		if index < p.signerCount {
@@ -33,7 +35,7 @@ func (p knownPanel) isEvicted() bool {
 			revokedCount = 0 // The signer lies.
 		}
 		votes.AddVote(index < witnessCount, knownSize)
-		hidden.AddVote(revokedCount, p.signerCount <= index && index < witnessCount)
+		hidden.AddVote(revokedCount, max(revokedCount-p.displacedRevokedCount, 0), p.signerCount <= index && index < witnessCount)
 	}
 	return votes.IsQuorum() && hidden.ExcludesLease(votes)
 }
@@ -68,6 +70,18 @@ func TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins(t *testing.T) {
 						t.Fatalf("%+v gives both a lease and an eviction", panel)
 					}
 				}
+			}
+		}
+	}
+}
+
+func TestDisplacedRevokedMembersStillCount(t *testing.T) {
+	for revokedCount := 1; revokedCount <= quorum.PanelSize/2; revokedCount++ {
+		for displacedCount := range revokedCount + 1 {
+			panel := knownPanel{silentCount: 3, evictedCount: max(3-revokedCount, 0), revokedCount: revokedCount, displacedRevokedCount: displacedCount}
+			panel.signerCount, panel.replacedCount = quorum.PanelSize-panel.getSize(), panel.evictedCount+revokedCount-displacedCount
+			if panel.isEvicted() {
+				t.Errorf("%+v gives both a lease and an eviction", panel)
 			}
 		}
 	}

@@ -99,7 +99,7 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 		if vote, _ := rpc.Decode[wire.EvictReply](reply); vote != nil && (isPoll || reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature)) {
 			votes = append(votes, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
 			tally.AddVote(vote.IsWitness, int(vote.KnownPanelSize))
-			hidden.AddVote(int(vote.RevokedCount), vote.IsWitness && vote.IsNewcomer)
+			hidden.AddVote(int(vote.UnacknowledgedCount), int(vote.RevokedCount), vote.IsWitness && vote.IsNewcomer)
 		}
 	}
 	if !view.isPanelQuorum(len(votes), len(panel)) {

@@ -97,7 +97,7 @@ func (s *Service) getRevocationDigest() wire.Version {
 	return s.leases.revocations.digest
 }
 
-// countRevokedGrantors returns an upper bound on the revoked members on the panel that subject knows. The caller holds mutex.
+// countRevokedGrantors counts the revoked members that subject may regard as present, and that would be on its panel. The caller holds mutex.
 func (s *Service) countRevokedGrantors(subject placement.Position) (count int) {
 	revoked := s.leases.revocations.listUnacknowledged(subject)
 	if len(revoked) == 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lease"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -38,6 +39,7 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 		return wire.EvictReply{IsWitness: true}
 	}
 	vote := wire.EvictReply{IsWitness: true, RevokedCount: uint8(s.countRevokedGrantors(subject.Position()))}
+	vote.UnacknowledgedCount = uint8(min(len(s.leases.revocations.listUnacknowledged(subject.Position())), quorum.PanelSize))
 	if grantee := s.leases.grantor.FindGrantee(subject.Position()); grantee != nil {
 		vote.KnownPanelSize = grantee.PanelSize
 		return vote

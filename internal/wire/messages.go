@@ -98,8 +98,9 @@ type EvictReply struct {
 	IsWitness bool
 	// KnownPanelSize is the PanelSize of the subject's last heartbeat, or zero.
 	KnownPanelSize uint8
-	// RevokedCount is an upper bound on the revoked members on the panel that the subject knows.
-	RevokedCount uint8
+	// UnacknowledgedCount is the number of revocations that the subject may lack, up to a panel's size.
+	// RevokedCount of those members would be on its panel in the signer's view.
+	UnacknowledgedCount, RevokedCount uint8
 	// IsNewcomer reports that the signer may have become active without the subject's knowledge.
 	IsNewcomer bool
 }

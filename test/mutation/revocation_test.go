@@ -11,6 +11,9 @@ func init() {
 		{"newcomer counts as known to the subject", detectByTest("sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/confirmed newcomers"), []edit{
 			{"membership/witness.go", "s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0", "false"},
 		}},
+		{"newcomers hide the revoked members", detectByTest("sim", "TestNewcomersHideNoRevokedGrantor"), []edit{
+			{"membership/eviction.go", "int(vote.UnacknowledgedCount)", "int(vote.RevokedCount)"},
+		}},
 		{"five members may be unaware of a newcomer", detectByTest("sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
 			{"lease/rules.go", "quorum.Absent-1)", "quorum.Absent-1) + 1"},
 		}},
