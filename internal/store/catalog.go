@@ -13,7 +13,7 @@ import (
 //
 // Invariants:
 //   - A segment is cataloged before its first record is acknowledged.
-//   - Every byte before a cataloged end belongs to a durable entry or lies under a durable tombstone.
+//   - Every byte before a cataloged end belongs to a durable entry or lies under a durable tombstone or gap record.
 //   - A segment is cataloged as sealed before it is unlinked, so its tombstones explain why it is missing.
 
 // catalogInterval bounds how long the cataloged end of an open segment lags behind its entries. Each update is one fsync.
@@ -24,12 +24,14 @@ type catalogEntry struct {
 	isListed bool
 	// isSealed reports that no entry follows dataEnd.
 	isSealed bool
-	dataEnd  uint32
+	// isRecovered reports that a recovery has written the footer. The file may have been an incomplete copy.
+	isRecovered bool
+	dataEnd     uint32
 }
 
 // merge returns the combination of two entries of one segment, in which their order in the log does not matter.
 func (e catalogEntry) merge(other catalogEntry) catalogEntry {
-	return catalogEntry{e.isListed || other.isListed, e.isSealed || other.isSealed, max(e.dataEnd, other.dataEnd)}
+	return catalogEntry{e.isListed || other.isListed, e.isSealed || other.isSealed, e.isRecovered || other.isRecovered, max(e.dataEnd, other.dataEnd)}
 }
 
 // hasLostEntries reports whether a segment may lack an acknowledged record. content is nil if its file is missing.
@@ -41,7 +43,7 @@ func (e catalogEntry) hasLostEntries(content *segmentContent, tombstones extentS
 	return len(content.unreadable) > 0 || len(withoutEntry) > 0 && withoutEntry[0].start < e.dataEnd
 }
 
-// selectTornData returns the part of gaps that was never cataloged. A tombstone for the rest would hide its loss.
+// selectTornData returns the part of gaps that was never cataloged. A gap record for the rest would hide its loss.
 func (e catalogEntry) selectTornData(gaps extentSet) extentSet {
 	return gaps.subtract(extentSet{}.append(extent{0, e.dataEnd}))
 }
@@ -58,9 +60,9 @@ func (g *segment) getCatalogEntry() catalogEntry {
 	case g.state == stateInstalling || g.isAbandoned:
 		return g.cataloged
 	case len(g.unreadable) > 0 || len(g.unloggedGaps) > 0:
-		return g.cataloged.merge(catalogEntry{isListed: true})
+		return g.cataloged.merge(catalogEntry{isListed: true, isRecovered: g.isRecovered})
 	default:
-		return g.cataloged.merge(catalogEntry{isListed: true, isSealed: g.state == stateSealed, dataEnd: g.dataEnd})
+		return g.cataloged.merge(catalogEntry{isListed: true, isSealed: g.state == stateSealed, isRecovered: g.isRecovered, dataEnd: g.dataEnd})
 	}
 }
 
@@ -115,7 +117,7 @@ func (s *Store) findMissingSegments(log logContent) {
 		delete(missing, current.salt)
 	}
 	for owner, entry := range missing {
-		if entry.hasLostEntries(nil, log.getRemovedData(owner)) {
+		if entry.hasLostEntries(nil, log.getExplainedData(owner)) {
 			s.addLoss(fmt.Sprintf("%s/%016x.* is missing", directoryName, owner))
 		}
 	}

@@ -60,6 +60,9 @@ func (s extentSet) subtract(other extentSet) extentSet {
 	return difference
 }
 
+// intersect returns the bytes of s that are in other.
+func (s extentSet) intersect(other extentSet) extentSet { return s.subtract(s.subtract(other)) }
+
 // search returns the index of the first extent that ends after offset.
 func (s extentSet) search(offset uint32) int {
 	return sort.Search(len(s), func(index int) bool { return s[index].end > offset })

@@ -95,6 +95,9 @@ func (r *footerReader) findFooter(owner salt) cachedFooter {
 
 // hasCacheableFooter reports whether the footer of g belongs in the cache. The caller holds the mutex.
 func (g *segment) hasCacheableFooter() bool {
+	if g.cataloged.isRecovered { // The complete file can have the same size, and this footer would hide its last entries.
+		return false
+	}
 	footerBytes := len(g.footerSpans) * vfs.BlockSize
 	return g.cataloged.isSealed && footerBytes > 0 && footerBytes <= maxCachedFooterBytes && g.getLiveBytes() > g.liveCount*minCachedRecordSize
 }

@@ -36,12 +36,12 @@ func TestDamagedFooterCacheLosesNothing(t *testing.T) {
 
 func TestFooterCacheHidesNoTruncation(t *testing.T) {
 	runWithFooterCache(t, func(f *fixture, records []record.Record) {
-		_, owner := f.findCopy(records[0].Key)
+		entry, owner := f.findCopy(records[1].Key)
 		f.kill()
-		f.modifyFile(owner.name, func(file vfs.File) error { return file.Truncate(vfs.BlockSize) })
+		f.modifyFile(owner.name, func(file vfs.File) error { return file.Truncate(int64(entry.offset)) })
 		f.check(f.open())
-		if f.Has(records[0].Key) || len(f.ListLosses()) != 1 {
-			t.Errorf("Has = %t with the losses %q, expected false and one loss", f.Has(records[0].Key), f.ListLosses())
+		if f.Has(records[1].Key) || len(f.ListLosses()) != 1 {
+			t.Errorf("Has = %t with the losses %q, expected false and one loss", f.Has(records[1].Key), f.ListLosses())
 		}
 		if _, err := f.fs.Stat(footerCacheName); err == nil {
 			t.Error("the cache exists after a segment got a new footer, expected it to be removed")

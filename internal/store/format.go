@@ -18,7 +18,9 @@ const (
 	directoryName = "store"
 	// The format version is the name of an empty file, so that no damaged byte can alter it.
 	formatPrefix  = "format-"
-	formatVersion = 2
+	formatVersion = 3
+	// gaplessVersion is the format without gap records, which Open upgrades.
+	gaplessVersion = 2
 	// uncatalogedVersion is the format without a catalog, which Open upgrades.
 	uncatalogedVersion = 1
 	tombstoneLogName   = directoryName + "/tombstones"
@@ -171,8 +173,16 @@ type logRecordKind uint32
 
 const (
 	logTombstone logRecordKind = iota // start, end
-	logSegment                        // 1 if sealed and otherwise 0, end of the entries
+	logSegment                        // flags, end of the entries
 	logComplete                       // no values: the catalog lists every segment that the store should have
+	logTornGap                        // start, end
+	logLostGap                        // start, end
+)
+
+// The flags of a catalog entry.
+const (
+	sealedFlag = 1 << iota
+	recoveredFlag
 )
 
 func appendLogRecord(buffer []byte, kind logRecordKind, owner salt, first, second uint32) []byte {
@@ -182,22 +192,25 @@ func appendLogRecord(buffer []byte, kind logRecordKind, owner salt, first, secon
 	return buffer
 }
 
-func appendTombstones(buffer []byte, owner salt, extents extentSet) []byte {
-	for _, dead := range extents {
-		buffer = appendLogRecord(buffer, logTombstone, owner, dead.start, dead.end)
+func appendExtents(buffer []byte, kind logRecordKind, owner salt, extents extentSet) []byte {
+	for _, current := range extents {
+		buffer = appendLogRecord(buffer, kind, owner, current.start, current.end)
 	}
 	return buffer
 }
 
 func appendCatalogEntry(buffer []byte, owner salt, entry catalogEntry) []byte {
-	switch {
-	case entry.isSealed:
-		return appendLogRecord(buffer, logSegment, owner, 1, entry.dataEnd)
-	case entry.isListed:
-		return appendLogRecord(buffer, logSegment, owner, 0, entry.dataEnd)
-	default:
+	if !entry.isListed {
 		return buffer
 	}
+	var flags uint32
+	if entry.isSealed {
+		flags |= sealedFlag
+	}
+	if entry.isRecovered {
+		flags |= recoveredFlag
+	}
+	return appendLogRecord(buffer, logSegment, owner, flags, entry.dataEnd)
 }
 
 // logContent is the intact records of the tombstone log.
@@ -205,6 +218,7 @@ type logContent struct {
 	tombstones map[salt][]extent
 	// correctedTombstones had one damaged byte. They remove nothing, because an earlier version may have indexed their records again.
 	correctedTombstones map[salt][]extent
+	tornGaps, lostGaps  map[salt][]extent
 	catalog             map[salt]catalogEntry
 	isComplete          bool
 	// hasReadError reports that a part of the log is left out, and may be readable later.
@@ -215,13 +229,25 @@ func (c logContent) getTombstones(owner salt) extentSet {
 	return extentSet{}.add(c.tombstones[owner]...)
 }
 
-// getRemovedData returns the data of owner whose absence is no loss.
-func (c logContent) getRemovedData(owner salt) extentSet {
-	return c.getTombstones(owner).add(c.correctedTombstones[owner]...)
+func (c logContent) getGaps(owner salt) gapSet {
+	return gapSet{extentSet{}.add(c.tornGaps[owner]...), extentSet{}.add(c.lostGaps[owner]...)}
+}
+
+// getExplainedData returns the data of owner whose absence is no new loss.
+func (c logContent) getExplainedData(owner salt) extentSet {
+	return c.getTombstones(owner).add(c.correctedTombstones[owner]...).add(c.getGaps(owner).getExtents()...)
+}
+
+// showsLoss reports whether the log is incomplete, or owner has lost data or its catalog entry. A segment that is appended to is cataloged first.
+func (c logContent) showsLoss(owner salt) bool {
+	return c.hasReadError || !c.isComplete || !c.catalog[owner].isListed || len(c.lostGaps[owner]) > 0
 }
 
 func parseLog(log []byte) logContent {
-	content := logContent{tombstones: map[salt][]extent{}, correctedTombstones: map[salt][]extent{}, catalog: map[salt]catalogEntry{}}
+	content := logContent{
+		tombstones: map[salt][]extent{}, correctedTombstones: map[salt][]extent{},
+		tornGaps: map[salt][]extent{}, lostGaps: map[salt][]extent{}, catalog: map[salt]catalogEntry{},
+	}
 	for correctionCount := 0; len(log) >= tombstoneSize; log = log[tombstoneSize:] {
 		encoded := log[:tombstoneSize]
 		if content.addRecord(encoded, content.tombstones) || byteOrder.Uint64(encoded) == 0 || correctionCount == maxCorrectionCount {
@@ -243,8 +269,12 @@ func (c *logContent) addRecord(encoded []byte, tombstones map[salt][]extent) boo
 	case !isValid:
 	case kind == logTombstone:
 		tombstones[owner] = append(tombstones[owner], extent{first, second})
+	case kind == logTornGap:
+		c.tornGaps[owner] = append(c.tornGaps[owner], extent{first, second})
+	case kind == logLostGap:
+		c.lostGaps[owner] = append(c.lostGaps[owner], extent{first, second})
 	case kind == logSegment:
-		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first == 1, dataEnd: second})
+		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first&sealedFlag != 0, isRecovered: first&recoveredFlag != 0, dataEnd: second})
 	default:
 		c.isComplete = true
 	}

@@ -75,14 +75,14 @@ func (p *segmentParser) isEndOfEntries(offset uint32) bool {
 }
 
 // parse lists the entries outside tombstones in a file of size bytes. It trusts the intact footer
-// blocks unless scansAll, and scans only the data that neither they nor the tombstones account for.
-func (p *segmentParser) parse(size uint32, tombstones extentSet, scansAll bool) segmentContent {
+// blocks except for their items that overlap untrusted, and scans only the data that neither they nor the tombstones account for.
+func (p *segmentParser) parse(size uint32, tombstones, untrusted extentSet) segmentContent {
 	content := segmentContent{dataEnd: size}
 	p.entries = p.entries[:0]
 	dataEnd, isSealed := p.findFooter(size)
 	if isSealed {
 		content.dataEnd, content.footerSpans = dataEnd, p.readFooter(dataEnd, size)
-		p.entries = slices.DeleteFunc(p.entries, func(entry indexEntry) bool { return scansAll || tombstones.overlaps(entry.getExtent()) })
+		p.entries = slices.DeleteFunc(p.entries, overlapsAny(tombstones.add(untrusted...)))
 	}
 	listedCount := len(p.entries)
 	for _, gap := range p.findGaps(content.dataEnd).subtract(tombstones) {

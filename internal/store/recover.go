@@ -29,7 +29,7 @@ const (
 func listDirectory(fs vfs.FS) ([]string, error) {
 	names, err := fs.List(directoryName)
 	for index, name := range names {
-		if version, isMarker := strings.CutPrefix(name, formatPrefix); isMarker && version != strconv.Itoa(formatVersion) && version != strconv.Itoa(uncatalogedVersion) {
+		if version, isMarker := strings.CutPrefix(name, formatPrefix); isMarker && version != strconv.Itoa(formatVersion) && version != strconv.Itoa(gaplessVersion) && version != strconv.Itoa(uncatalogedVersion) {
 			return nil, fmt.Errorf("directory %q has format version %s, but this program supports versions up to %d: upgrade it", directoryName, version, formatVersion)
 		}
 		names[index] = path.Join(directoryName, name)
@@ -94,9 +94,11 @@ func (s *Store) recoverDirectory() error {
 			return err
 		}
 	}
+	var resolved []indexEntry
 	for index := range loaders {
-		loaders[index].resolveDuplicates()
+		resolved = append(resolved, loaders[index].resolveDuplicates()...)
 	}
+	s.moveResolvedCopies(resolved)
 	return fs.EnableProbe(probeName, s.account)
 }
 
@@ -145,7 +147,7 @@ func (s *Store) loadSegments(segments []*segment, log logContent, isWritable boo
 
 // recoverCatalog records the losses that log shows, and then makes the log describe the loaded segments. names lists the directory.
 func (s *Store) recoverCatalog(log logContent, names []string) error {
-	hasMarker, isUncataloged := slices.Contains(names, formatMarkerName(formatVersion)), slices.Contains(names, formatMarkerName(uncatalogedVersion))
+	version := findFormatVersion(names)
 	s.findMissingSegments(log)
 	switch {
 	case log.hasReadError:
@@ -155,7 +157,7 @@ func (s *Store) recoverCatalog(log logContent, names []string) error {
 			s.disk.fs.Fail(fmt.Errorf("replace the unreadable file %s: %w", tombstoneLogName, err))
 			return nil
 		}
-	case !log.isComplete && (hasMarker || !isUncataloged && len(s.segments) > 0):
+	case !log.isComplete && (version > uncatalogedVersion || version == 0 && len(s.segments) > 0):
 		s.addLoss(tombstoneLogName + " has no complete list of the segments")
 	}
 	// The first write logs the gaps, and the second the ends that rely on them.
@@ -163,20 +165,28 @@ func (s *Store) recoverCatalog(log logContent, names []string) error {
 	if err == nil && !log.isComplete && !s.isLossPending {
 		err = s.writeLogRecords(appendLogRecord(nil, logComplete, 0, 0, 0))
 	}
-	if err == nil && !hasMarker {
-		err = s.writeFormatMarker(isUncataloged)
+	if err == nil && version != formatVersion {
+		err = s.writeFormatMarker(version)
 	}
 	if errors.Is(err, quota.ErrFull) { // The background tasks complete the catalog, and the next Open writes the marker.
-		s.isCheckpointDue = !log.isComplete && !s.isLossPending
+		s.isCheckpointDue = s.isCheckpointDue || !log.isComplete && !s.isLossPending
 		return nil
 	}
 	return err
 }
 
-func (s *Store) writeFormatMarker(hasOldMarker bool) error {
+// findFormatVersion returns the highest version that has a marker in names, or 0.
+func findFormatVersion(names []string) (version int) {
+	for version = formatVersion; version > 0 && !slices.Contains(names, formatMarkerName(version)); {
+		version--
+	}
+	return version
+}
+
+func (s *Store) writeFormatMarker(oldVersion int) error {
 	err := s.account.RetryWithReserve(func() error {
-		if hasOldMarker {
-			return s.disk.fs.Rename(formatMarkerName(uncatalogedVersion), formatMarkerName(formatVersion))
+		if oldVersion > 0 {
+			return s.disk.fs.Rename(formatMarkerName(oldVersion), formatMarkerName(formatVersion))
 		}
 		return createEmptyFile(s.disk.fs, formatMarkerName(formatVersion))
 	})
@@ -265,19 +275,20 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	if cataloged := l.logContent.catalog[loaded.salt]; !isSealed && cataloged.isSealed && l.parser.hasReadError && l.parser.isEndOfEntries(cataloged.dataEnd) {
 		parsedSize, l.parser.hasReadError = min(size, cataloged.dataEnd), false // The rest is the footer, which has no entry even if it is unreadable.
 	}
-	content := l.parser.parse(parsedSize, tombstones, false)
+	content := l.parser.parse(parsedSize, tombstones, l.logContent.getGaps(loaded.salt).getExtents())
 	if content.hasUnexplainedHoles(info) || len(l.logContent.correctedTombstones[loaded.salt]) > 0 {
 		if l.isWritable { // After a kill, a power loss could still undo a hole, and bring back its entries.
 			if err := l.disk.sync(file); err != nil {
 				return err
 			}
 		}
-		content = l.parser.parse(parsedSize, tombstones, true)
+		content = l.parser.parse(parsedSize, tombstones, extentSet{{0, maxFileSize}})
 	}
-	if err := l.compareWithCatalog(loaded, &content, size, tombstones); err != nil {
+	if err := l.compareWithCatalog(loaded, &content, size); err != nil {
 		return err
 	}
-	if !isSealed && l.isWritable && !l.parser.hasReadError {
+	l.classifyGaps(loaded, &content, parsedSize)
+	if hasLostTail := content.dataEnd > getSpan(content.entries).end; !isSealed && l.isWritable && !l.parser.hasReadError && !hasLostTail {
 		if info, err = l.sealRecovered(loaded, file, size, &content); err != nil {
 			return err
 		}
@@ -287,9 +298,9 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	if len(content.unreadable) > 0 {
 		loaded.footerSpans = nil // An unreadable footer block must not be taken for a free one.
 	}
-	loaded.dead = computeDeadSpace(content.dead, loaded.dataEnd, loaded.footerSpans, false)
+	loaded.dead = computeDeadSpace(content.dead.subtract(loaded.gaps.lost), loaded.dataEnd, loaded.footerSpans, false)
 	// The filesystem's map of the holes also takes blocks, each of which describes over 128 extents. Four extents fit in the inode.
-	if mapBytes := vfs.BlockSize * int64((len(loaded.dead.holes)+124)/128); info.AllocatedBytes <= vfs.RoundUp(info.Size)-loaded.dead.holeBytes+mapBytes {
+	if mapBytes := vfs.BlockSize * int64((len(loaded.dead.holes)+124)/128); info.AllocatedBytes <= vfs.RoundUp(info.Size)-loaded.dead.holeBytes-loaded.gaps.lost.getLength()+mapBytes {
 		loaded.punched, loaded.punchedBytes = loaded.dead.holes, loaded.dead.holeBytes
 	}
 	for _, entry := range content.entries {
@@ -302,10 +313,10 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 }
 
 // compareWithCatalog records a loss if content lacks data that the catalog lists or has a damaged entry after that, and sets the catalog fields of loaded.
-func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentContent, size uint32, tombstones extentSet) error {
-	cataloged := l.logContent.catalog[loaded.salt]
-	if end := l.parser.findDamagedEntry(content, size, cataloged, tombstones); end > 0 && l.isWritable && !l.logContent.hasReadError {
-		// The recovery is about to erase the entry, and the loss must outlast another crash.
+func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentContent, size uint32) error {
+	cataloged, explained := l.logContent.catalog[loaded.salt], l.logContent.getExplainedData(loaded.salt)
+	if end := l.parser.findDamagedEntry(content, size, cataloged, explained); end > 0 && l.isWritable && !l.logContent.hasReadError {
+		// The entry is about to be logged as a gap, and the loss must outlast another crash.
 		cataloged = cataloged.merge(catalogEntry{isListed: true, dataEnd: end})
 		l.log.mutex.Lock()
 		err := l.writeLogRecords(appendCatalogEntry(nil, loaded.salt, cataloged))
@@ -313,9 +324,9 @@ func (l *segmentLoader) compareWithCatalog(loaded *segment, content *segmentCont
 			return err
 		}
 	}
-	loaded.cataloged = cataloged
-	loaded.unloggedGaps = cataloged.selectTornData(content.dead.subtract(tombstones))
-	if cataloged.hasLostEntries(content, l.logContent.getRemovedData(loaded.salt)) {
+	loaded.cataloged, loaded.hasKnownLoss = cataloged, l.logContent.showsLoss(loaded.salt)
+	if cataloged.hasLostEntries(content, explained) {
+		loaded.hasKnownLoss = loaded.hasKnownLoss || len(content.unreadable) == 0
 		l.addLoss(loaded.name + " is truncated, damaged or partly unreadable")
 	}
 	return nil
@@ -336,7 +347,7 @@ func (l *segmentLoader) indexBatch() {
 
 // sealRecovered cuts off the torn or dead tail of a segment and writes its footer, if the disk has room for it.
 func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size uint32, content *segmentContent) (vfs.FileInfo, error) {
-	if recovered.cataloged.isSealed {
+	if recovered.isRecovered = true; recovered.cataloged.isSealed {
 		if err := l.removeFooterCache(); err != nil {
 			return vfs.FileInfo{}, err
 		}
@@ -357,34 +368,4 @@ func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size ui
 	defer l.mutex.Unlock()
 	l.setCharge(recovered, info.AllocatedBytes)
 	return info, err
-}
-
-// resolveDuplicates indexes one copy, intact if there is one, of each key that a crash left in two segments.
-// It discards the other only if that is known to be no better.
-func (l *segmentLoader) resolveDuplicates() {
-	readCopy := func(entry indexEntry) error {
-		_, err := l.readCopy(l.getSegment(entry.segment), entry, checkHash)
-		return err
-	}
-	for _, displaced := range l.duplicates {
-		preferred, owner := l.findCopy(displaced.key)
-		other := displaced
-		if owner.kind != kindSorted && l.getSegment(displaced.segment).kind == kindSorted {
-			preferred, other = other, preferred // This completes an interrupted rewrite.
-		}
-		mayDiscard := true
-		if preferredErr := readCopy(preferred); preferredErr != nil {
-			if otherErr := readCopy(other); otherErr == nil || errors.Is(preferredErr, errChecksum) {
-				preferred, other = other, preferred
-			} else {
-				mayDiscard = errors.Is(otherErr, errChecksum)
-			}
-		}
-		if l.indexCopy(preferred); mayDiscard {
-			l.discardCopy(other.location)
-		} else {
-			holder := l.getSegment(other.segment)
-			holder.setUnreadable(holder.unreadable.add(other.getExtent()))
-		}
-	}
 }

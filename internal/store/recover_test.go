@@ -217,7 +217,7 @@ func FuzzSegmentParser(f *testing.F) {
 			testSalt.writeChecksum(file[offset:offset+vfs.BlockSize], uint32(offset))
 		}
 		parser, tombstones := segmentParser{file: bytes.NewReader(file), salt: testSalt}, extentSet{}.add(extent{deadStart, deadEnd})
-		content := parser.parse(uint32(len(file)), tombstones, false)
+		content := parser.parse(uint32(len(file)), tombstones, nil)
 		coveredBytes, end := content.dead.getLength(), uint32(0)
 		for _, entry := range content.entries {
 			span := entry.getExtent()

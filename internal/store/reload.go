@@ -32,7 +32,7 @@ func (s *Store) runReloader() {
 		}
 		pending = slices.DeleteFunc(pending, func(current *segment) bool {
 			for _, gap := range current.unreadable { // Only this task writes the field.
-				s.reloadGap(current, gap)
+				s.moveResolvedCopies(s.reloadGap(current, gap))
 			}
 			return len(current.unreadable) == 0
 		})
@@ -40,8 +40,9 @@ func (s *Store) runReloader() {
 	}
 }
 
-// reloadGap indexes the entries in gap, and makes the rest of it dead, unless a read fails again.
-func (s *Store) reloadGap(owner *segment, gap extent) {
+// reloadGap indexes the entries in gap, and adds the rest of it to the gaps of owner, unless a read fails again.
+// It returns the entries that have replaced another copy.
+func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
 	parser := segmentParser{salt: owner.salt}
 	scanned := gap
 	err := s.files.useFile(owner, func(file vfs.File) error {
@@ -60,9 +61,9 @@ func (s *Store) reloadGap(owner *segment, gap extent) {
 		return nil
 	})
 	if err != nil || parser.hasReadError {
-		return
+		return nil
 	}
-	dead := parser.findGaps(scanned.end).subtract(extentSet{}.append(extent{0, gap.start}))
+	found := parser.findGaps(scanned.end).subtract(extentSet{}.append(extent{0, gap.start}))
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	s.updateInBatches(len(parser.entries), func(index int) {
@@ -70,17 +71,24 @@ func (s *Store) reloadGap(owner *segment, gap extent) {
 		entry.segment = owner.id
 		if replaced, isReplacement := s.indexCopy(entry); isReplacement {
 			s.discardCopy(replaced.location)
+			resolved = append(resolved, entry)
 		}
 	})
 	s.mutex.Lock()
 	if owner.setUnreadable(owner.unreadable.subtract(extentSet{gap})); gap.end == maxFileSize {
 		owner.dataEnd = scanned.end
 	}
-	owner.unloggedGaps = owner.unloggedGaps.add(owner.cataloged.selectTornData(dead)...)
+	restored := owner.gaps.getExtents().intersect(extentSet{gap}.subtract(found))
+	gaps := owner.gaps.addGaps(found, owner.cataloged, owner.hasKnownLoss)
+	owner.setGaps(gaps.restrictTo(gaps.getExtents().subtract(restored)))
+	s.isCheckpointDue = s.isCheckpointDue || len(restored) > 0
+	owner.unloggedGaps = owner.unloggedGaps.add(owner.cataloged.selectTornData(found)...)
+	dead := found.subtract(gaps.lost)
 	owner.pendingDeadBytes += dead.getLength()
 	s.mutex.Unlock()
 	s.addDeadExtents(owner, dead)
 	s.notifyTasks()
+	return resolved
 }
 
 // HasUnreadableData reports whether the store may have records that are not in its index yet. It never blocks.

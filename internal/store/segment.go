@@ -47,11 +47,16 @@ type segment struct {
 	// chargedBytes is the segment's share of the quota account.
 	chargedBytes int64
 
-	// cataloged is the durable catalog entry. unloggedGaps is torn data beyond it, which needs tombstones before the entry advances.
+	// cataloged is the durable catalog entry. unloggedGaps is the gaps beyond it, which need log records before the entry advances.
 	cataloged    catalogEntry
 	unloggedGaps extentSet
+	gaps         gapSet
+	// hasKnownLoss reports that the file or its catalog entry is damaged, so that no gap can be taken for a torn write.
+	hasKnownLoss bool
 	// unreadable is the data that is neither indexed nor dead, because no read of it has succeeded yet.
 	unreadable extentSet
+	// isRecovered marks a segment whose footer Open has written.
+	isRecovered bool
 	// isAbandoned marks a rewrite that never got its final name.
 	isAbandoned bool
 
@@ -70,7 +75,7 @@ type segment struct {
 
 	// pendingDeadBytes is the data under queued tombstones and uncommitted removals.
 	pendingDeadBytes int64
-	// dead is the data under durable tombstones. Writing it also takes tombstoneLog.mutex.
+	// dead is the data under durable tombstones and in torn gaps. Writing it also takes tombstoneLog.mutex.
 	dead deadSpace
 	// punched is the part of dead.holes that has been deallocated. Only the reclaimer writes it.
 	punched      extentSet
@@ -187,7 +192,7 @@ func (s *Store) getExcessWaste(g *segment) int64 {
 // canRewrite reports whether moving the intact records of g would free their space.
 // Without holes, one entry that cannot be moved keeps the whole file.
 func (s *Store) canRewrite(g *segment) bool {
-	return !s.isPunchUnsupported || g.damagedCount == 0 && len(g.unreadable) == 0
+	return !s.isPunchUnsupported || g.damagedCount == 0 && len(g.unreadable) == 0 && len(g.gaps.lost) == 0
 }
 
 func (s *Store) needsCompaction(g *segment) bool {
@@ -207,7 +212,7 @@ func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 		return extentSet(g.drain.holes).getLength()
 	case g.isDead():
 		return g.chargedBytes
-	case s.isPunchUnsupported && len(g.unreadable) > 0 && s.areReadErrorsPermanent.Load(): // The unreadable part keeps the whole file.
+	case s.isPunchUnsupported && (len(g.gaps.lost) > 0 || len(g.unreadable) > 0 && s.areReadErrorsPermanent.Load()): // That part keeps the whole file.
 		return g.pendingDeadBytes
 	case s.isPunchUnsupported:
 		return g.pendingDeadBytes + s.getExcessWaste(g)

@@ -58,10 +58,11 @@ func (s *Store) appendToLog() error {
 	changes := s.groupBySegment(queued)
 	var encoded []byte
 	for _, change := range changes {
-		encoded = appendTombstones(encoded, change.owner.salt, change.extents)
+		encoded = appendExtents(encoded, logTombstone, change.owner.salt, change.extents)
 	}
 	for _, update := range updates {
-		encoded = appendCatalogEntry(appendTombstones(encoded, update.owner.salt, update.owner.unloggedGaps), update.owner.salt, update.entry)
+		encoded = appendGaps(encoded, update.owner.salt, update.owner.gaps.restrictTo(update.owner.unloggedGaps))
+		encoded = appendCatalogEntry(encoded, update.owner.salt, update.entry)
 	}
 	if err := s.writeLogRecords(encoded); err != nil {
 		s.mutex.Lock()
@@ -127,7 +128,7 @@ func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
 func (s *Store) getObsoleteLogBytes() int64 {
 	var neededBytes int64
 	for _, current := range s.segments {
-		neededBytes += tombstoneSize * int64(1+len(current.dead.extents))
+		neededBytes += tombstoneSize * int64(1+len(current.dead.extents)+2*len(current.gaps.torn)+len(current.gaps.lost))
 	}
 	if s.log.size < 2*neededBytes+minCheckpointBytes {
 		return 0
@@ -148,7 +149,7 @@ func (s *Store) checkpointLog() error {
 	return s.account.RetryWithReserve(s.rewriteLog)
 }
 
-// rewriteLog replaces the log by the entries and dead extents of the existing segments. The caller holds the log's mutex.
+// rewriteLog replaces the log by the entries, tombstones and gaps of the existing segments. The caller holds the log's mutex.
 func (s *Store) rewriteLog() error {
 	s.mutex.RLock()
 	entries, isComplete := make([]catalogUpdate, len(s.segments)), !s.isLossPending
@@ -159,7 +160,8 @@ func (s *Store) rewriteLog() error {
 	s.mutex.RUnlock()
 	var encoded []byte
 	for _, listed := range entries {
-		encoded = appendCatalogEntry(appendTombstones(encoded, listed.owner.salt, listed.owner.dead.extents), listed.owner.salt, listed.entry)
+		encoded = appendExtents(encoded, logTombstone, listed.owner.salt, listed.owner.dead.extents.subtract(listed.owner.gaps.torn))
+		encoded = appendCatalogEntry(appendGaps(encoded, listed.owner.salt, listed.owner.gaps), listed.owner.salt, listed.entry)
 	}
 	if isComplete { // Otherwise the absence of this record takes the place of the entries that showed the loss.
 		encoded = appendLogRecord(encoded, logComplete, 0, 0, 0)
@@ -175,7 +177,9 @@ func (s *Store) rewriteLog() error {
 	file, s.log.file = s.log.file, file
 	s.setLogSize(neededBytes)
 	s.mutex.Lock()
-	s.isCheckpointDue = s.isCheckpointDue && !isComplete
+	if isComplete || s.isLossPending { // Otherwise the loss was acknowledged during the rewrite.
+		s.isCheckpointDue = false
+	}
 	s.mutex.Unlock()
 	if file == nil { // Open could not open the previous log.
 		return nil

@@ -33,6 +33,8 @@ func (l *segmentLoader) loadUnopened(loaded *segment, cause error) {
 	loaded.chargedBytes, loaded.cataloged, loaded.dataEnd = info.AllocatedBytes, l.logContent.catalog[loaded.salt], maxFileSize
 	data := extentSet{}.append(extent{0, loaded.dataEnd})
 	loaded.setUnreadable(data.subtract(l.logContent.getTombstones(loaded.salt)))
+	loaded.hasKnownLoss = l.logContent.showsLoss(loaded.salt)
+	loaded.setGaps(l.logContent.getGaps(loaded.salt).restrictTo(loaded.unreadable))
 	loaded.dead = computeDeadSpace(data.subtract(loaded.unreadable), loaded.dataEnd, nil, false)
 	loaded.punched, loaded.punchedBytes = loaded.dead.holes, loaded.dead.holeBytes // No further hole could be punched.
 	l.openErr = errors.Join(l.openErr, cause)

@@ -70,7 +70,7 @@ func init() {
 			{"store/recover.go", "s.account.RetryWithReserve(s.rewriteLog)", "error(nil)"},
 		}},
 		{"unreadable duplicate is discarded", detectByTest("store", "TestUnreadableDuplicateIsKept"), []edit{
-			{"store/recover.go", "mayDiscard = errors.Is(otherErr, errChecksum)", ""},
+			{"store/duplicates.go", "l.indexCopy(preferred); mayDiscard", "l.indexCopy(preferred); mayDiscard || true"},
 		}},
 		{"unreadable data is not read again", detectByTest("store", "TestUnreadableSegmentIsALoss"), []edit{
 			{"store/store.go", "s.tasks.Go(s.runReloader)", ""},
