@@ -8,7 +8,7 @@ import (
 // gapSet is the data of a segment in which a scan found no intact entry, and which no tombstone covers.
 // Its log records only keep the next Open from reporting a loss. That Open scans the data again, because the file may have been restored.
 type gapSet struct {
-	// torn may be freed: it is a write that a crash interrupted, or lies under a corrected tombstone.
+	// torn may be freed: it is a write that a crash interrupted, follows the last entry, or lies under a corrected tombstone.
 	torn extentSet
 	// lost is never freed, because it may hold parts of acknowledged records.
 	lost extentSet
@@ -19,6 +19,11 @@ func (g gapSet) getExtents() extentSet { return g.torn.add(g.lost...) }
 // restrictTo returns the part of g that lies in extents.
 func (g gapSet) restrictTo(extents extentSet) gapSet {
 	return gapSet{g.torn.intersect(extents), g.lost.intersect(extents)}
+}
+
+// addTorn returns g with the part of extents that is not lost.
+func (g gapSet) addTorn(extents extentSet) gapSet {
+	return gapSet{g.torn.add(extents...).subtract(g.lost), g.lost}
 }
 
 // addGaps returns g with the found data. New data counts as torn only after the end of cataloged, and only without hasKnownLoss.
@@ -41,7 +46,7 @@ func (g *segment) setGaps(gaps gapSet) {
 // classifyGaps sets the gap fields of loaded, a file of size bytes. It extends content to size if the tail of the file is lost data.
 func (l *segmentLoader) classifyGaps(loaded *segment, content *segmentContent, size uint32) {
 	tombstones, logged := l.logContent.getTombstones(loaded.salt), l.logContent.getGaps(loaded.salt)
-	known := gapSet{logged.torn.add(l.logContent.correctedTombstones[loaded.salt]...).subtract(logged.lost), logged.lost}
+	known := logged.addTorn(l.logContent.correctedTombstones[loaded.salt])
 	addGaps := func(found extentSet) gapSet {
 		return known.addGaps(found.subtract(tombstones), loaded.cataloged, loaded.hasKnownLoss)
 	}
@@ -64,6 +69,17 @@ func (l *segmentLoader) classifyGaps(loaded *segment, content *segmentContent, s
 // overlapsAny returns a function that reports whether an entry overlaps extents.
 func overlapsAny(extents extentSet) func(indexEntry) bool {
 	return func(entry indexEntry) bool { return extents.overlaps(entry.getExtent()) }
+}
+
+// findTrailer returns the part of tail, which ends the file, that never held an entry: a footer, or only zeros after catalogedEnd.
+func (p *segmentParser) findTrailer(tail extent, catalogedEnd uint32) extentSet {
+	if dataEnd, isSealed := p.findFooter(tail.end); isSealed {
+		return extentSet{}.append(extent{max(dataEnd, tail.start), tail.end})
+	}
+	if tail.start < catalogedEnd || p.mayHoldData(tail) {
+		return nil
+	}
+	return extentSet{tail}
 }
 
 // mayHoldData reports whether span has a byte that is unreadable or not zero.

@@ -275,14 +275,16 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	if cataloged := l.logContent.catalog[loaded.salt]; !isSealed && cataloged.isSealed && l.parser.hasReadError && l.parser.isEndOfEntries(cataloged.dataEnd) {
 		parsedSize, l.parser.hasReadError = min(size, cataloged.dataEnd), false // The rest is the footer, which has no entry even if it is unreadable.
 	}
-	content := l.parser.parse(parsedSize, tombstones, l.logContent.getGaps(loaded.salt).getExtents())
+	logged := l.logContent.getGaps(loaded.salt).getExtents()
+	content := l.parser.parse(parsedSize, tombstones, logged)
 	if content.hasUnexplainedHoles(info) || len(l.logContent.correctedTombstones[loaded.salt]) > 0 {
-		if l.isWritable { // After a kill, a power loss could still undo a hole, and bring back its entries.
-			if err := l.disk.sync(file); err != nil {
-				return err
-			}
-		}
 		content = l.parser.parse(parsedSize, tombstones, extentSet{{0, maxFileSize}})
+	}
+	if isSealed && l.isWritable && len(content.dead.subtract(tombstones).subtract(logged)) > 0 {
+		// After a kill, a power loss could still undo a hole, and bring back its entries.
+		if err := l.disk.sync(file); err != nil {
+			return err
+		}
 	}
 	if err := l.compareWithCatalog(loaded, &content, size); err != nil {
 		return err

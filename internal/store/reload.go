@@ -45,25 +45,32 @@ func (s *Store) runReloader() {
 func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
 	parser := segmentParser{salt: owner.salt}
 	scanned := gap
+	var found, trailer extentSet
+	s.mutex.RLock()
+	catalogedEnd := owner.cataloged.dataEnd
+	s.mutex.RUnlock()
 	err := s.files.useFile(owner, func(file vfs.File) error {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		size := uint32(min(info.Size, maxFileSize))
 		if gap.end == maxFileSize { // Open did not learn the size of the file.
-			info, err := file.Stat()
-			if err == nil {
-				err = s.disk.sync(file) // After a kill, entries may be only in the page cache.
-			}
-			if err != nil {
-				return err
-			}
-			scanned.end = max(gap.start, uint32(min(info.Size, maxFileSize)))
+			scanned.end = max(gap.start, size)
 		}
 		parser.file = file
 		parser.scan(scanned)
-		return nil
+		if found = parser.findGaps(scanned.end).intersect(extentSet{scanned}); len(found) > 0 && found[len(found)-1].end == size {
+			trailer = parser.findTrailer(found[len(found)-1], catalogedEnd)
+		}
+		if parser.hasReadError {
+			return nil
+		}
+		return s.disk.sync(file) // After a kill, entries and holes may be only in the page cache.
 	})
 	if err != nil || parser.hasReadError {
 		return nil
 	}
-	found := parser.findGaps(scanned.end).subtract(extentSet{}.append(extent{0, gap.start}))
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	s.updateInBatches(len(parser.entries), func(index int) {
@@ -79,7 +86,7 @@ func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
 		owner.dataEnd = scanned.end
 	}
 	restored := owner.gaps.getExtents().intersect(extentSet{gap}.subtract(found))
-	gaps := owner.gaps.addGaps(found, owner.cataloged, owner.hasKnownLoss)
+	gaps := owner.gaps.addTorn(trailer).addGaps(found, owner.cataloged, owner.hasKnownLoss)
 	owner.setGaps(gaps.restrictTo(gaps.getExtents().subtract(restored)))
 	s.isCheckpointDue = s.isCheckpointDue || len(restored) > 0
 	owner.unloggedGaps = owner.unloggedGaps.add(owner.cataloged.selectTornData(found)...)
