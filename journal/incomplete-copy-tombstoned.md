@@ -14,7 +14,9 @@ For a sealed segment the [scan of unexplained holes](holes-counted-as-copies.md)
 **Limits.** A gap after the cataloged end of a segment with no sign of a loss cannot be told from a torn write, and is freed: the complete file restores its records, but a resumed copy may not.
 A log that is put back also removes a record that it had removed, if that was stored again only as a duplicate of the old copy.
 
-**Tests.** `TestRestoredFilesKeepEveryRecord` damages segments and the log at random, runs the store, restores the files and requires every record. `TestSparseCopyYieldsNoTombstone`, `TestTornGapYieldsNoTombstone` and `TestCachedFooterHidesNoRestoredEntry` cover single cases. Seven mutations.
+**Tests.** `TestRestoredFilesKeepEveryRecord` damages segments and the log at random, runs the store, restores the files and requires every record. `TestSparseCopyYieldsNoTombstone`, `TestTornGapYieldsNoTombstone` and `TestCachedFooterHidesNoRestoredEntry` cover single cases. Eight mutations.
+`TestModel` found two faults of the first attempt: a power loss undid a hole that had been logged as a gap, and a footer that had been unreadable counted as lost data.
+It also showed that unpunched tombstones could hide a hole from the next start, so recovery now logs lost gaps at once.
 
 **Cost.** A segment with a lost gap is never unlinked, and each start scans the gap, or the whole file if its tail is lost. With holes it keeps the gap and a few blocks; on btrfs, all its space.
 A missing log turns every earlier hole into such a gap. Duplicates are copied once.

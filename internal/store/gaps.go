@@ -38,6 +38,11 @@ func appendGaps(buffer []byte, owner salt, gaps gapSet) []byte {
 	return appendExtents(appendExtents(buffer, logTornGap, owner, gaps.torn), logLostGap, owner, gaps.lost)
 }
 
+// lacksLostGaps reports whether loaded has lost data that c does not list.
+func (c logContent) lacksLostGaps(loaded *segment) bool {
+	return len(loaded.gaps.lost.subtract(c.getGaps(loaded.salt).lost)) > 0
+}
+
 // setGaps replaces g.gaps, whose lost data no rewrite moves. The caller holds the mutex and that of the log.
 func (g *segment) setGaps(gaps gapSet) {
 	g.gaps, g.pinnedCount = gaps, g.pinnedCount+int64(len(gaps.lost)-len(g.gaps.lost))

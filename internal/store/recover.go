@@ -160,6 +160,10 @@ func (s *Store) recoverCatalog(log logContent, names []string) error {
 	case !log.isComplete && (version > uncatalogedVersion || version == 0 && len(s.segments) > 0):
 		s.addLoss(tombstoneLogName + " has no complete list of the segments")
 	}
+	if !log.hasReadError && s.isLossPending && slices.ContainsFunc(s.segments, log.lacksLostGaps) {
+		// The next Open may not find those gaps by itself: tombstones that are yet to be punched can make up for their holes.
+		_ = s.account.RetryWithReserve(s.rewriteLog) // The checkpoint after AcknowledgeLosses tries again, and an I/O error is sticky.
+	}
 	// The first write logs the gaps, and the second the ends that rely on them.
 	err := errors.Join(s.FlushCatalog(), s.FlushCatalog())
 	if err == nil && !log.isComplete && !s.isLossPending {

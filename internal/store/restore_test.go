@@ -322,3 +322,24 @@ func TestVersion2IsUpgraded(t *testing.T) {
 		}
 	})
 }
+
+func TestUnpunchedTombstonesHideNoKnownHole(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+		records := sortRecords(makeEqualRecords(1, 5, 100_000))
+		f.check(f.Put(quota.PriorityRepair, records))
+		f.check(f.Close())
+		f.kill()
+		f.applyDamage(fileDamage{kind: damageHole, name: f.listSegments()[0], start: 10_000, end: 20_000})
+		f.check(f.open())
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationPunchHole {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		f.remove(records[4:])
+		f.restart()
+		f.checkLoss("not acknowledged", true)
+		f.checkContent(records[1:4])
+	})
+}

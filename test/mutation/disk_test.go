@@ -67,7 +67,7 @@ func init() {
 			{"node/loss.go", "len(losses) == 0", "true"},
 		}},
 		{"unread tombstones take effect later", detectByTest("store", "TestUnreadableTombstonesDestroyNoLiveCopy"), []edit{
-			{"store/recover.go", "s.account.RetryWithReserve(s.rewriteLog)", "error(nil)"},
+			{"store/recover.go", "err := s.account.RetryWithReserve(s.rewriteLog)", "err := error(nil)"},
 		}},
 		{"unreadable duplicate is discarded", detectByTest("store", "TestUnreadableDuplicateIsKept"), []edit{
 			{"store/duplicates.go", "l.indexCopy(preferred); mayDiscard", "l.indexCopy(preferred); mayDiscard || true"},

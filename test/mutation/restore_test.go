@@ -21,6 +21,9 @@ func init() {
 		{"kept duplicate stays under a lost tombstone", detectByTest("store", propertyTest), []edit{
 			{"store/recover.go", "s.moveResolvedCopies(resolved)", "_ = resolved"},
 		}},
+		{"lost gaps are logged late", detectByTest("store", "TestUnpunchedTombstonesHideNoKnownHole"), []edit{
+			{"store/gaps.go", ".lost)) > 0", ".lost)) < 0"},
+		}},
 		{"footer of an incomplete file is cached", detectByTest("store", "TestCachedFooterHidesNoRestoredEntry"), []edit{
 			{"store/footers.go", "if g.cataloged.isRecovered {", "if false {"},
 		}},
