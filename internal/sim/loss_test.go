@@ -26,7 +26,7 @@ func (s *simulation) listRunning() []*member {
 func (s *simulation) waitUntilRunningAreActive(lost []*member) {
 	running, fixture := s.listRunning(), &guardFixture{simulation: s}
 	if !s.waitUntil(12*s.networkFile.DepartureTimeout(), 50*time.Millisecond, func() bool {
-		return running[0].run.node.GetStatus().ActiveMemberCount == len(running) &&
+		return running[0].isServing() && running[0].run.node.GetStatus().ActiveMemberCount == len(running) &&
 			!slices.ContainsFunc(lost, func(m *member) bool { return fixture.getKnownState(running[0], m) != identity.StateDeparted })
 	}) {
 		s.fail(checkScript, "%v has %d active members, expected %d after the loss of %v", running[0], running[0].run.node.GetStatus().ActiveMemberCount, len(running), lost)
