@@ -142,3 +142,123 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Whether changed fault tests stayed as strict](changed-tests.md)
 - [Reviews of changed code, and the tests that cover it](code-reviews.md)
 - [Using the product from its docs alone](usage-checks.md)
+
+## Bugs
+
+One entry for each bug. A number such as K12 identifies a bug that was known at 42cce5c.
+
+- [K1: a founder's new address outranked its eviction](k1-founder-address-outranks-eviction.md)
+- [K2: a new address from a backup outranked a leave](k2-backup-address-outranks-leave.md)
+- [K3: founders with damaged tables started a network of their own](k3-damaged-tables-start-a-network.md)
+- [K4: founders with replaced disks started a network of their own](k4-emptied-founders-start-a-network.md)
+- [K5: an old table brought departed members back](k5-old-table-revives-members.md)
+- [K6: an evicted holder was forgotten](k6-forgotten-evicted-holder.md)
+- [K7: an evicted member did not find the network](k7-returner-cannot-find-network.md)
+- [K8: records saved by the revoked side of a partition were lost](k8-revoked-side-loses-writes.md)
+- [K9: one revocation let the other side of a partition evict lease holders](k9-revocation-splits-network.md)
+- [K10: full members counted as copies of records that they had refused](k10-full-members-as-copies.md)
+- [K11: one key with two positions gave two receipts](k11-one-key-two-positions.md)
+- [K12: proofs came from the page cache](k12-proofs-from-page-cache.md)
+- [K13: a leaver departed with an unreadable last copy](k13-leaver-with-unreadable-data.md)
+- [K14: damage in a segment's last 10 s passed as a torn write](k14-torn-tail-hides-loss.md)
+- [K15: rclone exited 0 with files missing](k15-rclone-omits-files.md)
+- [K16: `export "CID/name "` returned the sibling `name`](k16-trailing-space.md)
+- [K17: `check` reported healthy records as `low 0/7` during a join or leave](k17-check-during-a-change-of-view.md)
+- [K18: a partial copy of a leaver's log passed as complete](k18-partial-log-handover.md)
+- [K19: the allocation test of `Decode` failed now and then](k19-allocation-test.md)
+- [K20: a network behind forwarded ports did not recover from a restart](k20-forwarded-ports-restart.md)
+- [K21: large reads made a relay drop healthy members](k21-relay-windows.md)
+- [K22: one paused relay failed writes on nodes that had a second one](k22-paused-relay.md)
+- [K23: a node whose interface came up late was never reachable](k23-late-interface.md)
+- [K24: the last public member never relayed again after a restart](k24-last-relay-restart.md)
+- [K25: pairs stayed disconnected for up to 50 s after an outage](k25-dials-from-the-listening-port.md)
+- [K26: small reads collapsed on a full downlink](k26-small-read-collapse.md)
+- [K27: a default `put` of small files collapsed on a home uplink](k27-small-upload-collapse.md)
+- [K28, the transport's part: expired requests were still handled](k28-expired-requests.md)
+- [K28: an overload sustained itself (partly fixed)](k28-overload-sustains-itself.md)
+- [K29: one full and one distant member blocked pruning](k29-distant-member-blocks-pruning.md)
+- [K30: one unreachable peer made pruning wait for a deferred repair](k30-deferred-member-gets-no-push.md)
+- [K31: a repair went on after the node had lost the cell](k31-repair-outlives-cell.md)
+- [K32: a full member that was evicted once stayed joining](k32-full-returner-stays-joining.md)
+- [K33: a node with a failed disk returned after each eviction](k33-failed-disk-returns.md)
+- [K34: a member that could not be dialed kept newcomers joining](k34-undialable-member-blocks-joins.md)
+- [K35: the founders' stable addresses were never dialed again](k35-founder-addresses-forgotten.md)
+- [K36: without NAT traversal, a new IP address was never published](k36-changed-interface-address.md)
+- [K37: a revocation left a ring under 7, and 2 survivors never recovered](k37-revocation-below-group-size.md)
+- [K38: two concurrent evictions split the votes for good](k38-split-eviction-votes.md)
+- [K39: a restarted successor refused receipts for the rest of its deferral](k39-suspended-cell-writes.md)
+- [K40: an eviction cancelled an accepted leave](k40-eviction-undoes-leave.md)
+- [K41: a stop at the end of a leave made the node rejoin](k41-stop-undoes-finished-leave.md)
+- [K42: a damaged copy blocked a leave, or the pruning of a full node](k42-damaged-copy-blocks-pruning.md)
+- [K43: a node with a dead disk downloaded its records without end](k43-failed-disk-download-loop.md)
+- [K44: a node with a failed disk logged deletions that it did not perform](k44-failed-disk-logs-deletions.md)
+- [K45: a full member fetched the key lists of its range without end](k45-full-member-lists-keys.md)
+- [K46: a repair under an upload limit transferred 3.5 times its size](k46-repeats-under-upload-limit.md)
+- [K47: one segment that did not open stopped the start](k47-segment-that-does-not-open.md)
+- [K48: a flipped bit on btrfs disabled a node, or gave a lasting loss](k48-read-errors-on-btrfs.md)
+- [K49: one slow holder made large reads take 1 to 4 s](k49-slow-holder.md)
+- [K50: a gateway kept the rate of a link that had become slower](k50-stale-link-rate.md)
+- [K51: reads stalled for 3.7 s after a packet outage had ended](k51-retransmission-backoff.md)
+- [K52: memory grew without bound behind a slow disk](k52-slow-disk-memory.md)
+- [K53: requests without a token took gigabytes](k53-decoded-memory.md)
+- [K54: a node died when the reader of its log exited](k54-closed-log-pipe.md)
+- [K55: anyone could add a forged eviction to a departed member's record](k55-forged-eviction.md)
+- [K56: stalled small downloads blocked reads, and steady ones were closed](k56-stalled-downloads.md)
+- [K57: `check` called healthy records `unknown` on a home downlink](k57-check-on-a-slow-downlink.md)
+- [K58: another client's reads cut a running download off](k58-download-cut-short.md)
+- [K59: interrupted commands left truncated files under their final names](k59-truncated-output.md)
+- [K60: the audit accused a node that left, rejoined and was evicted](k60-outdated-kept-copy.md)
+- [K61: `fetch --all` missed a lost log, and reported an intact one](k61-missing-deletions.md)
+- [K62: one damaged kept copy failed a leaver's log](k62-damaged-kept-copy.md)
+- [K63: a 412 was cacheable for a year, and a 416 was not JSON](k63-cached-errors.md)
+- [K64: `export` printed a stored name's escape sequences](k64-escape-sequences.md)
+- [K65: on XFS the directory exceeded its capacity](k65-xfs-exceeds-capacity.md)
+- [K66: a damaged tombstone reported lost records](k66-damaged-tombstone.md)
+- [K67: false rates, false live copies and too few blocked cells in the status](k67-false-rate-and-live-copies.md)
+- [K67: false statements of `status`, `leave` and the dashboard](k67-operator-commands.md)
+- [K68: a benchmark reported a record with no live copy](k68-no-live-copy.md)
+- [K69: one lying successor caused a 404 for a saved record](k69-lying-successor.md)
+- [K70: any 3 members could make a node believe any eviction](k70-three-members-forge-evictions.md)
+- [K71: leases lapsed on a saturated link](k71-heartbeats-on-a-full-link.md)
+- [K72: churn on 1,000 nodes, and on few cores (open)](k72-wide-churn.md)
+- [K73: late pruning and late convergence](k73-late-pruning.md)
+- [K74: missing keys get 503 until a revocation](k74-undecided-cells.md)
+- [K75: exemptions of the simulator were wider than their arguments](k75-exemptions.md)
+- [K76, the transport's part: one host could use up a node's sockets and buffers](k76-outsiders-and-limits.md)
+- [K76: behind a proxy without a token, anyone could write](k76-proxy-without-token.md)
+- [K77: three unexplained results](k77-unexplained-results.md)
+- [K78: missed throughput targets (open)](k78-throughput.md)
+- [K79: the documents contradicted each other in 13 places](k79-contradictions.md)
+- [Abandoned reservations filled every relay](abandoned-reservations.md)
+- [A log that nobody read could stop a node](blocked-log.md)
+- [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
+- [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
+- [The Go client waited for ever on a stalled stream](client-stream-timeout.md)
+- [A listener stayed closed after a failed accept](closed-listener.md)
+- [The deadline of a deferred copy restarted when the successor was evicted](deferral-deadline-restarts.md)
+- [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
+- [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
+- [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
+- [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
+- [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
+- [Punched holes counted as copies](holes-counted-as-copies.md)
+- [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
+- [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
+- [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
+- [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
+- [Old evictions raise a false loss alarm after replacements and joins (open)](old-evictions-raise-a-false-alarm.md)
+- [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
+- [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
+- [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
+- [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
+- [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
+- [Four small faults of the clients and their documents](small-client-errors.md)
+- [Open: a full member skips small records that would fit](small-records-skipped.md)
+- [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
+- [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
+- [A leaver exited although no member had its departure](unannounced-departure.md)
+- [404 for a saved record after its unfetchable key was forgotten](unfetchable-key-forgotten.md)
+- [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
+- [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)
+- [A member missed both the join and the revocation of a newcomer](unseen-revoked-newcomer.md)
+- [The upgrade on a full btrfs never started](upgrade-on-full-btrfs.md)
