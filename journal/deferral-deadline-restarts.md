@@ -8,6 +8,9 @@ Found by a tester, a model that did not write the code, at 42cce5c.
 
 **Fix.** It sends the remaining delay with each poll. The group remembers the earliest for 3 departure timeouts and returns it, and a deferred member adopts it.
 
-**Test.** `TestSuccessorOfASuccessorKeepsTheDeadline`.
+**Failed attempt.** The first version passed on the deadline of a finished repair too, so the next copy did not wait, as another tester found. Only a member that is no longer active now passes one on.
+That uncovered a second fault: a cell whose older part already had the inherited deadline kept the later one for its new part. Every part now takes it.
 
-**Cost.** An eviction within 30 minutes of the end of an earlier deferral of the cell is repaired by the earlier deadline. The deadline is lost if the whole group restarts between the two evictions.
+**Tests.** `TestSuccessorOfASuccessorKeepsTheDeadline`, `TestOnlyAnInactiveMemberPassesItsDeadlineOn` and `TestFinishedRepairPassesNoDeadlineOn`.
+
+**Cost.** If a successor is itself evicted within 30 minutes of the end of its deferral, the cell is repaired by that earlier deadline. The deadline is lost if the whole group restarts between the two evictions.

@@ -40,7 +40,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodDigestParts:
 		return wire.Handle(request, n.replication.HandleDigestParts)
 	case wire.MethodSummarize:
-		return wire.Handle(request, n.replication.HandleSummarize)
+		return wire.Handle(request, func(header *wire.Summarize) transport.Message { return n.replication.HandleSummarize(sender, header) })
 	case wire.MethodList:
 		return wire.Handle(request, n.replication.HandleList)
 	case wire.MethodFetch:

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
@@ -21,27 +22,34 @@ const (
 // deadlineTable has the deadlines that other members have recently announced. The zero value is empty.
 type deadlineTable struct {
 	mutex     sync.Mutex // protects deadlines
-	deadlines map[record.Range]announcedDeadline
+	deadlines map[memberRange]announcedDeadline
+}
+
+// memberRange is the keys that the member at position has deferred.
+type memberRange struct {
+	position placement.Position
+	keys     record.Range
 }
 
 type announcedDeadline struct{ repairAt, expiresAt sched.Instant }
 
-// exchangeDeadline remembers for lifetime that a member defers keys for delay from now, and returns the least delay that is known for any of keys. That is positive.
-func (t *deadlineTable) exchangeDeadline(keys record.Range, now sched.Instant, delay, lifetime time.Duration) time.Duration {
+// exchangeDeadline remembers for lifetime that deferred waits for delay from now, and returns the least delay that it inherits. That is positive.
+// A member for which isActive holds passes no deadline on: it keeps it itself, or its deferral has ended.
+func (t *deadlineTable) exchangeDeadline(deferred memberRange, now sched.Instant, delay, lifetime time.Duration, isActive func(placement.Position) bool) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.deadlines, func(_ record.Range, known announcedDeadline) bool { return now >= known.expiresAt })
+	maps.DeleteFunc(t.deadlines, func(_ memberRange, known announcedDeadline) bool { return now >= known.expiresAt })
 	repairAt := now.Add(delay)
-	for knownKeys, known := range t.deadlines {
-		if _, overlaps := knownKeys.Intersect(keys); overlaps {
+	for other, known := range t.deadlines {
+		if _, overlaps := other.keys.Intersect(deferred.keys); overlaps && !isActive(other.position) {
 			repairAt = min(repairAt, known.repairAt)
 		}
 	}
 	if t.deadlines == nil {
-		t.deadlines = map[record.Range]announcedDeadline{}
+		t.deadlines = map[memberRange]announcedDeadline{}
 	}
-	if _, isKnown := t.deadlines[keys]; isKnown || len(t.deadlines) < maxDeadlineCount {
-		t.deadlines[keys] = announcedDeadline{repairAt: repairAt, expiresAt: now.Add(lifetime)}
+	if _, isKnown := t.deadlines[deferred]; isKnown || len(t.deadlines) < maxDeadlineCount {
+		t.deadlines[deferred] = announcedDeadline{repairAt: repairAt, expiresAt: now.Add(lifetime)}
 	}
 	return max(repairAt.Sub(now), 1)
 }

@@ -81,12 +81,16 @@ func (s *Service) reviewDeferral(deferred *deferredCell) {
 	s.endDeferral(deferred.cell.Range, poll.FindRepairReason())
 	delay := sched.Forever
 	for _, answer := range answers {
-		if answer != nil && answer.InheritedDelay > 0 {
+		if answer != nil && answer.InheritedDelay > 0 && answer.InheritedDelay <= s.Network.Scale(voting.MaxRepairDelay) {
 			delay = min(delay, answer.InheritedDelay)
 		}
 	}
-	// A difference below the time of a poll is noise, and not worth a write of the ledger.
-	if delay < s.getRemainingDelay(s.Membership.GetStanding(), deferred.cell.Range)-s.Network.LeaseDuration()/pollConfirmationDivisor {
+	if delay == sched.Forever {
+		return
+	}
+	// The parts of a cell can have different deadlines. A difference below the time of a poll is noise, and not worth a write of the ledger.
+	ledger, latestAt := s.Membership.GetStanding().Ledger, s.Runtime.Now().Add(delay+s.Network.LeaseDuration()/pollConfirmationDivisor)
+	if ledger.ListDeferredKeys().Subtract(ledger.ListDueKeys(latestAt)).Overlaps(deferred.cell.Range) {
 		s.Membership.ShortenDeferral(deferred.cell.Range, delay)
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/voting"
@@ -107,7 +109,7 @@ func (s *Service) summarizeCell(keys record.Range) wire.Summary {
 }
 
 // HandleSummarize answers wire.MethodSummarize.
-func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
+func (s *Service) HandleSummarize(sender *identity.Member, request *wire.Summarize) transport.Message {
 	if len(request.Queries) > wire.MaxQueryCount || slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool {
 		return !query.Range.IsValid() || query.PartCount < 0 || query.PartCount > splitCount
 	}) {
@@ -116,7 +118,7 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	if s.Store.GetFailure() != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
-	answers := s.answerQueries(request.Queries)
+	answers := s.answerQueries(sender, request.Queries)
 	if s.Membership.SaveRemovals() != nil {
 		for index := range answers {
 			answers[index].Agrees = false
@@ -125,18 +127,18 @@ func (s *Service) HandleSummarize(request *wire.Summarize) transport.Message {
 	return wire.Encode(wire.StatusOK, &wire.SummarizeReply{Answers: answers})
 }
 
-func (s *Service) answerQueries(queries []wire.SummaryQuery) []wire.SummaryAnswer {
+func (s *Service) answerQueries(sender *identity.Member, queries []wire.SummaryQuery) []wire.SummaryAnswer {
 	s.answerMutex.Lock()
 	defer s.answerMutex.Unlock()
 	answers := make([]wire.SummaryAnswer, len(queries))
 	for index := range queries {
-		answers[index] = s.answerQuery(&queries[index])
+		answers[index] = s.answerQuery(sender, &queries[index])
 	}
 	return answers
 }
 
 // answerQuery reads the standing before the index: every write that this node confirmed in an earlier view is then in the summary.
-func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
+func (s *Service) answerQuery(sender *identity.Member, query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
 	answer.IsDeferred = s.Membership.GetStanding().Ledger.GetState(query.Range).IsDeferred()
 	if !query.IsReportRequested() {
 		isCorrupt := query.Range.First == query.Range.Last && s.isIrreparable(query.Range.First)
@@ -156,7 +158,12 @@ func (s *Service) answerQuery(query *wire.SummaryQuery) (answer wire.SummaryAnsw
 	}
 	if query.RemainingDelay > 0 && standing.Responsibility.Overlaps(query.Range) {
 		delay := min(query.RemainingDelay, s.Network.Scale(voting.MaxRepairDelay))
-		answer.InheritedDelay = s.deadlines.exchangeDeadline(query.Range, s.Runtime.Now(), delay, deadlineTimeoutCount*s.Network.DepartureTimeout())
+		isActive := func(position placement.Position) bool {
+			member := standing.GetMember(position)
+			return member != nil && member.State == identity.StateActive
+		}
+		deferred := memberRange{sender.Position(), query.Range}
+		answer.InheritedDelay = s.deadlines.exchangeDeadline(deferred, s.Runtime.Now(), delay, deadlineTimeoutCount*s.Network.DepartureTimeout(), isActive)
 	}
 	answer.IsJoinBlocked = s.isJoinBlocked(standing)
 	// Before its first lease, the node's table may lack former holders.

@@ -20,6 +20,16 @@ func TestSuccessorOfASuccessorKeepsTheDeadline(t *testing.T) {
 	})
 }
 
+func TestFinishedRepairPassesNoDeadlineOn(t *testing.T) {
+	runDeferralTest(t, "eviction after the copy", func(f *guardFixture, _, first *member) {
+		f.require(f.waitUntil(f.networkFile.Scale(maxRepairDelay), 100*time.Millisecond, func() bool { return first.disk.keys[f.saved.Key] }), "%v has not copied the cell", first)
+		f.sleep(time.Second)
+		second := f.nearest[groupSize]
+		f.evictMember(f.nearest[0])
+		f.requireDeferral(second, true)
+	})
+}
+
 func TestDeferredMemberFindsAWriteWithoutAHint(t *testing.T) {
 	runDeferralTest(t, "lost hint", func(f *guardFixture, _, successor *member) {
 		missed := f.createDeferredRecord(successor)
