@@ -208,7 +208,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K58: another client's reads cut a running download off](k58-download-cut-short.md)
 - [K59: interrupted commands left truncated files under their final names](k59-truncated-output.md)
 - [K60: the audit accused a node that left, rejoined and was evicted](k60-outdated-kept-copy.md)
-- [K61: `fetch --all` missed a lost log, and reported an intact one](k61-missing-deletions.md)
+- [K61 (partly fixed): `fetch --all` missed a lost log, and reported an intact one](k61-missing-deletions.md)
 - [K62: one damaged kept copy failed a leaver's log](k62-damaged-kept-copy.md)
 - [K63: a 412 was cacheable for a year, and a 416 was not JSON](k63-cached-errors.md)
 - [K64: `export` printed a stored name's escape sequences](k64-escape-sequences.md)
@@ -243,6 +243,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
 - [Punched holes counted as copies](holes-counted-as-copies.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
+- [`leave` exited 1 after a finished leave that kept a corrupt copy](leave-with-corrupt-copy-fails.md)
+- [Open: lost gaps keep their space for good](lost-gaps-keep-space.md)
 - [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
 - [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
@@ -250,6 +252,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
+- [Open: revocations and joins just after failures block evictions](revocation-and-joins-block-evictions.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)

@@ -14,3 +14,11 @@ func TestFollowLeaveNamesCauseOfCancellation(t *testing.T) {
 		t.Errorf("FollowLeave() = %v, expected an error that names the concurrent leaves", err)
 	}
 }
+
+func TestFollowLeaveAcceptsDepartureWithCorruptCopies(t *testing.T) {
+	var progress strings.Builder
+	err := FollowLeave(t.Context(), &statusSequence{{State: identity.StateDeparted, RecordCount: 2, DamagedCount: 2}}, &progress)
+	if err != nil || !strings.Contains(progress.String(), "2 corrupt copies") {
+		t.Errorf("FollowLeave() = %v with the output %q, expected success and a warning about 2 corrupt copies", err, &progress)
+	}
+}
