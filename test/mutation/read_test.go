@@ -11,7 +11,7 @@ func init() {
 		{"absent vote without a lease", detectByTest("sim", "TestVotePreconditions/lease"), []edit{
 			{"membership/standing.go", "s.HasLease(now) && s.Ledger.GetState(keys) ==", "s.Ledger.GetState(keys) =="},
 		}},
-		{"absent vote for an unfetchable key", detectByTest("sim", "TestMissedRecordIsNotVotedAbsent/fetch returns nothing"), []edit{
+		{"absent vote for an unfetchable key", detectByTest("sim", "TestUnfetchableKeyInACompleteCellIsNotVotedAbsent"), []edit{
 			{"replication/read.go", "s.isUnfetchable(request.Key)", "false"},
 		}},
 		{"absent quorum 4", detectByTest("sim", "TestNotFoundNeedsAbsentQuorum/4 votes"), []edit{
