@@ -1,25 +1,32 @@
 package sim
 
 import (
-	"slices"
 	"testing"
+	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// One member lists a record and cannot supply it. The other sources complete the cell, so only the unfetchable key prevents the vote.
-func TestUnfetchableKeyInACompleteCellIsNotVotedAbsent(t *testing.T) {
-	runGuardTest(t, "one lister", guardMemberCount, func(f *guardFixture) {
-		voter, listed := f.nearest[0], f.createRecordInGroup()
-		f.stopNode(voter, false)
-		f.callHandler(f.getFarthest(), f.nearest[1], f.buildWrite(listed.Record))
-		for _, m := range f.nearest {
-			f.replaceReplies(wire.MethodFetch, m, wire.StatusOK.NewReply())
+func TestDamagedCopyDoesNotVouchForEvictedHolders(t *testing.T) {
+	runGuardTest(t, "4 of 5 holders are evicted", 2*guardMemberCount, func(f *guardFixture) {
+		tracked, group, timeout := f.createRecordInGroup(), f.getGroup(), f.networkFile.DepartureTimeout()
+		evicted, damaged, entry := group[:writeQuorum-1], group[writeQuorum-1], f.getFarthest()
+		f.dropRequests(wire.MethodWrite, func(_, receiver *member) bool {
+			return receiver == group[writeQuorum] || receiver == group[writeQuorum+1]
+		})
+		f.callThrough(entry, f.writeRecord, tracked)
+		for _, m := range evicted {
+			f.stopNode(m, false)
 		}
-		f.restartAndSettle(voter)
-		answer := f.requestSummary(voter, listed.Key)
-		f.require(answer.Report.Disk == voting.DiskComplete && slices.Contains(answer.Unfetchable, listed.Key), "%v answers %+v, expected a complete cell with the unfetchable key", voter, answer)
-		f.requireVoteInReply(f.callHandler(f.getFarthest(), voter, f.buildRead(listed.Key)), false, absentVote)
+		f.damageCopy(damaged, tracked)
+		f.sleep(3 * timeout)
+		f.require(tracked.savedAt != 0 && len(f.listHolders(tracked.Key)) == len(evicted), "the record is on %v, expected it to be saved and on %v", f.listHolders(tracked.Key), evicted)
+		f.stopNode(damaged, false)
+		f.sleep(3 * timeout)
+		f.readRepeatedly([]*trackedRecord{tracked}, timeout, time.Second)
+		f.expectLossAlarm("after the evictions", timeout, true)
+		f.removeFilters()
+		f.restartAfter(0, group[:writeQuorum]...)
+		f.checkConvergence()
 	})
 }
