@@ -18,6 +18,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -44,6 +45,8 @@ type Config struct {
 	Client  *rpc.Client
 	Logger  *slog.Logger
 	GetView func() *membership.View
+	// FindMember returns the record, in any state, of the member at a position, or nil.
+	FindMember func(placement.Position) *identity.Member
 	// GetUptime is the clock of the node's prune log, on which a kept log expires after Retention.
 	GetUptime     func() time.Duration
 	Retention     time.Duration
@@ -188,9 +191,9 @@ func (s *Service) ReadPruneLog(address api.PruneLogAddress, name string, offset 
 }
 
 func (s *Service) callMember(address api.PruneLogAddress, request transport.Message) (transport.Message, error) {
-	member := s.GetView().GetMember(address.Member)
-	if member == nil {
-		return transport.Message{}, fmt.Errorf("%w: %s is not a present member", api.ErrMemberUnavailable, address.Member)
+	member := s.FindMember(address.Member)
+	if member == nil || !member.IsPresent() && len(member.Evictions) == 0 {
+		return transport.Message{}, fmt.Errorf("%w: %s is neither a present nor an evicted member", api.ErrMemberUnavailable, address.Member)
 	}
 	switch reply := s.Client.Call(member, transport.ClassAudit, request, requestTimeout); reply.GetStatus() {
 	case wire.StatusOK:

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,9 +27,15 @@ const finalMarkerFormat = ".final-%s-%d"
 // memberConcurrency is the number of members that FetchAll reads at a time.
 const memberConcurrency = 32
 
+// FetchAll asks at most maxEvictedCount evicted members, because each one that has stopped can cost evictedTimeout.
+const (
+	maxEvictedCount = 256
+	evictedTimeout  = 10 * time.Second
+)
+
 // Census counts the nodes of a call of FetchAll.
 type Census struct {
-	// MemberCount is the present members, and LeaverCount the others whose logs members keep.
+	// MemberCount is the present and the evicted members that have answered, and LeaverCount the others whose logs members keep.
 	MemberCount, LeaverCount int
 	// AbsentCount is the departed members whose logs no member keeps: they were evicted or deleted nothing, or the copies have expired or are lost.
 	AbsentCount int
@@ -43,7 +51,7 @@ func checkMissingCount(missingCount int64) error {
 	return nil
 }
 
-// FetchAll is Fetch, through gateway, for every present member and for every leaver whose log a member keeps.
+// FetchAll is Fetch, through gateway, for every present member, for the recently evicted ones that answer, and for every leaver whose log a member keeps.
 // It passes each error that concerns one node to reportFailure, one call at a time, and continues.
 func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFailure func(error)) (Census, error) {
 	members, err := gateway.ListMembers(ctx)
@@ -77,7 +85,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	group.SetLimit(memberConcurrency)
 	for pruner, addresses := range copies {
 		group.Go(func() error {
-			remote := &networkLog{gateway: gateway, copies: addresses, earlierPaths: m.earlierPaths[pruner], mayBeOutdated: !isCurrent[pruner]}
+			remote := &networkLog{gateway: gateway, copies: addresses, earlierPaths: m.earlierPaths[pruner], mayBeOutdated: !isCurrent[pruner] && addresses[len(addresses)-1].Kept != nil}
 			err := m.Fetch(ctx, pruner, remote)
 			if remote.missingErr != nil {
 				err = errors.Join(err, fmt.Errorf("node %s: %w", pruner, remote.missingErr))
@@ -104,21 +112,41 @@ func isExcluded(member client.Member) bool {
 	return member.State == client.StateRevoked || member.EvictedSecondsAgo != nil
 }
 
-// findCopies asks each present member which logs it has, and returns their addresses by pruner.
+// selectRecentlyEvicted returns the maxEvictedCount members that were evicted last. One may still run, with a failed disk or too little space to return.
+func selectRecentlyEvicted(members []client.Member) map[placement.Position]bool {
+	evicted := slices.DeleteFunc(slices.Clone(members), func(member client.Member) bool { return member.EvictedSecondsAgo == nil })
+	slices.SortFunc(evicted, func(a, b client.Member) int { return cmp.Compare(*a.EvictedSecondsAgo, *b.EvictedSecondsAgo) })
+	selected := map[placement.Position]bool{}
+	for _, member := range evicted[:min(len(evicted), maxEvictedCount)] {
+		selected[member.Position] = true
+	}
+	return selected
+}
+
+// findCopies asks each present or recently evicted member which logs it has, and returns their addresses by pruner.
 func findCopies(ctx context.Context, gateway *client.Client, members []client.Member, report func(error)) (map[placement.Position][]client.PruneLogAddress, Census) {
 	isPresent := func(member client.Member) bool {
 		return member.State != client.StateDeparted && member.State != client.StateRevoked
 	}
 	keptLogs, hasAnswered := make([][]client.KeptLog, len(members)), make([]bool, len(members))
+	isRecentlyEvicted := selectRecentlyEvicted(members)
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
 	for index, member := range members {
-		if !isPresent(member) {
+		if !isPresent(member) && !isRecentlyEvicted[member.Position] {
 			continue
 		}
 		group.Go(func() error {
+			ctx, cancel := ctx, func() {}
+			if !isPresent(member) {
+				ctx, cancel = context.WithTimeout(ctx, evictedTimeout)
+			}
+			defer cancel()
 			listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: member.Position})
 			keptLogs[index], hasAnswered[index] = listing.Kept, err == nil
+			if !isPresent(member) && err != nil {
+				return nil
+			}
 			if err = cmp.Or(err, checkMissingCount(listing.MissingCount)); err != nil {
 				report(fmt.Errorf("node %s: %w", member.Position, err))
 			}

@@ -1,10 +1,13 @@
 package cluster_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/health"
 )
@@ -30,6 +33,34 @@ func TestAuditReportsLogThatRunningNodeOrLeaverHasLost(t *testing.T) {
 		_, stderr, _ := executeCommand(t, "prune-log", "fetch", "--all", "--gateway", other.Gateway, t.TempDir())
 		return checkContains(stderr, "1 leavers", "deletions that the node has counted")
 	})
+}
+
+func TestAuditReportsLogThatEvictedNodeHasLost(t *testing.T) {
+	t.Parallel()
+	cluster, records := startCluster(t, groupSize+1, "1m"), generateRecords(62, 100)
+	subject, other := cluster.listNodes()[0], cluster.listNodes()[1]
+	writeRecords(t, subject, records)
+	cluster.runDevnet("add", "--count", "2")
+	waitForPlacement(t, listKeys(records), cluster.listNodes())
+	waitUntil(t, func() error {
+		_, err := os.Stat(filepath.Join(subject.DataDirectory, health.TotalsFile))
+		return err
+	})
+	paths, _ := filepath.Glob(filepath.Join(subject.DataDirectory, "prune-log", "*.log"))
+	requireNoError(t, os.Remove(paths[0])) // This counts as a failed disk, with which the node cannot return.
+	gateway := connectClient(t, other)
+	waitUntil(t, func() error {
+		members, err := gateway.ListMembers(t.Context())
+		if err == nil && !slices.ContainsFunc(members, func(member client.Member) bool {
+			return member.Position == subject.Position && member.EvictedSecondsAgo != nil
+		}) {
+			return errors.New("the node is not evicted")
+		}
+		return err
+	})
+	requireFailure(t, "deletions that the node has counted", "prune-log", "fetch", "--all", "--gateway", other.Gateway, t.TempDir())
+	cluster.runDevnet("kill", subject.Name)
+	runCommand(t, "prune-log", "fetch", "--all", "--gateway", other.Gateway, t.TempDir())
 }
 
 func TestDataDirectoryNeverSelectsAnotherNode(t *testing.T) {
