@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
@@ -33,6 +34,16 @@ type errorInterceptor struct {
 }
 
 func (w *errorInterceptor) WriteHeader(status int) {
+	// ServeContent answers a suffix of no bytes with an invalid Content-Range. RFC 9110 lets only empty content satisfy it.
+	if header := w.Header(); status == http.StatusPartialContent && header.Get("Content-Length") == "0" {
+		if _, size, _ := strings.Cut(header.Get("Content-Range"), "/"); size == "0" {
+			status = http.StatusOK
+			header.Del("Content-Range")
+		} else {
+			status = http.StatusRequestedRangeNotSatisfiable
+			header.Set("Content-Range", "bytes */"+size)
+		}
+	}
 	if status >= http.StatusBadRequest {
 		w.errorStatus = status
 	} else {

@@ -148,6 +148,9 @@ func TestReadHeaders(t *testing.T) {
 	}
 	expectStatus(t, g, newRequest("GET", path, nil, "If-None-Match", etag), 304)
 	expectStatus(t, g, newRequest("GET", path, nil, "Range", "bytes=25-"), 416)
+	expectHeader(t, expectStatus(t, g, newRequest("GET", path, nil, "Range", "bytes=-0"), 416).Header(), "Content-Range", "bytes */25")
+	emptyPath := "/v1/records/" + node.Store(nil, 7).String()
+	expectHeader(t, expectStatus(t, g, newRequest("GET", emptyPath, nil, "Range", "bytes=-5"), 200).Header(), "Content-Range", "")
 }
 
 func TestErrorResponses(t *testing.T) {
