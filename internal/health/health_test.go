@@ -28,6 +28,9 @@ func TestEvaluate(t *testing.T) {
 			s.State, s.Voting, s.Alarms = identity.StateJoining, false, []string{"capacity is too small for the node's certificate"}
 		}},
 		{"ok [leaving]", func(_ *Observation, s *api.Status) { s.State, s.Voting = identity.StateLeaving, false }},
+		{"warning [damaged_records leaving]", func(o *Observation, s *api.Status) {
+			o.HasLease, o.UnleasedDuration, s.State, s.RecordCount, s.DamagedCount = false, leaseGracePeriod, identity.StateDeparted, 1, 1
+		}},
 		{"ok [catching_up]", func(_ *Observation, s *api.Status) { s.Voting = false }},
 		{"ok [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.UnleasedDuration = false, leaseGracePeriod-1 }},
 		{"critical [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.UnleasedDuration = false, leaseGracePeriod }},

@@ -128,11 +128,16 @@ func (l *problemList) addAlarms(alarms []string) {
 	}
 }
 
+// HasLeft reports whether the node is departed and has handed over every record but the corrupt copies that nobody could prove.
+func HasLeft(status api.Status) bool {
+	return status.State == identity.StateDeparted && status.RecordCount <= status.DamagedCount
+}
+
 func (l *problemList) addMembership(o Observation) {
 	switch status := o.Status; {
 	case status.State == identity.StateRevoked:
 		l.add(CodeRevoked, api.HealthCritical, "The network's authority has excluded this node for good.", "To take part again, create a new node and have it admitted.")
-	case status.State == identity.StateDeparted && status.RecordCount == 0 && !l.hasCode(CodeDiskFailed):
+	case HasLeft(status) && !l.hasCode(CodeDiskFailed):
 		l.add(CodeLeaving, api.HealthOK, "This node has left the network.", noAction)
 	case o.IsIsolated:
 		l.add(CodeIsolated, api.HealthCritical, "This node reaches no other node, so nobody can use its copies.", "Check its internet connection and firewall. It recovers by itself.")

@@ -40,7 +40,7 @@ func FollowLeave(ctx context.Context, source statusSource, progress io.Writer) e
 			return fmt.Errorf("the node did not report the end of its leave; see its log: %w", err)
 		case status.State == identity.StateDeparted && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == health.CodeDiskFailed }):
 			return errors.New("the node was evicted after its disk had failed, and cannot hand its records over")
-		case status.State == identity.StateDeparted && status.RecordCount <= status.DamagedCount:
+		case health.HasLeft(status):
 			if status.RecordCount > 0 {
 				fmt.Fprintf(progress, "Warning: %d corrupt copies that nobody could prove stay on the node's disk\n", status.RecordCount)
 			}

@@ -213,7 +213,7 @@ async function refresh() {
     lastStatus = data.status;
   } catch (error) {
     const summary = `Cannot read the node's status (${error.message}). The figures below are out of date.`;
-    if (lastStatus.state === "departed" && lastStatus.record_count === 0 && lastStatus.health === "ok") {
+    if (lastStatus.state === "departed" && lastStatus.record_count <= lastStatus.damaged_count && lastStatus.health !== "critical") {
       renderHealth("ok", "Left", [{ health: "ok", summary: "This node has left the network and stopped.", advice: "To take part again, start it with --rejoin." }]);
     } else {
       renderHealth("critical", "Not responding", [{ health: "critical", summary, advice: "Check that the node is running." }]);
