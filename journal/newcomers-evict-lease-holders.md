@@ -6,5 +6,5 @@
 - **Fix.** A newcomer is confirmed once all but 4 know it. Those cannot give each other 4 leased grants, and are no quorum of a group. In a network of up to 16 it also waits for that before it becomes active, or it would abstain on the panels of the silent members.
 - **Failed attempts.** The first fix counted each witness that had had no heartbeat as a grant that the subject might still get. A tester found that 4 lost members of 14 were then never evicted after 3 joins.
   With those grants limited to the silent members, 7 founders that were lost just after 17 joins were still never evicted. That count now applies only while a revoked member may grant too ([K9](k9-revocation-splits-network.md)).
-- **Tests.** `TestJoinsAfterEvictionsDoNotSplitTheNetwork`, `TestActivationNeedsTheAffectedMembersOrAllButFour`, `TestNewcomersEvictTheLostFounders`, `TestJoinsDoNotBlockTheEvictionOfAThird`, `TestRandomJoinsAndLossesNeedNoRevocation`.
-- **Cost.** A newcomer stays joining while 5 members are silent, where it took 6. So newcomers no longer end a state in which 5 lost members [cannot be evicted](lost-members-stay-active.md).
+- **Tests.** `TestJoinsAfterEvictionsDoNotSplitTheNetwork`, `TestActivationNeedsTheAffectedMembersOrAllButFive`, `TestNewcomersEvictTheLostFounders`, `TestJoinsDoNotBlockTheEvictionOfAThird`, `TestRandomJoinsAndLossesNeedNoRevocation`.
+- **Cost.** A newcomer stays joining while 5 members are silent, where it took 6, unless [one of them can have no lease](revocation-and-joins-block-evictions.md).

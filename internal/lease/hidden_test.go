@@ -57,22 +57,36 @@ func TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins(t *testing.T) {
 			continue
 		}
 		for panel.displacedEvictedCount = range panel.evictedCount + 1 {
-			for panel.replacedCount = range panel.evictedCount - panel.displacedEvictedCount + panel.revokedCount + 1 {
-				for panel.addedCount = range quorum.PanelSize - size + 1 {
-					newcomerCount := panel.displacedCount + panel.displacedEvictedCount + panel.addedCount
-					// A newcomer signs only if at most MaxUnawareCount active members are unaware of it. A revoked member is not active.
-					if newcomerCount > 0 && 1+panel.silentCount+panel.displacedCount > MaxUnawareCount && panel.revokedCount == 0 {
-						continue
-					}
-					// Only newcomers can evict a member that has a lease through evicted ones, and only while its side is no write quorum.
-					isTolerated := newcomerCount > 0 && (grants.LeasedCount <= quorum.MaxMissing || panel.revokedCount == 0 && 1+grants.LeasedCount < quorum.Write)
-					if panel.signerCount+newcomerCount+panel.replacedCount > quorum.MaxMissing && !isTolerated && panel.isEvicted() {
-						t.Fatalf("%+v gives both a lease and an eviction", panel)
+			for panel.displacedRevokedCount = range panel.revokedCount + 1 {
+				for panel.replacedCount = range panel.evictedCount - panel.displacedEvictedCount + panel.revokedCount - panel.displacedRevokedCount + 1 {
+					for panel.addedCount = range quorum.PanelSize - size + 1 {
+						if !panel.isExempt(grants) && panel.isEvicted() {
+							t.Fatalf("%+v gives both a lease and an eviction", panel)
+						}
 					}
 				}
 			}
 		}
 	}
+}
+
+// isExempt reports whether p, which gives its subject grants, cannot arise or may end in an eviction.
+func (p knownPanel) isExempt(grants GrantTally) bool {
+	newcomerCount := p.displacedCount + p.displacedEvictedCount + p.displacedRevokedCount + p.addedCount
+	if p.signerCount+newcomerCount+p.replacedCount <= quorum.MaxMissing {
+		return true
+	}
+	if newcomerCount == 0 {
+		return false
+	}
+	// A newcomer signs only if at most MaxUnawareCount active members with leases are unaware of it, and at most a third of the old ones or 2.
+	// A revoked member is not active.
+	unawareCount, oldCount := 1+p.silentCount+p.displacedCount, 1+p.signerCount+p.silentCount+p.displacedCount+p.replacedCount
+	if p.revokedCount == 0 && unawareCount > max(min(MaxUnawareCount, quorum.OneThird(oldCount)), quorum.MaxMissing) {
+		return true
+	}
+	// Only newcomers can evict a member that has a lease through evicted ones, and only while its side is no write quorum.
+	return grants.LeasedCount <= quorum.MaxMissing || p.revokedCount == 0 && p.evictedCount > 0 && 1+grants.LeasedCount < quorum.Write
 }
 
 func TestDisplacedRevokedMembersStillCount(t *testing.T) {

@@ -29,15 +29,15 @@ const maxUnreachedCount = lease.MaxUnawareCount
 
 // IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not take over keys otherwise.
 // It would enter the groups on its side of a partition only, and give receipts that the other side's catch-ups cannot see.
-func (s *Service) IsPanelReachable() bool { return s.newPingRound().reachPanel() }
+func (s *Service) IsPanelReachable() bool { return s.newPingRound(s.GetStanding().View).reachPanel() }
 
 // MayActivate is IsPanelReachable, and also pings the members that must confirm an activation of this node. An active node abstains
 // on its panels until then, so many unconfirmed ones would prevent the eviction of the silent members that they wait for. One task calls it.
 func (s *Service) MayActivate() bool {
-	round := s.newPingRound()
+	round := s.newPingRound(s.GetStanding().View)
 	surveyed := round.view.listSurveyed()
 	if round.view.ActiveCount <= quorum.PanelSize {
-		return round.reachPanel() && round.reachSurveyed(surveyed)
+		return round.reachPanel() && (round.reachSurveyed(surveyed) || s.mayOmitOneMore(round.view, round.listSilent(surveyed)))
 	}
 	// Listing the affected members takes 160 ms at 40,000 members, so a retry begins with those that were silent.
 	if surveyed == nil && !round.reachAll(round.view.GetMembers(s.confirmation.silentAffected)) {
@@ -48,7 +48,7 @@ func (s *Service) MayActivate() bool {
 		return false
 	}
 	if surveyed != nil {
-		return round.reachEither(affected, surveyed)
+		return round.reachEither(affected, surveyed) || s.mayOmitOneMore(round.view, round.listSilent(surveyed))
 	}
 	isReached := round.reachAll(affected)
 	s.confirmation.silentAffected = nil
@@ -58,6 +58,11 @@ func (s *Service) MayActivate() bool {
 	return isReached
 }
 
+// mayOmitOneMore reports whether silent, the surveyed members that have not answered, exceed maxUnreachedCount only by one that holds no lease.
+func (s *Service) mayOmitOneMore(view *View, silent []*identity.Member) bool {
+	return len(silent) == maxUnreachedCount+1 && len(s.listWithoutLease(view, silent)) > 0
+}
+
 // pingRound pings each member at most once.
 type pingRound struct {
 	view       *View
@@ -65,8 +70,8 @@ type pingRound struct {
 	hasReplied map[*identity.Member]bool // has an entry for each member that was pinged
 }
 
-func (s *Service) newPingRound() *pingRound {
-	return &pingRound{view: s.GetStanding().View, fanout: s.client.NewFanout(transport.ClassControl, controlTimeout), hasReplied: map[*identity.Member]bool{}}
+func (s *Service) newPingRound(view *View) *pingRound {
+	return &pingRound{view: view, fanout: s.client.NewFanout(transport.ClassControl, controlTimeout), hasReplied: map[*identity.Member]bool{}}
 }
 
 func (r *pingRound) pingMembers(members []*identity.Member) {

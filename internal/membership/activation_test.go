@@ -69,16 +69,19 @@ func (n *testNetwork) sendHeartbeat(sender, receiver int) *wire.HeartbeatReply {
 	return reply
 }
 
-func TestActivationNeedsTheAffectedMembersOrAllButFour(t *testing.T) {
+func TestActivationNeedsTheAffectedMembersOrAllButFive(t *testing.T) {
 	for _, testCase := range []struct {
 		name                           string
 		affectedCount, unaffectedCount int
-		expected                       bool
+		// evictedCount other members are evicted without the knowledge of those that are cut off.
+		evictedCount int
+		expected     bool
 	}{
-		{"six unaffected members are cut off", 0, 6, true},
-		{"four members are cut off", 1, 3, true},
-		{"five members are cut off", 1, 4, false},
-		{"six members are cut off", 1, 5, false},
+		{"six unaffected members are cut off", 0, 6, 0, true},
+		{"four members are cut off, and may have grants from 2 evicted ones", 1, 3, 2, true},
+		{"five members are cut off, and may have a grant from an evicted one", 1, 4, 1, true},
+		{"five members are cut off, and may have grants from 2 evicted ones", 1, 4, 2, false},
+		{"six members are cut off", 1, 5, 0, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			n := startTestNetwork(t, 40)
@@ -87,6 +90,11 @@ func TestActivationNeedsTheAffectedMembersOrAllButFour(t *testing.T) {
 			service := n.services[newcomer]
 			affected := findAffected(service.GetStanding().View, service.position)
 			n.isolate(slices.Concat(n.listIndexes(affected, true)[:testCase.affectedCount], n.listIndexes(affected, false)[:testCase.unaffectedCount])...)
+			for _, grantor := range n.services {
+				for index := range testCase.evictedCount {
+					grantor.leases.missedRemovals.addMember(forgeEviction(*newUnsignedMember(100+index, 1)), nil)
+				}
+			}
 			var mayActivate bool
 			n.processes[newcomer].Go(func() {
 				mayActivate = service.MayActivate()
@@ -109,7 +117,7 @@ func TestConcurrentActivationsNeedEveryDisplacedMember(t *testing.T) {
 	// Find two positions that displace the same member from one panel. Once each knows the other, neither sees that as its own effect.
 	var a, b placement.Position
 	var displaced, unaffected []int
-	for attempt := 0; len(displaced) == 0 || len(unaffected) < maxUnreachedCount; attempt++ {
+	for attempt := 0; len(displaced) == 0 || len(unaffected) <= maxUnreachedCount; attempt++ {
 		members := append(n.services[0].ListMembers(), newUnsignedMember(4*attempt+1, 1), newUnsignedMember(4*attempt+2, 1))
 		a, b = members[len(members)-2].Position(), members[len(members)-1].Position()
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
@@ -124,7 +132,7 @@ func TestConcurrentActivationsNeedEveryDisplacedMember(t *testing.T) {
 	n.startMember(first)
 	n.startMember(second)
 	n.scheduler.RunFor(2 * time.Second)
-	n.isolate(append(unaffected[:maxUnreachedCount], displaced[0])...)
+	n.isolate(append(unaffected[:maxUnreachedCount+1], displaced[0])...)
 	n.changeState(first, identity.StateActive)
 	n.changeState(second, identity.StateActive)
 	for _, moment := range []string{"before a restart", "after a restart"} {

@@ -67,6 +67,8 @@ type confirmationRound struct {
 	// oldCells divides standing.Unconfirmed by the groups without the node, and without the keys that replies report as unconfirmed.
 	// It is nil from such a reply until the next call of applyConfirmations.
 	oldCells []placement.Cell
+	// omittedCount is 1 once a surveyed member that has not replied is known to hold no lease.
+	omittedCount int
 }
 
 // runConfirmationRound reports whether it confirmed everything that was unconfirmed at its start.
@@ -94,12 +96,23 @@ func (s *Service) runConfirmationRound() bool {
 			for ; ok; message, ok = fanout.Receive(0) { // Each evaluation visits every cell, and writes wait for the last.
 				s.addConfirmation(&round, message)
 			}
-		} else if round.surveyed != nil || round.isActivationKnown() {
-			return false
-		} else if round.surveyed = standing.listSurveyed(); round.surveyed == nil {
+		} else if round.isActivationKnown() || !s.relaxActivation(&round) {
 			return false
 		}
 	}
+	return true
+}
+
+// relaxActivation follows the last reply that round can expect. It moves on to the next way to confirm the activation, and reports whether there is one.
+func (s *Service) relaxActivation(round *confirmationRound) bool {
+	if round.surveyed == nil {
+		round.surveyed = round.standing.listSurveyed()
+		return round.surveyed != nil
+	}
+	if round.omittedCount > 0 || !s.mayOmitOneMore(round.standing.View, round.listUnaware(round.surveyed)) {
+		return false
+	}
+	round.omittedCount = 1
 	return true
 }
 
@@ -140,8 +153,10 @@ func (r *confirmationRound) getReplyTimeout(fanout *rpc.Fanout) time.Duration {
 	return controlTimeout
 }
 
-func (r *confirmationRound) countUnawareAffected() int {
-	return len(slices.DeleteFunc(slices.Clone(r.affected), func(member *identity.Member) bool { return r.replies[member.Position()] != nil }))
+func (r *confirmationRound) countUnawareAffected() int { return len(r.listUnaware(r.affected)) }
+
+func (r *confirmationRound) listUnaware(members []*identity.Member) []*identity.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member *identity.Member) bool { return r.replies[member.Position()] != nil })
 }
 
 func (r *confirmationRound) listRequired() []*identity.Member {
@@ -194,7 +209,7 @@ func (r *confirmationRound) isActivationKnown() bool {
 		}
 	}
 	// After a replacement of the whole network, its only old members may be lost ones that nobody could evict otherwise.
-	return (r.affected == nil || r.surveyed != nil) && unawareCount <= max(min(quorum.OneThird(oldCount), maxUnreachedCount), maxUnawareCount)
+	return (r.affected == nil || r.surveyed != nil) && unawareCount <= max(min(quorum.OneThird(oldCount), maxUnreachedCount+r.omittedCount), maxUnawareCount)
 }
 
 // applyConfirmations publishes what round has confirmed so far, and reports whether it has nothing left to confirm.

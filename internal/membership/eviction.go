@@ -117,21 +117,18 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 	return votes
 }
 
-// excludesHiddenGrants is hidden.ExcludesLease. It counts the silent members only if the result depends on them.
+// excludesHiddenGrants is hidden.ExcludesLease, or else listWithoutLease. It counts the silent members only if the result depends on them.
 // Without a survey, every member that a newcomer has displaced from the panel knows of that.
 func (s *Service) excludesHiddenGrants(view *View, subject *identity.Member, tally lease.EvictionTally, hidden *lease.HiddenGrantTally) bool {
 	surveyed := slices.DeleteFunc(view.listSurveyed(), func(member *identity.Member) bool { return member == subject })
 	if hidden.SilentCount = len(surveyed); hidden.ExcludesLease(tally) {
 		return true
 	}
-	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
-	s.sendToAll(fanout, surveyed, wire.MethodPing.NewRequest())
-	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
-		if reply.GetStatus() == wire.StatusOK {
-			hidden.SilentCount--
-		}
-	}
-	return hidden.ExcludesLease(tally)
+	round := s.newPingRound(view)
+	round.reachAll(surveyed)
+	silent := round.listSilent(surveyed)
+	hidden.SilentCount = len(silent)
+	return hidden.ExcludesLease(tally) || surveyed != nil && slices.Contains(s.listWithoutLease(view, append(silent, subject)), subject)
 }
 
 // handleEvict answers wire.MethodEvict from the member with collectorKey.

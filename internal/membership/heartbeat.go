@@ -173,7 +173,8 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		fanout.Quorum = len(targets) // One wake-up for all replies.
 	}
 	s.sendToAll(fanout, targets, wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
-		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID, RevocationDigest: s.getRevocationDigest(),
+		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
+		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(),
 	}))
 	silent = targets
 	var tombstoneSources []*identity.Member

@@ -24,17 +24,19 @@ type leaseState struct {
 	// evictedSinceLapse has the evictions that the node has learned of since it last held a lease. It survives restarts.
 	evictedSinceLapse []lease.MemberID
 	// disputed has the members with an eviction that did not verify in this view.
-	disputed     []placement.Position
-	disputes     disputeQueue
-	revocations  revocationLog
-	reservations lease.Reservations
+	disputed       []placement.Position
+	disputes       disputeQueue
+	revocations    revocationLog
+	reservations   lease.Reservations
+	missedRemovals missedRemovalsByGrantee
 }
 
 func newLeaseState(network *identity.Network) leaseState {
 	interval := getHeartbeatInterval(network)
 	return leaseState{
-		holder:     lease.Holder{LeaseDuration: network.LeaseDuration(), ProofTimeout: interval},
-		duplicates: lease.DuplicateDetector{Retention: 3 * interval},
+		holder:         lease.Holder{LeaseDuration: network.LeaseDuration(), ProofTimeout: interval},
+		duplicates:     lease.DuplicateDetector{Retention: 3 * interval},
+		missedRemovals: missedRemovalsByGrantee{},
 	}
 }
 
@@ -190,7 +192,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	standing, now := s.GetStanding(), s.runtime.Now()
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
-		s.recordGrantee(lease.Grantee{Position: known.member.Position(), PanelSize: request.PanelSize}, request.RevocationDigest)
+		s.recordGrantee(request)
 		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
 		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed && !s.table.isKeyRevoked(senderKey) {
 			known.lastHeardAt = now

@@ -32,6 +32,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	if standing == nil { // The table is being loaded.
 		return true
 	}
+	s.leases.missedRemovals.addMember(member, previous)
 	// Gossip can skip an eviction, and deliver only the return that follows it.
 	if previous != nil && previous.IsPresent() && (!member.IsPresent() || member.State == identity.StateJoining && member.Incarnation > previous.Incarnation) {
 		s.state.noteRemoval()

@@ -49,6 +49,7 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 	s.confirmation.laterActivations, s.leases.grantor = latest.LaterActivations, lease.Grantor{Grantees: latest.Grantees, Votes: votes}
 	s.leases.holder.Basis, s.leases.evictedSinceLapse = latest.LeaseBasis, latest.EvictedSinceLapse
 	s.leases.revocations.restore(latest.Acknowledgements)
+	s.leases.missedRemovals.restoreCounts(latest.MissedRemovals, s.leases.revocations.digest)
 	for _, saved := range latest.Version2Grantees {
 		s.leases.grantor.RecordGrantee(lease.Grantee{Position: saved.Position})
 	}
@@ -93,6 +94,7 @@ func (s *Service) takeChanges(hasEveryMember bool) savedState {
 		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
 		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
 		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),
+		MissedRemovals: s.leases.missedRemovals.exportCounts(s.leases.revocations.digest),
 	}
 }
 

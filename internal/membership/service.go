@@ -166,7 +166,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runJoinerDials)
 }
 
-// HandleRequest answers the methods up to wire.MethodEvict, and wire.MethodCompareTombstones.
+// HandleRequest answers the methods up to wire.MethodEvict, wire.MethodCompareTombstones and wire.MethodExcludeLeases.
 func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Message) transport.Message {
 	switch wire.Method(request.Kind) {
 	case wire.MethodPing:
@@ -182,6 +182,8 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 		return wire.Handle(request, s.handleCompareMembers)
 	case wire.MethodCompareTombstones:
 		return wire.Handle(request, s.handleCompareTombstones)
+	case wire.MethodExcludeLeases:
+		return wire.Handle(request, s.handleExcludeLeases)
 	case wire.MethodEvict:
 		return wire.Handle(request, func(header *wire.Evict) transport.Message { return s.handleEvict(sender, header) })
 	}

@@ -22,7 +22,7 @@ const (
 	stateDirectory = "membership"
 	// stateFormatVersion 2 adds the log and the fields from Generation on. Version 1 loads with those at zero.
 	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 10 to 13, and adds the later fields.
-	// Version 4 adds IsProvisional and Acknowledgements. It may have member records with an address sequence, and those that a founder has signed at incarnation 0.
+	// Version 4 adds the fields from IsProvisional on. It may have member records with an address sequence, and those that a founder has signed at incarnation 0.
 	stateFormatVersion = 4
 	logLengthSize      = 4
 )
@@ -54,6 +54,7 @@ type savedState struct {
 	// IsProvisional marks a table that is not lifecycle.TableEstablished.
 	IsProvisional    bool                   `cbor:"20,keyasint,omitempty"`
 	Acknowledgements *savedAcknowledgements `cbor:"21,keyasint,omitempty"`
+	MissedRemovals   savedMissedRemovals    `cbor:"22,keyasint,omitzero"`
 }
 
 type version2Grantee struct {

@@ -11,13 +11,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// recordGrantee stores grantee, which has sent a heartbeat with revocationDigest, if this node is on its panel. The caller holds mutex.
-func (s *Service) recordGrantee(grantee lease.Grantee, revocationDigest wire.Version) {
-	grantor := &s.leases.grantor
+// recordGrantee stores the sender of heartbeat, if this node is on its panel. The caller holds mutex.
+func (s *Service) recordGrantee(heartbeat *wire.Heartbeat) {
+	grantor, grantee := &s.leases.grantor, lease.Grantee{Position: heartbeat.Sender.Position(), PanelSize: heartbeat.PanelSize}
 	if grantor.FindGrantee(grantee.Position) == nil && !s.GetStanding().isOnPanel(grantee.Position) {
 		return
 	}
-	if isAcknowledged := s.leases.revocations.noteHeartbeat(grantee.Position, revocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged {
+	isReset := heartbeat.FullDigest == s.table.computeFullDigest() && s.leases.missedRemovals.resetCounts(grantee.Position)
+	if isAcknowledged := s.leases.revocations.noteHeartbeat(grantee.Position, heartbeat.RevocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged || isReset {
 		s.state.noteChange()
 	}
 }
@@ -30,6 +31,9 @@ func (s *Service) dropFormerGrantees() {
 		return stored == nil || !stored.member.IsPresent() || !view.isOnPanel(known.Position)
 	})
 	maps.DeleteFunc(s.leases.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
+	maps.DeleteFunc(s.leases.missedRemovals, func(position placement.Position, _ lease.MissedRemovals) bool {
+		return grantor.FindGrantee(position) == nil
+	})
 }
 
 // buildVote returns this node's unsigned vote against subject, on whose panel it is. It is no witness if it has replaced an evicted
@@ -40,6 +44,9 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 	}
 	vote := wire.EvictReply{IsWitness: true, RevokedCount: uint8(s.countRevokedGrantors(subject.Position()))}
 	vote.UnacknowledgedCount = uint8(min(len(s.leases.revocations.listUnacknowledged(subject.Position())), quorum.PanelSize))
+	if missed, found := s.leases.missedRemovals[subject.Position()]; found {
+		vote.UnacknowledgedCount = min(vote.UnacknowledgedCount, missed.RevokedCount)
+	}
 	if grantee := s.leases.grantor.FindGrantee(subject.Position()); grantee != nil {
 		vote.KnownPanelSize = grantee.PanelSize
 		return vote

@@ -19,7 +19,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.StatusUnknownPeer.NewReply()
 	}
 	switch method {
-	case wire.MethodEvict:
+	case wire.MethodEvict, wire.MethodExcludeLeases:
 		return n.membership.HandleRequest(senderKey, request)
 	case wire.MethodWrite:
 		return wire.Handle(request, func(header *wire.Write) transport.Message {

@@ -27,6 +27,8 @@ type Heartbeat struct {
 	ProcessID uint64
 	// RevocationDigest covers the revocations in the sender's table.
 	RevocationDigest Version
+	// FullDigest covers all of its records and tombstones.
+	FullDigest Version
 }
 
 // HeartbeatReply answers a Heartbeat.

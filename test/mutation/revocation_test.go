@@ -21,7 +21,7 @@ func init() {
 			{"lease/hidden.go", "revokedCount == 0 || ", ""},
 		}},
 		{"newcomer activates although it cannot be confirmed", detectByTest("sim", "TestJoinsDoNotBlockTheEvictionOfAThird"), []edit{
-			{"membership/activation.go", " && round.reachSurveyed(surveyed)", ""},
+			{"membership/activation.go", "(round.reachSurveyed(surveyed) ||", "(true ||"},
 		}},
 		{"unseen revoked newcomer displaces nobody", detectByTest("membership", "TestUnseenRevokedNewcomerEndsCompleteness"), []edit{
 			{"membership/ledger.go", " || member.State == identity.StateRevoked) &&", ") &&"},

@@ -1,0 +1,25 @@
+package lease
+
+import "testing"
+
+func TestMissedRemovalsExcludeALease(t *testing.T) {
+	for _, testCase := range []struct {
+		name                   string
+		missed                 MissedRemovals
+		panelSize, silentCount int
+		expected               bool
+	}{
+		{"5 grants", MissedRemovals{EvictedCount: 1}, 16, 4, true},
+		{"6 grants, 4 of them leased", MissedRemovals{EvictedCount: 2}, 16, 4, false},
+		{"a revoked member gives a leased grant", MissedRemovals{EvictedCount: 2, RevokedCount: 1}, 16, 3, false},
+		{"10 grants, 3 of them leased", MissedRemovals{EvictedCount: 7}, 16, 3, true},
+		{"11 grants without a lease", MissedRemovals{EvictedCount: 11}, 16, 0, false},
+		{"4 grants of a panel of 12", MissedRemovals{}, 12, 4, true},
+		{"4 grants of a panel of 11", MissedRemovals{}, 11, 4, false},
+		{"unknown panel", MissedRemovals{}, 0, 0, false},
+	} {
+		if actual := testCase.missed.ExcludesLease(testCase.panelSize, testCase.silentCount); actual != testCase.expected {
+			t.Errorf("%s: ExcludesLease = %v, expected %v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
