@@ -70,3 +70,21 @@ func TestThreeGrantorsExcludeALease(t *testing.T) {
 	n.services[4].refreshView()
 	expectCount("once one of those has another view", 0)
 }
+
+// An active newcomer that cannot be confirmed would abstain on the panels of the silent members.
+func TestNewcomerOfASmallNetworkWaitsForFivePossibleLeaseHolders(t *testing.T) {
+	n := startTestNetwork(t, 16)
+	newcomer := n.addNewcomer(5)
+	n.scheduler.RunFor(2 * time.Second)
+	n.isolate(0, 1, 2, 3, 4)
+	for evictedCount, expected := range []bool{true, true, false} {
+		actual := !expected
+		n.processes[newcomer].Go(func() { actual = n.services[newcomer].MayActivate() })
+		if n.scheduler.RunFor(2 * time.Second); actual != expected {
+			t.Errorf("after %d missed evictions, MayActivate = %v, expected %v", evictedCount, actual, expected)
+		}
+		for _, grantor := range n.services {
+			grantor.leases.missedRemovals.addMember(forgeEviction(*newUnsignedMember(100+evictedCount, 1)), nil)
+		}
+	}
+}

@@ -20,7 +20,7 @@ func init() {
 		{"newcomers hide grants without a revocation", detectByTest("sim", "TestNewcomersEvictTheLostFounders"), []edit{
 			{"lease/hidden.go", "revokedCount == 0 || ", ""},
 		}},
-		{"newcomer activates although it cannot be confirmed", detectByTest("sim", "TestJoinsDoNotBlockTheEvictionOfAThird"), []edit{
+		{"newcomer activates although it cannot be confirmed", detectByTest("membership", "TestNewcomerOfASmallNetworkWaitsForFivePossibleLeaseHolders"), []edit{
 			{"membership/activation.go", "(round.reachSurveyed(surveyed) ||", "(true ||"},
 		}},
 		{"unseen revoked newcomer displaces nobody", detectByTest("membership", "TestUnseenRevokedNewcomerEndsCompleteness"), []edit{
