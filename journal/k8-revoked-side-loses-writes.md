@@ -3,7 +3,7 @@
 - **Found by** a tester, a model that did not write the code, at 42cce5c. After 5 of 12 members were cut off and revoked, they saved records that got 404 for good after the heal.
 - **Cause.** Revoked members keep their leases until they learn of the revocation, and afterwards no member accepted any request of theirs.
 - **Fix.** A revoked node offers its keys to each member of their groups and sends what is missing, with an alarm until all 7 have everything. Its key may be stolen, so it is no source and has no vote,
-  and a process accepts at most 1/32 of its capacity from it. At the target's upload rate, 5 revoked holders can so return about a week of writes before a receiver has to restart.
+  and a member accepts [at most 1/32 of its capacity](revoked-key-stores-records.md) from it. At the target's upload rate, 5 revoked holders can so return about a week of writes before an operator has to renew that.
 - **Failed attempts.** The first version used the revoked node's view. A revoked majority can evict running members of the other side, which never accepts that, so the groups differed for good (1 of 150 random scripts).
   The hand-over now includes the members that revoked ones evicted and that answer a ping. A revoked node that had evicted the whole other side could not find it once its own side was gone (6 of 30 scripts), so a node without a lease now also tries evicted members.
   The alarm lasts at least a lease, because a node that was destroyed at once left the rest of its side uninformed (1 of 40).

@@ -84,6 +84,9 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 			continue
 		}
 		err := cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known))
+		if err == nil && member.State != identity.StateRevoked { // The holder of a certificate can strip its ring prefixes.
+			err = s.network.CheckRingCount(member.Certificate)
+		}
 		if err == nil && member.Position() == s.position && member.Certificate.PublicKey != s.key.Public() {
 			s.conflictingKey.Store(&member.Certificate.PublicKey)
 			err = errors.New(describePositionConflict(s.position, member.Certificate.PublicKey))

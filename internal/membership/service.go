@@ -62,6 +62,7 @@ type Service struct {
 	gossip     *gossiper
 	state      *stateStore
 	archive    *archive
+	allowances *HandOverAllowances
 	viewSignal sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
@@ -119,6 +120,9 @@ func New(config Config) (*Service, error) {
 	}
 	saved, err := s.load(config.FS)
 	if err != nil {
+		return nil, err
+	}
+	if s.allowances, err = loadAllowances(config); err != nil {
 		return nil, err
 	}
 	own := s.table.entries[s.position]

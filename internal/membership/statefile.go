@@ -32,7 +32,7 @@ var (
 	errUnreadable  = errors.New("cannot read a membership file")
 )
 
-// savedState is the content of both state files and of each log entry. Only the votes file has SignedEvictions, and it has nothing else.
+// savedState is the content of each state file and log entry. The votes file alone has SignedEvictions, the hand-over file AllowanceCharges, and they have nothing else.
 // A log entry has the Members that changed since the previous entry, and the other fields in full.
 type savedState struct {
 	Members                 []savedMember        `cbor:"1,keyasint,omitempty"`
@@ -55,6 +55,7 @@ type savedState struct {
 	IsProvisional    bool                   `cbor:"20,keyasint,omitempty"`
 	Acknowledgements *savedAcknowledgements `cbor:"21,keyasint,omitempty"`
 	MissedRemovals   savedMissedRemovals    `cbor:"22,keyasint,omitzero"`
+	AllowanceCharges []allowanceCharge      `cbor:"23,keyasint,omitempty"`
 }
 
 type version2Grantee struct {

@@ -65,7 +65,7 @@ func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
 	votes, votesErr := s.votesFile.loadState()
 	states := append([]savedState{table}, entries...)
 	for _, err := range []error{tableErr, logErr, votesErr} {
-		if errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadable) {
+		if isFatalLoadError(err) {
 			return nil, nil, err
 		} else if err != nil {
 			s.logger.Warn("skipped a damaged membership file", "error", err)
@@ -73,6 +73,10 @@ func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
 		}
 	}
 	return states, votes.SignedEvictions, nil
+}
+
+func isFatalLoadError(err error) bool {
+	return errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadable)
 }
 
 // noteChange makes the next periodic save or saveChanges write. The caller holds the lock under which takeChanges reads the change.

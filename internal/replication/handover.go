@@ -1,10 +1,11 @@
 package replication
 
 import (
-	"sync"
+	"errors"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/qos"
@@ -21,7 +22,7 @@ import (
 // hands its records over to their groups. Its key may be stolen: it is no source, gives no vote and reads nothing, and each member
 // verifies the hashes and bounds what it accepts.
 const (
-	// revokedShareDivisor gives the part of its capacity that one process accepts from one revoked member.
+	// revokedShareDivisor gives the part of its capacity that a member accepts from one revoked member.
 	revokedShareDivisor     = 32
 	concurrentHandOverCount = 16
 
@@ -30,26 +31,6 @@ const (
 	unreadableHandOverText = "this node is revoked and is handing its records over, but cannot read a part of its disk, which may have records with no other copy; " +
 		"it goes on trying, so repair the disk, or keep it when you stop the node"
 )
-
-// revokedIntake counts the bytes that each revoked member has had stored.
-type revokedIntake struct {
-	mutex      sync.Mutex // protects byteCounts
-	byteCounts map[identity.PublicKey]int64
-}
-
-// addBytes adds byteCount, which may be negative, for sender, unless the sum would exceed limit.
-func (i *revokedIntake) addBytes(sender identity.PublicKey, byteCount, limit int64) bool {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.byteCounts[sender]+byteCount > limit {
-		return false
-	}
-	if i.byteCounts == nil {
-		i.byteCounts = map[identity.PublicKey]int64{}
-	}
-	i.byteCounts[sender] += byteCount
-	return true
-}
 
 // HandleRevokedRequest answers a request of the revoked member with senderKey.
 func (s *Service) HandleRevokedRequest(senderKey identity.PublicKey, request transport.Message) transport.Message {
@@ -95,12 +76,16 @@ func (s *Service) handleHandOver(senderKey identity.PublicKey, item record.Recor
 		return wire.StatusViewMismatch.NewReply()
 	case s.hasIntactEntry(item.Key):
 		return wire.StatusOK.NewReply()
-	case !s.revokedIntake.addBytes(senderKey, chargedBytes, limit):
+	}
+	allowances := s.Membership.GetAllowances()
+	if err := allowances.ChargeBytes(senderKey, chargedBytes, limit); errors.Is(err, membership.ErrAllowanceUsed) {
 		return wire.StatusRefused.NewReply()
+	} else if err != nil {
+		return wire.StatusDiskFailed.NewReply()
 	}
 	status := s.storeRecords(quota.PriorityRepair, []record.Record{item})
 	if status != wire.StatusOK {
-		s.revokedIntake.addBytes(senderKey, -chargedBytes, limit)
+		allowances.RefundBytes(senderKey, chargedBytes)
 	}
 	return status.NewReply()
 }

@@ -69,7 +69,6 @@ type Service struct {
 	replacements     replacementTable
 	deadlines        deadlineTable
 	shortage         spaceShortage
-	revokedIntake    revokedIntake
 	cache            *recordCache
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable

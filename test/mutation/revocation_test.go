@@ -63,7 +63,13 @@ func init() {
 			{"authority/revoke.go", "a.checkRemainingMembers(revocations)", "nil"},
 		}},
 		{"revoked key stores without a limit", detectByTest("sim", "TestRevokedKeyStoresOnlyItsAllowance"), []edit{
-			{"replication/handover.go", "i.byteCounts[sender]+byteCount > limit", "false"},
+			{"membership/allowance.go", "usedBytes > limit", "false"},
+		}},
+		{"restart renews the allowance", detectByTest("sim", "TestRestartRenewsNoAllowance"), []edit{
+			{"membership/allowance.go", "a.saved = state.AllowanceCharges", "_ = state"},
+		}},
+		{"member strips its ring prefixes", detectByTest("membership", "TestRecordWithoutItsRingPrefixesIsRejected"), []edit{
+			{"membership/merge.go", "err = s.network.CheckRingCount(member.Certificate)", ""},
 		}},
 	})
 }
