@@ -5,7 +5,11 @@
 - **Fix.** A report starts a poll of the node's own panel, which colluders cannot choose. The eviction is adopted only if at least 3 have it and they outnumber those with another record.
   If a minority keeps it, the subject is told and raises its incarnation, at most once per lease, and catches up if 3 of its panel have the eviction. Honest minorities arise when revoked members have evicted a running one.
 - **Rejected.** A fixed quorum of the panel: a newcomer's table has only the founders, and most of its panel may be evicted ones that never answer. So silent members do not object.
-- **Failed attempt.** With a majority alone, a tester found that 10 evicted founders which returned together to 7 members outvoted each other's evictions for good. So 6 agreeing members, more than a third of a panel, outweigh any objections.
-- **What remains.** 6 colluders suffice if 3 are on the node's panel. 3 colluders can still deceive a node that reaches at most 2 honest members of its panel. That node sees what it would see after a long absence. Telling the two apart needs the whole ordered history of panels, which no node keeps.
-- **Tests.** `TestThreeMembersCannotForgeAnEviction`, `TestReturnersDoNotOutvoteTheirEvictions`, `TestDisputeTally`. `TestSixMembersCannotForgeAnEviction` is expected to fail.
-- **Cost.** One request to at most 19 members per 64 such evictions. One member can make any other raise its incarnation once per lease; before, only the 16 whose panels it is on. Three on its panel can make it catch up as often.
+- **Failed attempts.** With a majority alone, a tester found that 10 evicted founders which returned together to 7 members outvoted each other's evictions for good. Letting 6 agreeing members outweigh any objections let 6 colluders do the same.
+  They now do so only if the eviction's valid signers, of any panel and in any state, outnumber the objectors or are 11. The node fetches their certificates from the reporters.
+  The first of k evictions left at least 7 members, so it has 2/3 of k + 6 votes or 11, which is enough. Its adoption removes one objector, and the next one follows.
+- **What remains, and why.** Colluders that outnumber the honest members which a node reaches on its panel can deceive it: 9, or 3 if it is cut off from nearly all.
+  With 5 or more, no rule avoids that. The others may really have been evicted one by one, until 5 signers were enough, and a node that returns then gets exactly these messages. If it refused, its panel would stay one of departed members, and it would never get a lease.
+  Requiring 5 signers would stop 3 or 4 colluders. It was rejected because earlier releases dropped the signers' certificates with their tombstones, so honest old evictions would fail.
+- **Tests.** `TestThreeMembersCannotForgeAnEviction`, `TestSixMembersCannotForgeAnEviction`, `TestReturnersDoNotOutvoteTheirEvictions`, `TestDisputeTally`. `TestKnownBugColludersDeceiveACutOffMember` is expected to fail.
+- **Cost.** One request to at most 19 members per 64 such evictions. One member can make any other raise its incarnation once per lease; before, only the 16 whose panels it is on. Three on its panel can make it catch up as often. Returners that outnumber the members cannot adopt an eviction whose signers every node forgot before the upgrade.

@@ -7,15 +7,23 @@ import "github.com/fenwick-commons/fenwick/internal/quorum"
 type DisputeTally struct {
 	// AgreeingCount members have that eviction, and ObjectingCount another record of its subject.
 	AgreeingCount, ObjectingCount int
+	// SignerCount admitted members, on any panel and in any state, have validly signed it. It matters only if NeedsSigners.
+	SignerCount int
 }
 
 // IsCredible reports whether more members have the eviction than may be dishonest in a group.
 func (t DisputeTally) IsCredible() bool { return t.AgreeingCount >= quorum.Intersecting }
 
 // IsConfirmed reports whether the asker adopts the eviction. Silent members do not object, because most members of an old table may be gone.
-// More than a third of a full panel outweigh any objections, because members that return together may all lack each other's evictions.
+// Members that return together may all lack each other's evictions. The first of those has more signers than they are, or 2/3 of a full panel.
 func (t DisputeTally) IsConfirmed() bool {
-	return t.IsCredible() && t.AgreeingCount > t.ObjectingCount || t.AgreeingCount >= quorum.OverOneThird(quorum.PanelSize)
+	isOutsigned := t.SignerCount >= min(t.ObjectingCount+1, quorum.TwoThirds(quorum.PanelSize))
+	return t.IsCredible() && t.AgreeingCount > t.ObjectingCount || t.NeedsSigners() && isOutsigned
+}
+
+// NeedsSigners reports whether more than a third of a full panel have the eviction, but no majority.
+func (t DisputeTally) NeedsSigners() bool {
+	return quorum.OverOneThird(quorum.PanelSize) <= t.AgreeingCount && t.AgreeingCount <= t.ObjectingCount
 }
 
 // IsContested reports whether some tables keep the eviction although the others do not adopt it. Only a later incarnation supersedes it there.

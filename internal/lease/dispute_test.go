@@ -4,13 +4,17 @@ import "testing"
 
 func TestDisputeTally(t *testing.T) {
 	for tally, expected := range map[DisputeTally][2]bool{
-		{AgreeingCount: 3, ObjectingCount: 2}:  {true, false},
-		{AgreeingCount: 3, ObjectingCount: 3}:  {false, true},
-		{AgreeingCount: 2}:                     {false, false},
-		{AgreeingCount: 1, ObjectingCount: 15}: {false, true},
-		{AgreeingCount: 5, ObjectingCount: 11}: {false, true},
-		{AgreeingCount: 6, ObjectingCount: 10}: {true, false},
-		{ObjectingCount: 16}:                   {false, false},
+		{AgreeingCount: 3, ObjectingCount: 2}:                   {true, false},
+		{AgreeingCount: 3, ObjectingCount: 3}:                   {false, true},
+		{AgreeingCount: 2}:                                      {false, false},
+		{AgreeingCount: 1, ObjectingCount: 15}:                  {false, true},
+		{AgreeingCount: 5, ObjectingCount: 11}:                  {false, true},
+		{AgreeingCount: 5, ObjectingCount: 11, SignerCount: 16}: {false, true},
+		{AgreeingCount: 6, ObjectingCount: 8, SignerCount: 8}:   {false, true},
+		{AgreeingCount: 6, ObjectingCount: 8, SignerCount: 9}:   {true, false},
+		{AgreeingCount: 6, ObjectingCount: 13, SignerCount: 10}: {false, true},
+		{AgreeingCount: 6, ObjectingCount: 13, SignerCount: 11}: {true, false},
+		{ObjectingCount: 16}:                                    {false, false},
 	} {
 		if actual := [2]bool{tally.IsConfirmed(), tally.IsContested()}; actual != expected {
 			t.Errorf("%+v: IsConfirmed and IsContested = %v, expected %v", tally, actual, expected)

@@ -43,8 +43,8 @@ func replaceMember(members []*identity.Member, latest *identity.Member) []*ident
 	return append(slices.DeleteFunc(members, func(member *identity.Member) bool { return member.Position() == latest.Position() }), latest)
 }
 
-// takeDisputes returns the next page of evictions, and the members to ask. An empty page ends the polling.
-func (s *Service) takeDisputes() (evicted, peers []*identity.Member) {
+// takeDisputes returns the next page of evictions, the latest reporters, and the members to ask. An empty page ends the polling.
+func (s *Service) takeDisputes() (evicted, reporters, peers []*identity.Member) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := &s.leases.disputes
@@ -54,14 +54,18 @@ func (s *Service) takeDisputes() (evicted, peers []*identity.Member) {
 	for _, member := range s.GetStanding().findPanel(s.position, 1) {
 		peers = replaceMember(peers, member)
 	}
-	return evicted, peers
+	return evicted, slices.Clone(queue.reporters), peers
 }
 
 func (s *Service) pollDisputes() {
-	for evicted, peers := s.takeDisputes(); len(evicted) > 0; evicted, peers = s.takeDisputes() {
+	for evicted, reporters, peers := s.takeDisputes(); len(evicted) > 0; evicted, reporters, peers = s.takeDisputes() {
 		var confirmed []*identity.Member
 		tallies, _ := s.pollEvictions(peers, evicted)
+		keys := signerKeys{}
 		for index, member := range evicted {
+			if tallies[index].NeedsSigners() {
+				tallies[index].SignerCount = s.countSigners(member, keys, reporters)
+			}
 			if tallies[index].IsConfirmed() {
 				confirmed = append(confirmed, member)
 			} else if subject := s.GetStanding().GetMember(member.Position()); subject != nil && tallies[index].IsContested() {

@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -115,7 +116,21 @@ func TestReturnersDoNotOutvoteTheirEvictions(t *testing.T) {
 	const memberCount, returnerCount = 17, 10
 	n := startTestNetwork(t, memberCount)
 	n.scheduler.RunFor(10 * time.Second)
-	n.evictFirstMembers(returnerCount)
+	// Each eviction has the fewest votes that the shrinking network allowed. The signers have joined and left without the returners' knowledge.
+	var records []*identity.Member
+	for index := range quorum.TwoThirds(quorum.PanelSize) {
+		certificate := identity.IssueCertificate(n.authority, deriveTestKey(100+index).Public(), placement.Position{1, byte(index)})
+		records = append(records, new(identity.Member{Certificate: certificate, Incarnation: 1, State: identity.StateDeparted}.Sign(n.file.Authority, deriveTestKey(100+index))))
+	}
+	for index, evicted := range n.file.Founders[:returnerCount] {
+		for signerIndex := range quorum.TwoThirds(memberCount - 1 - index) {
+			evicted = n.addVote(evicted, 100+signerIndex, records[signerIndex].Position())
+		}
+		records = append(records, &evicted)
+	}
+	for _, service := range n.services[returnerCount:] {
+		service.storeMembers(records, originHistory)
+	}
 	for index := range returnerCount {
 		n.restartAfterPowerLoss(index)
 	}

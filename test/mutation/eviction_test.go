@@ -6,7 +6,19 @@ func init() {
 			{"lease/dispute.go", " && t.AgreeingCount > t.ObjectingCount", ""},
 		}},
 		{"returners outvote their evictions", detectByTest("membership", "TestReturnersDoNotOutvoteTheirEvictions"), []edit{
-			{"lease/dispute.go", " || t.AgreeingCount >= quorum.OverOneThird(quorum.PanelSize)", ""},
+			{"lease/dispute.go", "t.NeedsSigners() && isOutsigned", "false && isOutsigned"},
+		}},
+		{"six members outweigh the panel without signatures", detectByTest("membership", "TestSixMembersCannotForgeAnEviction"), []edit{
+			{"lease/dispute.go", "t.SignerCount >= min(", "quorum.PanelSize >= min("},
+		}},
+		{"one signer counts twice", detectByTest("membership", "TestSixMembersCannotForgeAnEviction"), []edit{
+			{"membership/signers.go", " && !isCounted[key]", ""},
+		}},
+		{"signer needs no valid certificate", detectByTest("membership", "TestSixMembersCannotForgeAnEviction"), []edit{
+			{"membership/signers.go", "member.Certificate.Verify(s.network.Authority) == nil", "true"},
+		}},
+		{"returners fetch no signers", detectByTest("membership", "TestReturnersDoNotOutvoteTheirEvictions"), []edit{
+			{"membership/signers.go", "s.fetchSignerKeys(reporter, signers, keys)", "_ = reporter"},
 		}},
 		{"superseded eviction needs no catch-up", detectByTest("membership", "TestReturnersWithLeasesCatchUp"), []edit{
 			{"membership/dispute.go", "tallies[0].IsCredible()", "tallies == nil"},
