@@ -35,14 +35,34 @@ func TestDamagedFooterCacheLosesNothing(t *testing.T) {
 }
 
 func TestFooterCacheHidesNoTruncation(t *testing.T) {
+	for name, isWithinEntry := range map[string]bool{"within an entry": true, "at an entry boundary": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithFooterCache(t, func(f *fixture, records []record.Record) {
+				key := records[1].Key
+				entry, owner := f.findCopy(key)
+				size := int64(entry.offset)
+				if isWithinEntry {
+					key, size = records[0].Key, vfs.BlockSize
+					_, owner = f.findCopy(key)
+				}
+				f.kill()
+				f.truncateFile(owner.name, size)
+				f.check(f.open())
+				if f.Has(key) || len(f.ListLosses()) != 1 {
+					t.Errorf("Has = %t with the losses %q, expected false and one loss", f.Has(key), f.ListLosses())
+				}
+			})
+		})
+	}
+}
+
+func TestNewFooterRemovesTheFooterCache(t *testing.T) {
 	runWithFooterCache(t, func(f *fixture, records []record.Record) {
-		entry, owner := f.findCopy(records[1].Key)
+		_, owner := f.findCopy(records[0].Key)
 		f.kill()
-		f.modifyFile(owner.name, func(file vfs.File) error { return file.Truncate(int64(entry.offset)) })
+		f.truncateFile(owner.name, int64(owner.dataEnd))
 		f.check(f.open())
-		if f.Has(records[1].Key) || len(f.ListLosses()) != 1 {
-			t.Errorf("Has = %t with the losses %q, expected false and one loss", f.Has(records[1].Key), f.ListLosses())
-		}
+		f.checkLoss("missing footer", false)
 		if _, err := f.fs.Stat(footerCacheName); err == nil {
 			t.Error("the cache exists after a segment got a new footer, expected it to be removed")
 		}
