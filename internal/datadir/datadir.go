@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -103,7 +104,17 @@ func Open(path string) (*Directory, error) {
 	} else if !isLocked {
 		return nil, fmt.Errorf("%s: %w", path, ErrInUse)
 	}
-	return &Directory{path: path, lock: lock}, nil
+	directory := &Directory{path: path, lock: lock}
+	directory.setLockOwner()
+	return directory, nil
+}
+
+// setLockOwner gives the lock file the owner of the version file. The node's user could not open one that a command of root has created.
+func (d *Directory) setLockOwner() {
+	if info, err := os.Stat(d.GetPath(VersionFile)); err == nil && os.Geteuid() == 0 {
+		owner := info.Sys().(*syscall.Stat_t)
+		_ = os.Lchown(d.GetPath(lockFile), int(owner.Uid), int(owner.Gid)) // A read-only filesystem has no new lock file.
+	}
 }
 
 // GetPath returns the path of the entry name.

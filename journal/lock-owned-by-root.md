@@ -1,0 +1,7 @@
+# `store list` as root locked out the node's user
+
+A lead of a tester, a model that did not write the code, confirmed at f30fe8d. In a directory that had no `lock` yet, root created it with mode 0600. Every later command of the node's user failed with "permission denied".
+
+**Fix.** A process of root gives `lock` the owner of `format-version`. That also repairs an existing one.
+
+**Test.** `TestLockFileOfRootBelongsToTheNodesUser`, which needs root. **Cost.** None.
