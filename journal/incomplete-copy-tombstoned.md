@@ -18,5 +18,5 @@ A log that is put back also removes a record that it had removed, if that was st
 `TestModel` found two faults of the first attempt: a power loss undid a hole that had been logged as a gap, and a footer that had been unreadable counted as lost data.
 It also showed that unpunched tombstones could hide a hole from the next start, so recovery now logs lost gaps at once.
 
-**Cost.** A segment with a lost gap is never unlinked, and each start scans the gap, or the whole file if its tail is lost. With holes it keeps the gap and a few blocks; on btrfs, all its space.
+**Cost.** Each start scans a lost gap, or the whole file if its tail is lost. Its bytes [outlast the segment](lost-gaps-keep-space.md).
 A missing log turns every earlier hole into such a gap. Duplicates are copied once.

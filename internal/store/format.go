@@ -221,6 +221,8 @@ type logContent struct {
 	tornGaps, lostGaps  map[salt][]extent
 	catalog             map[salt]catalogEntry
 	isComplete          bool
+	// isUncataloged marks the readable log of a store of uncatalogedVersion, in which the absence of a catalog shows no loss.
+	isUncataloged bool
 	// hasReadError reports that a part of the log is left out, and may be readable later.
 	hasReadError bool
 }
@@ -241,6 +243,12 @@ func (c logContent) getExplainedData(owner salt) extentSet {
 // showsLoss reports whether the log is incomplete, or owner has lost data or its catalog entry. A segment that is appended to is cataloged first.
 func (c logContent) showsLoss(owner salt) bool {
 	return c.hasReadError || !c.isComplete || !c.catalog[owner].isListed || len(c.lostGaps[owner]) > 0
+}
+
+// mayLackTombstones reports whether the footer of owner can list removed entries: a tombstone is damaged,
+// or the file was put back after a checkpoint had dropped its records.
+func (c logContent) mayLackTombstones(owner salt) bool {
+	return len(c.correctedTombstones[owner]) > 0 || c.isComplete && !c.catalog[owner].isListed
 }
 
 func parseLog(log []byte) logContent {

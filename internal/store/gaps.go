@@ -10,7 +10,7 @@ import (
 type gapSet struct {
 	// torn may be freed: it is a write that a crash interrupted, follows the last entry, or lies under a corrected tombstone.
 	torn extentSet
-	// lost is never freed, because it may hold parts of acknowledged records.
+	// lost may hold parts of acknowledged records, so it is freed only after a salvage file has its bytes.
 	lost extentSet
 }
 
@@ -34,13 +34,25 @@ func (g gapSet) addGaps(found extentSet, cataloged catalogEntry, hasKnownLoss bo
 	return gapSet{g.torn, g.lost.add(found.subtract(g.torn)...)}
 }
 
+// truncatedTail explains the cataloged data after the end of a segment. A checkpoint keeps it, because the complete file may be put back.
+type truncatedTail struct {
+	tombstones extentSet
+	gaps       gapSet
+}
+
+// findTruncatedTail returns the part of tombstones and known from dataEnd on. Cataloged data outside both is lost.
+func findTruncatedTail(dataEnd uint32, cataloged catalogEntry, tombstones extentSet, known gapSet) truncatedTail {
+	missing := extentSet{}.append(extent{dataEnd, cataloged.dataEnd}).subtract(tombstones)
+	return truncatedTail{tombstones.subtract(extentSet{}.append(extent{0, dataEnd})), known.addGaps(missing, cataloged, true).restrictTo(missing)}
+}
+
 func appendGaps(buffer []byte, owner salt, gaps gapSet) []byte {
 	return appendExtents(appendExtents(buffer, logTornGap, owner, gaps.torn), logLostGap, owner, gaps.lost)
 }
 
 // lacksLostGaps reports whether loaded has lost data that c does not list.
 func (c logContent) lacksLostGaps(loaded *segment) bool {
-	return len(loaded.gaps.lost.subtract(c.getGaps(loaded.salt).lost)) > 0
+	return len(loaded.gaps.lost.add(loaded.truncated.gaps.lost...).subtract(c.getGaps(loaded.salt).lost)) > 0
 }
 
 // setGaps replaces g.gaps, whose lost data no rewrite moves. The caller holds the mutex and that of the log.
@@ -55,12 +67,16 @@ func (l *segmentLoader) classifyGaps(loaded *segment, content *segmentContent, s
 	addGaps := func(found extentSet) gapSet {
 		return known.addGaps(found.subtract(tombstones), loaded.cataloged, loaded.hasKnownLoss)
 	}
-	if tail := (extent{content.dataEnd, size}); len(content.footerSpans) == 0 && tail.getLength() > 0 {
+	if tail := (extent{content.dataEnd, max(size, loaded.cataloged.dataEnd)}); len(content.footerSpans) == 0 && tail.getLength() > 0 {
+		if l.logContent.isUncataloged && loaded.kind != kindSorted && !loaded.cataloged.isListed { // Only a sorted segment has no torn writes.
+			known = known.addTorn(extentSet{tail})
+		}
 		lost := addGaps(extentSet{tail}).lost.intersect(extentSet{tail})
 		if len(lost) > 0 && (lost[0].start < loaded.cataloged.dataEnd || slices.ContainsFunc(lost, l.parser.mayHoldData)) {
-			content.dataEnd, content.dead = size, content.dead.add(tail)
+			content.dataEnd, content.dead = size, content.dead.add(extent{tail.start, size})
 		}
 	}
+	loaded.truncated = findTruncatedTail(content.dataEnd, loaded.cataloged, tombstones, known)
 	found := content.dead.subtract(tombstones)
 	loaded.setGaps(addGaps(found).restrictTo(found.add(content.unreadable...)))
 	loaded.unloggedGaps = loaded.cataloged.selectTornData(found.subtract(logged.getExtents()))

@@ -37,7 +37,8 @@ func (s *Store) runReclaimer() {
 	s.runTask(s.reclaimSignal, func() (time.Duration, error) {
 		err := s.flushTombstones()
 		s.sealSegments()
-		return sched.Forever, errors.Join(err, s.freeSegments(), s.removeLeftovers(), s.syncFreedSpace(), s.checkpointLog())
+		err = errors.Join(err, s.freeSegments(), s.removeLeftovers(), s.syncFreedSpace(), s.checkpointLog())
+		return s.salvageSegments(), err
 	})
 }
 

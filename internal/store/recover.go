@@ -80,6 +80,7 @@ func (s *Store) recoverDirectory() error {
 	if err != nil {
 		return err
 	}
+	log.isUncataloged = findFormatVersion(names) == uncatalogedVersion && !log.hasReadError
 	if slices.Contains(names, footerCacheName) {
 		info, _ := vfs.RetryLookup(fs.Stat, footerCacheName) // The quota has counted nothing if this fails.
 		s.footerCacheBytes = info.AllocatedBytes
@@ -281,7 +282,7 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	}
 	logged := l.logContent.getGaps(loaded.salt).getExtents()
 	content := l.parser.parse(parsedSize, tombstones, logged)
-	if content.hasUnexplainedHoles(info) || len(l.logContent.correctedTombstones[loaded.salt]) > 0 {
+	if isSealed && (content.hasUnexplainedHoles(info) || l.logContent.mayLackTombstones(loaded.salt)) {
 		content = l.parser.parse(parsedSize, tombstones, extentSet{{0, maxFileSize}})
 	}
 	if isSealed && l.isWritable && len(content.dead.subtract(tombstones).subtract(logged)) > 0 {
@@ -294,7 +295,9 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 		return err
 	}
 	l.classifyGaps(loaded, &content, parsedSize)
-	if hasLostTail := content.dataEnd > getSpan(content.entries).end; !isSealed && l.isWritable && !l.parser.hasReadError && !hasLostTail {
+	// A footer would take the place of the next entries of a copy that is resumed.
+	hasLostTail := content.dataEnd > getSpan(content.entries).end || len(loaded.truncated.gaps.lost) > 0
+	if !isSealed && l.isWritable && !l.parser.hasReadError && !hasLostTail {
 		if info, err = l.sealRecovered(loaded, file, size, &content); err != nil {
 			return err
 		}
@@ -359,7 +362,7 @@ func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size ui
 		}
 	}
 	if content.dataEnd < size {
-		// The truncation must be durable, because the next checkpoint drops the tombstones of the tail.
+		// The truncation must be durable, because no log record lists a torn tail.
 		if err := l.disk.truncate(file, int64(content.dataEnd)); err != nil {
 			return vfs.FileInfo{}, err
 		}

@@ -83,7 +83,7 @@ func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
 	})
 	s.mutex.Lock()
 	if owner.setUnreadable(owner.unreadable.subtract(extentSet{gap})); gap.end == maxFileSize {
-		owner.dataEnd = scanned.end
+		owner.dataEnd, owner.truncated = scanned.end, findTruncatedTail(scanned.end, owner.cataloged, nil, owner.gaps)
 	}
 	restored := owner.gaps.getExtents().intersect(extentSet{gap}.subtract(found))
 	gaps := owner.gaps.addTorn(trailer).addGaps(found, owner.cataloged, owner.hasKnownLoss)

@@ -285,13 +285,23 @@ func TestTornGapYieldsNoTombstone(t *testing.T) {
 }
 
 func TestCachedFooterHidesNoRestoredEntry(t *testing.T) {
+	for _, isCataloged := range []bool{true, false} {
+		checkCachedFooterOfTruncatedFile(t, isCataloged)
+	}
+}
+
+// checkCachedFooterOfTruncatedFile cuts off the last entry of a segment. Recovery notices that only if the entry isCataloged.
+func checkCachedFooterOfTruncatedFile(t *testing.T, isCataloged bool) {
 	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: minSegmentBytes}, testCapacityBytes, func(f *fixture) {
 		records := makeRecords(1, 15_000, 100)
 		f.putEach(records[:1])
 		f.putEach(records[1:])
 		entry, owner := f.findCopy(records[1].Key)
+		logSize := f.log.size
 		f.check(f.Close())
-		f.kill()
+		if f.kill(); !isCataloged {
+			f.truncateFile(tombstoneLogName, logSize)
+		}
 		damage := f.applyDamage(fileDamage{kind: damageTruncation, name: owner.name, start: int64(entry.offset)})
 		f.check(f.open())
 		f.AcknowledgeLosses()

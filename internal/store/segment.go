@@ -51,6 +51,9 @@ type segment struct {
 	cataloged    catalogEntry
 	unloggedGaps extentSet
 	gaps         gapSet
+	salvage      salvageState
+	// truncated is what the log states about the data after dataEnd. Writing it also takes tombstoneLog.mutex.
+	truncated truncatedTail
 	// hasKnownLoss reports that the file or its catalog entry is damaged, so that no gap can be taken for a torn write.
 	hasKnownLoss bool
 	// unreadable is the data that is neither indexed nor dead, because no read of it has succeeded yet.
@@ -75,7 +78,7 @@ type segment struct {
 
 	// pendingDeadBytes is the data under queued tombstones and uncommitted removals.
 	pendingDeadBytes int64
-	// dead is the data under durable tombstones and in torn gaps. Writing it also takes tombstoneLog.mutex.
+	// dead is the data under durable tombstones and in torn or salvaged gaps. Writing it also takes tombstoneLog.mutex.
 	dead deadSpace
 	// punched is the part of dead.holes that has been deallocated. Only the reclaimer writes it.
 	punched      extentSet
@@ -192,7 +195,7 @@ func (s *Store) getExcessWaste(g *segment) int64 {
 // canRewrite reports whether moving the intact records of g would free their space.
 // Without holes, one entry that cannot be moved keeps the whole file.
 func (s *Store) canRewrite(g *segment) bool {
-	return !s.isPunchUnsupported || g.damagedCount == 0 && len(g.unreadable) == 0 && len(g.gaps.lost) == 0
+	return !s.isPunchUnsupported || g.damagedCount == 0 && len(g.unreadable) == 0 && !g.hasUnsalvagedData()
 }
 
 func (s *Store) needsCompaction(g *segment) bool {
@@ -212,7 +215,9 @@ func (s *Store) getUnreclaimedBytes(g *segment) int64 {
 		return extentSet(g.drain.holes).getLength()
 	case g.isDead():
 		return g.chargedBytes
-	case s.isPunchUnsupported && (len(g.gaps.lost) > 0 || len(g.unreadable) > 0 && s.areReadErrorsPermanent.Load()): // That part keeps the whole file.
+	case s.needsSalvage(g) && g.salvage.retryAt == 0:
+		return max(vfs.BlockSize, g.chargedBytes-g.getLiveBytes())
+	case s.isPunchUnsupported && (g.hasUnsalvagedData() || len(g.unreadable) > 0 && s.areReadErrorsPermanent.Load()): // That part keeps the whole file.
 		return g.pendingDeadBytes
 	case s.isPunchUnsupported:
 		return g.pendingDeadBytes + s.getExcessWaste(g)

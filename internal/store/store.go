@@ -3,7 +3,7 @@
 // Invariants:
 //   - The index holds only durable copies, so a Put that finds an intact copy has nothing to wait for.
 //   - Every data byte of a segment belongs to an indexed entry, to a pending removal, to a tombstone, or to a gap.
-//   - Space is freed only under a durable tombstone or in a torn write. A tombstone names a segment and offsets, never a key.
+//   - Space is freed only under a durable tombstone, in a torn write, or in a gap that a salvage file has. A tombstone names a segment and offsets, never a key.
 //   - Only a committed removal or another durable copy yields a tombstone. What a scan fails to find never does.
 //   - A copy that another replaces gets its tombstone only once the other is durable.
 //   - A footer is written only after the entries that it lists are durable.

@@ -128,7 +128,8 @@ func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
 func (s *Store) getObsoleteLogBytes() int64 {
 	var neededBytes int64
 	for _, current := range s.segments {
-		neededBytes += tombstoneSize * int64(1+len(current.dead.extents)+2*len(current.gaps.torn)+len(current.gaps.lost))
+		neededBytes += tombstoneSize * int64(1+len(current.dead.extents)+2*(len(current.gaps.torn)+len(current.gaps.lost)))
+		neededBytes += tombstoneSize * int64(len(current.truncated.tombstones)+len(current.truncated.gaps.torn)+len(current.truncated.gaps.lost))
 	}
 	if s.log.size < 2*neededBytes+minCheckpointBytes {
 		return 0
@@ -155,13 +156,14 @@ func (s *Store) rewriteLog() error {
 	entries, isComplete := make([]catalogUpdate, len(s.segments)), !s.isLossPending
 	for index, current := range s.segments {
 		entries[index] = catalogUpdate{current, current.cataloged}
-		entries[index].entry.dataEnd = min(current.cataloged.dataEnd, current.dataEnd) // The tombstones of a truncated tail are dropped.
 	}
 	s.mutex.RUnlock()
 	var encoded []byte
 	for _, listed := range entries {
-		encoded = appendExtents(encoded, logTombstone, listed.owner.salt, listed.owner.dead.extents.subtract(listed.owner.gaps.torn))
-		encoded = appendCatalogEntry(appendGaps(encoded, listed.owner.salt, listed.owner.gaps), listed.owner.salt, listed.entry)
+		owner := listed.owner
+		encoded = appendExtents(encoded, logTombstone, owner.salt, owner.dead.extents.subtract(owner.gaps.getExtents()).add(owner.truncated.tombstones...))
+		encoded = appendGaps(appendGaps(encoded, owner.salt, owner.gaps), owner.salt, owner.truncated.gaps)
+		encoded = appendCatalogEntry(encoded, owner.salt, listed.entry)
 	}
 	if isComplete { // Otherwise the absence of this record takes the place of the entries that showed the loss.
 		encoded = appendLogRecord(encoded, logComplete, 0, 0, 0)

@@ -133,6 +133,13 @@ func TestDamagedByteInTombstoneLogIsNoLoss(t *testing.T) {
 }
 
 func TestSegmentThatIsPutBackKeepsItsRecords(t *testing.T) {
+	for _, age := range []time.Duration{time.Minute, 0} {
+		checkSegmentThatIsPutBack(t, age)
+	}
+}
+
+// checkSegmentThatIsPutBack truncates a segment whose records have age. The catalog has their end after catalogInterval.
+func checkSegmentThatIsPutBack(t *testing.T, age time.Duration) {
 	for name, runStart := range map[string]func(f *fixture, name string, size int64){
 		"readable": func(f *fixture, _ string, _ int64) { f.restart() },
 		"last block unreadable": func(f *fixture, name string, size int64) {
@@ -150,7 +157,7 @@ func TestSegmentThatIsPutBackKeepsItsRecords(t *testing.T) {
 			runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
 				records := makeEqualRecords(1, 16, 6*vfs.BlockSize+vfs.BlockSize/16-entryHeaderSize) // The file ends with a block, as a sealed one does.
 				f.check(f.Put(quota.PriorityRepair, records))
-				f.sleep(time.Minute)
+				f.sleep(age)
 				f.kill()
 				segmentName := f.listSegments()[0]
 				content, err := vfs.ReadFile(f.fs, segmentName)

@@ -4,7 +4,7 @@ func init() {
 	const propertyTest = "TestRestoredFilesKeepEveryRecord"
 	registerMutations("restored files", []mutation{
 		{"checkpoint writes tombstones for torn gaps", detectByTest("store", "TestTornGapYieldsNoTombstone"), []edit{
-			{"store/tombstones.go", ".subtract(listed.owner.gaps.torn)", ""},
+			{"store/tombstones.go", ".subtract(owner.gaps.getExtents())", ""},
 		}},
 		{"gap record is a tombstone", detectByTest("store", "TestSparseCopyYieldsNoTombstone"), []edit{
 			{"store/gaps.go", "logLostGap", "logTombstone"},

@@ -1,0 +1,30 @@
+package mutation
+
+func init() {
+	registerMutations("lost gaps", []mutation{
+		{"lost gap is freed without a salvage file", detectByTest("store", "TestLostGapKeepsOnlyItsOwnBytes"), []edit{
+			{"store/salvage.go", "err != nil || sizeBytes == 0", "err != nil || sizeBytes >= 0"},
+		}},
+		{"unreadable gap is salvaged as zeros", detectByTest("store", "TestFailedSalvageKeepsTheSegmentAndIsRetried/read error"), []edit{
+			{"store/salvage.go", "if parser.hasReadError {", "if false {"},
+		}},
+		{"lost gap keeps its segment", detectByTest("store", "TestLostGapKeepsOnlyItsOwnBytes"), []edit{
+			{"store/reclaim.go", "s.salvageSegments()", "sched.Forever"},
+		}},
+		{"torn tail of version 1 is lost data", detectByTest("store", "TestTornTailOfVersion1IsFreed/torn entry"), []edit{
+			{"store/gaps.go", "l.logContent.isUncataloged &&", "false &&"},
+		}},
+		{"damaged tail of version 1 is torn", detectByTest("store", "TestTornTailOfVersion1IsFreed/damaged entry"), []edit{
+			{"store/gaps.go", " && !loaded.cataloged.isListed", ""},
+		}},
+		{"incomplete copy gets a footer", detectByTest("store", "TestResumedCopyOfATruncatedSegmentIsComplete"), []edit{
+			{"store/recover.go", " || len(loaded.truncated.gaps.lost) > 0", ""},
+		}},
+		{"checkpoint drops the tombstones of a truncated tail", detectByTest("store", "TestCheckpointKeepsTombstonesBeyondTheEndOfAFile"), []edit{
+			{"store/tombstones.go", ".add(owner.truncated.tombstones...)", ""},
+		}},
+		{"footer of a file that was put back is trusted", detectByTest("store", "TestFileThatIsPutBackListsNoRemovedRecord"), []edit{
+			{"store/format.go", " || c.isComplete && !c.catalog[owner].isListed", ""},
+		}},
+	})
+}
