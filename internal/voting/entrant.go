@@ -62,19 +62,11 @@ func (l *Ledger) listEntrants(keys record.Range) (positions []placement.Position
 }
 
 // isEntrant reports whether a source that is continuous in some key has seen the member at position enter the group since it completed the cell.
+// Only its own report says that an entrant has the records from before its entry, so it dismisses no holder.
 func (s *Survey) isEntrant(position placement.Position) bool {
 	return slices.ContainsFunc(s.Sources, func(source Source) bool {
 		return slices.Contains(source.Report.Entrants, position) && len(source.Report.listContinuousKeys(s.Keys)) > 0
 	})
-}
-
-// selectCredible returns those of continuous that may dismiss holder. Only its own word says that an entrant has the records from before
-// its entry, so it dismisses no holder that could still have them unseen. If a source lacks one, that record has had fewer than 5 copies since.
-func (s *Survey) selectCredible(continuous []placement.Position, holder placement.Position) []placement.Position {
-	if source := s.findSource(holder); source != nil && !source.Report.HasUnreadableData {
-		return continuous
-	}
-	return slices.DeleteFunc(slices.Clone(continuous), s.isEntrant)
 }
 
 // countCredible returns the number of complete sources without up to quorum.MaxMissing entrants, which may lie.

@@ -10,7 +10,7 @@ import (
 )
 
 // Four faulty holders are nearer than 3 continuous sources, of which one is an entrant. The fifth is behind them.
-func TestEntrantDismissesOnlyASource(t *testing.T) {
+func TestEntrantDismissesNoHolder(t *testing.T) {
 	cell, fifth := buildRange(100, 119), placement.Position{200}
 	for _, isSource := range []bool{false, true} {
 		survey, faulty := Survey{Keys: cell, IsNearer: placement.IsNearer}, []faultyHolder{{fifth, cell}}
@@ -24,8 +24,8 @@ func TestEntrantDismissesOnlyASource(t *testing.T) {
 		if isSource {
 			survey.Sources = append(survey.Sources, Source{Position: fifth})
 		}
-		if actual := survey.containsWriteQuorum(faulty); actual == isSource {
-			t.Errorf("with isSource = %v, containsWriteQuorum = %v, expected %v", isSource, actual, !isSource)
+		if !survey.containsWriteQuorum(faulty) {
+			t.Errorf("with isSource = %v, containsWriteQuorum = false, expected true", isSource)
 		}
 	}
 }

@@ -50,10 +50,11 @@ func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 				}
 			}
 		}
+		continuous = slices.DeleteFunc(continuous, s.isEntrant)
 		for count, remaining := 0, holders; isQuorum(count + len(remaining)); remaining = remaining[1:] {
 			if isQuorum(count) {
 				return true
-			} else if !s.isBehindSources(part, remaining[0], s.selectCredible(continuous, remaining[0])) {
+			} else if !s.isBehindSources(part, remaining[0], continuous) {
 				count++
 			}
 		}

@@ -7,8 +7,7 @@ func init() {
 		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
 		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/entrant.go", "entrantCount, quorum.MaxMissing)", "entrantCount, quorum.MaxMissing-1)"}}},
 		{"old members count as entrants", detectByTest("sim", "TestOldEvictionsDoNotBlockEmptyDisks"), []edit{{"voting/entrant.go", "min(entrantCount, ", "max(entrantCount, "}}},
-		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", "s.selectCredible(continuous, remaining[0])", "continuous"}}},
-		{"entrant dismisses no source", detectByTest("voting", "TestEntrantDismissesOnlyASource"), []edit{{"voting/entrant.go", "source != nil && ", "false && "}}},
+		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", "continuous = slices.DeleteFunc(continuous, s.isEntrant)", ""}}},
 		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{
 			{"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
