@@ -123,6 +123,7 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 	for _, entry := range change.entries {
 		ledger.AddEntrant(entry.Position, entry.Keys)
 	}
+	ledger.RestrictCopies(next.Retained)
 	s.applyPlannedDeferrals(ledger, next)
 	var delay time.Duration
 	if len(evictedKeys) > 0 && next.Self == standing.Self {
@@ -208,6 +209,7 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.N
 	defer s.mutex.Unlock()
 	ledger := s.GetStanding().Ledger
 	isChanged := ledger.ApplyComparison(finished)
+	ledger.RestrictCopies(s.GetStanding().Retained)
 	for _, named := range adopted {
 		if !ledger.HasFormerHolder(named) {
 			s.addFormerHolder(&ledger, named.Tenure, record.RangeSet{named.Keys})

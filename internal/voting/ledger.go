@@ -25,6 +25,7 @@ type Ledger struct {
 	previouslyComplete record.RangeSet
 	// laterEvictions has the evictions that the node has learned of while a previously complete key was not complete.
 	laterEvictions []placement.Position
+	copies         copyHistory
 
 	// unverified is the keys without a complete comparison since the disk may last have lost records, which was at distrustEpoch.
 	// suspect is the part of it for which the node may have voted before then.
@@ -111,19 +112,23 @@ func (l *Ledger) HasSuspectKeys() bool {
 func (l *Ledger) LoseRecords(keys record.RangeSet) {
 	l.DistrustDisk(keys)
 	l.previouslyComplete = l.previouslyComplete.Subtract(keys)
+	l.copies.keys = l.copies.keys.Subtract(keys)
 }
 
 // NoteEviction must accompany every eviction that the node learns of. Where the node is not complete, it may not know that the member was a holder.
 func (l *Ledger) NoteEviction(evicted Tenure) {
+	l.epoch++
+	l.copies.addEviction(notedEviction{evicted.Position, l.epoch})
 	if !slices.Equal(l.previouslyComplete, l.ListKeys(StateComplete)) && !slices.Contains(l.laterEvictions, evicted.Position) {
 		l.laterEvictions = append(slices.Clip(l.laterEvictions), evicted.Position)
 	}
 }
 
-// HasResolved reports whether the node has completed keys since the departure of the member at position, which is in its table.
+// HasResolved reports whether the node has completed or copied keys since the departure of the member at position, which is in its table.
 // Only the node's own ledger counts, because one dishonest source could otherwise dismiss a whole group.
 func (l *Ledger) HasResolved(keys record.Range, position placement.Position) bool {
-	return l.previouslyComplete.Covers(keys) && !l.isFormerHolder(position, keys) && !slices.Contains(l.laterEvictions, position)
+	hasCompleted := l.previouslyComplete.Covers(keys) && !slices.Contains(l.laterEvictions, position)
+	return (hasCompleted || l.copies.hasResolved(keys, position)) && !l.isFormerHolder(position, keys)
 }
 
 // ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
@@ -183,6 +188,9 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 	if finished.IsFirstTenure && !l.IsDistrustedSince(finished.Epoch) && l.unverified.Overlaps(finished.Keys) {
 		l.unverified = l.unverified.Subtract(keys.Subtract(l.suspect))
 		isChanged = isChanged || !slices.Equal(l.unverified, previous.unverified)
+	}
+	if isComplete && l.updateCopies(finished) {
+		isChanged = true
 	}
 	if isComplete && l.dropEntrants(keys, finished.Epoch) {
 		isChanged = true
