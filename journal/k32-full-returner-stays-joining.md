@@ -16,3 +16,4 @@ that it displaces keeps whatever lacks 6 proofs. The wait for other newcomers is
 **Cost.** A returning full member refuses writes in its groups again. One with less than half of its share still stays joining, with the warning `full`, until it gets space.
 
 **Open.** Such a returner keeps copies that it does not serve: `TestKnownBugFullReturnerWithLessThanHalfOfItsShare` is expected to fail. Both remedies are the rejected ones above.
+No timer causes it. Each take-over would replace a whole copy by less than half of one, whose holder then prunes it with the proofs of the other 6. Staying `joining` keeps 7 copies, and a read that misses in the group still asks the returner.

@@ -25,3 +25,6 @@ Either rule costs copies in every network, and neither comes near the target of 
 
 The proofs must be synced before the deletion (P5), and the deletion must come within the proof lifetime (P4). So that fsync has to fit in the lifetime, and any fix weakens one of the two.
 `TestKnownBugSlowLogSyncBlocksPruning` is expected to fail, and requires that pruning resumes with the disk.
+
+Each such attempt leaves an intent without a deletion in the log, and on a full node that uses the reserve. This was read, not measured: at most 32 audits run at a time, each waits for 2 fsyncs, and their batches halve after each failure.
+A disk whose fsync takes over 20 s also counts as hung meanwhile.

@@ -18,4 +18,5 @@ A comparison that must complete a cell, after a restart or a change of the group
 **Cost.** A nearly full node waits up to 0.5 s for further summaries before it fetches.
 
 **Open.** Where a rule needs the member with the uploads, as after a restart of the whole group, its copy may be the last of a saved record, so it is fetched.
+The disks and messages are the same if the 6 refused the upload and lost power, and if 4 of them saved it and were restored from snapshots.
 `TestKnownBugRestartOfAGroupFetchesRefusedUploads` is expected to fail. A joining node's copy does not postpone members either.

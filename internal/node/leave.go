@@ -76,7 +76,7 @@ func (n *Node) runLeave() {
 				n.config.Logger.Warn("left without handing over the unreadable data, which stays on the disk", "files", n.store.ListLosses())
 			}
 			for _, key := range n.replication.ListIrreparable() {
-				n.config.Logger.Warn("left a corrupt copy on the disk, because no good one could be proved", "key", key)
+				n.config.Logger.Warn("left a corrupt or unreadable copy on the disk, because no good one could be proved", "key", key)
 			}
 			if err := n.membership.SaveTable(); err != nil { // Peers return the record to a node that has lost it.
 				n.config.Logger.Warn("cannot save the member table", "error", err)

@@ -245,14 +245,17 @@ func (c *cellSync) evaluate() voting.Verdict {
 	s := c.service
 	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
 	sources = slices.Grow(sources, len(c.answers))
-	hasUnreadableCopy := false
+	hasDamagedCopy, hasUnreadableCopy := s.replacements.hasDamagedCopy(c.cell.Range), false
+	if hasDamagedCopy {
+		sources[0].Report.MarkLostRecord()
+	}
 	for _, result := range c.answers {
 		source := voting.Source{Position: result.member.Position(), Report: result.answer.Report}
 		// The source lacks a record that may be saved, and this node does not know that record.
 		if len(result.answer.Unfetchable) >= maxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
 			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
 		}) || c.hasLostRecord(result.member) {
-			source.Report.Disk = voting.DiskSuspect
+			source.Report.MarkLostRecord()
 		}
 		if !s.hasRecords(c.unreadable[result.member]) {
 			source.Report.HasUnreadableData, hasUnreadableCopy = true, true
@@ -262,7 +265,7 @@ func (c *cellSync) evaluate() voting.Verdict {
 	survey := voting.Survey{
 		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources,
 		FindPresence: func(tenure voting.Tenure) voting.Presence {
-			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData)
+			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData && !hasDamagedCopy)
 		},
 		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked) && !hasUnreadableCopy,

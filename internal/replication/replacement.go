@@ -16,8 +16,8 @@ import (
 type replacementTable struct {
 	mutex  sync.Mutex // protects the fields below
 	states map[record.Key]replacementState
-	// unreplaced has the keys with lacksSpace at the latest listDue, in ascending order.
-	unreplaced []record.Key
+	// damaged has the keys of the latest listDue, and unreplaced those of them with lacksSpace, in ascending order.
+	damaged, unreplaced []record.Key
 }
 
 type replacementState struct {
@@ -29,6 +29,8 @@ type replacementState struct {
 	failingSince sched.Instant
 	// lacksSpace reports that a good copy did not fit at the latest attempt.
 	lacksSpace bool
+	// isUnsaved is the result of isUnsavedCopyDue at the latest attempt.
+	isUnsaved bool
 }
 
 // listDue forgets the copies that are not in damaged, which is in ascending order, and returns those whose next attempt is due at now.
@@ -36,7 +38,7 @@ func (t *replacementTable) listDue(damaged []record.Key, now sched.Instant) (due
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	states := make(map[record.Key]replacementState, len(damaged))
-	t.unreplaced = nil
+	t.damaged, t.unreplaced = damaged, nil
 	for _, key := range damaged {
 		if states[key] = t.states[key]; now >= states[key].retryAt {
 			due = append(due, key)
@@ -47,6 +49,12 @@ func (t *replacementTable) listDue(damaged []record.Key, now sched.Instant) (due
 	}
 	t.states = states
 	return due
+}
+
+func (t *replacementTable) getState(key record.Key) replacementState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.states[key]
 }
 
 func (t *replacementTable) updateState(key record.Key, change func(*replacementState)) {
@@ -61,8 +69,19 @@ func (t *replacementTable) updateState(key record.Key, change func(*replacementS
 func (t *replacementTable) hasUnreplacedCopy(keys record.Range) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	index, _ := slices.BinarySearchFunc(t.unreplaced, keys.First, record.Key.Compare)
-	return index < len(t.unreplaced) && keys.Contains(t.unreplaced[index])
+	return containsAnyKey(keys, t.unreplaced)
+}
+
+// hasDamagedCopy reports whether keys had a damaged copy at the latest listDue.
+func (t *replacementTable) hasDamagedCopy(keys record.Range) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return containsAnyKey(keys, t.damaged)
+}
+
+func containsAnyKey(keys record.Range, ascending []record.Key) bool {
+	index, _ := slices.BinarySearchFunc(ascending, keys.First, record.Key.Compare)
+	return index < len(ascending) && keys.Contains(ascending[index])
 }
 
 // ListUnreplacedCells returns the node's cells with a damaged copy whose replacement does not fit. The node is no copy of those.
@@ -103,11 +122,12 @@ func (s *Service) replaceCopy(key record.Key) {
 			s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
 		}
 	}
+	isUnsaved := !store.IsCorruption(readErr) && s.isUnsavedCopyDue(key, s.replacements.getState(key).failingSince)
 	now := s.Runtime.Now()
 	s.replacements.updateState(key, func(state *replacementState) {
 		state.backoff.First, state.backoff.Max = maintenanceInterval, s.Network.LeaseDuration()
 		state.retryAt, state.failingSince = now.Add(state.backoff.NextDelay()), cmp.Or(state.failingSince, now)
-		state.lacksSpace = !hasSpace
+		state.lacksSpace, state.isUnsaved = !hasSpace, isUnsaved
 		if !store.IsCorruption(readErr) || !s.Membership.GetStanding().HasLease(now) {
 			state.corruptSince = 0
 		} else if state.corruptSince == 0 {
@@ -116,36 +136,32 @@ func (s *Service) replaceCopy(key record.Key) {
 	})
 }
 
-// ListIrreparable returns the stored copies that have had wrong bytes at every read for a departure timeout, and have been neither replaced nor pruned.
+// ListIrreparable returns the stored copies that a leaver need not wait for, and that have been neither replaced nor pruned:
+// they have had wrong bytes at every read for a departure timeout, or lasting read errors and no saved record.
 func (s *Service) ListIrreparable() []record.Key {
-	return s.listLastingDamage(func(state replacementState) sched.Instant { return state.corruptSince })
+	return s.listDamaged(func(state replacementState) bool { return s.isLasting(state.corruptSince) || state.isUnsaved })
 }
 
-// isIrreparable reports whether ListIrreparable has key, or had it at the latest maintenance.
+// isIrreparable reports whether the copy of key had had wrong bytes for a departure timeout at the latest maintenance.
 func (s *Service) isIrreparable(key record.Key) bool {
-	s.replacements.mutex.Lock()
-	defer s.replacements.mutex.Unlock()
-	return s.isLasting(s.replacements.states[key].corruptSince)
+	return s.isLasting(s.replacements.getState(key).corruptSince)
 }
 
 func (s *Service) isLasting(since sched.Instant) bool {
 	return since != 0 && s.Runtime.Now().Sub(since) >= s.Network.DepartureTimeout()
 }
 
-// ListUnreadable returns the stored copies that have awaited their replacement for a departure timeout, and may be intact.
+// ListUnreadable returns the stored copies that have awaited their replacement for a departure timeout, and may be intact copies of saved records.
 func (s *Service) ListUnreadable() []record.Key {
-	return s.listLastingDamage(func(state replacementState) sched.Instant {
-		if state.corruptSince != 0 {
-			return 0
-		}
-		return state.failingSince
+	return s.listDamaged(func(state replacementState) bool {
+		return state.corruptSince == 0 && !state.isUnsaved && s.isLasting(state.failingSince)
 	})
 }
 
-// listLastingDamage returns the damaged copies for which getStart is not zero, and at least a departure timeout ago.
-func (s *Service) listLastingDamage(getStart func(replacementState) sched.Instant) []record.Key {
+// listDamaged returns the damaged copies whose states isListed accepts.
+func (s *Service) listDamaged(isListed func(replacementState) bool) []record.Key {
 	damaged := s.Store.ListDamaged(maxDamagedPerRound)
 	s.replacements.mutex.Lock()
 	defer s.replacements.mutex.Unlock()
-	return slices.DeleteFunc(damaged, func(key record.Key) bool { return !s.isLasting(getStart(s.replacements.states[key])) })
+	return slices.DeleteFunc(damaged, func(key record.Key) bool { return !isListed(s.replacements.states[key]) })
 }

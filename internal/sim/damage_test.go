@@ -10,7 +10,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // damageCopy flips a bit of the copy of tracked on m, and has m notice that.
@@ -92,25 +91,31 @@ func TestUnreadableLastCopyBlocksALeave(t *testing.T) {
 }
 
 // No member has given a receipt for the record but the leaver, so its copy is of no saved record.
-func TestKnownBugUnreadableCopyOfAFailedWriteBlocksALeave(t *testing.T) {
-	var symptom error
-	result := runScript(1, Options{}, func(s *simulation) {
-		f := newGuardFixture(s, guardMemberCount)
+func TestUnreadableCopyOfAFailedWriteDoesNotBlockALeave(t *testing.T) {
+	runGuardTest(t, "read errors", guardMemberCount, func(f *guardFixture) {
 		leaver := f.nearest[0]
-		f.storeOnlyCopy(leaver)
+		tracked := f.storeOnlyCopy(leaver)
 		leaver.disk.fs.SetReadErrorRate(1)
 		leaver.disk.fs.DropPageCache()
 		f.askToLeave([]*member{leaver})
-		if !f.waitUntil(f.networkFile.Scale(2*time.Hour), time.Second, func() bool { return leaver.isRetired }) {
-			status := leaver.run.node.GetStatus()
-			f.require(status.RecordCount == 1 && status.DamagedCount == 1, "%v has status %+v, expected only the unreadable copy", leaver, status)
-			symptom = errors.New("the node is still leaving after 2 scaled hours")
-		}
+		f.require(f.waitUntil(f.networkFile.Scale(2*time.Hour), time.Second, func() bool { return leaver.isRetired }), "%v is still leaving after 2 scaled hours", leaver)
+		f.require(len(leaver.disk.intents[tracked.Key]) == 0, "%v has logged a deletion of a record that nobody can prove", leaver)
 	})
-	if result.Violation != nil {
-		t.Fatal(result.Violation)
-	}
-	knownbug.Expect(t, "K42", symptom)
+}
+
+func TestUnreadableLastCopyOfASavedRecordBlocksALeave(t *testing.T) {
+	runGuardTest(t, "read errors", 2*guardMemberCount, func(f *guardFixture) {
+		leaver := f.nearest[0]
+		f.impair(f.members...)
+		leaver.disk.fs.SetReadErrorRate(1)
+		leaver.disk.fs.DropPageCache()
+		f.emptyOtherDisks()
+		f.askToLeave([]*member{leaver})
+		f.sleep(f.networkFile.Scale(2 * time.Hour))
+		f.require(!leaver.isRetired, "%v has left with the last copy of a saved record", leaver)
+		leaver.disk.fs.SetReadErrorRate(0)
+		f.checkConvergence()
+	})
 }
 
 func TestNodeDownloadsNoReplacementThatItCannotStore(t *testing.T) {

@@ -42,6 +42,9 @@ type Report struct {
 	Entrants []placement.Position
 }
 
+// MarkLostRecord corrects the report of a source that lacks a record which it may have had. Its comparisons then vouch for no evicted holder.
+func (r *Report) MarkLostRecord() { r.Disk, r.HasHistory, r.PartialHistory = DiskSuspect, false, nil }
+
 // Source is a member with the asker's group for the cell, all of whose keys there the asker has stored or marked as unfetchable.
 type Source struct {
 	Position placement.Position

@@ -29,7 +29,7 @@ func init() {
 			{"membership/ledger.go", "s.addFormerHolder(ledger, exit.Tenure, exit.Keys)", "_ = exit"},
 		}},
 		{"source with an unknown unfetchable key counts", detectByTest("sim", "TestSourcesWithAnUnfetchableKeyDoNotCompleteACell"), []edit{
-			{"replication/reconcile.go", "source.Report.Disk = voting.DiskSuspect", ""},
+			{"replication/reconcile.go", "source.Report.MarkLostRecord()", ""},
 		}},
 		{"source in another view counts", detectByTest("sim", "TestSourcesCountOnlyInTheSameView"), []edit{
 			{"replication/reconcile.go", " && answer.Agrees {", " {"},
