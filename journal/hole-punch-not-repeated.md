@@ -12,5 +12,14 @@ Found by a tester, a model that did not write the code, in the fixes for NAT tra
 
 **Cost.** Up to 4 times the dials between routers that allow no punch, in the first minutes of a circuit.
 
-**Open.** A newcomer still reaches few homes directly if they are founders, listed at ports that are not forwarded: 0 of 8 after 45 s and 3 of 8 after 90 s, against 8 of 8 at 42cce5c. The others stay on circuits.
-The cause is not known. Removing the peer's addresses before each repetition, so that no ordinary dial precedes it, gave 1 of 8. It is a race, and has no test.
+## Founders without forwarded ports
+
+A newcomer still reached only 0 to 4 of 8 such homes directly, against 8 at 42cce5c.
+
+**Cause.** libp2p's swarm joins a punch to a pending dial of the same address. A founder's address in the network file is the one to punch, and its ordinary dial leaves from another port.
+So only one end dialed from its listening port. In the later attempts, the log shows that end unable to bind the same ports, while the other timed out. That fits a half-open socket behind a router
+whose entry still has the sequence numbers of the first attempt. Linux keeps such an entry for 2 minutes after its last packet. The routers' tables were not examined.
+
+**Fix.** An end refuses a punch while it dials the peer or has no public address, so that neither dials. The punch is repeated after 2, 10 and 10 s, then after 150 s, 10 minutes and each hour while the circuit lives.
+
+**Test.** `TestHolePunchIsRefusedUnlessThisEndCanDial`. **Cost.** One more attempt per hour for each pair whose routers allow no punch.

@@ -2,25 +2,48 @@ package p2p
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
+	"github.com/multiformats/go-multiaddr"
 )
 
-const (
-	holePunchRetryDelay = 10 * time.Second
-	// maxHolePunchRetryCount bounds the dials between routers that allow no punch.
-	maxHolePunchRetryCount = 3
-)
+// A punch in which only one end dials from its listening port leaves an entry in that end's router, which can make the pair's later
+// punches fail until it has been unused for 2 minutes. So an end that cannot dial refuses the punch, and late repetitions wait that long.
 
-// repeatHolePunch calls punch after each delay until it succeeds, the circuit is closed or done is. libp2p punches only when a circuit opens.
-// That fails while either end does not know its public address yet, is still dialing the other, or has a retired socket with the same ports.
-func repeatHolePunch(done <-chan struct{}, delay time.Duration, isCircuitClosed func() bool, punch func() error) {
-	for retryCount := 0; retryCount < maxHolePunchRetryCount && waitUnlessDone(done, delay) && !isCircuitClosed(); {
-		if err := punch(); err == nil {
-			return
-		} else if !errors.Is(err, holepunch.ErrHolePunchActive) {
-			retryCount++
+// holePunchRetryDelays separate the repetitions of a punch. The last is repeated.
+var holePunchRetryDelays = []time.Duration{2 * time.Second, 10 * time.Second, 10 * time.Second, 150 * time.Second, 10 * time.Minute, time.Hour}
+
+// repeatHolePunch calls punch after each of delays until the circuit is closed or done is. libp2p punches only when a circuit opens,
+// and reports success also for a retired direct connection.
+func repeatHolePunch(done <-chan struct{}, delays []time.Duration, isCircuitClosed func() bool, punch func() error) {
+	for index := 0; waitUnlessDone(done, delays[index]) && !isCircuitClosed(); {
+		if !errors.Is(punch(), holepunch.ErrHolePunchActive) {
+			index = min(index+1, len(delays)-1)
 		}
 	}
+}
+
+// holePunchFilter implements holepunch.AddrFilter. Without local addresses, libp2p ends a punch before either end dials.
+type holePunchFilter struct{ transport *Transport }
+
+// FilterLocal returns none of addresses unless one is public, and none while id is being dialed:
+// the swarm would join the punch to a pending dial of the same address, which has left from another port.
+func (f holePunchFilter) FilterLocal(id peer.ID, addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	key, err := extractPublicKey(id)
+	if err != nil || !slices.ContainsFunc(addresses, isPublicDirectAddress) {
+		return nil
+	}
+	r := f.transport.lockRemote(key)
+	defer r.mutex.Unlock()
+	if r.dialCount > 0 {
+		return nil
+	}
+	return addresses
+}
+
+func (holePunchFilter) FilterRemote(_ peer.ID, addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	return addresses
 }

@@ -94,14 +94,15 @@ func (t *Transport) addNATTraversal(bus event.Bus, upgrader libp2ptransport.Upgr
 		return err
 	}
 	t.closers = append(t.closers, relayService)
-	holePuncher, err := holepunch.NewService(n.host, n.host.IDService(), n.listHolePunchAddresses)
+	holePuncher, err := holepunch.NewService(n.host, n.host.IDService(), n.listHolePunchAddresses, holepunch.WithAddrFilter(holePunchFilter{t}))
 	if err != nil {
 		return err
 	}
 	t.closers = append(t.closers, holePuncher)
 	t.swarm.Notify(&network.NotifyBundle{ConnectedF: func(_ network.Network, conn network.Conn) {
-		if conn.Stat().Direction == network.DirInbound && isRelayAddress(conn.RemoteMultiaddr()) {
-			go repeatHolePunch(n.ctx.Done(), holePunchRetryDelay, conn.IsClosed, func() error { return holePuncher.DirectConnect(conn.RemotePeer()) })
+		var c *connection
+		if conn.Stat().Direction == network.DirInbound && isRelayAddress(conn.RemoteMultiaddr()) && conn.As(&c) {
+			go repeatHolePunch(c.closed, holePunchRetryDelays, conn.IsClosed, func() error { return holePuncher.DirectConnect(conn.RemotePeer()) })
 		}
 	}})
 	identifications, err := bus.Subscribe(new(event.EvtPeerIdentificationCompleted))
