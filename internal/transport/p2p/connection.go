@@ -49,9 +49,12 @@ type connection struct {
 	streamCount atomic.Int32
 
 	// remote.mutex protects the fields below.
-	queue     sendQueue
-	signals   []byte
-	isWriting bool
+	queue  sendQueue
+	window sendWindow
+	// rateCheckAt is when isSlowLocked next reads the socket's state. The connection counts as slow before slowUntil.
+	rateCheckAt, slowUntil instant
+	signals                []byte
+	isWriting              bool
 	// writeStartedAt is 0 unless a batch is being written.
 	writeStartedAt instant
 	batchSize      int
@@ -78,7 +81,7 @@ func (t *Transport) startConnection(remote *remote, secured io.ReadWriter, socke
 	c := &connection{
 		transport: t, remote: remote, secured: secured, socket: socket, isServer: isServer,
 		probeTimeout: max(minProbeTimeout, 2*handshakeTime), closed: make(chan struct{}), tunnelOpened: make(chan struct{}),
-		batchSize: minBatchSize, createdAt: readClock(),
+		batchSize: minBatchSize, createdAt: readClock(), window: sendWindow{size: initialSendWindow},
 	}
 	state, isKnown := t.getTCPState(socket)
 	c.lastUsedAt, c.isNear = c.createdAt, isKnown && state.minRoundTrip < minParallelRoundTrip

@@ -189,7 +189,8 @@ func (t *Transport) closeStalledConnectionsOf(now instant, isSelected func(*remo
 		}
 		incompleteSince := instant(c.incompleteSince.Load())
 		isSilent := now-instant(c.lastReceivedAt.Load()) > stallTimeout
-		return c.replyCount > 0 && c.writeStartedAt != 0 && now-c.writeStartedAt > stallTimeout ||
+		blockedSince := cmp.Or(c.window.fullSince, c.writeStartedAt)
+		return c.replyCount > 0 && blockedSince != 0 && now-blockedSince > stallTimeout ||
 			incompleteSince != 0 && (isSilent || now-incompleteSince > assemblyTimeout)
 	}) {
 		go c.closeWithCause(errStalled)

@@ -37,6 +37,10 @@ const (
 	frameTunnel
 	// frameProgress states that the sender has read bytes of a large message.
 	frameProgress
+	// frameCheckpoint follows bodySize bytes that count against the sender's window. frameAcknowledgement repeats its fields,
+	// with its queueing delay in timeoutMillis.
+	frameCheckpoint
+	frameAcknowledgement
 )
 
 // The reasons in a frameRefusal.
@@ -123,7 +127,7 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 			int(h.payloadSize) <= h.getMessageSize() && h.lane == selectLane(h.lane.getClass(), h.getMessageSize())
 	case frameContinuation, frameTunnel:
 		isValid = isValid && h.payloadSize > 0
-	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress:
+	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress, frameCheckpoint, frameAcknowledgement:
 		isValid = isValid && h.payloadSize == 0
 	default:
 		isValid = false

@@ -16,6 +16,8 @@ const (
 	// Whatever its priority, a lane gets the upload limit divided by these.
 	guaranteeDivisor      = 128
 	auditGuaranteeDivisor = 16
+	// The tunnel carries the heartbeats of circuits, behind their other bytes.
+	tunnelGuaranteeDivisor = 3
 )
 
 // uploadLimiter is a token bucket, shared by all connections, that each lane may overdraw by one chunk more than the
@@ -42,15 +44,13 @@ func (u *uploadLimiter) computeDuration(size int) time.Duration {
 
 // acquire charges size bytes to l and returns 0, or returns the delay after which l may try again.
 func (u *uploadLimiter) acquire(now instant, l lane, size int) time.Duration {
-	rank := l
+	rank, divisor := l, time.Duration(guaranteeDivisor)
 	if l == tunnelLane {
-		rank = selectLane(l.getClass(), maxMediumSize)
-	}
-	overdraft := u.computeDuration(int(messageLaneCount-1-rank) * (u.chunkSize + frameHeaderSize))
-	divisor := time.Duration(guaranteeDivisor)
-	if l.getClass() == transport.ClassAudit {
+		rank, divisor = selectLane(l.getClass(), maxMediumSize), tunnelGuaranteeDivisor
+	} else if l.getClass() == transport.ClassAudit {
 		divisor = auditGuaranteeDivisor
 	}
+	overdraft := u.computeDuration(int(messageLaneCount-1-rank) * (u.chunkSize + frameHeaderSize))
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if delay := min(u.drainedAt-overdraft, u.guaranteedAt[l]) - now; delay > 0 {

@@ -91,5 +91,9 @@ func (q *sendQueue) peek(excluded laneSet) *outgoing {
 // charge records that l has sent size bytes.
 func (q *sendQueue) charge(l lane, size int) {
 	q.virtualTime = q.lanes[l].startTime
-	q.lanes[l].startTime += uint64(size) * byteCosts[l.getClass()]
+	class := l.getClass()
+	if l == tunnelLane {
+		class = transport.ClassControl // It carries the heartbeats of circuits, whose other messages yield through their sendWindow.
+	}
+	q.lanes[l].startTime += uint64(size) * byteCosts[class]
 }

@@ -76,6 +76,10 @@ func (r *receiver) readFrame() error {
 		r.sendSignal(frameHeader{frameType: framePong})
 	case frameProgress:
 		r.remote.progressAt.Store(int64(now))
+	case frameCheckpoint:
+		r.receiveCheckpoint(header, now)
+	case frameAcknowledgement:
+		r.receiveAcknowledgement(header, now)
 	case frameGoAway:
 		r.receiveGoAway()
 	case frameTunnel:

@@ -211,10 +211,10 @@ func (c *connection) fillBatchLocked(batch *batch, now instant) {
 		}
 		c.signals = nil
 	}
-	var throttled laneSet
+	var throttled, windowFull laneSet
 	retryDelay := time.Duration(math.MaxInt64)
 	for batch.size < c.batchSize {
-		item := c.queue.peek(throttled)
+		item := c.queue.peek(throttled | windowFull)
 		if item == nil {
 			break
 		}
@@ -227,6 +227,14 @@ func (c *connection) fillBatchLocked(batch *batch, now instant) {
 		}
 		remainingBytes := getMessageSize(item.message) - item.sentBytes
 		size := min(remainingBytes, maxChunkSize, max(c.batchSize, maxSmallSize))
+		isWindowed := c.isWindowedLocked(item.lane, now)
+		if isWindowed {
+			var isAllowed bool
+			if size, isAllowed = c.window.limitChunk(size, now); !isAllowed {
+				windowFull |= 1 << item.lane
+				continue
+			}
+		}
 		if limiter != nil {
 			size = min(size, limiter.chunkSize)
 			if delay := limiter.acquire(now, item.lane, frameHeaderSize+size); delay > 0 {
@@ -237,9 +245,15 @@ func (c *connection) fillBatchLocked(batch *batch, now instant) {
 		}
 		batch.addChunk(item, size, now)
 		c.queue.charge(item.lane, frameHeaderSize+size)
+		if isWindowed {
+			c.window.charge(frameHeaderSize+size, now)
+		}
 		if size == remainingBytes {
 			c.dequeueLocked(item)
 		}
+	}
+	if coveredBytes := c.window.takeCheckpoint(); coveredBytes > 0 {
+		batch.addHeader(frameHeader{frameType: frameCheckpoint, bodySize: uint32(coveredBytes), sentAtMillis: uint32(now.Milliseconds())})
 	}
 	c.wasBatchFull = batch.size >= c.batchSize
 	if throttled != 0 {

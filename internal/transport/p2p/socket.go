@@ -44,9 +44,10 @@ func (s *socket) useDescriptor(use func(descriptor int)) {
 
 // tcpState is the kernel's view of a connection.
 type tcpState struct {
-	// congestionWindow is in segments.
-	congestionWindow int
-	minRoundTrip     time.Duration
+	// congestionWindow is in segments of segmentSize bytes.
+	congestionWindow, segmentSize int
+	// roundTrip is smoothed.
+	minRoundTrip, roundTrip time.Duration
 	// retransmissionCount counts the retransmission timeouts since the last acknowledgement.
 	retransmissionCount int
 }

@@ -20,5 +20,8 @@ func readTCPState(descriptor int) (state tcpState, isKnown bool) {
 	if err != nil {
 		return tcpState{}, false
 	}
-	return tcpState{int(info.Snd_cwnd), time.Duration(info.Min_rtt) * time.Microsecond, int(info.Retransmits)}, true
+	return tcpState{
+		congestionWindow: int(info.Snd_cwnd), segmentSize: int(info.Snd_mss), retransmissionCount: int(info.Retransmits),
+		minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+	}, true
 }

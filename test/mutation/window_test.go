@@ -1,0 +1,16 @@
+package mutation
+
+func init() {
+	const p2p = "transport/p2p"
+	registerMutations("window", []mutation{
+		{"a circuit has no send window", detectByTest(p2p, "TestHeartbeatWaitsBehindOneWindowAtMost"), []edit{
+			{p2p + "/send.go", "isWindowed := c.isWindowedLocked(item.lane, now)", "isWindowed := false"},
+		}},
+		{"a send window ignores the delay", detectByTest(p2p, "TestSendWindowFillsThePathAndBoundsItsQueue"), []edit{
+			{p2p + "/window.go", "float64(target-delay)", "float64(target)"},
+		}},
+		{"reads starve the tunnel", detectByTest(p2p, "TestTunnelIsNotStarvedByReads"), []edit{
+			{p2p + "/queue.go", "if l == tunnelLane {", "if false {"},
+		}},
+	})
+}
