@@ -51,6 +51,7 @@ func (t *Transport) newTCPTransport(kinds ...connectionKind) (*tcp.TcpTransport,
 	if err != nil {
 		return nil, nil, err
 	}
+	connectionUpgrader = evictingUpgrader{connectionUpgrader}
 	tcpTransport, err := tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil, tcp.DisableReuseport())
 	return tcpTransport, connectionUpgrader, err
 }

@@ -140,6 +140,7 @@ func New(config Config) (*Transport, error) {
 		addressesChanged: make(chan struct{}, 1),
 		remotes:          map[identity.PublicKey]*remote{},
 	}
+	t.resources.sockets.findRemote = t.findAuthenticatedRemote
 	t.updateNeighbors()
 	if config.UploadBytesPerSecond > 0 {
 		t.limiter = newUploadLimiter(config.UploadBytesPerSecond)
