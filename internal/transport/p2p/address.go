@@ -99,6 +99,10 @@ func isPublicDirectAddress(address multiaddr.Multiaddr) bool {
 	return len(address) > 0 && manet.IsPublicAddr(address) && !isRelayAddress(address)
 }
 
+func mayUseIPv4(address multiaddr.Multiaddr) bool {
+	return address[0].Code() != multiaddr.P_IP6 && address[0].Code() != multiaddr.P_DNS6
+}
+
 // extractRelayKey returns the key of the relay through which address leads.
 func extractRelayKey(address multiaddr.Multiaddr) (key identity.PublicKey, isRelayed bool) {
 	relayAddress, circuit := multiaddr.SplitFunc(address, func(component multiaddr.Component) bool { return component.Code() == multiaddr.P_CIRCUIT })

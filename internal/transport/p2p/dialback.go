@@ -80,14 +80,30 @@ func (n *natTraversal) performDialBack(stream network.Stream) (result byte, err 
 	defer slot.Done()
 	ctx, cancel := context.WithTimeout(n.ctx, dialBackTimeout)
 	defer cancel()
-	resolved, _ := madns.Resolve(ctx, address) // A name without addresses is a failure.
-	// A bulk connection leaves from a new port, and does not replace the main connection.
-	c, err := n.transport.dialExtra(ctx, key, kindBulk, multiaddr.FilterAddrs(resolved, isPublicDirectAddress))
-	if err != nil {
+	if n.probeAddresses(ctx, key, []multiaddr.Multiaddr{address}) != nil {
 		return dialBackFailure, n.ctx.Err()
 	}
-	c.retire()
 	return dialBackSuccess, nil
+}
+
+// probeAddresses returns nil if a new connection to one of the public ones among addresses reaches key.
+func (n *natTraversal) probeAddresses(ctx context.Context, key identity.PublicKey, addresses []multiaddr.Multiaddr) error {
+	var candidates []multiaddr.Multiaddr
+	for _, address := range addresses {
+		resolved, _ := madns.Resolve(ctx, address) // A name without addresses is a failure.
+		candidates = append(candidates, multiaddr.FilterAddrs(resolved, isPublicDirectAddress)...)
+	}
+	// A bulk connection leaves from a new port, and does not replace the main connection.
+	c, err := n.transport.dialExtra(ctx, key, kindBulk, candidates)
+	if err == nil {
+		c.retire()
+	}
+	return err
+}
+
+// isPunched reports whether conn, which is direct, was dialed from a listening port.
+func (n *natTraversal) isPunched(conn network.Conn) bool {
+	return conn.Stat().Direction == network.DirOutbound && multiaddr.Contains(listPorts(n.host.Network().ListenAddresses()), conn.LocalMultiaddr()[1:])
 }
 
 func readStream(stream network.Stream, timeout time.Duration) ([]byte, error) {
@@ -118,10 +134,8 @@ func (n *natTraversal) askTester(tester peer.ID, id protocol.ID, request []byte,
 // shufflePublicConns returns the direct main connections to public addresses in random order. It leaves out punched holes,
 // through which a router admits one peer and nobody else.
 func (n *natTraversal) shufflePublicConns() []network.Conn {
-	ports := listPorts(n.host.Network().ListenAddresses())
 	conns := slices.DeleteFunc(n.host.Network().Conns(), func(conn network.Conn) bool {
-		return conn.IsClosed() || !isPublicDirectAddress(conn.RemoteMultiaddr()) ||
-			conn.Stat().Direction == network.DirOutbound && multiaddr.Contains(ports, conn.LocalMultiaddr()[1:])
+		return conn.IsClosed() || !isPublicDirectAddress(conn.RemoteMultiaddr()) || n.isPunched(conn)
 	})
 	rand.Shuffle(len(conns), func(i, j int) { conns[i], conns[j] = conns[j], conns[i] })
 	return conns

@@ -163,8 +163,10 @@ func (n *natTraversal) changeState(change func(*reachability)) {
 	n.state.updateAdvertised()
 	// A node with configured addresses could not advertise a relay.
 	if needsRelays := n.state.needsRelays() && len(n.transport.config.AdvertisedAddresses) == 0; needsRelays && n.stopRelays == nil {
-		n.transport.logger.Warn("peers cannot dial this node directly, so it needs a relay; forward its TCP port on the router to avoid that",
-			"listen_addresses", n.transport.config.ListenAddresses)
+		if !n.state.isPublic() {
+			n.transport.logger.Warn("peers cannot dial this node directly, so it needs a relay; forward its TCP port on the router to avoid that",
+				"listen_addresses", n.transport.config.ListenAddresses)
+		}
 		var ctx context.Context
 		ctx, n.stopRelays = context.WithCancel(n.ctx)
 		for range relayCount {

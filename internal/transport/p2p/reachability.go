@@ -31,9 +31,14 @@ type reachability struct {
 func (r *reachability) isPublic() bool  { return len(r.confirmed) > 0 }
 func (r *reachability) isPrivate() bool { return r.failureCount >= privateFailureCount }
 
+// isIPv6Only reports a public node that members without IPv6 cannot dial.
+func (r *reachability) isIPv6Only() bool {
+	return r.isPublic() && !slices.ContainsFunc(r.confirmed, mayUseIPv4)
+}
+
 // needsRelays is also true from the start for a node that had relays, so that a restart does not wait for the failed rounds.
 func (r *reachability) needsRelays() bool {
-	return r.isPrivate() || !r.isPublic() && slices.ContainsFunc(r.previous, isRelayAddress)
+	return r.isPrivate() || r.isIPv6Only() || !r.isPublic() && slices.ContainsFunc(r.previous, isRelayAddress)
 }
 
 func (r *reachability) listRelayAddresses() []multiaddr.Multiaddr {
@@ -52,6 +57,11 @@ func (r *reachability) addRound(addresses []multiaddr.Multiaddr) {
 // updateAdvertised must follow each change of the other fields.
 func (r *reachability) updateAdvertised() {
 	switch relayed := r.listRelayAddresses(); {
+	case r.isIPv6Only():
+		if len(relayed) == 0 {
+			relayed = multiaddr.FilterAddrs(r.advertised, isRelayAddress)
+		}
+		r.advertised = slices.Concat(r.confirmed, relayed)
 	case r.isPublic():
 		r.advertised = r.confirmed
 	case !r.isPrivate():

@@ -51,14 +51,18 @@ func (n *natTraversal) keepReservation(ctx context.Context) {
 
 // drawRelayCandidates returns members with a public address: the relays that peers know from this node's addresses, then connected members,
 // then random ones. Each that is down, or has not yet found that it is private itself, costs a dial's timeout.
+// A node that is public by IPv6 gains nothing from a relay without IPv4.
 func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
-	snapshot := n.members.getSnapshot()
+	snapshot, state := n.members.getSnapshot(), n.getState()
+	hasIPv4 := func(key identity.PublicKey) bool {
+		return slices.ContainsFunc(snapshot.publicAddresses[key], mayUseIPv4)
+	}
 	addCandidate := func(key identity.PublicKey, limit int) {
-		if len(candidates) < limit && len(snapshot.publicAddresses[key]) > 0 && !slices.Contains(candidates, key) {
+		if len(candidates) < limit && len(snapshot.publicAddresses[key]) > 0 && (!state.isPublic() || hasIPv4(key)) && !slices.Contains(candidates, key) {
 			candidates = append(candidates, key)
 		}
 	}
-	for _, address := range n.getState().advertised {
+	for _, address := range state.advertised {
 		if key, isRelayed := extractRelayKey(address); isRelayed {
 			addCandidate(key, maxRelayCandidateCount)
 		}
@@ -88,7 +92,7 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 	defer n.changeState(func(state *reachability) { delete(state.reservations, key) })
 	defer n.transport.setPinned(key, false)
 	for ; !n.transport.isSilentRelay(key); wasReserved = true {
-		c, addresses, err := n.reserve(ctx, key)
+		c, addresses, err := n.reserve(ctx, key, wasReserved)
 		if err != nil {
 			n.transport.logger.Debug("no reservation at a relay", "relay", key, "error", err)
 			break
@@ -112,7 +116,7 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 }
 
 // reserve returns the connection that holds a new or renewed reservation at the relay with key, and this node's addresses through it.
-func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey) (c *connection, addresses []multiaddr.Multiaddr, err error) {
+func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey, isRenewal bool) (c *connection, addresses []multiaddr.Multiaddr, err error) {
 	id, relayAddresses := derivePeerID(key), n.members.getSnapshot().publicAddresses[key]
 	if len(relayAddresses) == 0 {
 		return nil, nil, errors.New("it is no member with a public address")
@@ -123,6 +127,12 @@ func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey) (c *
 	conn, err := n.host.Network().DialPeer(network.WithForceDirectDial(ctx, "reservation"), id) // A forced dial ignores libp2p's backoff.
 	if err != nil || !conn.As(&c) {
 		return nil, nil, cmp.Or(err, errClosed)
+	}
+	// Only a dial from a new port shows that other members can reach the relay.
+	if !isRenewal && (conn.Stat().Direction == network.DirInbound || n.isPunched(conn)) {
+		if err := n.probeAddresses(ctx, key, relayAddresses); err != nil {
+			return nil, nil, err
+		}
 	}
 	if _, err := client.Reserve(ctx, n.host, peer.AddrInfo{ID: id}); err != nil {
 		return nil, nil, err
