@@ -60,6 +60,9 @@ func (r *Round) IsGranted(hasLease bool) bool {
 	return r.grants.IsQuorum() && (hasLease || r.excludesEviction())
 }
 
+// ExcludesStaleSide is GrantTally.ExcludesStaleSide for the replies so far.
+func (r *Round) ExcludesStaleSide() bool { return r.grants.ExcludesStaleSide() }
+
 // excludesEviction reports whether the node cannot have been evicted since it last held a lease.
 func (r *Round) excludesEviction() bool {
 	return !r.isBasisSuperseded() && (r.isBasisIntact || r.basisGrants.IsQuorum())

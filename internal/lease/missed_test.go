@@ -1,6 +1,10 @@
 package lease
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+)
 
 func TestMissedRemovalsExcludeALease(t *testing.T) {
 	for _, testCase := range []struct {
@@ -20,6 +24,18 @@ func TestMissedRemovalsExcludeALease(t *testing.T) {
 	} {
 		if actual := testCase.missed.ExcludesLease(testCase.panelSize, testCase.silentCount); actual != testCase.expected {
 			t.Errorf("%s: ExcludesLease = %v, expected %v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+// A joiner on a stale side can have all of its active members on its panel.
+func TestStaleSideSupportsNobody(t *testing.T) {
+	for panelSize := quorum.GroupSize; panelSize <= quorum.PanelSize; panelSize++ {
+		staleCount := max(min(quorum.OneThird(panelSize), MaxUnawareCount), quorum.MaxMissing)
+		for leasedCount, expected := range map[int]bool{staleCount: false, staleCount + 1: true} {
+			if grants := (GrantTally{PanelSize: panelSize, GrantCount: panelSize, LeasedCount: leasedCount}); grants.ExcludesStaleSide() != expected {
+				t.Errorf("%+v: ExcludesStaleSide = %v, expected %v", grants, !expected, expected)
+			}
 		}
 	}
 }

@@ -42,6 +42,12 @@ func (t GrantTally) IsQuorum() bool {
 // evicted members, they cannot give each other quorum.LeasedGrants, and they are no quorum of a group.
 const MaxUnawareCount = min(quorum.LeasedGrants, quorum.Write-1, quorum.Absent-1)
 
+// ExcludesStaleSide reports whether more grants are leased than the members that are unaware of a newcomer can give.
+// Those may be evicted and still hold leases, and joiners among them could complete an absent quorum.
+func (t GrantTally) ExcludesStaleSide() bool {
+	return t.LeasedCount >= min(quorum.OverOneThird(t.PanelSize), MaxUnawareCount+1)
+}
+
 // EvictionTally counts a panel's votes for one eviction.
 type EvictionTally struct {
 	PanelSize, VoteCount int

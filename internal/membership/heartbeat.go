@@ -89,8 +89,10 @@ func (h *heartbeater) run() {
 		}
 		monitor.update(silent)
 		s.expireLedger()
-		if s.hasLease() {
-			backoff.Reset()
+		if standing, now := s.GetStanding(), s.runtime.Now(); standing.HasLease(now) {
+			if backoff.Reset(); !standing.HasSupport(now) { // The delay doubles with each round.
+				interval = min(interval, now.Sub(standing.LeasedAt)+firstRetryInterval+s.client.GetRetryDelay())
+			}
 		} else {
 			interval = backoff.NextDelay() + min(s.client.GetRetryDelay(), s.network.LeaseDuration()) // A longer silence could end in an eviction.
 		}
@@ -142,7 +144,7 @@ func (h *heartbeater) runPartialRound() bool {
 	s := h.service
 	standing, sentAt := s.GetStanding(), s.runtime.Now()
 	panel, neighbors := standing.findPanel(s.position, 1), standing.listNeighbors(s.position, 1)
-	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(sentAt) {
+	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(sentAt) || standing.SupportExpiry < sentAt.Add(s.network.LeaseDuration()/4) {
 		return false
 	}
 	h.partialIndex++

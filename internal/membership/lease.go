@@ -85,6 +85,10 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	if reply.IsInterleaved {
 		s.leases.duplicates.AddInterleaving(position, now)
 	}
+	if expiry > standing.SupportExpiry && round.ExcludesStaleSide() {
+		standing.SupportExpiry = expiry
+		s.standing.Store(new(standing))
+	}
 	if expiry <= max(now, standing.LeaseExpiry) || !s.isRoundCurrent(round) || s.leases.isDuplicated || !round.IsGranted(standing.HasLease(now)) {
 		return
 	}

@@ -12,6 +12,8 @@ type Standing struct {
 	*View
 	// The node has held a lease without a lapse from LeasedAt, and does so until LeaseExpiry.
 	LeasedAt, LeaseExpiry sched.Instant
+	// SupportExpiry is a lease duration after the last round of heartbeats that excluded a stale side.
+	SupportExpiry sched.Instant
 	// Ledger has the voting state of each key.
 	Ledger voting.Ledger
 	// Unconfirmed is the keys that the node has taken over, and whose old groups may not know that yet. It gives no receipt there.
@@ -28,6 +30,11 @@ func (s *Standing) IsConfirmed() bool { return len(s.Unconfirmed) == 0 && !s.IsA
 // HasLease reports whether the lease is valid at now.
 func (s *Standing) HasLease(now sched.Instant) bool { return now < s.LeaseExpiry }
 
+// HasSupport reports whether the node has a lease at now, and is on no stale side.
+func (s *Standing) HasSupport(now sched.Instant) bool {
+	return s.HasLease(now) && now < s.SupportExpiry
+}
+
 // MayVote reports whether the node may give proofs for keys at now.
 func (s *Standing) MayVote(now sched.Instant, keys record.Range) bool {
 	return s.HasLease(now) && s.Ledger.GetState(keys).MayVote()
@@ -40,7 +47,7 @@ func (s *Standing) MayGiveReceipt(now sched.Instant, keys record.Range) bool {
 
 // MayVoteAbsent reports whether the node may, at now, vote that a key in keys is not stored.
 func (s *Standing) MayVoteAbsent(now sched.Instant, keys record.Range) bool {
-	return s.HasLease(now) && s.Ledger.GetState(keys) == voting.StateComplete
+	return s.HasSupport(now) && s.Ledger.GetState(keys) == voting.StateComplete
 }
 
 // GetStanding returns the current snapshot. It never blocks.
@@ -62,7 +69,11 @@ func (s *Service) updateStanding(change func(*Standing)) {
 	// What a joining node copied before a lapse is stale, although it is not responsible for those keys yet.
 	hasStaleCopies := standing.hasLapsed && standing.Self.GetState() == identity.StateJoining
 	if standing.HasLease(s.runtime.Now()) && !hasStaleCopies {
-		standing.Ledger.FinishCatchUp()
+		wasCatchingUp := standing.Ledger.IsCatchingUp()
+		// At a start of the whole network, the grantors have got their leases by now.
+		if standing.Ledger.FinishCatchUp(); wasCatchingUp && !standing.Ledger.IsCatchingUp() && !standing.HasSupport(s.runtime.Now()) {
+			s.heartbeats.signal.Notify()
+		}
 	}
 	s.standing.Store(&standing)
 	for _, subscriber := range s.subscribers {

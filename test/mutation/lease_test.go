@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("lease", []mutation{
 		{"lease on 3 leased grants", detectByTest("lease", "TestLeaseAndEvictionQuorumsIntersect"), []edit{
-			{"lease/rules.go", "t.LeasedCount >= ", "t.LeasedCount+1 >= "},
+			{"lease/rules.go", "&& t.LeasedCount >= ", "&& t.LeasedCount+1 >= "},
 		}},
 		{"clock misses a suspend", detectByTest("sched", "TestOffsetClockCountsSuspend"), []edit{
 			{"sched/clock.go", "age >= 0 && ", ""},

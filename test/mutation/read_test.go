@@ -9,7 +9,7 @@ func init() {
 			{"replication/read.go", "case !isSameGroup ||", "case false && !isSameGroup ||"},
 		}},
 		{"absent vote without a lease", detectByTest("sim", "TestVotePreconditions/lease"), []edit{
-			{"membership/standing.go", "s.HasLease(now) && s.Ledger.GetState(keys) ==", "s.Ledger.GetState(keys) =="},
+			{"membership/standing.go", "s.HasSupport(now) && s.Ledger.GetState(keys) ==", "s.Ledger.GetState(keys) =="},
 		}},
 		{"absent vote for an unfetchable key", detectByTest("sim", "TestUnfetchableKeyInACompleteCellIsNotVotedAbsent"), []edit{
 			{"replication/read.go", "s.isUnfetchable(request.Key)", "false"},

@@ -26,6 +26,12 @@ func init() {
 		{"hidden grants count against a leaseless member", detectByTest("sim", "TestRevocationsAndJoinsDoNotBlockEvictions/revoked lost member"), []edit{
 			{"membership/eviction.go", "surveyed != nil && slices.Contains(", "false && slices.Contains("},
 		}},
+		{"stale side votes absent", detectByTest("sim", "TestJoinerGivesAStaleSideNoAbsentQuorum"), []edit{
+			{"membership/lease.go", " && round.ExcludesStaleSide()", ""},
+		}},
+		{"four leased grants exclude a stale side", detectByTest("lease", "TestStaleSideSupportsNobody"), []edit{
+			{"lease/rules.go", "MaxUnawareCount+1)", "MaxUnawareCount)"},
+		}},
 		{"newcomer waits for a leaseless member", detectByTest("sim", "TestNewcomersDoNotWaitForFiveLostMembers/17 members"), []edit{
 			{"membership/activation.go", "len(silent) == maxUnreachedCount+1 &&", "false &&"},
 		}},
