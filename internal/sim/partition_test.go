@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 )
@@ -84,7 +85,13 @@ func (s *simulation) separateMembers(indexes []int) {
 }
 
 // writeAndReadAcrossPartition writes to the group of the first 7 members through each of the first 2, reads through the other, and heals the partition.
+// No voting member may be evicted in the view of the first one.
 func (s *simulation) writeAndReadAcrossPartition() {
+	for _, m := range s.selectMembers((*member).isVoting) {
+		if (&guardFixture{simulation: s}).getKnownState(s.members[0], m) == identity.StateDeparted {
+			s.fail(checkScript, "%v votes, although it is evicted on the other side", m)
+		}
+	}
 	for _, entries := range [][2]int{{0, 1}, {1, 0}} {
 		tracked := s.createRecordNear(s.members[:groupSize])
 		s.callThrough(s.members[entries[0]], s.writeRecord, tracked)
