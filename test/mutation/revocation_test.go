@@ -8,7 +8,7 @@ func init() {
 		{"newcomers hide the silent members", detectByTest("lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"lease/hidden.go", "max(t.SilentCount, ", "max(0, "},
 		}},
-		{"newcomer counts as known to the subject", detectByTest("sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/confirmed newcomers"), []edit{
+		{"newcomer counts as known to the subject", detectByTest("sim", "TestNewcomersHideNoRevokedGrantor"), []edit{
 			{"membership/witness.go", "s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0", "false"},
 		}},
 		{"newcomers hide the revoked members", detectByTest("sim", "TestNewcomersHideNoRevokedGrantor"), []edit{
