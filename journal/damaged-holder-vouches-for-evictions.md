@@ -6,5 +6,5 @@
 - **Cause.** The fifth holder had completed the cell and dropped the 4 as former holders. The new members took it for suspect, but still accepted its history as an account of those evictions, and completed the cell by rule 3.
 - **Fix.** A source that lacks a record which it lists or wants has no history in that comparison (`Report.MarkLostRecord`). A node applies that to itself while it knows of a damaged copy in the cell, and then resolves no eviction.
 - **Not enough.** The tester's suggestion, which is the second part alone, leaves the 404 if the bit flips after the holder's comparison.
-- **Tests.** `TestDamagedHolderAccountsForNoEviction` and `TestDamagedHolderKeepsItsEvictedHolders`.
+- **Tests.** `TestDamagedHolderAccountsForNoEviction`, `TestSourceWithALostRecordAccountsForNoEviction` and `TestDamagedHolderKeepsItsEvictedHolders`.
 - **Cost.** A node with a damaged copy is one of the 4 faulty holders that its own comparison tolerates.

@@ -18,7 +18,7 @@ With empty disks, with snapshots, and with empty disks after a repair, 26 of 30 
 | Every nearby tombstone blocks rule 3, unless the asker has resolved it | A member has no tombstones from before its join. After a start of the whole network, every group with 5 such members would need revocations. Not built. |
 | The same, unless any one source accounts for it | Chosen. The tombstones are already durable, and rule 3 already asks the nearby members. |
 
-One source is enough here, unlike for a named former holder: a dishonest source can do harm only after the rest of the group has lost its disks.
+One source is enough here, unlike for a named former holder: a dishonest source can do harm only after the rest of the group has lost its disks. [That is now excluded too](liar-accounts-for-evictions.md).
 
 The first version still failed 1 of 40 runs. The evicted member returned during a comparison, and so was neither evicted nor a source. Sources now also name the nearby members that are returning.
 In 5 others the alarm outlasted the return: it had been raised for a whole cell of which a part was complete, and that part had no comparison due.

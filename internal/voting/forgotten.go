@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 // NearbyEvictions is what a source's member table says about the evictions near a cell.
@@ -39,7 +40,18 @@ func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 
 func (s *Survey) isForgotten(evicted Tenure) bool {
 	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone &&
-		!slices.ContainsFunc(s.Sources, func(source Source) bool { return source.accountsFor(evicted) })
+		(!s.hasCredibleHistory() || !slices.ContainsFunc(s.Sources, func(source Source) bool { return source.accountsFor(evicted) }))
+}
+
+// hasCredibleHistory reports whether more sources have completed the cell with their present disks than may lie.
+func (s *Survey) hasCredibleHistory() bool {
+	count := 0
+	for _, source := range s.Sources {
+		if source.Report.Disk == DiskComplete || source.Report.HasHistory {
+			count++
+		}
+	}
+	return count >= quorum.Intersecting
 }
 
 // appendSilentReturners appends the returned members near the cell that are not sources to silent.

@@ -35,9 +35,41 @@ func TestNearbyEvictions(t *testing.T) {
 			survey.Group, survey.Sources = append(survey.Group, placement.Position{index}), append(survey.Sources, Source{Position: placement.Position{index}})
 		}
 		survey.Sources[0].Report = testCase.ownReport
+		survey.Sources[1].Report.HasHistory, survey.Sources[2].Report.HasHistory = true, true
 		survey.Sources = append(survey.Sources, Source{outsider, Report{Disk: DiskIntact, Nearby: testCase.knownToOutsider}})
 		if actual := survey.Evaluate().Outcome; actual != testCase.expected {
 			t.Errorf("%s: the outcome is %d, expected %d", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestTwoSourcesWithAHistoryAccountForNoEviction(t *testing.T) {
+	nearby := NearbyEvictions{Evicted: []Tenure{{Position: placement.Position{8}}}}
+	for historyCount, expected := range map[int]Outcome{quorum.MaxMissing: OutcomeIncomplete, quorum.Intersecting: OutcomeComplete} {
+		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return PresenceEvicted }}
+		for index := range quorum.GroupSize {
+			position := placement.Position{byte(index)}
+			survey.Group, survey.Sources = append(survey.Group, position), append(survey.Sources, Source{position, Report{HasHistory: index < historyCount, Nearby: nearby}})
+		}
+		if actual := survey.Evaluate().Outcome; actual != expected {
+			t.Errorf("with historyCount = %d, the outcome is %d, expected %d", historyCount, actual, expected)
+		}
+	}
+}
+
+// Every member of the group has a history, and only the first knows of the eviction.
+func TestSourceWithALostRecordAccountsForNoEviction(t *testing.T) {
+	for hasLostRecord, expected := range map[bool]Outcome{false: OutcomeComplete, true: OutcomeIncomplete} {
+		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return PresenceEvicted }}
+		for index := range byte(quorum.GroupSize) {
+			survey.Group, survey.Sources = append(survey.Group, placement.Position{index}), append(survey.Sources, Source{placement.Position{index}, Report{HasHistory: true}})
+		}
+		survey.Sources[0].Report.Nearby.Evicted = []Tenure{{Position: placement.Position{8}}}
+		if hasLostRecord {
+			survey.Sources[0].Report.MarkLostRecord()
+		}
+		if actual := survey.Evaluate().Outcome; actual != expected {
+			t.Errorf("with hasLostRecord = %v, the outcome is %d, expected %d", hasLostRecord, actual, expected)
 		}
 	}
 }

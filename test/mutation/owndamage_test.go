@@ -2,7 +2,7 @@ package mutation
 
 func init() {
 	registerMutations("own damage", []mutation{
-		{"a lister that cannot supply a key accounts for evictions", detectByTest("sim", "TestDamagedHolderAccountsForNoEviction"), []edit{
+		{"a lister that cannot supply a key accounts for evictions", detectByTest("voting", "TestSourceWithALostRecordAccountsForNoEviction"), []edit{
 			{"voting/verdict.go", "= DiskSuspect, false, nil", "= DiskSuspect, r.HasHistory, nil"},
 		}},
 		{"an asker with a damaged copy is intact", detectByTest("sim", "TestDamagedHolderKeepsItsEvictedHolders"), []edit{

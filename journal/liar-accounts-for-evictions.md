@@ -1,0 +1,10 @@
+# One liar hid a record on evicted members after the loss of their successors
+
+- **Found by** reading, in a search for the rest of [K69](k69-lying-successor.md), and reproduced in the simulator.
+- **How it showed.** The 7 holders of a record were evicted, and their 7 successors destroyed and revoked. One member of the next group claimed to be complete, and reads got 404.
+- **Cause.** Under rule 3 any one source could account for [an eviction that no ledger names](forgotten-evictions.md).
+- **Fix.** It can do so only if 3 sources have completed the cell with their present disks.
+- **Rejected.** Requiring 3 sources that know the eviction. Members that joined under an earlier release have no older tombstones, so an upgrade would leave their groups undecided.
+- **What remains.** If the successors are restored to snapshots from before the holders joined, they have a history and no tombstone. They and a liar then report what an upgraded group with one older member does.
+- **Tests.** `TestLiarsAccountForNoForgottenEviction`, `TestTwoSourcesWithAHistoryAccountForNoEviction`.
+- **Cost.** Where 5 of a group are replaced or emptied before they can complete, the other 2 no longer rule out an old eviction nearby. Missing keys get 503 until that member is revoked too.

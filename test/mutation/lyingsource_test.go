@@ -1,0 +1,9 @@
+package mutation
+
+func init() {
+	registerMutations("lying source", []mutation{
+		{"2 liars account for an eviction", detectByTest("sim", "TestLiarsAccountForNoForgottenEviction"), []edit{
+			{"voting/forgotten.go", "count >= quorum.Intersecting", "count >= quorum.MaxMissing"},
+		}},
+	})
+}
