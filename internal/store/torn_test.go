@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"hash/crc32"
 	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
@@ -73,4 +75,19 @@ func TestOneDamagedByteBesideBlankSectorsIsNoTornWrite(t *testing.T) {
 			t.Errorf("%s: isDamagedData = %t, expected %t", name, actual, testCase.expected)
 		}
 	}
+}
+
+func TestKnownBugTruncationOfTheLastUploadIsNoLoss(t *testing.T) {
+	var symptom error
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 2, 2000)
+		f.putEach(records)
+		f.kill()
+		f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
+		f.restart()
+		if f.checkContent(records[:1]); len(f.ListLosses()) == 0 {
+			symptom = errors.New("an acknowledged record is missing, and ListLosses is empty")
+		}
+	})
+	knownbug.Expect(t, "truncated-last-upload", symptom)
 }
