@@ -13,6 +13,7 @@ For a sealed segment the [scan of unexplained holes](holes-counted-as-copies.md)
 
 **Limits.** A gap after the cataloged end of a segment with no sign of a loss cannot be told from a torn write, and is freed: the complete file restores its records, but a resumed copy may not.
 A log that is put back also removes a record that it had removed, if that was stored again only as a duplicate of the old copy.
+So it does if there was no room to move the kept copy: that start reports a loss, and `TestKnownBugRestoredLogRemovesAnUnmovedDuplicate` is expected to fail. Keeping both copies instead would let a restart undo a committed removal.
 
 **Tests.** `TestRestoredFilesKeepEveryRecord` damages segments and the log at random, runs the store, restores the files and requires every record. `TestSparseCopyYieldsNoTombstone`, `TestTornGapYieldsNoTombstone` and `TestCachedFooterHidesNoRestoredEntry` cover single cases. Eight mutations.
 `TestModel` found two faults of the first attempt: a power loss undid a hole that had been logged as a gap, and a footer that had been unreadable counted as lost data.

@@ -11,9 +11,15 @@ Once the other 6 disks were empty, the record got 404 while an evicted member ha
 - For uploads, recovery looks at the broken entry. Entries are written only over zeros or at the end of a file, so a torn one is short or has a sector of zeros. Any other is damage, and a loss.
 - A second tester showed that this missed records with zeros of their own, such as tar files. The CRC now locates one damaged byte in those, and the SHA-256 confirms it. Wider damage there still passes as torn.
 
-An fsync of the catalog before every receipt would also expose a truncation or zeroing of the last uploads. It was rejected, because it doubles the fsyncs of every upload.
-That case needs a crash and such damage within 10 s of one another; the node then fetches the uploads again without an alarm.
+**Still open:** an upload from the last 10 s before a crash that is truncated or zeroed. The node fetches it again without an alarm.
+Those bytes equal the ones that a crash just before the fsync leaves, so only a second write, which begins after that fsync and is durable before the receipt, can tell the two apart. Written at the same time, it would make every torn write a false loss.
 
-**Tests.** `TestCompletionWaitsForTheCatalog` and `TestDamageAfterTheCatalogedEndIsALoss`, each with a mutation. `TestModel` checks that no torn write counts as a loss.
+I tried that second write, as a flush of the catalog in each group commit. It reports the loss, and was dropped:
+
+- Each upload takes two fsyncs in a row, and waits for the log's mutex, which rewrites and checkpoints hold. 64 concurrent uploads of 4 KiB took 68 to 90 µs each instead of 50 to 59, in 3 noisy runs on ext4 in memory.
+- The log grows with every upload. On a full filesystem its checkpoint no longer fitted, and `TestFullStoreOpensServesAndFrees` failed.
+- The likeliest cause is a device that drops fsynced writes at a power loss. It would drop the later catalog entry too.
+
+**Tests.** `TestCompletionWaitsForTheCatalog`, `TestCleanStopCatalogsTheLastUpload` and `TestDamageAfterTheCatalogedEndIsALoss`, each with a mutation. `TestKnownBugTruncationOfTheLastUploadIsNoLoss` is expected to fail. `TestModel` checks that no torn write counts as a loss.
 
 **Cost.** At most one fsync per cell that becomes complete. Concurrent cells share it.

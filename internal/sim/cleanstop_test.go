@@ -15,7 +15,9 @@ func TestCleanStopCatalogsTheLastUpload(t *testing.T) {
 		f.sleep(time.Minute) // Every earlier record is cataloged.
 		f.callThrough(holder, f.writeRecord, uploaded)
 		f.sleep(time.Second)
-		f.callThrough(holder, func(m *member, _ *trackedRecord) { f.require(m.run.node.SaveState() == nil, "SaveState of %v failed", m) }, nil)
+		f.callThrough(holder, func(m *member, _ *trackedRecord) {
+			f.require(m.run.node.SaveState() == nil, "SaveState of %v failed", m)
+		}, nil)
 		f.stopNode(holder, true)
 		f.destroyData(holder, func() {
 			name, offset := findDurableData(holder, uploaded.Data)
