@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -14,6 +15,8 @@ const (
 	// routineProbeCount is the number of neighbors that a round probes without a suspicion, and maxProbeCount the most that it probes with one.
 	routineProbeCount = 4
 	maxProbeCount     = 128
+	// halvingCongestion halves maxProbeCount, and twice that leaves a third.
+	halvingCongestion = 10 * time.Millisecond
 	// downFailureCount is the number of consecutive unanswered probes from which a neighbor counts as down.
 	downFailureCount = 2
 	// suspectInterval is the number of rounds between two probes of a member of a degraded cell.
@@ -45,6 +48,8 @@ type trackedCell struct {
 type Tracker struct {
 	// IsCatchingUp suspends the follow-ups of a node with many neighbors. When a whole network starts, most neighbors fail at first, and the follow-ups would delay the catch-up.
 	IsCatchingUp bool
+	// Congestion is rpc.Client.GetCongestion. Probes that time out in an overloaded network cause follow-ups, which must not add to the overload.
+	Congestion time.Duration
 
 	round     int
 	cells     []trackedCell
@@ -96,6 +101,7 @@ func (c *trackedCell) countMembers(held Spans) (workingCount int, shares api.Cop
 func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool) (probed []placement.Position) {
 	t.round++
 	mayFollowUp := !t.IsCatchingUp || len(t.order) <= maxProbeCount/2
+	limit := max(int(maxProbeCount*halvingCongestion/(halvingCongestion+t.Congestion)), 2*routineProbeCount)
 	isSuspect := map[*neighbor]bool{}
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
@@ -109,14 +115,14 @@ func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool
 	sampleCount := routineProbeCount // Each failure makes others likelier, so it enlarges the sample.
 	for _, member := range t.order {
 		if member.failureCount >= downFailureCount && mayFollowUp {
-			sampleCount = min(sampleCount+routineProbeCount, maxProbeCount/2)
+			sampleCount = min(sampleCount+routineProbeCount, limit/2)
 		}
 	}
 	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
 	for index, member := range t.order {
 		isUndecided := member.failureCount > 0 && member.failureCount < downFailureCount
 		isDue := mayFollowUp && (isSuspect[member] && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position))
-		if index < sampleCount || isUndecided || isDue && len(probed) < maxProbeCount {
+		if index < sampleCount || isUndecided || isDue && len(probed) < limit {
 			member.probedRound, probed = t.round, append(probed, member.position)
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	maxDisputedCount = 64
 	// reservationTimeout covers a poll and the request for signatures that follows it.
 	reservationTimeout = 2 * controlTimeout
+	// attemptWindowFactor times the congestion is added to the window of attemptTime. The first of a member's monitors waits for 1/19 of it on average.
+	attemptWindowFactor = 256
 )
 
 func isEvictionQuorum(voteCount, panelSize int) bool {
@@ -30,29 +32,39 @@ func isEvictionQuorum(voteCount, panelSize int) bool {
 type evictionMonitor struct {
 	service *Service
 	// dueAt has the time of the next attempt for each silent member.
-	dueAt map[placement.Position]sched.Instant
+	dueAt map[placement.Position]attemptTime
+}
+
+// attemptTime is the time of an attempt to evict a member. About 18 nodes monitor each member, and a random delay lets one of them
+// finish before the others start.
+type attemptTime struct {
+	earliest sched.Instant
+	// delayPermille selects the delay within the window.
+	delayPermille int
+}
+
+// isDue reports whether the attempt may start at now. The window grows with congestion, which slows each attempt and makes it fail more often.
+func (a attemptTime) isDue(now sched.Instant, departureTimeout, congestion time.Duration) bool {
+	window := departureTimeout/4 + attemptWindowFactor*congestion
+	return now >= a.earliest.Add(window/1000*time.Duration(a.delayPermille))
 }
 
 func (m *evictionMonitor) update(silent []*identity.Member) {
 	s := m.service
-	now, timeout := s.runtime.Now(), s.network.DepartureTimeout()
+	now, timeout, congestion := s.runtime.Now(), s.network.DepartureTimeout(), s.client.GetCongestion()
 	s.mutex.Lock()
 	due, isReaching := s.leases.disputed, s.leases.holder.IsReachingPanel(now)
 	s.leases.disputed = nil
 	s.mutex.Unlock()
-	dueAt := map[placement.Position]sched.Instant{}
+	dueAt := map[placement.Position]attemptTime{}
 	for _, member := range silent {
 		at, found := m.dueAt[member.Position()]
 		if !found {
-			at = now.Add(timeout)
-		} else if now >= at {
-			due, at = append(due, member.Position()), now.Add(timeout/4)
-		} else {
-			dueAt[member.Position()] = at
-			continue
+			at = attemptTime{now.Add(timeout), sched.DrawInt(s.runtime, 1000)}
+		} else if at.isDue(now, timeout, congestion) {
+			due, at = append(due, member.Position()), attemptTime{now.Add(timeout / 4), sched.DrawInt(s.runtime, 1000)}
 		}
-		// About 18 nodes monitor each member. The random delay lets one of them finish before the others start.
-		dueAt[member.Position()] = at.Add(timeout / 4000 * time.Duration(sched.DrawInt(s.runtime, 1000)))
+		dueAt[member.Position()] = at
 	}
 	m.dueAt = dueAt
 	for _, position := range due {

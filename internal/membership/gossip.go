@@ -22,6 +22,8 @@ const (
 	// relayInterval is the same for the records of other nodes, whose origin has already told the members that need them at once.
 	// See journal/join-wave-cpu.md.
 	relayInterval = 150 * time.Millisecond
+	// relayCongestionFactor times the congestion, and at most maxRelayDelay, is added to relayInterval.
+	relayCongestionFactor = 8
 	// A record from outside the neighborhood is relayed after a random delay of up to relayDelayPerMember for each member, and at most
 	// maxRelayDelay. Records then share messages, and nodes that share a machine do not all verify one at the same moment.
 	relayDelayPerMember = 2 * time.Millisecond
@@ -79,7 +81,7 @@ func (g *gossiper) run() {
 		g.pushAnnouncements()
 		if timeout = nextRelayAt.Sub(runtime.Now()); timeout <= 0 {
 			if timeout = sched.Forever; g.relayOutbox() {
-				nextRelayAt = runtime.Now().Add(relayInterval)
+				nextRelayAt = runtime.Now().Add(relayInterval + min(relayCongestionFactor*g.service.client.GetCongestion(), maxRelayDelay))
 			}
 		}
 		sched.Sleep(runtime, gossipInterval)

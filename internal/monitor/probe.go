@@ -54,7 +54,7 @@ func (s *Service) trackCells(view *membership.View) {
 // probeNeighbors runs one round, and updates the coverage and the estimate of the archive's size.
 func (s *Service) probeNeighbors(view *membership.View, held health.Spans, isCatchingUp bool) {
 	s.mutex.Lock()
-	s.tracker.IsCatchingUp = isCatchingUp
+	s.tracker.IsCatchingUp, s.tracker.Congestion = isCatchingUp, s.Client.GetCongestion()
 	positions := s.tracker.StartRound(held, func(position placement.Position) bool { return s.Client.GetHealth(view.GetMember(position)).IsStalled })
 	s.mutex.Unlock()
 	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout), view.GetMembers(positions)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -18,6 +19,12 @@ import (
 
 // checkTimeoutCount is the period in departure timeouts. A missed write must be repaired within 3, jitter included.
 const checkTimeoutCount = 2
+
+// A check waits for checkDelayFactor times the congestion. With an unscaled hour, maxCheckDelay keeps the repair within those 3 departure timeouts.
+const (
+	checkDelayFactor = 2048
+	maxCheckDelay    = 4 * time.Minute
+)
 
 // checkedFollowerCount keeps the cycle whole if one member asks nobody, or claims to agree.
 const checkedFollowerCount = 2
@@ -43,10 +50,19 @@ func (s *Service) runPeriodicChecks() {
 	for {
 		wasPaused := s.pauseSignal.Wait(sched.AddJitter(s.Runtime, checkTimeoutCount*s.Network.DepartureTimeout()) - maintenanceInterval)
 		sched.Sleep(s.Runtime, maintenanceInterval) // The writes that arrived during a pause are stored first.
+		s.waitForCongestion()
 		if wasPaused = s.pauseSignal.Wait(0) || wasPaused; wasPaused {
 			agreed = nil
 		}
 		agreed = s.checkCells(agreed, wasPaused)
+	}
+}
+
+// waitForCongestion returns after checkDelayFactor times the current congestion. A check in an overloaded network finds few complete followers,
+// and so asks all of them, and a process that waits for the CPU takes that for a pause.
+func (s *Service) waitForCongestion() {
+	for startedAt := s.Runtime.Now(); s.Runtime.Now().Sub(startedAt) < min(checkDelayFactor*s.Client.GetCongestion(), maxCheckDelay); {
+		sched.Sleep(s.Runtime, maintenanceInterval)
 	}
 }
 
