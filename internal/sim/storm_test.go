@@ -48,7 +48,7 @@ func pauseOnASharedProcessor(t *testing.T, packetCost time.Duration) (symptom er
 
 func TestOverloadEndsAfterAPause(t *testing.T) {
 	t.Parallel()
-	if err := pauseOnASharedProcessor(t, 500*time.Microsecond); err != nil {
+	if err := pauseOnASharedProcessor(t, 700*time.Microsecond); err != nil {
 		t.Error(err)
 	}
 }
