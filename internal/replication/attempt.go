@@ -6,10 +6,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/stripe"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -21,6 +23,8 @@ const (
 	firstAttemptTimeout = 4 * time.Second
 	firstRetryDelay     = 5 * time.Millisecond
 	maxRetryDelay       = 500 * time.Millisecond
+	// A ping overtakes the queues in which a request and its reply wait, so those may take queueingFactor times as long.
+	queueingFactor = 8
 )
 
 // attempt is the outcome of one round of requests to a group that did not reach a quorum.
@@ -74,6 +78,20 @@ func (a *attempt) describe(expected wire.Status) string {
 func (a *attempt) isChangingView() bool {
 	mismatchCount := a.countStatus(wire.StatusViewMismatch)
 	return mismatchCount > 0 && mismatchCount+a.countStatus(wire.StatusOK)+a.countStatus(wire.StatusAbsent) >= quorum.GroupSize-quorum.MaxMissing
+}
+
+// getQueueingAllowance returns how much longer than usual a reply may take before it counts as lost. It is zero unless the links are overloaded,
+// where each hedge or retry would add to the queues that delay the first request.
+func (s *Service) getQueueingAllowance() time.Duration {
+	return min(queueingFactor*max(s.Client.GetCongestion()-stripe.ToleratedCongestion, 0), requestTimeout/2)
+}
+
+// classifyFailure returns the error for a request that too few members have answered. On overloaded links that shows no outage.
+func (s *Service) classifyFailure() error {
+	if s.getQueueingAllowance() > 0 {
+		return api.ErrBusy
+	}
+	return api.ErrUnavailable
 }
 
 // retrySchedule times the attempts of one read or write.

@@ -123,7 +123,7 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 		}
 		if !retries.waitToRetry(&read.attempt) {
 			return nil, fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent (%s)",
-				key, api.ErrUnavailable, read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
+				key, s.classifyFailure(), read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
 		}
 	}
 }
@@ -251,6 +251,10 @@ func (r *readAttempt) askGroup() bool {
 			s.hedges.observeReply(s.Runtime.Now(), max(reply.Elapsed, s.hedgeDelay.getUpperBound()))
 		}
 		switch sendCount = 1; {
+		case !ok && s.Runtime.Now().Sub(startedAt) < s.getQueueingAllowance() && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
+			if sendCount, hedgeDelay = 0, max(hedgeDelay, maxHedgeDelay); !r.awaitQueuedReplies() {
+				return true
+			}
 		case !ok && len(unasked) > 0 && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
 			var isSent bool
 			if unasked, isSent = r.sendHedge(unasked); isSent {

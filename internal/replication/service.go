@@ -124,6 +124,9 @@ func New(config Config) *Service {
 		pauseSignal: config.Runtime.NewSignal(), answerMutex: sched.NewMutex(config.Runtime),
 		comparisons: &admissionWindow{runtime: config.Runtime, getCongestion: config.Client.GetCongestion},
 	}
+	for _, link := range []*stripe.LinkQueue{s.uplink, s.downlink, s.firstRequests} {
+		link.GetCongestion = config.Client.GetCongestion
+	}
 	s.blocks = blockCache{runtime: config.Runtime, readStore: config.Store.ReadPart, blocks: map[blockID]*cachedBlock{}}
 	s.Stage = bulk.NewStage(config.Runtime, config.Store)
 	s.downloader = bulk.NewDownloader(bulk.Config{

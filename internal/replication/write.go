@@ -84,7 +84,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 			break
 		}
 		link.Release()
-		cause := api.ErrUnavailable
+		cause := s.classifyFailure()
 		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
 			cause = api.ErrGroupFull
 		} else if s.hasGroupChanged(current, item.Key) || retries.waitToRetry(current) {
@@ -188,7 +188,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 // extendQueuedAttempt gives current more time if it has timed out on a saturated uplink, where a retry would queue behind its own copies.
 func (s *Service) extendQueuedAttempt(current *attempt) bool {
 	now := s.Runtime.Now()
-	if current.isQueued = current.queuedDeadline != 0 && now >= current.deadline && s.uplink.IsSaturated(); !current.isQueued || now >= current.queuedDeadline {
+	if current.isQueued = current.queuedDeadline != 0 && now >= current.deadline && (s.uplink.IsSaturated() || s.getQueueingAllowance() > 0); !current.isQueued || now >= current.queuedDeadline {
 		return false
 	}
 	current.deadline = min(now.Add(firstAttemptTimeout), current.queuedDeadline)

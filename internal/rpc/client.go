@@ -323,7 +323,7 @@ func (c *Client) startProbe(health *peerHealth, class transport.Class, now, wait
 }
 
 func (c *Client) sendProbe(peer *identity.Member, health *peerHealth) {
-	c.call(peer, health, transport.ClassControl, wire.MethodPing.NewRequest(), c.runtime.Now(), 2*time.Second, func(Reply) {
+	c.call(peer, health, transport.ClassControl, wire.MethodPing.NewRequest(), c.runtime.Now(), 2*time.Second+c.GetRetryDelay()/2, func(Reply) {
 		c.mutex.Lock()
 		health.isProbing = false
 		c.mutex.Unlock()

@@ -25,6 +25,8 @@ const (
 	saturationDivisor = 4
 	// maxBacklogDelay is also the delay at an unknown rate.
 	maxBacklogDelay = 4 * time.Second
+	// ToleratedCongestion covers a full queue in a usual router. Above it, minActiveBytes shrinks in inverse proportion to the congestion.
+	ToleratedCongestion = 150 * time.Millisecond
 )
 
 // LinkQueue admits transfers to one direction of a node's link, in order of arrival. Without it, a burst shares the link
@@ -33,6 +35,8 @@ type LinkQueue struct {
 	runtime sched.Runtime
 	// A transfer starts while fewer bytes than minActiveBytes, or than the link carries in a second, are in progress.
 	minActiveBytes int
+	// GetCongestion, if set before the first use, is rpc.Client.GetCongestion.
+	GetCongestion func() time.Duration
 
 	mutex       sync.Mutex // protects the fields below and those of each Reservation
 	activeBytes int
@@ -103,7 +107,7 @@ func (q *LinkQueue) IsSaturated() bool {
 	defer q.mutex.Unlock()
 	q.advanceIntervalLocked(q.runtime.Now())
 	recentBytes := max(q.recentBytes, q.previousBytes)
-	return recentBytes > 0 && q.activeBytes > max(recentBytes, q.minActiveBytes/saturationDivisor)
+	return recentBytes > 0 && q.activeBytes > max(recentBytes, q.computeMinActiveBytes()/saturationDivisor)
 }
 
 // GetRate returns the latest estimate of the bytes that transfers move in a second, or zero.
@@ -135,7 +139,16 @@ func (q *LinkQueue) hasRoomLocked(next *Reservation) bool {
 	// The rate falls only while transfers wait, so a rate that recent progress does not confirm admits nothing.
 	q.advanceIntervalLocked(q.runtime.Now())
 	confirmedBytes := min(int(q.bytesPerSecond), maxGrowthFactor*max(q.recentBytes, q.previousBytes))
-	return q.activeBytes < max(q.minActiveBytes/next.copyCount, confirmedBytes)
+	return q.activeBytes < max(q.computeMinActiveBytes()/next.copyCount, confirmedBytes, 1)
+}
+
+// computeMinActiveBytes follows the congestion, because minActiveBytes assumes a link of the node's own.
+// On one that is slower, or shared by many nodes, that many bytes outlast the timeouts of all transfers.
+func (q *LinkQueue) computeMinActiveBytes() int {
+	if q.GetCongestion == nil {
+		return q.minActiveBytes
+	}
+	return int(time.Duration(q.minActiveBytes) * ToleratedCongestion / max(q.GetCongestion(), ToleratedCongestion))
 }
 
 func (q *LinkQueue) advanceIntervalLocked(now sched.Instant) {

@@ -41,3 +41,21 @@ func TestDelayedHeartbeatsGetAConnectionOfTheirOwn(t *testing.T) {
 		t.Errorf("heartbeats avoid the main connection %v after the load, expected them to return", loadMemory)
 	}
 }
+
+func TestShortLeaseGetsAHeartbeatConnectionBeforeAnyDelay(t *testing.T) {
+	config := Config{IsHeartbeat: func(kind uint8) bool { return kind == 1 }}
+	caller, server := startNode(t, 1, config), startNode(t, 2, config)
+	caller.getTCPState = func(*socket) (tcpState, bool) { return tcpState{minRoundTrip: minParallelRoundTrip}, true }
+	expectError(t, callPeer(caller, getPeer(server), testTimeout), nil)
+	r := getCurrentConnection(caller, server.publicKey).remote
+	r.progressAt.Store(int64(readClock()))
+	for _, timeout := range []time.Duration{time.Hour, dialTimeout - time.Second} {
+		startTestCall(caller, getPeer(server), transport.ClassControl, transport.Message{Kind: 1}, timeout)
+		r.mutex.Lock()
+		isDialed := r.extraDialCounts[kindHeartbeat] > 0 || r.findHeartbeatConnectionLocked() != nil
+		r.mutex.Unlock()
+		if isDialed != (timeout < dialTimeout) {
+			t.Errorf("isDialed is %t for a heartbeat with a timeout of %v, expected true only below %v", isDialed, timeout, dialTimeout)
+		}
+	}
+}

@@ -235,6 +235,10 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 	case r.current != nil && isHeartbeat:
 		r.addCallLocked(call, now)
 		r.chooseHeartbeatLocked(now).assignCallLocked(call, now)
+		if timeout < dialTimeout && !r.current.isNear { // On a full link, a dial after the first delay would outlast the lease.
+			call.delayedAt = now
+			r.dialForDelayedHeartbeatLocked(now)
+		}
 	case r.current != nil:
 		r.addCallLocked(call, now)
 		t.chooseConnectionLocked(r, request.ExtraConnectionCount, class, now).assignCallLocked(call, now)
