@@ -22,4 +22,6 @@ whose entry still has the sequence numbers of the first attempt. Linux keeps suc
 
 **Fix.** An end refuses a punch while it dials the peer or has no public address, so that neither dials. The punch is repeated after 2, 10 and 10 s, then after 150 s, 10 minutes and each hour while the circuit lives.
 
+The newcomer then reached 8 of 8 homes in 2 runs with such founders and in 1 without, and a restarted node 7 of 7.
+
 **Test.** `TestHolePunchIsRefusedUnlessThisEndCanDial`. **Cost.** One more attempt per hour for each pair whose routers allow no punch.

@@ -8,6 +8,8 @@ Found by a tester, a model that did not write the code, in the first fix for [K7
 
 **Fix.** A sender limits its unacknowledged bytes to a window that follows the queueing delay, so the backlog stays where the priorities apply. Relayed traffic has the priority of control messages, and a third of an upload limit.
 
+In 2 runs all 12 then voted in every sample, none of 175 writes failed, and 445 and 457 large reads were served, against 234.
+
 **Failed attempt.** With the window on circuits alone, 118 of 122 writes still failed: the relay's own replies kept the tunnel waiting.
 A second circuit for heartbeats was rejected, because small writes would still wait, and a relay would serve half as many pairs.
 
