@@ -84,7 +84,7 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 	if strings.Contains(r.Header.Get("Range"), ",") {
 		r.Header.Del("Range")
 	}
-	// If a block cannot be read, the connection closes before Content-Length bytes.
+	// If a block after the first cannot be read, the connection closes before Content-Length bytes.
 	return serveEntryContent(w, r, entry, []string{mediaType}, file)
 }
 

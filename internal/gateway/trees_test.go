@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -88,6 +89,18 @@ func TestUnreadableChunkAbortsResponse(t *testing.T) {
 	response := must(http.Get("http://" + startGateway(t, New(Config{Node: node})) + root + "/large"))
 	if body, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.HasPrefix(large, body) {
 		t.Errorf("read %d bytes with error %v, expected a prefix of the file and io.ErrUnexpectedEOF", len(body), err)
+	}
+}
+
+func TestUnreadableFirstChunkIsAnErrorResponse(t *testing.T) {
+	for offset, headers := range map[int][]string{0: nil, tree.ChunkBytes: {"Range", fmt.Sprintf("bytes=%d-", tree.ChunkBytes)}} {
+		node, large := fakenode.New(), generateBytes(1<<20)
+		path := importFiles(t, node, map[string][]byte{"large": large}) + "/large"
+		failReads(node, 1000, api.ErrUnavailable, func(key record.Key) bool { return key == record.ComputeKey(large[offset:][:tree.ChunkBytes]) })
+		response := expectStatus(t, New(Config{Node: node}), newRequest("GET", path, nil, headers...), 503)
+		for name, expected := range map[string]string{"Cache-Control": "no-store", "Content-Range": "", "Etag": "", "Content-Length": ""} {
+			expectHeader(t, response.Header(), name, expected)
+		}
 	}
 }
 
