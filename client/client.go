@@ -50,6 +50,8 @@ type Client struct {
 	// stallTimeout bounds one read of a stream.
 	stallTimeout  time.Duration
 	lastSuccessAt atomic.Pointer[time.Time]
+	// pendingCount is the attempts that await their reply.
+	pendingCount atomic.Int64
 }
 
 // Option configures a Client.
@@ -67,6 +69,7 @@ func WithToken(token string) Option {
 // WithRetries repeats a request up to retryCount times after a network error, a corrupt transfer or a status of 408,
 // 429, 502, 503 or 504. It waits for the Retry-After time plus an exponential backoff. The default is no retries.
 // In a request's first 5 minutes, a 429 within 30 s of any successful request does not count towards a positive retryCount.
+// Nor does one in its first 30 s while another request awaits its reply.
 func WithRetries(retryCount int) Option { return func(c *Client) { c.retryCount = retryCount } }
 
 // WithHTTPClient replaces the default HTTP client.
@@ -128,12 +131,14 @@ type request struct {
 func (c *Client) send(ctx context.Context, call request) error {
 	backoff, startedAt := minRetryDelay, time.Now()
 	for failureCount := 0; ; {
+		c.pendingCount.Add(1)
 		isRetryable, err := c.sendOnce(ctx, call)
+		c.pendingCount.Add(-1)
 		if err == nil {
 			c.lastSuccessAt.Store(new(time.Now()))
 			return nil
 		}
-		if c.retryCount == 0 || !c.isBackpressure(err) || time.Since(startedAt) > maxRetryAfter {
+		if c.retryCount == 0 || !c.isBackpressure(err, startedAt) || time.Since(startedAt) > maxRetryAfter {
 			failureCount++
 		}
 		if !isRetryable || failureCount > c.retryCount || errors.Is(err, ctx.Err()) {
@@ -152,10 +157,13 @@ func (c *Client) send(ctx context.Context, call request) error {
 	}
 }
 
-func (c *Client) isBackpressure(err error) bool {
-	statusErr, ok := errors.AsType[*StatusError](err)
+// isBackpressure reports whether err, of a request from startedAt, is a 429 that the client's other requests explain.
+func (c *Client) isBackpressure(err error, startedAt time.Time) bool {
+	if statusErr, ok := errors.AsType[*StatusError](err); !ok || statusErr.StatusCode != http.StatusTooManyRequests {
+		return false
+	}
 	lastSuccessAt := c.lastSuccessAt.Load()
-	return ok && statusErr.StatusCode == http.StatusTooManyRequests && lastSuccessAt != nil && time.Since(*lastSuccessAt) < progressTimeout
+	return lastSuccessAt != nil && time.Since(*lastSuccessAt) < progressTimeout || c.pendingCount.Load() > 0 && time.Since(startedAt) < progressTimeout
 }
 
 func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, err error) {

@@ -185,6 +185,32 @@ func TestRefusalsAreNotCountedAfterRecentSuccess(t *testing.T) {
 	}
 }
 
+func TestRefusalsAreNotCountedBehindTheFirstRequest(t *testing.T) {
+	for firstDuration, expectsSuccess := range map[time.Duration]bool{20 * time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var isBusy atomic.Bool
+			transport := handlerTransport{http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if !isBusy.CompareAndSwap(false, true) {
+					w.WriteHeader(http.StatusTooManyRequests)
+					return
+				}
+				time.Sleep(firstDuration)
+				isBusy.Store(false)
+				fmt.Fprint(w, "data")
+			})}
+			c := must(client.New("127.0.0.1", client.WithRetries(1), client.WithHTTPClient(&http.Client{Transport: transport})))
+			key := client.ComputeKey([]byte("data"))
+			var first sync.WaitGroup
+			first.Go(func() { must(c.Get(t.Context(), key)) })
+			synctest.Wait()
+			if _, err := c.Get(t.Context(), key); (err == nil) != expectsSuccess {
+				t.Errorf("error is %v behind a request of %v, expected success = %v", err, firstDuration, expectsSuccess)
+			}
+			first.Wait()
+		})
+	}
+}
+
 func TestCancellationEndsRetries(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	c := startClient(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { cancel(); w.WriteHeader(503) }), client.WithRetries(1000))
