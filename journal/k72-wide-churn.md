@@ -2,4 +2,11 @@
 
 Found by the benchmarks of 1c66dc2: none of 3 runs of `bench churn` on 1,000 nodes was valid, and `stale-founder` on 2 or 3 cores missed P6 and P7.
 
-The likely cause is [K28](k28-expired-requests.md), which is only partly fixed. These runs have not been repeated since. `TestOverloadOfABusyProcessorEndsInTime` is the expected-to-fail test of the shared cause.
+The likely cause is [K28](k28-overload-sustains-itself.md), which is only partly fixed. `TestOverloadOfABusyProcessorEndsInTime` is the expected-to-fail test of the shared cause. One run of each case after those fixes:
+
+| Case | Result |
+| --- | --- |
+| `stale-founder` on 2 cores | P1 to P5 held. P6 and P7 were violated 40 s after the last fault, and possible-loss alarms were raised. About 20 leases lapsed in 99 starts, so the joins and leaves are slow, not repeated. The final restart took over 90 s, for an unknown reason. |
+| On 3 cores, stopped before the verdicts | Not converged after 30 s: a rewrite was pending. With f30fe8d a node did not vote. |
+| An even split of 160 idle nodes on 2 cores, for 35 s | All voted within 10 s of the heal, and within 21 s with f30fe8d. The reported stall had load and delayed links, and was not reproduced. |
+| 1,000 nodes, and 200 emulated ones | Not repeated |
