@@ -208,7 +208,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K58: another client's reads cut a running download off](k58-download-cut-short.md)
 - [K59: interrupted commands left truncated files under their final names](k59-truncated-output.md)
 - [K60: the audit accused a node that left, rejoined and was evicted](k60-outdated-kept-copy.md)
-- [K61 (partly fixed): `fetch --all` missed a lost log, and reported an intact one](k61-missing-deletions.md)
+- [K61: `fetch --all` missed a lost log, and reported an intact one](k61-missing-deletions.md)
 - [K62: one damaged kept copy failed a leaver's log](k62-damaged-kept-copy.md)
 - [K63: a 412 was cacheable for a year, and a 416 was not JSON](k63-cached-errors.md)
 - [K64: `export` printed a stored name's escape sequences](k64-escape-sequences.md)
@@ -235,32 +235,47 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
 - [The Go client waited for ever on a stalled stream](client-stream-timeout.md)
 - [A listener stayed closed after a failed accept](closed-listener.md)
+- [404 after a holder with a damaged copy had vouched for evicted ones](damaged-holder-vouches-for-evictions.md)
 - [The deadline of a deferred copy restarted when the successor was evicted](deferral-deadline-restarts.md)
 - [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
+- [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
+- [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
+- [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
 - [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
 - [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
 - [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
 - [Punched holes counted as copies](holes-counted-as-copies.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
+- [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
 - [`leave` exited 1 after a finished leave that kept a corrupt copy](leave-with-corrupt-copy-fails.md)
-- [Open: lost gaps keep their space for good](lost-gaps-keep-space.md)
+- [One liar hid a record on evicted members after the loss of their successors](liar-accounts-for-evictions.md)
+- [`store list` as root locked out the node's user](lock-owned-by-root.md)
+- [Lost gaps kept their segments for good](lost-gaps-keep-space.md)
 - [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
 - [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
-- [Old evictions raise a false loss alarm after replacements and joins (open)](old-evictions-raise-a-false-alarm.md)
+- [Old evictions raised a false loss alarm after replacements and joins](old-evictions-raise-a-false-alarm.md)
+- [Open: members can vote in an outdated view](outdated-view.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
+- [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
-- [Open: revocations and joins just after failures block evictions](revocation-and-joins-block-evictions.md)
+- [Reads over full links took the leases of relayed nodes](relayed-leases.md)
+- [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
+- [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
+- [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)
 - [Open: a full member skips small records that would fit](small-records-skipped.md)
+- [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
 - [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
+- [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
 - [A leaver exited although no member had its departure](unannounced-departure.md)
 - [404 for a saved record after its unfetchable key was forgotten](unfetchable-key-forgotten.md)
+- [Two ways to advertise addresses that some members cannot dial](unreachable-relays.md)
 - [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
 - [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)
 - [A member missed both the join and the revocation of a newcomer](unseen-revoked-newcomer.md)

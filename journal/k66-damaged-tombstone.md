@@ -8,7 +8,7 @@ A restored tombstone only explains absent data. It removes nothing, because an e
 
 Writing each record twice would double the log, and a bad sector would still take both. After wider damage the node cannot tell a removed file from a lost one, and reports a loss, which only costs a comparison.
 
-**Still open:** that false loss. A second file that repeats the log, and whose tombstones only explain absent data, ends it in the store's tests. It is not part of the store yet.
+**Still open:** that false loss. A second file that repeats the log, and whose tombstones only explain absent data, ends it in the store's tests. It was not kept: it adds a write to every removal and a further input to recovery, where earlier changes erased records, and the false report loses nothing.
 
 **Tests.** `TestDamagedByteInTombstoneLogIsNoLoss`, with a mutation. `TestKnownBugZeroedTombstoneIsALoss` is expected to fail.
 
