@@ -100,6 +100,7 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 	var evictedKeys, otherKeys record.RangeSet
 	for _, exit := range change.exits {
 		s.addFormerHolder(ledger, exit.Tenure, exit.Keys)
+		ledger.RemoveEntrant(exit.Position, exit.Keys)
 		if slices.ContainsFunc(change.departures, func(member *identity.Member) bool {
 			return member.Position() == exit.Position && len(member.Evictions) > 0
 		}) {

@@ -31,10 +31,19 @@ func (l *Ledger) AddEntrant(position placement.Position, keys record.RangeSet) {
 	}
 }
 
+// RemoveEntrant records that the member at position has left the groups of keys. Only the entrants in a group affect a verdict.
+func (l *Ledger) RemoveEntrant(position placement.Position, keys record.RangeSet) {
+	l.dropMatchingEntrants(keys, func(known entrant) bool { return known.position == position })
+}
+
 // dropEntrants forgets who has entered the groups of keys up to epoch, and reports whether anybody had.
 func (l *Ledger) dropEntrants(keys record.RangeSet, epoch Epoch) bool {
+	return l.dropMatchingEntrants(keys, func(known entrant) bool { return known.since <= epoch })
+}
+
+func (l *Ledger) dropMatchingEntrants(keys record.RangeSet, isMatch func(entrant) bool) bool {
 	isDropped := func(known entrant) bool {
-		return known.since <= epoch && slices.ContainsFunc(keys, known.keys.Overlaps)
+		return isMatch(known) && slices.ContainsFunc(keys, known.keys.Overlaps)
 	}
 	if !slices.ContainsFunc(l.entrants, isDropped) {
 		return false
@@ -69,14 +78,22 @@ func (s *Survey) isEntrant(position placement.Position) bool {
 	})
 }
 
-// countCredible returns the number of complete sources without up to quorum.MaxMissing entrants, which may lie.
-// A source that lacks a saved record has completed the cell before its write, and so reports every later entrant.
-func countCredible(complete []*Source) int {
-	entrantCount := 0
-	for _, source := range complete {
-		if slices.ContainsFunc(complete, func(other *Source) bool { return slices.Contains(other.Report.Entrants, source.Position) }) {
-			entrantCount++
+// hasCredibleQuorum reports whether one of complete has each saved record, although up to quorum.MaxMissing entrants may lie.
+// An honest source that lacks a saved record has completed the cell before its write, and so reports every later entrant.
+// So it suffices that quorum.Intersecting sources report none of each other, whatever the others report: those could be silent.
+func hasCredibleQuorum(complete []*Source) bool {
+	return len(complete) >= quorum.Intersecting+quorum.MaxMissing || hasUnreportedSubset(make([]*Source, 0, quorum.Intersecting), complete)
+}
+
+// hasUnreportedSubset reports whether candidates can extend selected to quorum.Intersecting sources, of which none reports another as an entrant.
+func hasUnreportedSubset(selected, candidates []*Source) bool {
+	for index, candidate := range candidates {
+		isReported := slices.ContainsFunc(selected, func(other *Source) bool {
+			return slices.Contains(other.Report.Entrants, candidate.Position) || slices.Contains(candidate.Report.Entrants, other.Position)
+		})
+		if !isReported && (len(selected)+1 == quorum.Intersecting || hasUnreportedSubset(append(selected, candidate), candidates[index+1:])) {
+			return true
 		}
 	}
-	return len(complete) - min(entrantCount, quorum.MaxMissing)
+	return false
 }

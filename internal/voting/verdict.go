@@ -171,7 +171,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		}
 		verdict.FormerHolders = append(verdict.FormerHolders, holder)
 	}
-	counts.completeCount = countCredible(complete)
+	counts.hasCredibleQuorum = hasCredibleQuorum(complete)
 	// The search for a faulty quorum is expensive, and most outcomes are complete even with one.
 	if counts.silentCount, counts.hasFaultyQuorum = len(verdict.Silent), true; counts.decide() != OutcomeComplete {
 		counts.hasFaultyQuorum = s.containsWriteQuorum(faulty)
@@ -189,9 +189,9 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 type tally struct {
 	// peerCount is the number of sources other than the asker.
 	peerCount int
-	// completeCount is the result of countCredible for the sources in the group with DiskComplete.
-	completeCount int
-	silentCount   int
+	// hasCredibleQuorum is the result of that function for the sources in the group with DiskComplete.
+	hasCredibleQuorum bool
+	silentCount       int
 	// hasFaultyQuorum is the result of Survey.containsWriteQuorum.
 	hasFaultyQuorum, isEveryDiskListed bool
 }
@@ -201,7 +201,7 @@ func (t tally) decide() Outcome {
 	switch {
 	case t.peerCount < quorum.Intersecting: // Fewer peers could all be dishonest.
 		return OutcomeFailed
-	case t.completeCount >= quorum.Intersecting: // One of them has the record.
+	case t.hasCredibleQuorum: // One of them has the record.
 		return OutcomeComplete
 	case !t.hasFaultyQuorum: // One of the record's holders is a source with an intact disk.
 		return OutcomeComplete

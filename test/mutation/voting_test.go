@@ -4,9 +4,9 @@ func init() {
 	byEnumeration := detectByTest("voting", "TestEveryCombinationOfFates/intact entrant")
 	byLapses, byKeys := detectByTest("voting", "TestEveryWriteDuringALapse"), detectByTest("voting", "TestFaultyHoldersAreCountedForEachKey")
 	registerMutations("voting", []mutation{
-		{"2 complete sources", byEnumeration, []edit{{"voting/verdict.go", "case t.completeCount >=", "case t.completeCount+1 >="}}},
-		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/entrant.go", "entrantCount, quorum.MaxMissing)", "entrantCount, quorum.MaxMissing-1)"}}},
-		{"old members count as entrants", detectByTest("sim", "TestOldEvictionsDoNotBlockEmptyDisks"), []edit{{"voting/entrant.go", "min(entrantCount, ", "max(entrantCount, "}}},
+		{"2 complete sources", byEnumeration, []edit{{"voting/entrant.go", "len(selected)+1 ==", "len(selected)+2 =="}}},
+		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/entrant.go", "quorum.Intersecting+quorum.MaxMissing ||", "quorum.Intersecting+quorum.MaxMissing-1 ||"}}},
+		{"old members count as entrants", detectByTest("sim", "TestOldEvictionsDoNotBlockEmptyDisks"), []edit{{"voting/entrant.go", "if !isReported && (", "if false && !isReported && ("}}},
 		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", "continuous = slices.DeleteFunc(continuous, s.isEntrant)", ""}}},
 		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{

@@ -1,0 +1,10 @@
+package mutation
+
+func init() {
+	byFullMember := detectByTest("sim", "TestFullMemberRaisesNoAlarmForOldEvictions")
+	registerMutations("voting", []mutation{
+		{"full member vetoes 3 complete sources", byFullMember, []edit{{"voting/entrant.go", "quorum.Intersecting), complete)", "quorum.Intersecting), complete) && !slices.ContainsFunc(complete, func(source *Source) bool { return len(source.Report.Entrants) > 3 })"}}},
+		{"entrant is reported after its exit", byFullMember, []edit{{"membership/ledger.go", "ledger.RemoveEntrant(exit.Position, exit.Keys)", ""}}},
+		{"only an earlier source reports entrants", detectByTest("voting", "TestSourcesWithoutARecordAreNoCredibleQuorum"), []edit{{"voting/entrant.go", " || slices.Contains(candidate.Report.Entrants, other.Position)", ""}}},
+	})
+}
