@@ -9,7 +9,7 @@
   But a lying newcomer could then dismiss an emptied holder, and hide a record whose other 4 holders were unreachable. The liar can send exactly what an honest newcomer sends in that seed, so both runs get the same answer, which must be 503.
 - **Tests.** `TestLyingSuccessorsHideNoRecord`, with one liar and with two, `TestLyingNewcomerHidesNoRecord`, `TestLyingNewcomerAndAnEmptiedHolderHideNoRecord`, `TestEntrantDismissesNoHolder`, `TestOldEvictionsDoNotBlockEmptyDisks`.
 - **Cost.** Reports have a further field (protocol 5), and each view change lists the entries into groups as well as the exits. With 5 faulty holders, a recent entrant may not be the third complete source.
-  For about a lease duration after a join, a displaced member that is suspect can count as the fifth faulty holder, which gives 503 and an alarm.
+  For [1 to 2 s after a join](displaced-member-counts-as-faulty.md), a displaced member that is suspect can count as the fifth faulty holder, which gives 503 and an alarm.
 
 ## A liar that gave a receipt
 

@@ -37,11 +37,11 @@ type retryQueue struct {
 	backoff sched.Backoff
 }
 
-func (q *retryQueue) add(runtime sched.Runtime, keys record.Range) {
+func (q *retryQueue) add(runtime sched.Runtime, keys ...record.Range) {
 	if len(q.keys) == 0 {
 		q.retryAt = runtime.Now().Add(sched.AddJitter(runtime, q.backoff.NextDelay()))
 	}
-	q.keys = q.keys.Add(keys)
+	q.keys = q.keys.Add(keys...)
 }
 
 func (q *retryQueue) reset() {
@@ -82,7 +82,9 @@ type repairScheduler struct {
 	undecidedRetries retryQueue
 	// missed has the hinted keys of deferred cells.
 	missed retryQueue
-	// resolveAt is the time of the next comparison of the cells with displaced members, or zero.
+	// displaced has the keys with a new displaced member. Until they are compared, that member can count as a faulty holder.
+	displaced retryQueue
+	// resolveAt is the time of the next comparison of the cells that still have former holders, or zero.
 	resolveAt sched.Instant
 	// confirmationDueAt ends the wait for a confirmation. It is zero while every key is confirmed.
 	confirmationDueAt sched.Instant
@@ -99,6 +101,7 @@ func (s *Service) runRepair() {
 	}
 	r.undecidedRetries.backoff = sched.Backoff{First: 4 * firstSyncRetryDelay, Max: max(s.getMaxRetryDelay(), 2*minComparisonInterval)}
 	r.missed.backoff = r.completeRetries.backoff
+	r.displaced.backoff = sched.Backoff{First: minComparisonInterval, Max: minComparisonInterval}
 	for {
 		timeout := sched.Forever
 		r.collectResults()
@@ -195,7 +198,7 @@ func (r *repairScheduler) listAwaitingConfirmation(standing *membership.Standing
 
 // collectRequests adds the cells that have a reason for another comparison to requested.
 func (r *repairScheduler) collectRequests(standing *membership.Standing, now sched.Instant) {
-	s, requested := r.service, r.completeRetries.takeDueKeys(now)
+	s, requested := r.service, slices.Concat(r.completeRetries.takeDueKeys(now), r.displaced.takeDueKeys(now))
 	hinted := s.takeHintedKeys()
 	if len(hinted) > 0 {
 		r.missed.backoff.Reset()
@@ -220,6 +223,8 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 			}
 		} else if isResolveDue {
 			requested = append(requested, holder.Keys...)
+		} else if holder.IsAddedSince(r.previous.Ledger.GetEpoch()) {
+			r.displaced.add(s.Runtime, holder.Keys...)
 		}
 	}
 	if isResolveDue || !hasFormerHolder {
@@ -253,7 +258,7 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	if deadline, found := r.previous.Ledger.FindNextDeadline(now); found {
 		next = min(next, deadline)
 	}
-	for _, queue := range []*retryQueue{&r.firstRetries, &r.undecidedRetries, &r.completeRetries, &r.missed} {
+	for _, queue := range []*retryQueue{&r.firstRetries, &r.undecidedRetries, &r.completeRetries, &r.missed, &r.displaced} {
 		if len(queue.keys) > 0 {
 			next = min(next, queue.retryAt)
 		}

@@ -62,3 +62,18 @@ func TestFullMemberRaisesNoAlarmForOldEvictions(t *testing.T) {
 func TestKnownBugTwoFullMembersBesideThreeLosses(t *testing.T) {
 	runKnownBug(t, "K74", 24, func(f *guardFixture) error { return f.describeUndecidedGroup(f.destroyBesideFullMembers(2)...) })
 }
+
+// Less than a lease after a join, the displaced member restarts beside 4 faulty members of the group.
+func TestDisplacedMemberIsNoFifthFaultyHolder(t *testing.T) {
+	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		f.joinAtKey()
+		f.sleep(settleDuration * 2 / 3)
+		f.dropAllRequests(wire.MethodSummarize)
+		lost := f.nearest[1]
+		f.destroyMember(lost)
+		f.restartAndSettle(f.nearest[4 : groupSize+1]...)
+		f.removeFilters()
+		err := f.describeUndecidedGroup(lost)
+		f.require(err == nil, "%v", err)
+	})
+}

@@ -6,5 +6,6 @@ func init() {
 		{"full member vetoes 3 complete sources", byFullMember, []edit{{"voting/entrant.go", "quorum.Intersecting), complete)", "quorum.Intersecting), complete) && !slices.ContainsFunc(complete, func(source *Source) bool { return len(source.Report.Entrants) > 3 })"}}},
 		{"entrant is reported after its exit", byFullMember, []edit{{"membership/ledger.go", "ledger.RemoveEntrant(exit.Position, exit.Keys)", ""}}},
 		{"only an earlier source reports entrants", detectByTest("voting", "TestSourcesWithoutARecordAreNoCredibleQuorum"), []edit{{"voting/entrant.go", " || slices.Contains(candidate.Report.Entrants, other.Position)", ""}}},
+		{"displaced member waits for a lease", detectByTest("sim", "TestDisplacedMemberIsNoFifthFaultyHolder"), []edit{{"replication/repair.go", "r.displaced.add(s.Runtime, holder.Keys...)", ""}}},
 	})
 }
