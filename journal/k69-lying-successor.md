@@ -13,7 +13,7 @@
 
 ## A liar that gave a receipt
 
-That is a limit of the threat model. In a group A to G, let A to D be unreachable, and E to G complete without a key.
+That is a limit of the threat model, and `TestKnownBugLiarWithAReceiptHidesARecord` is expected to fail. In a group A to G, let A to D be unreachable, and E to G complete without a key.
 
 1. Nothing was written, and E is honest.
 2. A to E gave receipts, and E lies.

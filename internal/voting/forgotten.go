@@ -39,8 +39,10 @@ func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 }
 
 func (s *Survey) isForgotten(evicted Tenure) bool {
+	// A node drops its history of a cell when it leaves the group, so only a dishonest source claims one from outside.
+	isAccounting := func(source Source) bool { return s.Group.Contains(source.Position) && source.accountsFor(evicted) }
 	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone &&
-		(!s.hasCredibleHistory() || !slices.ContainsFunc(s.Sources, func(source Source) bool { return source.accountsFor(evicted) }))
+		(!s.hasCredibleHistory() || !slices.ContainsFunc(s.Sources, isAccounting))
 }
 
 // hasCredibleHistory reports whether more sources have completed the cell with their present disks than may lie.

@@ -108,6 +108,9 @@ type FormerHolder struct {
 	expiresAt sched.Instant
 }
 
+// IsAddedSince reports whether h has gained keys after Ledger.GetEpoch returned epoch.
+func (h *FormerHolder) IsAddedSince(epoch Epoch) bool { return h.since > epoch }
+
 // AddFormerHolder records that tenure has left the groups of keys. The node reports that until a later comparison completes,
 // or until expiresAt for the keys that it does not retain.
 func (l *Ledger) AddFormerHolder(tenure Tenure, keys record.RangeSet, expiresAt sched.Instant) {
