@@ -17,3 +17,5 @@ that it displaces keeps whatever lacks 6 proofs. The wait for other newcomers is
 
 **Open.** Such a returner keeps copies that it does not serve: `TestKnownBugFullReturnerWithLessThanHalfOfItsShare` is expected to fail. Both remedies are the rejected ones above.
 No timer causes it. Each take-over would replace a whole copy by less than half of one, whose holder then prunes it with the proofs of the other 6. Staying `joining` keeps 7 copies, and a read that misses in the group still asks the returner.
+
+**Failed attempt.** Letting any node with a raised incarnation take over at any fill ends the symptom. In that script, the record that it had refused last then had 6 copies in place of 7, so it was not kept.

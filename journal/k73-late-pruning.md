@@ -21,6 +21,9 @@ A successor cannot tell a paused holder from a dead one. The capacity model ran 
 
 Either rule costs copies in every network, and neither comes near the target of 1% late. Late pruning loses nothing, so the rule stays. `TestKnownBugPauseEndsADeferral` is expected to fail.
 
+A second attempt repeated the poll of a silent holder after a departure timeout, in place of 1/16 of a lease. That ends the symptom. But when the holder was destroyed instead,
+the record stayed at 5 copies for 1.77 departure timeouts in place of 0.30 (simulator, one seed), so it was not kept.
+
 ## An fsync that takes a proof lifetime: open
 
 The proofs must be synced before the deletion (P5), and the deletion must come within the proof lifetime (P4). So that fsync has to fit in the lifetime, and any fix weakens one of the two.
