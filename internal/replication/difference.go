@@ -29,8 +29,8 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, dis
 		return true
 	}
 	defer c.acquireSlot(remote, local)()
-	// The key lists of a whole cell would only show what the totals do.
-	if size := estimateMissingSize(remote, local); size > 0 && s.Store.GetFailure() == nil && !s.hasSpaceFor(size) {
+	// The totals show that the node stays full, so it rarely requests the key lists.
+	if size := estimateMissingSize(remote, local); size > 0 && s.Store.GetFailure() == nil && !s.hasSpaceFor(size) && !s.claimListing(c.cell.Range) {
 		c.fetcher.markFull(size)
 		return true
 	}

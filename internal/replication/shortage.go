@@ -3,6 +3,7 @@ package replication
 import (
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -19,7 +20,13 @@ type spaceShortage struct {
 	keys  record.RangeSet
 	// blocked has the cells whose latest comparison lacked nothing but space.
 	blocked map[record.Range]blockedCell
+	// listed has the keys for which claimListing has returned true in the interval that ends at listedUntil.
+	listed      record.RangeSet
+	listedUntil sched.Instant
 }
+
+// fullListingInterval spaces the key lists of a cell whose missing records do not fit on average. It scales with the hour.
+const fullListingInterval = 6 * time.Hour
 
 // blockedCell needs no comparison before retryAt, unless its group changes or a record of size bytes fits.
 type blockedCell struct {
@@ -58,6 +65,23 @@ func (s *spaceShortage) getBlockedCell(keys record.Range) blockedCell {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.blocked[keys]
+}
+
+// claimListing returns true for keys once in each interval.
+func (s *spaceShortage) claimListing(keys record.Range, now sched.Instant, interval time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now >= s.listedUntil {
+		s.listed, s.listedUntil = nil, now.Add(interval)
+	}
+	isListed := s.listed.Covers(keys)
+	s.listed = s.listed.Add(keys)
+	return !isListed
+}
+
+// claimListing reports whether the node may list keys although the mean missing record does not fit. Only a list shows the smaller ones.
+func (s *Service) claimListing(keys record.Range) bool {
+	return s.hasSpaceFor(1) && s.shortage.claimListing(keys, s.Runtime.Now(), s.Network.Scale(fullListingInterval))
 }
 
 // removeObsolete forgets the keys outside retained, and the blocked cells that are due at now.

@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -119,10 +120,10 @@ func TestKnownBugFullReturnerWithLessThanHalfOfItsShare(t *testing.T) {
 	})
 }
 
-func TestKnownBugFullMemberSkipsSmallRecords(t *testing.T) {
-	runKnownBug(t, "small-records-skipped", guardMemberCount, func(f *guardFixture) error {
+func TestFullMemberFetchesSmallRecords(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		const capacityBytes = 1 << 20
-		full, small := f.nearest[0], f.createRecordInGroup()
+		full, listCount := f.nearest[0], 0
 		f.setCapacity([]*member{full}, capacityBytes)
 		f.sleep(settleDuration)
 		f.dropRequests(wire.MethodWrite, func(_, receiver *member) bool { return receiver == full })
@@ -133,14 +134,19 @@ func TestKnownBugFullMemberSkipsSmallRecords(t *testing.T) {
 		}
 		large := f.trackRecord(record.New(data))
 		f.callThrough(f.getFarthest(), f.writeRecord, large)
-		f.callThrough(f.getFarthest(), f.writeRecord, small)
-		f.sleep(6 * f.networkFile.DepartureTimeout())
-		f.require(large.savedAt != 0 && small.savedAt != 0, "the records are not saved")
-		if slices.Contains(f.listHolders(small.Key), full) {
-			return nil
+		f.addFilter(wire.MethodList, func(packet *simnet.Packet, sender, _ *member) {
+			if packet.Request == nil && sender == full {
+				listCount++
+			}
+		})
+		// The second record is written after the first key list.
+		for range 2 {
+			small := f.createRecordInGroup()
+			f.callThrough(f.getFarthest(), f.writeRecord, small)
+			f.sleep(f.networkFile.Scale(7 * time.Hour))
+			f.require(large.savedAt != 0 && small.savedAt != 0, "the records are not saved")
+			f.require(slices.Contains(f.listHolders(small.Key), full), "%v has not fetched a record of %d bytes, beside one of %d bytes that does not fit", full, len(small.Data), len(data))
 		}
-		f.callHandler(f.getFarthest(), full, f.buildWrite(small.Record))
-		f.require(slices.Contains(f.listHolders(small.Key), full), "%v has no space for the small record", full)
-		return fmt.Errorf("%v has not fetched a record of %d bytes that fits, beside one of %d bytes that does not", full, len(small.Data), len(data))
+		f.require(listCount <= 3, "%v requested %d key lists in 14 scaled hours, expected at most 3", full, listCount)
 	})
 }
