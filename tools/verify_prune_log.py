@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Verifies Fenwick prune logs. Written from docs/prune-log.md alone, with the standard library only.
 
-Exits 0 if every entry is valid, 1 at the first problem, and 2 if the arguments cannot be read.
+Exits 0 if every entry is valid, 1 at the first problem, and 2 if the arguments cannot be read or the gateway stays unavailable.
 """
 
 import argparse
@@ -9,17 +9,21 @@ import collections
 import functools
 import hashlib
 import hmac
+import http.client
 import io
 import itertools
 import json
 import pathlib
 import sys
+import time
+import urllib.error
 import urllib.request
 import zlib
 
 MAGIC = b"fenwick-prunelog"
 MARKER = b"--fenwick-commit"
 MAX_FILE_BYTES = 64 << 20
+MAX_RECORD_SIZE = 4 << 20
 GROUP_SIZE, PROOF_QUORUM = 7, 6
 
 
@@ -254,13 +258,33 @@ def verify_chains(files):
     return longest.values()
 
 
-def verify_digest(gateway, nonce, pair):
+class GatewayUnavailable(Exception):
+    """The gateway has neither returned a record nor reported it absent, so the log has no verdict."""
+
+
+def fetch_record(gateway, key, retry_timeout):
+    """Returns the bytes of the record key. Retries transient failures for retry_timeout seconds."""
+    deadline, delay = None, 0.1
+    while True:
+        try:
+            with urllib.request.urlopen(f"{gateway.rstrip('/')}/v1/records/{key.hex()}", timeout=60) as response:
+                data = response.read(MAX_RECORD_SIZE + 1)
+                if response.length and len(data) <= MAX_RECORD_SIZE:
+                    raise http.client.IncompleteRead(data, response.length)
+                return data
+        except (OSError, http.client.HTTPException) as error:
+            status = error.code if isinstance(error, urllib.error.HTTPError) else None
+            require(status != 404, f"record {key.hex()} cannot be fetched: {error}")
+            deadline = deadline or time.monotonic() + retry_timeout
+            if status not in (None, 408, 429, 500, 502, 503, 504) or time.monotonic() >= deadline:
+                raise GatewayUnavailable(f"record {key.hex()} cannot be fetched: {error}") from None
+        time.sleep(delay)
+        delay = min(2 * delay, 5)
+
+
+def verify_digest(gateway, nonce, pair, retry_timeout):
     key, digest = pair[:32], pair[32:]
-    try:
-        with urllib.request.urlopen(f"{gateway.rstrip('/')}/v1/records/{key.hex()}", timeout=60) as response:
-            data = response.read((4 << 20) + 1)
-    except OSError as error:
-        raise InvalidLog(f"record {key.hex()} cannot be fetched: {error}") from None
+    data = fetch_record(gateway, key, retry_timeout)
     require(hashlib.sha256(data).digest() == key, f"the gateway returned other bytes for {key.hex()}")
     require(hmac.digest(nonce, data, "sha256") == digest, f"the digest of {key.hex()} is not that of its bytes")
 
@@ -279,6 +303,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", required=True, type=pathlib.Path, help="the network file")
     parser.add_argument("--gateway", help="also fetch the records from this URL and recompute the digests")
+    parser.add_argument("--retry-timeout", type=float, default=120, metavar="SECONDS", help="for how long to retry one record (default: 120)")
     parser.add_argument("paths", nargs="+", type=pathlib.Path, metavar="PATH", help="a log file or a directory of them")
     arguments = parser.parse_args()
     try:
@@ -293,9 +318,11 @@ def main():
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]
         if arguments.gateway:
             for nonce, pair in confirmed + unconfirmed:
-                verify_digest(arguments.gateway, nonce, pair)
+                verify_digest(arguments.gateway, nonce, pair, arguments.retry_timeout)
     except InvalidLog as error:
         sys.exit(f"invalid: {error}")
+    except GatewayUnavailable as error:
+        parser.exit(2, f"no verdict: {error}\n")
     except (OSError, ValueError, KeyError, TypeError) as error:
         parser.error(f"cannot read the network file or a log: {error!r}")
     print(f"valid: {len(files)} files, {len(confirmed)} confirmed and {len(unconfirmed)} unconfirmed deletions")
