@@ -15,7 +15,7 @@ func (c *Client) GetNetworkStatus(ctx context.Context) (NetworkStatus, error) {
 
 func formatLogPath(address PruneLogAddress, suffix string) string {
 	if address.Kept != nil {
-		suffix += fmt.Sprintf("?pruner=%s&sender=%s", address.Kept.Pruner, address.Kept.Sender)
+		suffix += fmt.Sprintf("?pruner=%s&sender=%s&id=%s", address.Kept.Pruner, address.Kept.Sender, address.Kept.ID)
 	}
 	return fmt.Sprintf("/v1/members/%s/prune-log%s", address.Member, suffix)
 }

@@ -156,6 +156,9 @@ func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *clie
 	for _, position := range census.Outdated {
 		command.PrintErrf("notice: node %s was evicted or revoked, so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)
 	}
+	if census.UnverifiableCount > 0 {
+		command.PrintErrf("notice: %d leavers handed over their logs with an earlier version, whose copies do not show whether they are complete\n", census.UnverifiableCount)
+	}
 	if failureCount > 0 {
 		return fmt.Errorf("the copy is incomplete: %d failures are listed above", failureCount)
 	}

@@ -1,6 +1,9 @@
 package api
 
-import "github.com/fenwick-commons/fenwick/internal/placement"
+import (
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
 
 // PruneLogListing describes one prune log.
 type PruneLogListing struct {
@@ -12,6 +15,8 @@ type PruneLogListing struct {
 	MissingCount int64 `json:"missing_count,omitempty"`
 	// ExpectedFiles, for a kept log, has the files that its pruner had when it left. A partial copy has less than that.
 	ExpectedFiles []PruneLogFile `json:"expected_files,omitempty"`
+	// Incarnation, for a kept log, is that in which its pruner left. It is nil if the copy does not record it.
+	Incarnation *uint64 `json:"incarnation,omitempty"`
 }
 
 // PruneLogFile is one file of a prune log. Size is in bytes.
@@ -19,6 +24,8 @@ type PruneLogFile struct {
 	_    struct{} `cbor:",toarray"`
 	Name string   `json:"name"`
 	Size int64    `json:"size"`
+	// Digest is the SHA-256 of an expected file, or zero if that is unknown.
+	Digest record.Key `json:"sha256,omitzero"`
 }
 
 // KeptLog identifies the copy of Pruner's log that a member received from Sender.
@@ -26,6 +33,8 @@ type KeptLog struct {
 	_      struct{}           `cbor:",toarray"`
 	Pruner placement.Position `json:"pruner"`
 	Sender placement.Position `json:"sender"`
+	// ID is the SHA-256 of the copy's manifest. It is zero for a copy that an earlier version received.
+	ID record.Key `json:"id"`
 }
 
 // PruneLogAddress locates a log in the network.

@@ -40,6 +40,9 @@ func parseLogAddress(r *http.Request) (address api.PruneLogAddress, err error) {
 	if query := r.URL.Query(); query.Has("pruner") {
 		address.Kept = &api.KeptLog{}
 		err = cmp.Or(err, address.Kept.Pruner.UnmarshalText([]byte(query.Get("pruner"))), address.Kept.Sender.UnmarshalText([]byte(query.Get("sender"))))
+		if query.Has("id") {
+			err = cmp.Or(err, address.Kept.ID.UnmarshalText([]byte(query.Get("id"))))
+		}
 	}
 	if err != nil {
 		return address, newError(schema.CodeBadRequest, "%v", err)
@@ -47,8 +50,23 @@ func parseLogAddress(r *http.Request) (address api.PruneLogAddress, err error) {
 	return address, nil
 }
 
-func (g *Gateway) listMemberLog(w http.ResponseWriter, r *http.Request) error {
+// resolveLogAddress selects, for a request with pruner and sender but no id, the copy of the latest leave, which the member lists last.
+func (g *Gateway) resolveLogAddress(r *http.Request) (api.PruneLogAddress, error) {
 	address, err := parseLogAddress(r)
+	if err != nil || address.Kept == nil || r.URL.Query().Has("id") {
+		return address, err
+	}
+	listing, err := g.network.ListPruneLog(api.PruneLogAddress{Member: address.Member})
+	for _, kept := range listing.Kept {
+		if kept.Pruner == address.Kept.Pruner && kept.Sender == address.Kept.Sender {
+			address.Kept.ID = kept.ID
+		}
+	}
+	return address, err
+}
+
+func (g *Gateway) listMemberLog(w http.ResponseWriter, r *http.Request) error {
+	address, err := g.resolveLogAddress(r)
 	if err != nil {
 		return err
 	}
@@ -61,7 +79,7 @@ func (g *Gateway) listMemberLog(w http.ResponseWriter, r *http.Request) error {
 
 // serveMemberLogFile relays a file chunk by chunk. A failure after the first closes the connection, so that the file does not look shortened.
 func (g *Gateway) serveMemberLogFile(w http.ResponseWriter, r *http.Request) error {
-	address, err := parseLogAddress(r)
+	address, err := g.resolveLogAddress(r)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ const (
 	capacityDivisor = 50
 	// A sender leaves 1/freeShareDivisor of the space that the other senders have not taken.
 	freeShareDivisor = 4
-	// maxSenderLogCount bounds the entries that one sender adds to a listing. A sender's own log is not counted.
+	// maxSenderLogCount bounds the entries that one sender adds to a listing. Copies of its own log and those that it passes on count separately.
 	maxSenderLogCount = 1024
 )
 
@@ -23,7 +23,7 @@ const (
 type usage struct {
 	// fileBytes is the log's files, senderBytes all logs from its sender, and otherBytes the rest.
 	fileBytes, senderBytes, otherBytes int64
-	// siblingCount is the number of logs of further pruners from the same sender.
+	// siblingCount is the number of the sender's further logs of the same kind: its own, or passed on.
 	siblingCount int
 }
 
@@ -43,10 +43,13 @@ func (s *Service) measureUsage(target *api.KeptLog) (measured usage, _ error) {
 		switch {
 		case log.Sender != target.Sender:
 			measured.otherBytes += logBytes
-		case log.Pruner == target.Pruner:
+		case log == *target:
 			measured.senderBytes, measured.fileBytes = measured.senderBytes+logBytes, sumBlockBytes(files)
 		default:
-			measured.senderBytes, measured.siblingCount = measured.senderBytes+logBytes, measured.siblingCount+1
+			measured.senderBytes += logBytes
+			if (log.Pruner == log.Sender) == (target.Pruner == target.Sender) {
+				measured.siblingCount++
+			}
 		}
 	}
 	return measured, err
@@ -59,7 +62,7 @@ func (s *Service) checkAllowance(log *api.KeptLog, addedBytes, finalFileBytes in
 		return err
 	}
 	freeBytes := measured.getFreeBytes(s.CapacityBytes / capacityDivisor)
-	if freeBytes-addedBytes < max(0, finalFileBytes-measured.fileBytes) || log.Pruner != log.Sender && measured.siblingCount >= maxSenderLogCount {
+	if freeBytes-addedBytes < max(0, finalFileBytes-measured.fileBytes) || measured.siblingCount >= maxSenderLogCount {
 		return fmt.Errorf("%w: sender %s has %d further logs, and %d bytes left", quota.ErrFull, log.Sender, measured.siblingCount, freeBytes)
 	}
 	return nil

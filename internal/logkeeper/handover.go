@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,12 @@ type HandOver struct {
 	retryUntil sched.Instant
 	// finished has the files of each log that needs no further attempt, by directory.
 	finished map[string][]api.PruneLogFile
+	// incarnation is that of the last call of SendLogs.
+	incarnation uint64
+	// digests caches the SHA-256 of the own files, by name and size.
+	digests map[api.PruneLogFile]record.Key
+	// isIntact caches the results of matchesManifest.
+	isIntact map[api.KeptLog]bool
 	// ownLogAlarm is set while no member has all of the node's own log, and retries have ended.
 	ownLogAlarm atomic.Pointer[string]
 }
@@ -39,6 +46,8 @@ type HandOver struct {
 // Reset discards the progress, after a leave has been canceled.
 func (h *HandOver) Reset() {
 	clear(h.finished)
+	clear(h.digests)
+	clear(h.isIntact)
 	h.retryUntil = 0
 	h.ownLogAlarm.Store(nil)
 }
@@ -51,27 +60,46 @@ func (h *HandOver) ListAlarms() []string {
 	return nil
 }
 
-// SendLogs makes one attempt for each unfinished or changed log, and reports whether the node may depart.
+// SendLogs makes one attempt for each unfinished or changed log, and reports whether the node may depart in incarnation.
 // A transfer that fails other than for lack of space is retried until retryTimeout after the first such call.
-func (h *HandOver) SendLogs(retryTimeout time.Duration) bool {
+func (h *HandOver) SendLogs(incarnation uint64, retryTimeout time.Duration) bool {
 	s := h.service
+	if h.incarnation != incarnation {
+		h.incarnation = incarnation
+		delete(h.finished, getLogDirectory(nil))
+	}
 	mayRetry := h.retryUntil == 0 || s.Runtime.Now() < h.retryUntil
 	s.writeLock.Lock() // The node is leaving, so it accepts nothing after a write that is in progress.
 	logs, err := s.listKeptLogs()
 	s.writeLock.Unlock()
 	isFinished := h.sendLog(nil, mayRetry) && (err == nil || !mayRetry)
-	// A keeper merges this node's copies of one log, and never replaces a byte. The pruner's own copy therefore goes first.
-	for _, isFromPruner := range []bool{true, false} {
-		for _, log := range logs {
-			if (log.Sender == log.Pruner) == isFromPruner {
-				isFinished = h.sendLog(&log, mayRetry) && isFinished
-			}
-		}
+	for _, log := range h.orderCopies(logs) {
+		isFinished = h.sendLog(&log, mayRetry) && isFinished
 	}
 	if !isFinished && h.retryUntil == 0 {
 		h.retryUntil = s.Runtime.Now().Add(retryTimeout)
 	}
 	return isFinished
+}
+
+// orderCopies returns logs in the order of their transfer. A keeper stores this node's copies with one ID in one directory, and never
+// replaces a byte. Copies that match their manifest therefore go first, and then those that came from the pruner.
+func (h *HandOver) orderCopies(logs []api.KeptLog) []api.KeptLog {
+	var intact, fromPruner, others []api.KeptLog
+	for _, log := range logs {
+		if _, isChecked := h.isIntact[log]; !isChecked {
+			h.isIntact[log] = log.ID != record.Key{} && h.service.matchesManifest(&log)
+		}
+		switch {
+		case h.isIntact[log]:
+			intact = append(intact, log)
+		case log.Sender == log.Pruner:
+			fromPruner = append(fromPruner, log)
+		default:
+			others = append(others, log)
+		}
+	}
+	return slices.Concat(intact, fromPruner, others)
 }
 
 // sendLog reports whether log needs no further attempt. If no member accepts its files, it sends the manifest alone, so that an auditor
@@ -83,40 +111,73 @@ func (h *HandOver) sendLog(log *api.KeptLog, mayRetry bool) bool {
 		return true
 	}
 	expected, manifestErr := s.describeLog(log)
-	offer := wire.OfferLog{Pruner: s.GetView().Self.Position(), Files: mergeFiles(expected.Files, files), MissingCount: expected.MissingCount, FileBytes: sumBlockBytes(files), Age: s.getAge(log)}
-	if log != nil {
-		offer.Pruner = log.Pruner
-	}
 	readErr := errors.Join(listErr, manifestErr)
-	if readErr == nil && len(offer.Files) == 0 && offer.MissingCount == 0 {
+	if readErr == nil && len(files) == 0 && len(expected.Files) == 0 && expected.MissingCount == 0 {
 		return true
+	}
+	offer, fileErr := h.buildOffer(log, expected, files)
+	if fileErr != nil && mayRetry {
+		return false
 	}
 	result := attempt{failure: readErr}
 	if readErr == nil {
-		result = s.askCandidates(offer.Pruner, func(keeper *identity.Member) error { return s.sendFiles(keeper, log, offer, files) })
+		result = s.askCandidates(offer.Pruner, func(keeper *identity.Member) error {
+			skipErr, err := s.sendFiles(keeper, log, offer, files)
+			fileErr = cmp.Or(fileErr, skipErr)
+			return err
+		})
 	}
 	if result.shouldRetry(mayRetry) {
+		return false
+	}
+	if fileErr != nil && mayRetry {
 		return false
 	}
 	isFinished := result.copyCount > 0 || log != nil
 	if result.copyCount == 0 && readErr == nil {
 		offer.FileBytes = 0
-		announced := s.askCandidates(offer.Pruner, func(keeper *identity.Member) error { return s.sendFiles(keeper, log, offer, nil) })
+		announced := s.askCandidates(offer.Pruner, func(keeper *identity.Member) error { return s.sendOffer(keeper, offer) })
 		isFinished = isFinished || announced.copyCount > 0
 	}
-	cause := cmp.Or(result.failure, errNoSpace)
-	if log == nil && result.copyCount == 0 {
+	cause := cmp.Or(result.failure, fileErr, errNoSpace)
+	switch {
+	case log != nil:
+	case result.copyCount == 0:
 		h.ownLogAlarm.Store(new(fmt.Sprintf("no member has accepted the prune log, so keep the directory %s for auditors: %v", directory, cause)))
-	} else if log == nil {
+	case fileErr != nil:
+		h.ownLogAlarm.Store(new(fmt.Sprintf("a part of the prune log is unreadable and was not handed over, so keep the directory %s for auditors: %v", directory, fileErr)))
+	default:
 		h.ownLogAlarm.Store(nil)
 	}
 	if !isFinished {
 		return false
 	}
-	if h.finished[directory] = files; result.copyCount < keeperCount {
+	if h.finished[directory] = files; result.copyCount < keeperCount || fileErr != nil {
 		s.Logger.Warn("too few members accepted a prune log, so keep this directory for auditors", "directory", directory, "copy_count", result.copyCount, "error", cause)
 	}
 	return true
+}
+
+// buildOffer passes the manifest of a kept log on unchanged. For the own log it computes one, and returns an error if it had to omit the digest of an unreadable file.
+func (h *HandOver) buildOffer(log *api.KeptLog, expected manifest, files []api.PruneLogFile) (offer wire.OfferLog, err error) {
+	s := h.service
+	offer = wire.OfferLog{Files: expected.Files, MissingCount: expected.MissingCount, Incarnation: expected.Incarnation, FileBytes: sumBlockBytes(files), Age: s.getAge(log)}
+	if len(offer.Files) == 0 {
+		offer.Files = slices.Clone(files)
+	}
+	if log != nil {
+		offer.Pruner = log.Pruner
+		return offer, nil
+	}
+	offer.Pruner, offer.Incarnation = s.GetView().Self.Position(), new(h.incarnation)
+	for index, file := range files {
+		if h.digests[file] == (record.Key{}) {
+			digest, readErr := s.computeDigest(nil, file)
+			h.digests[file], err = digest, cmp.Or(err, readErr)
+		}
+		offer.Files[index].Digest = h.digests[file]
+	}
+	return offer, err
 }
 
 var errNoSpace = errors.New("the members have no space for it")
@@ -153,29 +214,40 @@ func (s *Service) askCandidates(pruner placement.Position, send func(keeper *ide
 	return result
 }
 
-// sendFiles returns nil once keeper has the manifest of offer and all of files. It resumes after the bytes that keeper has already.
-func (s *Service) sendFiles(keeper *identity.Member, log *api.KeptLog, offer wire.OfferLog, files []api.PruneLogFile) error {
-	reply := s.Client.Call(keeper, transport.ClassAudit, wire.Encode(wire.MethodOfferLog, &offer), requestTimeout)
-	if reply.GetStatus() != wire.StatusOK {
+// sendOffer returns nil once keeper has the manifest of offer.
+func (s *Service) sendOffer(keeper *identity.Member, offer wire.OfferLog) error {
+	if reply := s.Client.Call(keeper, transport.ClassAudit, wire.Encode(wire.MethodOfferLog, &offer), requestTimeout); reply.GetStatus() != wire.StatusOK {
 		return newKeeperError(keeper, reply.GetStatus())
 	}
+	return nil
+}
+
+// sendFiles returns no sendErr once keeper has the manifest of offer, and each of files up to its first read error. readErr is the first of those.
+// It resumes after the bytes that keeper has already for the same manifest.
+func (s *Service) sendFiles(keeper *identity.Member, log *api.KeptLog, offer wire.OfferLog, files []api.PruneLogFile) (readErr, sendErr error) {
+	if err := s.sendOffer(keeper, offer); err != nil {
+		return nil, err
+	}
+	_, id := encodeManifest(&offer)
 	for _, file := range files {
 		for offset := int64(0); offset < file.Size; {
-			request := wire.Encode(wire.MethodKeepLog, &wire.KeepLog{Pruner: offer.Pruner, Name: file.Name, Offset: offset})
-			var err error
-			if request.Body, err = s.readChunk(&wire.LogChunk{Log: log, Name: file.Name, Offset: offset}); err != nil {
-				return err
+			data, err := s.readChunk(&wire.LogChunk{Log: log, Name: file.Name, Offset: offset})
+			if len(data) == 0 {
+				readErr = cmp.Or(readErr, fmt.Errorf("read %s at offset %d: %w", file.Name, offset, cmp.Or(err, io.ErrUnexpectedEOF)))
+				break
 			}
+			request := wire.Encode(wire.MethodKeepLog, &wire.KeepLog{Pruner: offer.Pruner, ID: id, Name: file.Name, Offset: offset})
+			request.Body = data[:min(int64(len(data)), file.Size-offset)]
 			size, status := rpc.Decode[int64](s.Client.Call(keeper, transport.ClassAudit, request, requestTimeout))
 			if size == nil {
-				return newKeeperError(keeper, status)
+				return readErr, newKeeperError(keeper, status)
 			} else if *size <= offset {
-				return fmt.Errorf("member %.12s has %d bytes of %s, expected over %d", keeper.Position(), *size, file.Name, offset)
+				return readErr, fmt.Errorf("member %.12s has %d bytes of %s, expected over %d", keeper.Position(), *size, file.Name, offset)
 			}
 			offset = *size
 		}
 	}
-	return nil
+	return readErr, nil
 }
 
 func newKeeperError(keeper *identity.Member, status wire.Status) error {

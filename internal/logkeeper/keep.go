@@ -12,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -25,7 +26,8 @@ const (
 
 // HandleOffer answers wire.MethodOfferLog. The manifest is durable before the reply.
 func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) transport.Message {
-	log := &api.KeptLog{Pruner: offer.Pruner, Sender: sender}
+	content, id := encodeManifest(offer)
+	log := &api.KeptLog{Pruner: offer.Pruner, Sender: sender, ID: id}
 	if len(offer.Files) > maxManifestFileCount || slices.ContainsFunc(offer.Files, func(file api.PruneLogFile) bool { return !prunelog.IsFileName(file.Name) }) {
 		return wire.StatusMalformed.NewReply()
 	}
@@ -34,15 +36,7 @@ func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) t
 	if !s.isActive() {
 		return wire.StatusRefused.NewReply()
 	}
-	earlier, _ := s.readManifest(log)                   // A damaged one is replaced.
-	if sender == offer.Pruner && len(offer.Files) > 0 { // What precedes its oldest file is from an earlier leave, and may be unsealed.
-		earlier.Files = slices.DeleteFunc(earlier.Files, func(file api.PruneLogFile) bool { return file.Name < offer.Files[0].Name })
-	}
-	files := mergeFiles(earlier.Files, offer.Files)
-	if len(files) > maxManifestFileCount {
-		return wire.StatusFull.NewReply()
-	}
-	content, directory := encodeManifest(files, offer.MissingCount), getLogDirectory(log)
+	directory := getLogDirectory(log)
 	names := []string{path.Join(directory, departureFile), path.Join(directory, manifestFile)}
 	addedBytes := vfs.RoundUp(int64(len(content))) + 2*vfs.BlockSize
 	// A leaver cannot depart before a member has the manifest of its own log, which is therefore outside the allowance.
@@ -52,6 +46,8 @@ func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) t
 		if err := s.checkAllowance(log, addedBytes, offer.FileBytes); err != nil {
 			return classifyError(err).NewReply()
 		}
+	} else if err := s.removeEmptyCopies(log); err != nil {
+		return classifyError(err).NewReply()
 	}
 	return classifyError(s.writeCharged(priority, addedBytes, names, func() error {
 		if err := s.createLog(log, offer.Age); err != nil {
@@ -61,10 +57,27 @@ func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) t
 	})).NewReply()
 }
 
+// removeEmptyCopies removes the copies without files that have the pruner and sender of log, but another ID.
+// A sender thus has at most one manifest outside the allowance.
+func (s *Service) removeEmptyCopies(log *api.KeptLog) error {
+	logs, err := s.listKeptLogs()
+	for _, other := range logs {
+		if other.Pruner != log.Pruner || other.Sender != log.Sender || other.ID == log.ID {
+			continue
+		}
+		files, removeErr := s.listFiles(&other)
+		if removeErr == nil && len(files) == 0 {
+			removeErr = s.removeLog(getLogDirectory(&other))
+		}
+		err = errors.Join(err, removeErr)
+	}
+	return err
+}
+
 // HandleKeep answers wire.MethodKeepLog. The bytes are durable before the reply.
 func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, data []byte) transport.Message {
-	log := &api.KeptLog{Pruner: request.Pruner, Sender: sender}
-	if !prunelog.IsFileName(request.Name) || len(data) == 0 {
+	log := &api.KeptLog{Pruner: request.Pruner, Sender: sender, ID: request.ID}
+	if !prunelog.IsFileName(request.Name) || len(data) == 0 || request.ID == (record.Key{}) {
 		return wire.StatusMalformed.NewReply()
 	}
 	s.writeLock.Lock()
@@ -75,7 +88,7 @@ func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, d
 	expected, err := s.readManifest(log)
 	if err != nil {
 		return classifyError(err).NewReply()
-	} else if !slices.ContainsFunc(expected.Files, func(file api.PruneLogFile) bool { return file.Name == request.Name }) {
+	} else if !containsFile(expected.Files, request.Name) {
 		return wire.StatusAbsent.NewReply()
 	}
 	name := path.Join(getLogDirectory(log), request.Name)
@@ -174,7 +187,7 @@ func (s *Service) removeLog(directory string) error {
 	for _, name := range append(slices.DeleteFunc(names, func(name string) bool { return name == departureFile }), departureFile) {
 		name = path.Join(directory, name)
 		usedBytes := s.measureBlocks(name)
-		if err := s.FS.Remove(name); err != nil {
+		if err := s.FS.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		s.Account.Release(usedBytes)

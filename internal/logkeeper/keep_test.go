@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -33,6 +34,12 @@ func startKeeper(t *testing.T, capacityBytes int64, retention time.Duration) (*S
 	}), scheduler
 }
 
+// getOfferID returns the ID of the copy that offer creates.
+func getOfferID(offer *wire.OfferLog) record.Key {
+	_, id := encodeManifest(offer)
+	return id
+}
+
 func newOffer(pruner placement.Position, size int64) *wire.OfferLog {
 	return &wire.OfferLog{Pruner: pruner, Files: []api.PruneLogFile{{Name: testFileName, Size: size}}, FileBytes: size}
 }
@@ -42,7 +49,7 @@ func sendLog(s *Service, sender, pruner placement.Position, announcedSize int64,
 	if status := wire.Status(s.HandleOffer(sender, newOffer(pruner, announcedSize)).Kind); status != wire.StatusOK {
 		return status
 	}
-	return wire.Status(s.HandleKeep(sender, &wire.KeepLog{Pruner: pruner, Name: testFileName}, make([]byte, size)).Kind)
+	return wire.Status(s.HandleKeep(sender, &wire.KeepLog{Pruner: pruner, ID: getOfferID(newOffer(pruner, announcedSize)), Name: testFileName}, make([]byte, size)).Kind)
 }
 
 func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
@@ -62,8 +69,8 @@ func TestKeptLogIsAppendOnlyPerSenderAndExpires(t *testing.T) {
 		offer := newOffer(pruner, 3)
 		offer.Age = 8 * day
 		s.HandleOffer(step.sender, offer)
-		reply := s.HandleKeep(step.sender, &wire.KeepLog{Pruner: pruner, Name: step.name, Offset: step.offset}, []byte(step.data))
-		content := s.HandleRead(&wire.LogChunk{Log: &api.KeptLog{Pruner: pruner, Sender: pruner}, Name: name}).Body
+		reply := s.HandleKeep(step.sender, &wire.KeepLog{Pruner: pruner, ID: getOfferID(offer), Name: step.name, Offset: step.offset}, []byte(step.data))
+		content := s.HandleRead(&wire.LogChunk{Log: &api.KeptLog{Pruner: pruner, Sender: pruner, ID: getOfferID(offer)}, Name: name}).Body
 		if string(content) != step.expected || (wire.Status(reply.Kind) == wire.StatusOK) != (step.name == name) {
 			t.Errorf("after %+v, the status is %q and the file has %q", step, wire.Status(reply.Kind), content)
 		}
@@ -111,9 +118,12 @@ func TestOversizedLogLeavesOnlyItsManifest(t *testing.T) {
 		t.Errorf("the offer has status %q, expected %q", status, wire.StatusFull)
 	}
 	s.CapacityBytes, offer.FileBytes = 0, 0
-	s.HandleOffer(pruner, offer)
 	s.HandleOffer(pruner, &wire.OfferLog{Pruner: pruner, Files: newOffer(pruner, 1).Files})
-	listing, err := wire.Decode[api.PruneLogListing](s.HandleList(&wire.ListLog{Log: &api.KeptLog{Pruner: pruner, Sender: pruner}}))
+	s.HandleOffer(pruner, offer)
+	if logs, err := s.listKeptLogs(); len(logs) != 1 {
+		t.Errorf("the node keeps %v (error %v), expected one manifest outside the allowance", logs, err)
+	}
+	listing, err := wire.Decode[api.PruneLogListing](s.HandleList(&wire.ListLog{Log: &api.KeptLog{Pruner: pruner, Sender: pruner, ID: getOfferID(offer)}}))
 	if err != nil || len(listing.Files) > 0 || !slices.Equal(listing.ExpectedFiles, offer.Files) {
 		t.Errorf("the listing is %+v (error %v), expected only the manifest %v", listing, err, offer.Files)
 	}
@@ -123,7 +133,7 @@ func TestLeavingMemberAcceptsNoLog(t *testing.T) {
 	s, _ := startKeeper(t, 1<<30, 0)
 	s.HandleOffer(placement.Position{}, newOffer(placement.Position{}, 2))
 	s.GetView().Self.State = identity.StateLeaving
-	offered, kept := sendLog(s, placement.Position{}, placement.Position{}, 2, 2), s.HandleKeep(placement.Position{}, &wire.KeepLog{Name: testFileName}, []byte("ab"))
+	offered, kept := sendLog(s, placement.Position{}, placement.Position{}, 2, 2), s.HandleKeep(placement.Position{}, &wire.KeepLog{ID: getOfferID(newOffer(placement.Position{}, 2)), Name: testFileName}, []byte("ab"))
 	if offered != wire.StatusRefused || wire.Status(kept.Kind) != wire.StatusRefused {
 		t.Errorf("the statuses are %q and %q, expected %q", offered, wire.Status(kept.Kind), wire.StatusRefused)
 	}

@@ -1,16 +1,19 @@
 package logkeeper
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 const (
@@ -21,12 +24,14 @@ const (
 	maxManifestFileCount = 1 << 14
 )
 
-// manifest is the files that a pruner had when it left.
+// manifest is the files that a pruner had when it left. It never changes, and its SHA-256 is the ID of each copy.
 type manifest struct {
 	Version int                `json:"version"`
 	Files   []api.PruneLogFile `json:"files"`
 	// MissingCount is the number of deletions that the pruner had counted, and that those files lacked.
 	MissingCount int64 `json:"missing_count,omitempty"`
+	// Incarnation is that in which the pruner left. Older manifests have neither it nor digests.
+	Incarnation *uint64 `json:"incarnation,omitempty"`
 }
 
 // describeLog returns the manifest of a kept log. That of the node's own log has no files.
@@ -42,8 +47,14 @@ func (s *Service) describeLog(log *api.KeptLog) (manifest, error) {
 func (s *Service) readManifest(log *api.KeptLog) (manifest, error) {
 	name := path.Join(getLogDirectory(log), manifestFile)
 	content, err := vfs.ReadFile(s.FS, name)
+	hasID := log.ID != record.Key{}
 	if errors.Is(err, fs.ErrNotExist) {
-		return manifest{}, nil
+		if files, listErr := s.listFiles(log); !hasID || len(files) == 0 {
+			return manifest{}, listErr
+		}
+	}
+	if err == nil && hasID && record.ComputeKey(content) != log.ID {
+		err = errors.New("its SHA-256 differs from the ID of the copy")
 	}
 	var decoded manifest
 	if err == nil {
@@ -58,23 +69,38 @@ func (s *Service) readManifest(log *api.KeptLog) (manifest, error) {
 	return decoded, nil
 }
 
-func encodeManifest(files []api.PruneLogFile, missingCount int64) []byte {
-	content, _ := json.Marshal(manifest{Version: manifestVersion, Files: files, MissingCount: missingCount}) // Strings and integers always encode.
-	return content
+// encodeManifest returns the manifest of offer, and its SHA-256.
+func encodeManifest(offer *wire.OfferLog) (content []byte, id record.Key) {
+	// Strings, keys and integers always encode.
+	content, _ = json.Marshal(manifest{Version: manifestVersion, Files: append([]api.PruneLogFile{}, offer.Files...), MissingCount: offer.MissingCount, Incarnation: offer.Incarnation})
+	return content, record.ComputeKey(content)
 }
 
-// mergeFiles returns each name of first and second once, with its greatest size, in ascending order.
-func mergeFiles(first, second []api.PruneLogFile) (merged []api.PruneLogFile) {
-	all := slices.Concat(first, second)
-	slices.SortFunc(all, func(a, b api.PruneLogFile) int { return strings.Compare(a.Name, b.Name) })
-	for _, file := range all {
-		if last := len(merged) - 1; last >= 0 && merged[last].Name == file.Name {
-			merged[last].Size = max(merged[last].Size, file.Size)
-		} else {
-			merged = append(merged, file)
-		}
+// computeDigest returns the SHA-256 of the first file.Size bytes of a file of log.
+func (s *Service) computeDigest(log *api.KeptLog, file api.PruneLogFile) (record.Key, error) {
+	opened, err := s.FS.Open(path.Join(getLogDirectory(log), file.Name))
+	if err != nil {
+		return record.Key{}, err
 	}
-	return merged
+	defer opened.Close()
+	hash := sha256.New()
+	if _, err := io.CopyN(hash, io.NewSectionReader(opened, 0, file.Size), file.Size); err != nil {
+		return record.Key{}, fmt.Errorf("read %s: %w", file.Name, err)
+	}
+	return record.Key(hash.Sum(nil)), nil
+}
+
+// matchesManifest reports whether log has every file of its manifest with the stated digest.
+func (s *Service) matchesManifest(log *api.KeptLog) bool {
+	expected, err := s.readManifest(log)
+	return err == nil && !slices.ContainsFunc(expected.Files, func(file api.PruneLogFile) bool {
+		digest, err := s.computeDigest(log, file)
+		return err != nil || digest != file.Digest
+	})
+}
+
+func containsFile(files []api.PruneLogFile, name string) bool {
+	return slices.ContainsFunc(files, func(file api.PruneLogFile) bool { return file.Name == name })
 }
 
 // sumBlockBytes returns the space that files take.

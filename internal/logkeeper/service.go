@@ -1,17 +1,21 @@
 // Package logkeeper serves a node's prune log to other members, and keeps the logs of members that have left.
 //
-// A kept log is a directory "PRUNER-SENDER" under Directory. It is only appended to, and only by its sender, so no member can alter
-// what another has handed over. Its manifest lists the files of the whole log, so that a partial copy does not pass as complete.
+// A kept log is a directory "PRUNER-SENDER-ID" under Directory, where ID is the SHA-256 of its manifest. The manifest has the pruner's incarnation
+// and the size and digest of each file, so copies of different leaves or contents never share a directory, and a partial copy does not pass as complete.
+// A copy is only appended to, and only by its sender, so no member can alter what another has handed over.
 // Nothing here verifies a log: its signatures show an auditor whether it is genuine.
 package logkeeper
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +25,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/quota"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
@@ -65,7 +70,7 @@ type Service struct {
 // Start returns a service, and starts the task that removes expired logs.
 func Start(config Config) *Service {
 	s := &Service{Config: config, writeLock: sched.NewMutex(config.Runtime)}
-	s.HandOver = &HandOver{service: s, finished: map[string][]api.PruneLogFile{}}
+	s.HandOver = &HandOver{service: s, finished: map[string][]api.PruneLogFile{}, digests: map[api.PruneLogFile]record.Key{}, isIntact: map[api.KeptLog]bool{}}
 	config.Runtime.Go(func() {
 		for {
 			sched.Sleep(config.Runtime, time.Hour)
@@ -83,7 +88,11 @@ func getLogDirectory(log *api.KeptLog) string {
 	if log == nil {
 		return prunelog.Directory
 	}
-	return path.Join(Directory, log.Pruner.String()+"-"+log.Sender.String())
+	name := log.Pruner.String() + "-" + log.Sender.String()
+	if log.ID != (record.Key{}) {
+		name += "-" + log.ID.String()
+	}
+	return path.Join(Directory, name)
 }
 
 // listNames returns no names for a directory that does not exist.
@@ -99,11 +108,34 @@ func (s *Service) listKeptLogs() (logs []api.KeptLog, _ error) {
 	names, err := s.listNames(Directory)
 	for _, name := range names {
 		var log api.KeptLog
-		if pruner, sender, _ := strings.Cut(name, "-"); log.Pruner.UnmarshalText([]byte(pruner)) == nil && log.Sender.UnmarshalText([]byte(sender)) == nil {
+		pruner, suffix, _ := strings.Cut(name, "-")
+		sender, id, hasID := strings.Cut(suffix, "-")
+		if log.Pruner.UnmarshalText([]byte(pruner)) == nil && log.Sender.UnmarshalText([]byte(sender)) == nil && (!hasID || log.ID.UnmarshalText([]byte(id)) == nil) {
 			logs = append(logs, log)
 		}
 	}
 	return logs, err
+}
+
+// sortByLeave sorts logs by pruner and sender, and then from the earliest leave to the latest.
+func (s *Service) sortByLeave(logs []api.KeptLog) {
+	ranks := map[api.KeptLog][]uint64{}
+	getRank := func(log api.KeptLog) []uint64 {
+		if ranks[log] == nil {
+			expected, err := s.readManifest(&log)
+			if err != nil { // The copy may be the latest, so a request without an ID must get its error.
+				expected.Incarnation = new(uint64(math.MaxUint64))
+			}
+			ranks[log] = []uint64{*cmp.Or(expected.Incarnation, new(uint64)), uint64(math.MaxInt64 - s.getAge(&log))}
+		}
+		return ranks[log]
+	}
+	slices.SortStableFunc(logs, func(a, b api.KeptLog) int {
+		if order := cmp.Or(a.Pruner.Compare(b.Pruner), a.Sender.Compare(b.Sender)); order != 0 {
+			return order
+		}
+		return slices.Compare(getRank(a), getRank(b))
+	})
 }
 
 func (s *Service) listFiles(log *api.KeptLog) ([]api.PruneLogFile, error) {
@@ -122,7 +154,7 @@ func (s *Service) listFiles(log *api.KeptLog) ([]api.PruneLogFile, error) {
 	return files, err
 }
 
-// readChunk returns up to chunkBytes, and nothing at the end of the file.
+// readChunk returns up to chunkBytes, and nothing at the end of the file. With an error it returns the bytes that precede it.
 func (s *Service) readChunk(chunk *wire.LogChunk) ([]byte, error) {
 	if !prunelog.IsFileName(chunk.Name) || chunk.Offset < 0 {
 		return nil, fs.ErrNotExist
@@ -151,9 +183,10 @@ func classifyError(err error) wire.Status {
 func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 	files, listErr := s.listFiles(request.Log)
 	expected, err := s.describeLog(request.Log)
-	listing := api.PruneLogListing{Files: files, ExpectedFiles: expected.Files, MissingCount: expected.MissingCount}
+	listing := api.PruneLogListing{Files: files, ExpectedFiles: expected.Files, MissingCount: expected.MissingCount, Incarnation: expected.Incarnation}
 	if err = errors.Join(listErr, err); err == nil && request.Log == nil {
 		listing.Kept, err = s.listKeptLogs()
+		s.sortByLeave(listing.Kept)
 	}
 	if err != nil {
 		return classifyError(err).NewReply()

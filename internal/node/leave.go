@@ -45,6 +45,7 @@ func (n *Node) StartLeave() error {
 // runLeave ends a leave once the ordinary pruning has emptied the store.
 func (n *Node) runLeave() {
 	changed, handedOverCount, coverage := n.membership.Subscribe(), int64(-1), groupCoverage{}
+	var handedOverIncarnation uint64
 	for {
 		standing := n.membership.GetStanding()
 		switch {
@@ -61,9 +62,9 @@ func (n *Node) runLeave() {
 			if n.checkNearbyGroups(&coverage); !coverage.isComplete {
 				sched.Sleep(n.runtime, n.config.Network.LeaseDuration())
 			}
-		case handedOverCount != n.log.GetDeletionCount():
-			if deletionCount := n.log.GetDeletionCount(); n.logKeeper.HandOver.SendLogs(n.config.Network.Scale(handOverRetryTimeout)) {
-				handedOverCount = deletionCount
+		case handedOverCount != n.log.GetDeletionCount() || handedOverIncarnation != standing.Self.Incarnation:
+			if deletionCount := n.log.GetDeletionCount(); n.logKeeper.HandOver.SendLogs(standing.Self.Incarnation, n.config.Network.Scale(handOverRetryTimeout)) {
+				handedOverCount, handedOverIncarnation = deletionCount, standing.Self.Incarnation
 			} else {
 				sched.Sleep(n.runtime, handOverRetryDelay)
 			}

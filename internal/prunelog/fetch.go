@@ -26,6 +26,9 @@ var (
 	ErrDiscarded = errors.New("the log was discarded in whole or in part")
 )
 
+// maxDownloadFailureCount consecutive failures end the fetch of a log, because each can cost a timeout if its node has stopped.
+const maxDownloadFailureCount = 8
+
 // Remote serves one node's log.
 type Remote interface {
 	ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error)
@@ -43,6 +46,8 @@ type Mirror struct {
 	directory string
 	// earlierPaths has the files that existed when the mirror was opened.
 	earlierPaths map[placement.Position]map[fileID]string
+	// markers has the markers that existed then.
+	markers map[placement.Position][]marker
 
 	mutex  sync.Mutex // protects result and the directory
 	result FetchResult
@@ -53,9 +58,12 @@ func OpenMirror(directory string) (*Mirror, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	m := &Mirror{directory: directory, earlierPaths: map[placement.Position]map[fileID]string{}}
+	m := &Mirror{directory: directory, earlierPaths: map[placement.Position]map[fileID]string{}, markers: map[placement.Position][]marker{}}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
+		if parsed, ok := parseMarker(entry.Name()); ok {
+			m.markers[parsed.position] = append(m.markers[parsed.position], parsed)
+		}
 		path := filepath.Join(directory, entry.Name())
 		if filepath.Ext(path) != ".log" || strings.Contains(entry.Name(), conflictInfix) {
 			continue
@@ -93,7 +101,7 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 	}
 	var servedIDs []fileID
 	var conflicts error
-	isSuperseded := map[chainID]bool{}
+	isSuperseded, failureCount := map[chainID]bool{}, 0
 	for _, file := range slices.Backward(files) {
 		// The node chooses the names, so only well-formed ones become paths.
 		id, ok := parseFileName(file.Name)
@@ -112,8 +120,14 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 			isSuperseded[id.chain] = true
 			continue
 		} else if err != nil {
-			return errors.Join(conflicts, fmt.Errorf("download %s: %w", file.Name, err))
+			isSuperseded[id.chain] = errors.Is(err, errPredecessorsSkipped)
+			conflicts = errors.Join(conflicts, fmt.Errorf("download %s: %w", file.Name, err))
+			if failureCount++; failureCount == maxDownloadFailureCount || ctx.Err() != nil {
+				return conflicts
+			}
+			continue
 		}
+		failureCount = 0
 		err := m.saveCopy(position, id, download.content)
 		if conflicts = errors.Join(conflicts, err); err != nil && !errors.Is(err, ErrRewritten) {
 			return conflicts
@@ -147,24 +161,35 @@ func (m *Mirror) saveCopy(position placement.Position, id fileID, content []byte
 	defer m.mutex.Unlock()
 	m.result.DownloadedCount++
 	m.result.DownloadedBytes += int64(len(content))
-	path, isEarlier := m.earlierPaths[position][id]
-	if !isEarlier {
-		path = filepath.Join(m.directory, id.formatName())
-		// A node that copies another's chain ID must not displace that node's files.
-		if _, other, err := newOSSource(path).readHeader(); err == nil && other.pruner.Position != position {
-			path = filepath.Join(m.directory, fmt.Sprintf("%s-%s", position, id.formatName()))
-		}
-	}
+	path := m.findPath(position, id)
 	local, err := newOSSource(path).readPrefix(maxFileSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	// Entries after the last commit marker may be lost in a power failure, so they need not match.
 	if file, err := parseFile(path, local); err == nil && !bytes.HasPrefix(content, local[:max(0, file.committedSize-len(commitMarker))]) && !isRepairOf(file, content) {
-		conflictPath := fmt.Sprintf("%s%s%d.log", path, conflictInfix, len(content))
-		return errors.Join(fmt.Errorf("%w: its file does not extend %s, and was saved as %s", ErrRewritten, path, conflictPath), saveConflict(path, conflictPath, content))
+		return saveBranch(path, content)
 	}
 	return renameio.WriteFile(path, content, 0o644)
+}
+
+// findPath returns the path of the file id of the node at position, which may not exist yet.
+func (m *Mirror) findPath(position placement.Position, id fileID) string {
+	if path, isEarlier := m.earlierPaths[position][id]; isEarlier {
+		return path
+	}
+	path := filepath.Join(m.directory, id.formatName())
+	// A node that copies another's chain ID must not displace that node's files.
+	if _, other, err := newOSSource(path).readHeader(); err == nil && other.pruner.Position != position {
+		return filepath.Join(m.directory, fmt.Sprintf("%s-%s", position, id.formatName()))
+	}
+	return path
+}
+
+// saveBranch saves content, which contradicts the file path, beside it. It always returns ErrRewritten.
+func saveBranch(path string, content []byte) error {
+	conflictPath := fmt.Sprintf("%s%s%d.log", path, conflictInfix, len(content))
+	return errors.Join(fmt.Errorf("%w: another version of %s was saved as %s", ErrRewritten, path, conflictPath), saveConflict(path, conflictPath, content))
 }
 
 // saveConflict writes content to conflictPath, and then removes the other conflicting copies of the file path that it extends.

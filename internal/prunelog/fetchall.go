@@ -5,10 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"maps"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,10 +20,6 @@ import (
 
 // ErrIncomplete reports that a leaver has handed over only a part of its log.
 var ErrIncomplete = errors.New("the log was not handed over completely")
-
-// finalMarkerFormat names an empty file, by position and incarnation, which shows that the mirror has all of a leaver's log.
-// The expiry of the kept copies is then no loss.
-const finalMarkerFormat = ".final-%s-%d"
 
 // memberConcurrency is the number of members that FetchAll reads at a time.
 const memberConcurrency = 32
@@ -39,8 +36,10 @@ type Census struct {
 	MemberCount, LeaverCount int
 	// AbsentCount is the departed members whose logs no member keeps: they were evicted or deleted nothing, or the copies have expired or are lost.
 	AbsentCount int
-	// Outdated has the evicted or revoked nodes whose logs members keep from an earlier leave, and the revoked ones in the mirror. Their later deletions are only on their disks.
+	// Outdated has the evicted or revoked nodes that did not answer, and whose logs are in the mirror or are kept from an earlier leave. Their later deletions are only on their disks.
 	Outdated []placement.Position
+	// UnverifiableCount is the leavers whose kept copies have no incarnation, and so may be partial or from an earlier leave.
+	UnverifiableCount int
 }
 
 // checkMissingCount returns ErrDiscarded if a log lacks deletions that its node has counted.
@@ -67,44 +66,109 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		}
 	}
 	copies, census := findCopies(ctx, gateway, members, report)
-	isCurrent, markerPaths := map[placement.Position]bool{}, map[placement.Position]string{}
-	for _, member := range members {
-		position := member.Position
-		if member.State == client.StateRevoked && copies[position] == nil && m.earlierPaths[position] != nil {
-			census.Outdated = append(census.Outdated, position) // The revocation hides whether it had left, and handed a log over.
-		}
-		if isCurrent[position] = !isExcluded(member); member.State != client.StateDeparted || isExcluded(member) {
-			continue
-		}
-		markerPaths[position] = filepath.Join(m.directory, fmt.Sprintf(finalMarkerFormat, position, member.Incarnation))
-		if _, err := os.Stat(markerPaths[position]); err != nil && copies[position] == nil && m.earlierPaths[position] != nil {
-			report(fmt.Errorf("node %s: %w: it has left since the last fetch, and no member that answered keeps its log", position, ErrDiscarded))
-		}
+	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
+	for index := range members {
+		listed[members[index].Position] = &members[index]
 	}
+	slices.SortFunc(positions, placement.Position.Compare)
+	var unverifiableCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
-	for pruner, addresses := range copies {
+	for _, position := range slices.Compact(positions) {
+		node := newAuditedNode(listed[position], m.getMarker(position), copies[position])
+		switch {
+		case node.hasOwnCopy():
+		case node.marker.kind == markerExcluded:
+			census.Outdated = append(census.Outdated, position)
+		case len(node.copies) > 0:
+			census.LeaverCount++
+		}
 		group.Go(func() error {
-			remote := &networkLog{gateway: gateway, copies: addresses, earlierPaths: m.earlierPaths[pruner], mayBeOutdated: !isCurrent[pruner] && addresses[len(addresses)-1].Kept != nil}
-			err := m.Fetch(ctx, pruner, remote)
-			if remote.missingErr != nil {
-				err = errors.Join(err, fmt.Errorf("node %s: %w", pruner, remote.missingErr))
-			}
-			if path := markerPaths[pruner]; err == nil && path != "" {
-				err = os.WriteFile(path, nil, 0o644)
+			remote := &networkLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
+			next, err := m.fetchNode(ctx, remote)
+			if node.hasLeft && remote.isListed && !remote.lastLeave.hasIncarnation {
+				unverifiableCount.Add(1)
 			}
 			if err != nil {
-				for _, address := range addresses {
-					if address.Member != pruner {
-						err = fmt.Errorf("%w; a copy came from %.12s, which has it from %.12s", err, address.Member, address.Kept.Sender)
-					}
-				}
+				report(node.describeFailure(err))
+			}
+			if err := m.saveMarker(next); err != nil {
 				report(err)
 			}
 			return ctx.Err()
 		})
 	}
-	return census, cmp.Or(group.Wait(), ctx.Err())
+	err = group.Wait()
+	census.UnverifiableCount = int(unverifiableCount.Load())
+	return census, cmp.Or(err, ctx.Err())
+}
+
+// auditedNode is a node whose log is in the mirror or on a member.
+type auditedNode struct {
+	// marker is the node's state before its log is fetched.
+	marker marker
+	// isListed is set if the gateway has the node's record, and hasLeft if a final copy of its log must exist or have existed.
+	isListed, hasLeft bool
+	// copies has the node's own log last, if the node has answered.
+	copies []client.PruneLogAddress
+}
+
+// newAuditedNode combines the gateway's record of a node, or nil, with the mirror's marker. A node without a record has departed,
+// and counts as a leaver unless an earlier fetch saw its eviction or revocation.
+func newAuditedNode(member *client.Member, earlier marker, copies []client.PruneLogAddress) auditedNode {
+	if member == nil {
+		return auditedNode{marker: earlier, hasLeft: earlier.kind != markerExcluded, copies: copies}
+	}
+	node := auditedNode{marker: marker{markerPending, member.Position, member.Incarnation}, isListed: true, copies: copies}
+	if isExcluded(*member) {
+		node.marker.kind = markerExcluded
+	} else if node.hasLeft = member.State == client.StateDeparted; node.hasLeft && earlier.kind == markerFinal && earlier.incarnation == member.Incarnation {
+		node.marker = earlier
+	}
+	return node
+}
+
+func (n auditedNode) hasOwnCopy() bool {
+	return len(n.copies) > 0 && n.copies[len(n.copies)-1].Kept == nil
+}
+
+// describeFailure adds the node and the origins of its copies to err.
+func (n auditedNode) describeFailure(err error) error {
+	err = fmt.Errorf("node %s: %w", n.marker.position, err)
+	if !n.isListed && n.hasLeft {
+		err = fmt.Errorf("%w; the gateway no longer lists the node, which may have been evicted instead", err)
+	}
+	for _, address := range n.copies {
+		if address.Kept != nil {
+			err = fmt.Errorf("%w; a copy came from %.12s, which has it from %.12s", err, address.Member, address.Kept.Sender)
+		}
+	}
+	return err
+}
+
+// fetchNode fetches the copies of remote, and returns the next marker of its node.
+func (m *Mirror) fetchNode(ctx context.Context, remote *networkLog) (next marker, err error) {
+	node := remote.node
+	next = node.marker
+	if node.isListed {
+		remote.maxIncarnation = next.incarnation
+	}
+	if len(node.copies) > 0 {
+		err = m.fetchFiles(ctx, next.position, remote)
+		err = errors.Join(err, remote.listErr, remote.checkVersions(ctx))
+	}
+	switch {
+	case !node.hasLeft:
+	case remote.hasLastLeave():
+		if next.incarnation = max(next.incarnation, remote.lastLeave.incarnation); err == nil {
+			next.kind = markerFinal
+		} else if next.incarnation > node.marker.incarnation {
+			next.kind = markerPending
+		}
+	case next.kind != markerFinal:
+		err = errors.Join(err, fmt.Errorf("%w: the node has left, and no member that answered keeps the log of its last leave", ErrDiscarded))
+	}
+	return next, err
 }
 
 // isExcluded reports whether member was evicted or revoked, and so handed over no log when it departed.
@@ -170,10 +234,7 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 			delete(copies, position)
 		case copies[position] == nil:
 			census.AbsentCount++
-		case isExcluded(member):
-			census.Outdated = append(census.Outdated, position)
 		}
 	}
-	census.LeaverCount = len(copies) - census.MemberCount - len(census.Outdated)
 	return copies, census
 }

@@ -36,10 +36,16 @@ func TestFetchAllReportsPartialCopyOfLeaversLog(t *testing.T) {
 				}
 				for index, member := range members {
 					if r.URL.Query().Has("pruner") && strings.Contains(r.URL.Path, member.Position.String()) {
+						for _, file := range testCase.copies[index] {
+							if strings.HasSuffix(r.URL.Path, file.Name) {
+								must(w.Write(make([]byte, file.Size)))
+								return
+							}
+						}
 						reply = client.PruneLogListing{Files: testCase.copies[index], ExpectedFiles: whole}
 					}
 				}
-				_ = json.NewEncoder(w).Encode(reply) // It also serves as the content of each file.
+				must(w.Write(must(json.Marshal(reply))))
 			}))
 			defer server.Close()
 			gateway, clientErr := client.New(server.URL)

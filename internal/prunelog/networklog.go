@@ -1,6 +1,7 @@
 package prunelog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,11 +12,15 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
-// errSuperseded reports a file that a leaver handed over unsealed, and continued after it had joined again.
-// The node has since removed it, so it and its predecessors do not connect to the later files.
+// errSuperseded reports a file that only an earlier leave handed over, and that does not connect to the later files: the node continued
+// or followed it after it had joined again, and has since removed it.
 var errSuperseded = errors.New("the copy is from an earlier leave")
+
+// errPredecessorsSkipped reports the failed download of a file that may be superseded. Its predecessors could leave a permanent gap in the mirror.
+var errPredecessorsSkipped = errors.New("the preceding files of this earlier leave were skipped")
 
 // unknownSize equals the size of no local file, and so forces a download.
 const unknownSize = -1
@@ -23,131 +28,263 @@ const unknownSize = -1
 // networkLog is one pruner's log, put together from its own files and from the copies that other members keep.
 type networkLog struct {
 	gateway *client.Client
-	// copies has the pruner's own log last, if the pruner is a present member.
-	copies []client.PruneLogAddress
-	// earlierPaths has the mirror's files of the pruner.
-	earlierPaths map[fileID]string
-	// mayBeOutdated is set unless the pruner is present or is known to have left: it may have joined again since it handed the copies over.
-	mayBeOutdated bool
+	mirror  *Mirror
+	node    auditedNode
+	// maxIncarnation caps the incarnation of a manifest, so that no sender can outrank the pruner's last one.
+	maxIncarnation uint64
 
-	// ListPruneLogFiles sets the fields below. candidates has the copies of each file, by name, in the order of preference.
-	candidates    map[string][]candidate
-	expectedSizes map[string]int64
-	// isContinued has the files that were handed over together with a later one, and so were sealed by then.
-	isContinued map[string]bool
-	// missingErr is set if the copies of a leaver's log together lack a part of it.
-	missingErr error
+	// ListPruneLogFiles sets the fields below. candidates has the copies of each file, by name: the own one, and then the longest first.
+	candidates map[string][]candidate
+	lastLeave  leaveRank
+	// isListed is set once any copy has been listed.
+	isListed bool
+	// required has the result of selectRequiredFiles, and isCurrent its names and those of the own files.
+	required  []client.PruneLogFile
+	isCurrent map[string]bool
+	// listErr has the missing deletions of lastLeave, and the failure to list a copy that has no duplicate.
+	listErr error
 }
 
-// candidate is one copy of a file.
+// candidate is one copy of a file, with its entry in the copy's manifest.
 type candidate struct {
-	address client.PruneLogAddress
-	size    int64
+	address  client.PruneLogAddress
+	size     int64
+	expected client.PruneLogFile
 }
 
-// checkComplete returns an error that wraps ErrIncomplete unless served, by name, has every byte of expected.
-func checkComplete(served map[string]client.PruneLogFile, expected []client.PruneLogFile) error {
-	for _, file := range expected {
-		if size := served[file.Name].Size; size < file.Size {
-			return fmt.Errorf("%w: the members keep %d of the %d bytes of %q; the rest is only on the disk of the node", ErrIncomplete, size, file.Size, file.Name)
+// leaveRank orders the leaves of a pruner. Copies without an incarnation precede the others, and are ordered by their last file.
+type leaveRank struct {
+	hasIncarnation bool
+	incarnation    uint64
+	lastName       string
+}
+
+func (r leaveRank) isBefore(other leaveRank) bool {
+	if r.hasIncarnation != other.hasIncarnation {
+		return other.hasIncarnation
+	}
+	return cmp.Or(cmp.Compare(r.incarnation, other.incarnation), cmp.Compare(r.lastName, other.lastName)) < 0
+}
+
+func (l *networkLog) rankListing(listing client.PruneLogListing) (rank leaveRank) {
+	if listing.Incarnation != nil {
+		return leaveRank{hasIncarnation: true, incarnation: min(*listing.Incarnation, l.maxIncarnation)}
+	}
+	for _, file := range listing.ExpectedFiles {
+		rank.lastName = max(rank.lastName, file.Name)
+	}
+	return rank
+}
+
+// hasLastLeave reports whether a listed copy may be from the pruner's last known incarnation.
+func (l *networkLog) hasLastLeave() bool {
+	return l.isListed && (!l.lastLeave.hasIncarnation || l.lastLeave.incarnation >= l.node.marker.incarnation)
+}
+
+// selectRequiredFiles returns the files of announced that a mirror must have. latest has the pruner's own files, or else those of its last leave.
+// Only a file that precedes all of latest in the same chain may have expired or been archived.
+func selectRequiredFiles(announced, latest []client.PruneLogFile) []client.PruneLogFile {
+	firstIndexes := map[chainID]uint32{}
+	for _, file := range latest {
+		id, isValid := parseFileName(file.Name)
+		if firstIndex, exists := firstIndexes[id.chain]; isValid && (!exists || id.index < firstIndex) {
+			firstIndexes[id.chain] = id.index
 		}
 	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(announced), func(file client.PruneLogFile) bool {
+		id, isValid := parseFileName(file.Name)
+		return !isValid || id.index < firstIndexes[id.chain]
+	})
+}
+
+// startsWithFile reports whether content starts with the bytes that expected describes. Without a digest it compares only the size.
+func startsWithFile(content []byte, expected client.PruneLogFile) bool {
+	if expected.Size < 0 || int64(len(content)) < expected.Size {
+		return false
+	}
+	return expected.Digest == record.Key{} || record.ComputeKey(content[:expected.Size]) == expected.Digest
 }
 
 // ListPruneLogFiles returns the pruner's own version of each file, or else the longest.
 func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error) {
-	l.candidates, l.expectedSizes, l.isContinued = map[string][]candidate{}, map[string]int64{}, map[string]bool{}
-	var expected []client.PruneLogFile
+	l.candidates, l.isCurrent = map[string][]candidate{}, map[string]bool{}
 	var missingCount int64
-	var keeperErr error
-	for _, address := range l.copies {
+	var announced, latest []client.PruneLogFile
+	listErrors, hasManifest := map[record.Key]error{}, map[record.Key]bool{}
+	for _, address := range l.node.copies {
 		listing, err := l.gateway.ListMemberPruneLog(ctx, address)
 		switch {
 		case address.Kept == nil && err != nil:
 			return nil, err
 		case address.Kept == nil: // The pruner is a member again, and the files of its leave may have expired.
-			expected, missingCount, keeperErr = nil, 0, nil
-			clear(l.expectedSizes)
+			latest, missingCount, listErrors = listing.Files, 0, nil
+		case err != nil:
+			listErrors[address.Kept.ID] = err
+			continue
+		case len(listing.Files) == 0 && len(listing.ExpectedFiles) == 0 && listing.MissingCount == 0:
+			continue // The copy has expired, or its keeper stopped before it had saved the manifest.
 		default:
-			expected, missingCount, keeperErr = append(expected, listing.ExpectedFiles...), max(missingCount, listing.MissingCount), cmp.Or(keeperErr, err)
-		}
-		for _, file := range listing.ExpectedFiles {
-			l.expectedSizes[file.Name] = max(l.expectedSizes[file.Name], file.Size)
-		}
-		handedOver := listing.ExpectedFiles
-		if len(handedOver) == 0 && address.Kept != nil {
-			handedOver = listing.Files
-		}
-		for _, file := range handedOver[:max(0, len(handedOver)-1)] { // A listing is in ascending order of index.
-			l.isContinued[file.Name] = true
-		}
-		for _, file := range listing.Files {
-			if address.Kept == nil {
-				l.candidates[file.Name] = nil
+			if len(listing.ExpectedFiles) > 0 {
+				hasManifest[address.Kept.ID] = true
+			} else if listing.Incarnation == nil {
+				listing.ExpectedFiles = listing.Files
 			}
-			l.candidates[file.Name] = append(l.candidates[file.Name], candidate{address, file.Size})
+			announced = append(announced, listing.ExpectedFiles...)
+			rank := l.rankListing(listing)
+			if l.lastLeave.isBefore(rank) {
+				l.lastLeave, latest, missingCount = rank, nil, 0
+			}
+			if rank == l.lastLeave {
+				latest, missingCount = append(latest, listing.ExpectedFiles...), max(missingCount, listing.MissingCount)
+			}
 		}
+		l.addCandidates(address, listing)
+	}
+	maps.DeleteFunc(listErrors, func(id record.Key, _ error) bool { return hasManifest[id] })
+	l.listErr = errors.Join(append(slices.Collect(maps.Values(listErrors)), checkMissingCount(missingCount))...)
+	l.required = selectRequiredFiles(announced, latest)
+	for _, file := range slices.Concat(l.required, latest) {
+		l.isCurrent[file.Name] = true
 	}
 	files := map[string]client.PruneLogFile{}
 	for name, candidates := range l.candidates {
-		slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.size, a.size) })
+		slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.getPriority(), a.getPriority()) })
 		files[name] = client.PruneLogFile{Name: name, Size: candidates[0].size}
 	}
-	if l.missingErr = checkComplete(files, expected); l.missingErr != nil || len(expected) == 0 {
-		l.missingErr = errors.Join(l.missingErr, keeperErr) // Otherwise a manifest shows that the other copies suffice.
-	}
-	l.missingErr = errors.Join(l.missingErr, checkMissingCount(missingCount))
 	l.considerEarlierFiles(files)
 	return slices.SortedFunc(maps.Values(files), func(a, b client.PruneLogFile) int { return cmp.Compare(a.Name, b.Name) }), nil
 }
 
+func (c candidate) getPriority() int64 {
+	if c.address.Kept == nil {
+		return maxFileSize + 1
+	}
+	return min(c.size, maxFileSize)
+}
+
+func (l *networkLog) addCandidates(address client.PruneLogAddress, listing client.PruneLogListing) {
+	l.isListed = true
+	expected := map[string]client.PruneLogFile{}
+	for _, file := range slices.Concat(listing.Files, listing.ExpectedFiles) {
+		expected[file.Name] = file
+	}
+	for _, file := range listing.Files {
+		l.candidates[file.Name] = append(l.candidates[file.Name], candidate{address, file.Size, expected[file.Name]})
+	}
+}
+
 // considerEarlierFiles changes files so that the mirror keeps what is newer than an outdated copy, and replaces a damaged copy.
 func (l *networkLog) considerEarlierFiles(files map[string]client.PruneLogFile) {
-	for id, path := range l.earlierPaths {
+	mayBeOutdated := !l.node.hasOwnCopy() && (!l.node.hasLeft || !l.hasLastLeave())
+	for id, path := range l.mirror.earlierPaths[l.node.marker.position] {
 		name := id.formatName()
 		candidates := l.candidates[name]
 		switch info, err := os.Stat(path); {
 		case err != nil:
-		case l.mayBeOutdated && info.Size() > files[name].Size:
+		case mayBeOutdated && info.Size() > files[name].Size:
 			files[name] = client.PruneLogFile{Name: name, Size: info.Size()}
 		case len(candidates) > 0 && candidates[0].address.Kept != nil:
-			if file, err := newOSSource(path).readFile(); err != nil || len(file.damage) > 0 {
+			if file, err := newOSSource(path).readFile(); err != nil || len(file.damage) > 0 || file.validSize < file.size {
 				files[name] = client.PruneLogFile{Name: name, Size: unknownSize}
 			}
 		}
 	}
 }
 
-// DownloadPruneLogFile writes the first intact one of the longest copies. If all are damaged, it writes the first, for Verify to report.
+func (l *networkLog) downloadCandidate(ctx context.Context, source candidate) ([]byte, error) {
+	var download limitedBuffer
+	err := l.gateway.DownloadMemberPruneLogFile(ctx, source.address, source.expected.Name, &download)
+	return download.content, err
+}
+
+// DownloadPruneLogFile writes the one of the longest copies that has the most intact bytes. If all are damaged, it writes the first, for Verify to report.
 func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) error {
 	candidates := l.candidates[name]
 	if candidates[0].address.Kept == nil {
 		return l.gateway.DownloadMemberPruneLogFile(ctx, candidates[0].address, name, destination)
 	}
 	var content []byte
+	var best *parsedFile
 	var failure error
 	for _, next := range candidates {
 		if next.size < candidates[0].size {
 			break
 		}
-		var download limitedBuffer
-		if err := l.gateway.DownloadMemberPruneLogFile(ctx, next.address, name, &download); err != nil {
-			failure = cmp.Or(failure, err)
-		} else if file := parseIntactFile(download.content); file != nil {
-			if !file.isSealed() && !l.isContinued[name] && next.size >= l.expectedSizes[name] && l.hasSuccessor(file.header.id) {
-				return errSuperseded
-			}
-			content, failure = download.content, nil
-			break
+		download, err := l.downloadCandidate(ctx, next)
+		if failure = cmp.Or(failure, err); err != nil {
+			continue
+		}
+		if file := parseIntactFile(download); file != nil && (best == nil || file.validSize > best.validSize) {
+			content, best = download, file
 		} else if content == nil {
-			content = download.content
+			content = download
+		}
+		if best != nil && best.validSize == best.size {
+			failure = nil
+			break
 		}
 	}
-	if failure == nil {
-		_, failure = destination.Write(content)
+	id, _ := parseFileName(name)
+	isFromEarlierLeave := !l.isCurrent[name] && l.hasSuccessor(id)
+	switch {
+	case failure != nil && isFromEarlierLeave:
+		return fmt.Errorf("%w: %w", errPredecessorsSkipped, failure)
+	case failure != nil:
+		return failure
+	case isFromEarlierLeave && (best == nil || !best.isSealed() || l.candidates[fileID{id.chain, id.index + 1}.formatName()] == nil):
+		return errSuperseded
 	}
-	return failure
+	_, err := destination.Write(content)
+	return err
+}
+
+// checkVersions compares the mirror, after a fetch, with every manifest. It saves each kept version of a file that has entries
+// which the mirror lacks, and returns ErrRewritten for it. It returns ErrIncomplete if it finds no copy of a required version.
+func (l *networkLog) checkVersions(ctx context.Context) (err error) {
+	required := map[string][]client.PruneLogFile{}
+	for _, file := range l.required {
+		required[file.Name] = append(required[file.Name], file)
+	}
+	var missingErr error
+	for _, name := range slices.Sorted(maps.Keys(l.isCurrent)) {
+		kept := slices.DeleteFunc(slices.Clone(l.candidates[name]), func(next candidate) bool { return next.address.Kept == nil })
+		id, ok := parseFileName(name)
+		if !ok || len(kept)+len(required[name]) == 0 {
+			continue
+		}
+		path := l.mirror.findPath(l.node.marker.position, id)
+		local, _ := newOSSource(path).readPrefix(maxFileSize) // An unreadable file has none of the versions.
+		isFound := map[client.PruneLogFile]bool{}
+		for _, next := range kept {
+			if isFound[next.expected] = isFound[next.expected] || startsWithFile(local, next.expected); isFound[next.expected] || local == nil {
+				continue
+			}
+			content, downloadErr := l.downloadCandidate(ctx, next)
+			if downloadErr != nil {
+				err = errors.Join(err, fmt.Errorf("download %s: %w", name, downloadErr))
+				continue
+			}
+			if hasFurtherEntries(content, local) {
+				err = errors.Join(err, saveBranch(path, content))
+			} else if parseIntactFile(local) == nil {
+				continue
+			}
+			isFound[next.expected] = startsWithFile(content, next.expected)
+		}
+		for _, file := range required[name] {
+			if missingErr == nil && !isFound[file] && !startsWithFile(local, file) {
+				missingErr = fmt.Errorf("%w: the mirror has no intact copy of the %d bytes of %s that a manifest lists; they may be only on the disk of the node", ErrIncomplete, file.Size, name)
+			}
+		}
+	}
+	return errors.Join(err, missingErr)
+}
+
+// hasFurtherEntries reports whether content and local are intact files of one pruner, and content has committed entries that local lacks.
+func hasFurtherEntries(content, local []byte) bool {
+	file, other := parseIntactFile(content), parseIntactFile(local)
+	return file != nil && other != nil && file.header.pruner.PublicKey == other.header.pruner.PublicKey &&
+		!bytes.HasPrefix(local, content[:max(0, file.committedSize-len(commitMarker))])
 }
 
 func (l *networkLog) hasSuccessor(id fileID) bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,9 +19,10 @@ import (
 func (f *guardFixture) listKeepers(pruner *member, name string, content []byte) []*member {
 	return slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool {
 		durable := m.disk.fs.CloneDurable()
-		return m.isRetired || !slices.ContainsFunc(f.members, func(sender *member) bool {
-			kept, err := vfs.ReadFile(durable, path.Join(logkeeper.Directory, pruner.certificate.Position.String()+"-"+sender.certificate.Position.String(), name))
-			return err == nil && (content == nil || bytes.Equal(kept, content))
+		directories, _ := durable.List(logkeeper.Directory) // A member that keeps no log has no such directory.
+		return m.isRetired || !slices.ContainsFunc(directories, func(directory string) bool {
+			kept, err := vfs.ReadFile(durable, path.Join(logkeeper.Directory, directory, name))
+			return err == nil && strings.HasPrefix(directory, pruner.certificate.Position.String()) && (content == nil || bytes.Equal(kept, content))
 		})
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 // The methods that serve operators and auditors, with their request and reply headers. No vote depends on them.
@@ -66,6 +67,8 @@ type LogChunk struct {
 type KeepLog struct {
 	_      struct{} `cbor:",toarray"`
 	Pruner placement.Position
+	// ID is the SHA-256 of the manifest of the preceding OfferLog.
+	ID     record.Key
 	Name   string
 	Offset int64
 }
@@ -79,6 +82,8 @@ type OfferLog struct {
 	FileBytes int64
 	// MissingCount is the number of deletions that Pruner had counted, and that Files lacked.
 	MissingCount int64
+	// Incarnation is that in which Pruner left, or nil if that is unknown.
+	Incarnation *uint64
 	// Age is for how long the log has been kept since Pruner left.
 	Age time.Duration
 }

@@ -9,7 +9,7 @@ func init() {
 			{"logkeeper/handover.go", "isFinished || announced.copyCount > 0", "announced.copyCount >= 0"},
 		}},
 		{"partial copy passes", detectByTest("prunelog", "TestFetchAllReportsPartialCopyOfLeaversLog"), []edit{
-			{"prunelog/networklog.go", "size < file.Size {", "false {"},
+			{"prunelog/networklog.go", "missingErr == nil && !isFound[file] &&", "false && !isFound[file] &&"},
 		}},
 		{"one sender fills the allowance", detectByTest("logkeeper", "TestOneSenderLeavesSpaceForOthers"), []edit{
 			{"logkeeper/allowance.go", " - shareBytes/freeShareDivisor", ""},

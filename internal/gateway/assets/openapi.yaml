@@ -153,10 +153,11 @@ paths:
                 properties:
                   files:
                     type: array
-                    items: &logFile {type: object, required: [name, size], properties: {name: {type: string}, size: &count {type: integer, format: int64}}}
-                  kept: {type: array, description: The logs of departed members., items: {type: object, properties: {pruner: *hex, sender: *hex}}}
+                    items: &logFile {type: object, required: [name, size], properties: {name: {type: string}, size: &count {type: integer, format: int64}, sha256: *hex}}
+                  kept: {type: array, description: The logs of departed members., items: {type: object, properties: {pruner: *hex, sender: *hex, id: *hex}}}
                   missing_count: {type: integer, description: Deletions that the member has counted and its log lacks.}
                   expected_files: {type: array, description: The files that the pruner of a kept log had when it left., items: *logFile}
+                  incarnation: {type: integer, format: int64, description: The incarnation in which the pruner of a kept log left.}
         default: *error
   /v1/prune-log/{name}:
     get:
@@ -172,11 +173,12 @@ paths:
   /v1/members/{position}/prune-log:
     get:
       operationId: listMemberPruneLog
-      summary: List any member's prune log or, with pruner and sender, a log that it keeps
+      summary: List any member's prune log or, with pruner, sender and id, a log that it keeps
       parameters:
         - &position {name: position, in: path, required: true, schema: *hex}
         - &pruner {name: pruner, in: query, schema: *hex}
         - &sender {name: sender, in: query, schema: *hex}
+        - &keptLogID {name: id, in: query, schema: *hex}
       responses:
         "200": {description: The files in ascending order of name., content: *logListing}
         default: *error
@@ -184,7 +186,7 @@ paths:
     get:
       operationId: getMemberPruneLogFile
       summary: Read one file of such a log
-      parameters: [*position, *pruner, *sender, {name: name, in: path, required: true, schema: {type: string}}]
+      parameters: [*position, *pruner, *sender, *keptLogID, {name: name, in: path, required: true, schema: {type: string}}]
       responses:
         "200": {description: The file., content: *binary}
         default: *error

@@ -1,0 +1,160 @@
+package prunelog
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
+
+// keptCopy is the result of one leave of testPruner. The download of a file with failingName fails.
+type keptCopy struct {
+	manifest    client.PruneLogListing
+	files       map[string][]byte
+	failingName string
+}
+
+func formatDraftName(index uint32) string { return fileID{chain: 7, index: index}.formatName() }
+
+func newKeptCopy(incarnation uint64, log signedLog) keptCopy {
+	kept := keptCopy{manifest: client.PruneLogListing{Incarnation: &incarnation}, files: map[string][]byte{}}
+	for _, entries := range log {
+		content := bytes.Join(entries, nil)
+		name := must(parseFile("", content)).header.id.formatName()
+		kept.files[name] = content
+		kept.manifest.ExpectedFiles = append(kept.manifest.ExpectedFiles, client.PruneLogFile{Name: name, Size: int64(len(content)), Digest: record.ComputeKey(content)})
+	}
+	return kept
+}
+
+// fetchKeptCopies runs FetchAll on a network whose only keeper has copies. The gateway does not list testPruner if pruner is nil.
+func fetchKeptCopies(t *testing.T, directory string, pruner *client.Member, copies ...keptCopy) (census Census, reported error) {
+	position, members := testPruner.certificate.Position, []client.Member{{State: client.StateActive}}
+	if pruner != nil {
+		members = append(members, *pruner)
+		members[1].Position = position
+	}
+	findCopy := func(r *http.Request) keptCopy { return copies[must(record.ParseKey(r.FormValue("id")))[1]] }
+	routes := http.NewServeMux()
+	routes.HandleFunc("/v1/members", func(w http.ResponseWriter, _ *http.Request) {
+		must(w.Write(must(json.Marshal(map[string]any{"members": members}))))
+	})
+	routes.HandleFunc("/v1/members/"+members[0].Position.String()+"/prune-log", func(w http.ResponseWriter, r *http.Request) {
+		var listing client.PruneLogListing
+		for index := range copies {
+			listing.Kept = append(listing.Kept, client.KeptLog{Pruner: position, Sender: position, ID: record.Key{1, byte(index)}})
+		}
+		if r.URL.Query().Has("id") {
+			kept := findCopy(r)
+			listing = kept.manifest
+			for _, name := range slices.Sorted(maps.Keys(kept.files)) {
+				listing.Files = append(listing.Files, client.PruneLogFile{Name: name, Size: int64(len(kept.files[name]))})
+			}
+		}
+		must(w.Write(must(json.Marshal(listing))))
+	})
+	routes.HandleFunc("/v1/members/{position}/prune-log/{name}", func(w http.ResponseWriter, r *http.Request) {
+		if kept := findCopy(r); kept.failingName == r.PathValue("name") {
+			w.WriteHeader(http.StatusNotFound)
+		} else {
+			must(w.Write(kept.files[r.PathValue("name")]))
+		}
+	})
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	census, err := must(OpenMirror(directory)).FetchAll(t.Context(), must(client.New(server.URL)), func(failure error) { reported = errors.Join(reported, failure) })
+	requireNoError(t, err)
+	return census, reported
+}
+
+func TestFetchAllComparesCopiesWithManifests(t *testing.T) {
+	log, forkedDraft, otherDraft := newDraft().sign(), newDraft(), newDraft()
+	*forkedDraft.files[2][4].intent = newIntent(100, draftKeyCount)
+	otherDraft.headers[0].id.chain = 8
+	first, last, forked := newKeptCopy(1, log[:1]), newKeptCopy(2, log), newKeptCopy(1, forkedDraft.sign())
+	zeroed, unreadable := newKeptCopy(2, log), newKeptCopy(2, log)
+	content := zeroed.files[formatDraftName(2)]
+	clear(content[len(content)-len(log[2][len(log[2])-1])-len(log[2][len(log[2])-2]):])
+	unreadable.failingName = formatDraftName(2)
+	for _, testCase := range []struct {
+		name               string
+		copies             []keptCopy
+		expected           error
+		expectedBatchCount int
+	}{
+		{"two leaves", []keptCopy{first, last}, nil, 9},
+		{"only the earlier leave", []keptCopy{first}, ErrDiscarded, 3},
+		{"only an empty directory", []keptCopy{{}}, ErrDiscarded, 0},
+		{"fork of equal size", []keptCopy{forked, last}, ErrRewritten, 10},
+		{"manifest of a prefix", []keptCopy{{manifest: first.manifest}, last}, nil, 9},
+		{"manifest of a fork", []keptCopy{{manifest: forked.manifest}, last}, ErrIncomplete, 9},
+		{"manifest of another chain", []keptCopy{{manifest: newKeptCopy(1, otherDraft.sign()[:1]).manifest}, last}, ErrIncomplete, 9},
+		{"manifest of an expired file", []keptCopy{{manifest: first.manifest}, newKeptCopy(2, log[1:])}, nil, 6},
+		{"archived file between two leaves", []keptCopy{first, newKeptCopy(2, log[2:])}, nil, 3},
+		{"zeroed tail in one copy", []keptCopy{zeroed, last}, nil, 9},
+		{"zeroed tail in every copy", []keptCopy{zeroed}, ErrIncomplete, 8},
+		{"unreadable file", []keptCopy{unreadable}, ErrIncomplete, 6},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			mirror := t.TempDir()
+			for range 2 {
+				_, reported := fetchKeptCopies(t, mirror, &client.Member{State: client.StateDeparted, Incarnation: 2}, testCase.copies...)
+				deletionCount := 0
+				readErr := ReadDeletions([]string{mirror}, func(Deletion) error { deletionCount++; return nil })
+				if !errors.Is(reported, testCase.expected) || deletionCount != testCase.expectedBatchCount*draftKeyCount {
+					t.Fatalf("the fetch reported %v and saved %d deletions (error %v), expected %v and %d batches", reported, deletionCount, readErr, testCase.expected, testCase.expectedBatchCount)
+				}
+				if _, err := verifyPaths(mirror); err != nil && reported == nil {
+					t.Fatalf("Verify returned %v after a successful fetch", err)
+				}
+			}
+		})
+	}
+}
+
+func TestMirrorRecordsStateOfUnlistedNode(t *testing.T) {
+	whole, leaver := newKeptCopy(2, newDraft().sign()), client.Member{State: client.StateDeparted, Incarnation: 2}
+	for name, testCase := range map[string]struct {
+		pruner   client.Member
+		copies   []keptCopy
+		expected error
+	}{
+		"fetched whole": {leaver, []keptCopy{whole}, nil},
+		"never fetched": {leaver, nil, ErrDiscarded},
+		"evicted":       {evictedPruner, nil, nil},
+	} {
+		mirror := writeLogAtLeave(t)
+		_, listedErr := fetchKeptCopies(t, mirror, &testCase.pruner, testCase.copies...)
+		if _, unlistedErr := fetchKeptCopies(t, mirror, nil); !errors.Is(listedErr, testCase.expected) || !errors.Is(unlistedErr, testCase.expected) {
+			t.Errorf("%s: the fetches reported %v and %v, expected %v", name, listedErr, unlistedErr, testCase.expected)
+		}
+	}
+}
+
+func TestFailedDownloadFromEarlierLeaveLeavesNoGap(t *testing.T) {
+	log, mirror := newDraft().sign(), t.TempDir()
+	first := newKeptCopy(1, signedLog{log[0], log[1][:1+2]})
+	for _, first.failingName = range []string{formatDraftName(1), ""} {
+		if _, reported := fetchKeptCopies(t, mirror, nil, first, newKeptCopy(2, log[2:])); (reported == nil) != (first.failingName == "") {
+			t.Errorf("with failingName %q, the fetch reported %v", first.failingName, reported)
+		}
+	}
+	_, err := verifyPaths(mirror)
+	requireNoError(t, err)
+}
+
+func TestCopyWithoutManifestGetsANotice(t *testing.T) {
+	current := newKeptCopy(0, newDraft().sign())
+	for expectedCount, kept := range []keptCopy{current, {files: current.files}} {
+		if census, reported := fetchKeptCopies(t, t.TempDir(), &leftPruner, kept); reported != nil || census.UnverifiableCount != expectedCount {
+			t.Errorf("the fetch reported %v with %+v, expected UnverifiableCount %d", reported, census, expectedCount)
+		}
+	}
+}
