@@ -99,19 +99,22 @@ func Open(path string) (*Directory, error) {
 		return nil, fmt.Errorf("%s: %w: version %d, this build supports %d; upgrade fenwick", path, ErrNewerFormat, version, FormatVersion)
 	}
 	lock := flock.New(filepath.Join(path, lockFile))
+	_, statErr := os.Lstat(lock.Path())
 	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	} else if !isLocked {
 		return nil, fmt.Errorf("%s: %w", path, ErrInUse)
 	}
 	directory := &Directory{path: path, lock: lock}
-	directory.setLockOwner()
+	if errors.Is(statErr, fs.ErrNotExist) {
+		directory.setLockOwner()
+	}
 	return directory, nil
 }
 
-// setLockOwner gives the lock file the owner of the version file. The node's user could not open one that a command of root has created.
+// setLockOwner gives a new lock file the owner of the directory. The node's user could not open one that a command of root has created.
 func (d *Directory) setLockOwner() {
-	if info, err := os.Stat(d.GetPath(VersionFile)); err == nil && os.Geteuid() == 0 {
+	if info, err := os.Stat(d.path); err == nil && os.Geteuid() == 0 {
 		owner := info.Sys().(*syscall.Stat_t)
 		_ = os.Lchown(d.GetPath(lockFile), int(owner.Uid), int(owner.Gid)) // A read-only filesystem has no new lock file.
 	}

@@ -15,7 +15,7 @@ func TestLockFileOfRootBelongsToTheNodesUser(t *testing.T) {
 	}
 	path := t.TempDir()
 	versionPath := filepath.Join(path, VersionFile)
-	if err := errors.Join(os.WriteFile(versionPath, []byte("1\n"), 0o600), os.Chown(versionPath, nodeUserID, nodeUserID)); err != nil {
+	if err := errors.Join(os.WriteFile(versionPath, []byte("1\n"), 0o600), os.Chown(path, nodeUserID, nodeUserID)); err != nil {
 		t.Fatal(err)
 	}
 	directory, err := Open(path)
