@@ -93,6 +93,9 @@ func (s *Store) unlinkSegment(dead *segment) error {
 	if err := s.catalogBeforeUnlink(dead); err != nil {
 		return err
 	}
+	if err := s.checkLostData(dead); err != nil {
+		return err
+	}
 	if err := s.disk.remove(dead.name); err != nil {
 		return err
 	}
@@ -132,7 +135,7 @@ func (s *Store) truncateDeadTail(target *segment) error {
 		return nil
 	}
 	size := vfs.RoundUp(int64(dead[len(dead)-1].start)) // Btrfs needs free space to cut within a block.
-	if size >= int64(dataEnd) {
+	if size >= int64(dataEnd) || s.checkLostData(target) != nil {
 		return nil
 	}
 	err := s.files.useFile(target, func(file vfs.File) error {
@@ -184,9 +187,15 @@ func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) er
 	if len(holes) == 0 {
 		return nil
 	}
+	var lostTail extentSet
+	s.mutex.RLock()
+	if len(target.truncated.gaps.lost) > 0 { // A resumed copy may have filled the last block.
+		lostTail = extentSet{{uint32(vfs.RoundDown(int64(target.dataEnd))), maxFileSize}}
+	}
+	s.mutex.RUnlock()
 	var info vfs.FileInfo
 	err := s.files.useFile(target, func(file vfs.File) (err error) {
-		for _, hole := range holes {
+		for _, hole := range holes.subtract(lostTail) {
 			punch := func() error { return file.PunchHole(int64(hole.start), hole.getLength()) }
 			if err := s.account.RetryWithReserve(func() error { return s.disk.modify(punch) }); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,16 +22,58 @@ import (
 // Invariant: a lost gap becomes dead space only after its salvage file is durable.
 const salvagePrefix = directoryName + "/lost-"
 
-// salvageState is the progress of a segment's salvage in this process. Only the reclaimer writes it.
+var (
+	errRestored      = errors.New("a lost gap has intact entries")
+	errUnreadableGap = errors.New("a lost gap is unreadable")
+)
+
+// salvageState is the progress of a segment's salvage in this process. Except for isRestored, only the reclaimer writes it.
 type salvageState struct {
 	isComplete bool
+	// isRestored reports that checkLostData has found an entry.
+	isRestored bool
 	// retryAt is zero until an attempt has failed.
 	retryAt sched.Instant
 	backoff sched.Backoff
 }
 
-// hasUnsalvagedData reports whether g has lost gaps whose bytes exist nowhere else. The caller holds the mutex.
-func (g *segment) hasUnsalvagedData() bool { return len(g.gaps.lost) > 0 && !g.salvage.isComplete }
+// hasUnsalvagedData reports whether g has lost gaps, or a lost tail, that no salvage has covered. The caller holds the mutex.
+func (g *segment) hasUnsalvagedData() bool {
+	return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 && !g.salvage.isComplete
+}
+
+// checkLostData returns an error unless the lost data of source still has no intact entry. The operator may have
+// restored the file since Open, and only the next Open indexes such entries.
+func (s *Store) checkLostData(source *segment) (err error) {
+	s.mutex.RLock()
+	lost, isRestored := source.gaps.lost.add(source.truncated.gaps.lost...), source.salvage.isRestored
+	s.mutex.RUnlock()
+	if len(lost) == 0 {
+		return nil
+	} else if isRestored {
+		return errRestored
+	}
+	file, err := s.disk.fs.Open(source.name) // A cached handle would not show a replaced file.
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	parser := segmentParser{file: file, salt: source.salt}
+	for _, gap := range lost {
+		parser.scan(gap)
+	}
+	if parser.hasReadError {
+		return errUnreadableGap
+	} else if len(parser.entries) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	source.salvage.isRestored = true
+	return errRestored
+}
 
 // needsSalvage reports whether the lost gaps of g keep its file from being unlinked or compacted. Until then they stay
 // in the segment, where a resumed copy can complete them. The caller holds the mutex.
@@ -64,7 +107,7 @@ func (s *Store) salvageSegments() time.Duration {
 // salvageSegment adds the lost gaps of source to its dead space or, after a read error or without room, schedules a retry.
 func (s *Store) salvageSegment(source *segment) {
 	lost := source.gaps.lost // It is constant in a segment without unreadable data.
-	if s.files.useFile(source, func(file vfs.File) error { return s.writeSalvageFile(file, source.salt, lost) }) != nil {
+	if s.checkLostData(source) != nil || s.files.useFile(source, func(file vfs.File) error { return s.writeSalvageFile(file, source.salt, lost) }) != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		source.salvage.backoff.First, source.salvage.backoff.Max = time.Second, maxReloadDelay
@@ -126,7 +169,7 @@ func encodeLostData(source io.ReaderAt, lost extentSet, visit func(encoded []byt
 		for gap.getLength() > 0 {
 			content := parser.read(extent{gap.start, gap.start + uint32(min(gap.getLength(), bufferSize))})
 			if parser.hasReadError {
-				return errors.New("a lost gap is unreadable")
+				return errUnreadableGap
 			}
 			for encoded = encoded[:0]; len(content) > 0; {
 				part := content[:min(len(content), int(vfs.BlockSize-gap.start%vfs.BlockSize))]

@@ -145,7 +145,7 @@ func (g *segment) computeFileBytes() int64 {
 
 // isDead reports whether the segment holds nothing live and is not waiting for its first entry.
 func (g *segment) isDead() bool {
-	return g.dead.bytes == int64(g.dataEnd) && (g.state == stateSealed || g.state == stateAppending && g.dataEnd > 0)
+	return g.dead.bytes == int64(g.dataEnd) && !g.hasUnsalvagedData() && (g.state == stateSealed || g.state == stateAppending && g.dataEnd > 0)
 }
 
 // drawSegment returns a segment with a new random name.

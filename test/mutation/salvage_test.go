@@ -6,7 +6,16 @@ func init() {
 			{"store/salvage.go", "err != nil || sizeBytes == 0", "err != nil || sizeBytes >= 0"},
 		}},
 		{"unreadable gap is salvaged as zeros", detectByTest("store", "TestFailedSalvageKeepsTheSegmentAndIsRetried/read error"), []edit{
-			{"store/salvage.go", "if parser.hasReadError {", "if false {"},
+			{"store/salvage.go", `errors.New("a lost gap is unreadable")`, "error(nil)"},
+		}},
+		{"restored gap is salvaged", detectByTest("store", "TestGapThatIsRestoredWhileOpenKeepsItsRecord"), []edit{
+			{"store/salvage.go", "len(parser.entries) == 0", "len(parser.entries) >= 0"},
+		}},
+		{"segment is unlinked without a scan of its lost data", detectByTest("store", "TestGapThatIsRestoredAfterItsSalvageKeepsItsRecord"), []edit{
+			{"store/reclaim.go", "s.checkLostData(dead); err != nil", "s.checkLostData(dead); false"},
+		}},
+		{"hole covers the start of a lost tail", detectByTest("store", "TestHoleEndsWithTheDataOfATruncatedSegment"), []edit{
+			{"store/reclaim.go", "holes.subtract(lostTail)", "holes.subtract(lostTail[:0])"},
 		}},
 		{"lost gap keeps its segment", detectByTest("store", "TestLostGapKeepsOnlyItsOwnBytes"), []edit{
 			{"store/reclaim.go", "s.salvageSegments()", "sched.Forever"},
