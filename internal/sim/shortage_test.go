@@ -172,7 +172,7 @@ func TestFullMemberStopsComparing(t *testing.T) {
 			counts := map[wire.Method]int{}
 			for _, method := range []wire.Method{wire.MethodSummarize, wire.MethodList} {
 				f.addFilter(method, func(packet *simnet.Packet, sender, receiver *member) {
-					if packet.Request == nil && (sender == full && receiver == f.nearest[1] || receiver == full && method == wire.MethodList) {
+					if packet.Request == nil && (sender == full && receiver == f.nearest[1] || (sender == full || receiver == full) && method == wire.MethodList) {
 						counts[method]++
 					}
 				})
