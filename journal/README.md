@@ -238,16 +238,20 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [404 after a holder with a damaged copy had vouched for evicted ones](damaged-holder-vouches-for-evictions.md)
 - [The deadline of a deferred copy restarted when the successor was evicted](deferral-deadline-restarts.md)
 - [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
+- [A displaced member was the fifth faulty holder](displaced-member-counts-as-faulty.md)
 - [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
+- [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
 - [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
 - [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
 - [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
 - [Punched holes counted as copies](holes-counted-as-copies.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
+- [Kept copies of different logs were taken for one](kept-copy-identity.md)
+- [A kept copy with a zeroed tail passed the audit](kept-copy-zeroed-tail.md)
 - [`leave` exited 1 after a finished leave that kept a corrupt copy](leave-with-corrupt-copy-fails.md)
 - [One liar hid a record on evicted members after the loss of their successors](liar-accounts-for-evictions.md)
 - [`store list` as root locked out the node's user](lock-owned-by-root.md)
@@ -266,17 +270,21 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
 - [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)
+- [The Python verifier called a log invalid after one gateway error](second-verifier-retries.md)
+- [A segment that was restored under a running node was unlinked](segment-restored-while-running.md)
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)
-- [Open: a full member skips small records that would fit](small-records-skipped.md)
+- [A full member skipped small records that would fit](small-records-skipped.md)
 - [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
 - [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
 - [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
 - [A leaver exited although no member had its departure](unannounced-departure.md)
 - [404 for a saved record after its unfetchable key was forgotten](unfetchable-key-forgotten.md)
+- [The audit ignored a lost log once the gateway no longer listed its leaver](unlisted-leaver.md)
 - [Two ways to advertise addresses that some members cannot dial](unreachable-relays.md)
 - [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
+- [One unreadable log file kept the other files from auditors](unreadable-log-file-handover.md)
 - [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)
 - [A member missed both the join and the revocation of a newcomer](unseen-revoked-newcomer.md)
 - [The upgrade on a full btrfs never started](upgrade-on-full-btrfs.md)
