@@ -1,6 +1,7 @@
 package logkeeper
 
 import (
+	"io/fs"
 	"path"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -57,5 +59,19 @@ func TestCopyThatLostItsManifestIsNotListed(t *testing.T) {
 	}
 	if status := wire.Status(s.HandleList(&wire.ListLog{Log: &log}).Kind); status == wire.StatusOK {
 		t.Errorf("the listing has status %q, expected an error", status)
+	}
+}
+
+// unmountedFS lists files through an open descriptor, but finds none by its path.
+type unmountedFS struct{ vfs.FS }
+
+func (unmountedFS) Stat(string) (vfs.FileInfo, error) { return vfs.FileInfo{}, fs.ErrNotExist }
+
+func TestUnmountedLogIsNotListedAsEmpty(t *testing.T) {
+	s, _ := startKeeper(t, 1<<30, 0)
+	log := storeCopy(s, placement.Position{}, 1, "abc", "abc")
+	s.FS = unmountedFS{s.FS}
+	if status := wire.Status(s.HandleList(&wire.ListLog{Log: &log}).Kind); status != wire.StatusDiskFailed {
+		t.Errorf("the listing has status %q, expected %q", status, wire.StatusDiskFailed)
 	}
 }

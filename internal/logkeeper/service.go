@@ -149,6 +149,8 @@ func (s *Service) listFiles(log *api.KeptLog) ([]api.PruneLogFile, error) {
 			files = append(files, api.PruneLogFile{Name: name, Size: info.Size})
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
+		} else if current, listErr := s.listNames(getLogDirectory(log)); listErr != nil || slices.Contains(current, name) {
+			return nil, fmt.Errorf("%s is listed but its path does not exist: the data directory was moved or unmounted", name)
 		}
 	}
 	return files, err
@@ -233,6 +235,8 @@ func (s *Service) callMember(address api.PruneLogAddress, request transport.Mess
 		return reply.Message, nil
 	case wire.StatusAbsent:
 		return transport.Message{}, fmt.Errorf("member %s: %w", address.Member, api.ErrNoLogFile)
+	case wire.StatusDiskFailed:
+		return transport.Message{}, fmt.Errorf("member %.12s cannot read the log: %s", address.Member, reply.GetStatus())
 	default:
 		return transport.Message{}, fmt.Errorf("%w: %.12s: %s", api.ErrMemberUnavailable, address.Member, reply.GetStatus())
 	}

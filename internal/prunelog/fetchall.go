@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -187,6 +188,12 @@ func selectRecentlyEvicted(members []client.Member) map[placement.Position]bool 
 	return selected
 }
 
+// isUnanswered reports whether err is a timeout, or the gateway's report that it got no reply from a member.
+func isUnanswered(err error) bool {
+	statusErr, hasStatus := errors.AsType[*client.StatusError](err)
+	return errors.Is(err, context.DeadlineExceeded) || hasStatus && statusErr.StatusCode == http.StatusServiceUnavailable
+}
+
 // findCopies asks each present or recently evicted member which logs it has, and returns their addresses by pruner.
 func findCopies(ctx context.Context, gateway *client.Client, members []client.Member, report func(error)) (map[placement.Position][]client.PruneLogAddress, Census) {
 	isPresent := func(member client.Member) bool {
@@ -208,7 +215,7 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 			defer cancel()
 			listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: member.Position})
 			keptLogs[index], hasAnswered[index] = listing.Kept, err == nil
-			if !isPresent(member) && err != nil {
+			if !isPresent(member) && isUnanswered(err) {
 				return nil
 			}
 			if err = cmp.Or(err, checkMissingCount(listing.MissingCount)); err != nil {

@@ -67,6 +67,7 @@ func fetchKeptCopies(t *testing.T, directory string, pruner *client.Member, copi
 			must(w.Write(kept.files[r.PathValue("name")]))
 		}
 	})
+	routes.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 	server := httptest.NewServer(routes)
 	defer server.Close()
 	census, err := must(OpenMirror(directory)).FetchAll(t.Context(), must(client.New(server.URL)), func(failure error) { reported = errors.Join(reported, failure) })
@@ -156,5 +157,20 @@ func TestCopyWithoutManifestGetsANotice(t *testing.T) {
 		if census, reported := fetchKeptCopies(t, t.TempDir(), &leftPruner, kept); reported != nil || census.UnverifiableCount != expectedCount {
 			t.Errorf("the fetch reported %v with %+v, expected UnverifiableCount %d", reported, census, expectedCount)
 		}
+	}
+}
+
+func TestEvictedMemberWithFailedDiskIsReported(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/members" {
+			must(w.Write(must(json.Marshal(map[string][]client.Member{"members": {evictedPruner}}))))
+		} else {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	defer server.Close()
+	failureCount := 0
+	if _, err := must(OpenMirror(t.TempDir())).FetchAll(t.Context(), must(client.New(server.URL)), func(error) { failureCount++ }); err != nil || failureCount != 1 {
+		t.Errorf("FetchAll returned %v and reported %d failures, expected 1", err, failureCount)
 	}
 }

@@ -32,5 +32,11 @@ func init() {
 		{"failed download leaves a gap", detectByTest("prunelog", "TestFailedDownloadFromEarlierLeaveLeavesNoGap"), []edit{
 			{"prunelog/fetch.go", "errors.Is(err, errPredecessorsSkipped)", "false"},
 		}},
+		{"unmounted log is empty", detectByTest("logkeeper", "TestUnmountedLogIsNotListedAsEmpty"), []edit{
+			{"logkeeper/service.go", "listErr != nil || slices.Contains(current, name)", "listErr != nil && slices.Contains(current, name)"},
+		}},
+		{"errors of evicted members are ignored", detectByTest("prunelog", "TestEvictedMemberWithFailedDiskIsReported"), []edit{
+			{"prunelog/fetchall.go", "&& isUnanswered(err)", "&& err != nil"},
+		}},
 	})
 }
