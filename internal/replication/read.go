@@ -236,9 +236,11 @@ func (r *readAttempt) askGroup() bool {
 		r.early = s.requestEarlyParts(r.key, r.view, unasked)
 	}
 	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(), 2*s.Client.GetBaseRoundTrip()), 1
-	for len(unasked) > 0 {
+	for onSlowHandler := link.SetSuspended; len(unasked) > 0; onSlowHandler = nil {
 		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {
-			r.send(unasked[0])
+			request := r.buildRequest()
+			request.OnSlowHandler = onSlowHandler
+			r.fanout.Send(unasked[0], request)
 		}
 		if len(unasked) > 0 && !s.Client.IsConnected(unasked[0]) {
 			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)

@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// After minPresumingCount receipts, the other copies count as sent once they have had sentFactor times as long as the latest one.
+	// After minPresumingCount copies have arrived, the other copies count as sent once they have had sentFactor times as long as the latest one.
 	minPresumingCount = 2
 	sentFactor        = 3
 )
 
 // uplinkTurn tracks which copies of a small write may still be queued on the uplink. A receipt also waits for its member's disk,
-// which must not be measured as the link's rate.
+// which must not be measured as the link's rate, so an interim reply counts like one.
 type uplinkTurn struct {
 	link        *stripe.Reservation
 	copyBytes   int
@@ -25,7 +25,7 @@ type uplinkTurn struct {
 	sentAt sched.Instant
 }
 
-// addReceipt notes the receipt of another node, which took elapsed.
+// addReceipt notes the receipt or the interim reply of another node, whichever is first, which took elapsed.
 func (t *uplinkTurn) addReceipt(elapsed time.Duration) {
 	if t.link == nil {
 		return

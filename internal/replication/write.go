@@ -26,6 +26,10 @@ const (
 	receiptDomain = "fenwick receipt v1\x00"
 	// minUplinkBytes takes 0.8 s at 20 Mbit/s, which is well below firstAttemptTimeout.
 	minUplinkBytes = 2 << 20
+	// minPendingWriteBytes takes 13 s on a disk of 2.5 MB/s. A write counts as at least minPendingWriteSize, which keeps
+	// the number of requests below the transport's limit for one peer.
+	minPendingWriteBytes = 32 << 20
+	minPendingWriteSize  = 20 << 10
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
 	// maxForwardCount bounds the forwarded attempts of one write.
@@ -44,7 +48,24 @@ const (
 
 // WriteRecord implements api.Node.
 func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
-	deadline, needsScatter := s.Runtime.Now().Add(requestTimeout), len(item.Data) > s.getWholeSizeLimit()
+	deadline := s.Runtime.Now().Add(requestTimeout)
+	if len(item.Data) > smallRecordSize {
+		return s.writeRecord(item, deadline)
+	}
+	pending, err := s.pendingWrites.Reserve(max(len(item.Data), minPendingWriteSize), 1, admissionTimeout)
+	if err != nil {
+		return api.WriteResult{}, fmt.Errorf("write record %s: %w: earlier uploads wait for the uplink or for the members' disks", item.Key, api.ErrBusy)
+	}
+	defer pending.Release()
+	result, err := s.writeRecord(item, deadline)
+	if err == nil {
+		pending.Complete()
+	}
+	return result, err
+}
+
+func (s *Service) writeRecord(item record.Record, deadline sched.Instant) (api.WriteResult, error) {
+	needsScatter := len(item.Data) > s.getWholeSizeLimit()
 	sentBytes, copyCount := len(item.Data)*quorum.GroupSize, 1
 	if needsScatter {
 		sentBytes, copyCount = len(item.Data), quorum.GroupSize
@@ -58,9 +79,10 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	header := wire.Write{Key: item.Key}
 	var receipts []wire.Receipt
 	if !needsScatter {
-		if receipts = s.forwardWrite(item); len(receipts) > 0 {
+		if receipts = s.forwardWrite(item, link); len(receipts) > 0 {
 			link.Complete()
 		}
+		link.SetSuspended(false)
 	}
 	for retries := s.newRetrySchedule(deadline); len(receipts) < quorum.Write; {
 		if needsScatter {
@@ -145,7 +167,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Observe, fanout.Quorum = s.observeMissedWrites(header.Key), min(quorum.Write, len(current.group))
 	for _, member := range view.GetMembers(current.group) {
-		fanout.Send(member, buildWrite(view, member, header, data))
+		fanout.SendWithInterimReply(member, buildWrite(view, member, header, data))
 	}
 	for _, joiner := range view.GetMembers(listJoiners(view, current.group, header.Key)) {
 		request := buildWrite(view, joiner, wire.Write{Key: header.Key, Mode: wire.WriteCopy, Scatter: header.Scatter}, data)
@@ -155,10 +177,15 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	receipts := make([]wire.Receipt, 0, quorum.Write)
 	for len(receipts) < quorum.Write {
 		reply, ok := s.receiveWriteReply(fanout, current, len(receipts))
-		if !ok && s.extendQueuedAttempt(current) {
+		if !ok && s.extendQueuedAttempt(current, header.Key) {
 			continue
 		} else if !ok {
 			break
+		}
+		if reply.IsInterim {
+			current.slowMembers = append(current.slowMembers, reply.Peer.Position())
+			current.turn.addReceipt(reply.Elapsed)
+			continue
 		}
 		s.recordReply(current, reply)
 		if reply.GetStatus() == wire.StatusIncomplete && current.resendDeadline != 0 && !slices.Contains(wholeReceivers, reply.Peer) {
@@ -169,7 +196,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 		if reply.GetStatus() != wire.StatusOK {
 			continue
 		}
-		if reply.Peer.Position() != view.Self.Position() {
+		if position := reply.Peer.Position(); position != view.Self.Position() && !slices.Contains(current.slowMembers, position) {
 			current.turn.addReceipt(reply.Elapsed)
 		}
 		receipt := wire.Receipt{Signer: reply.Peer.Position()}
@@ -185,14 +212,27 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	return receipts
 }
 
-// extendQueuedAttempt gives current more time if it has timed out on a saturated uplink, where a retry would queue behind its own copies.
-func (s *Service) extendQueuedAttempt(current *attempt) bool {
+// extendQueuedAttempt gives current more time if it has timed out on a saturated uplink or on slow disks, where a retry would queue behind its own copies.
+func (s *Service) extendQueuedAttempt(current *attempt, key record.Key) bool {
 	now := s.Runtime.Now()
-	if current.isQueued = current.queuedDeadline != 0 && now >= current.deadline && (s.uplink.IsSaturated() || s.getQueueingAllowance() > 0); !current.isQueued || now >= current.queuedDeadline {
+	isLate := current.queuedDeadline != 0 && now >= current.deadline
+	awaitsDisks := isLate && current.isAwaitingDisks(s.Membership.GetStanding().View, key)
+	if current.isQueued = isLate && (s.uplink.IsSaturated() || s.getQueueingAllowance() > 0); !current.isQueued && !awaitsDisks || now >= current.queuedDeadline {
 		return false
 	}
 	current.deadline = min(now.Add(firstAttemptTimeout), current.queuedDeadline)
 	return true
+}
+
+// isAwaitingDisks reports whether key still has the attempt's group in view, and a quorum of it has stored the record or is storing it.
+func (a *attempt) isAwaitingDisks(view *membership.View, key record.Key) bool {
+	storingCount := 0
+	for index, position := range a.group {
+		if a.statuses[index] == 0 && (position == view.Self.Position() || slices.Contains(a.slowMembers, position)) {
+			storingCount++
+		}
+	}
+	return storingCount+a.countStatus(wire.StatusOK) >= quorum.Write && slices.Equal(a.group, view.Ring.FindGroup(key))
 }
 
 // receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.
@@ -222,7 +262,7 @@ func listJoiners(view *membership.View, group placement.Group, key record.Key) [
 
 // forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
 // It tries again after a stalled member or a view mismatch, because a direct write would cost up to 7 handshakes.
-func (s *Service) forwardWrite(item record.Record) []wire.Receipt {
+func (s *Service) forwardWrite(item record.Record, link *stripe.Reservation) []wire.Receipt {
 	for range maxForwardCount {
 		view := s.Membership.GetStanding().View
 		group, members := s.chooseForwarders(view, item.Key)
@@ -230,7 +270,9 @@ func (s *Service) forwardWrite(item record.Record) []wire.Receipt {
 			return nil
 		}
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
-		reply := s.callForwarders(members, buildWholeWrite(header, item.Data))
+		request := buildWholeWrite(header, item.Data)
+		request.OnSlowHandler = link.SetSuspended
+		reply := s.callForwarders(members, request)
 		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
 			return s.verifyReceipts(&header, members, forwarded.Receipts)
 		}

@@ -40,6 +40,8 @@ type Reply struct {
 	Elapsed time.Duration
 	// Err is the transport's error if the peer gave no reply.
 	Err error
+	// IsInterim marks the report of Fanout.SendWithInterimReply, which has no message.
+	IsInterim bool
 }
 
 // GetStatus returns the peer's status, or wire.StatusNoReply.

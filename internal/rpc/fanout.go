@@ -50,6 +50,21 @@ func (f *Fanout) SendObserved(peer *identity.Member, request transport.Message, 
 	})
 }
 
+// SendWithInterimReply is Send, but an interim reply precedes the reply if request has arrived and peer's handler is slow.
+func (f *Fanout) SendWithInterimReply(peer *identity.Member, request transport.Message) {
+	sentAt, isReported := f.client.runtime.Now(), false
+	request.OnSlowHandler = func(bool) {
+		elapsed := f.client.runtime.Now().Sub(sentAt)
+		f.mutex.Lock()
+		if !isReported {
+			isReported, f.replies = true, append(f.replies, Reply{Peer: peer, Elapsed: elapsed, IsInterim: true})
+			defer f.signal.Notify()
+		}
+		f.mutex.Unlock()
+	}
+	f.Send(peer, request)
+}
+
 // SendAfter adds a request that is sent after delay. It never blocks.
 func (f *Fanout) SendAfter(delay time.Duration, peer *identity.Member, request transport.Message) {
 	f.pending = append(f.pending, peer)
@@ -98,7 +113,7 @@ func (f *Fanout) Receive(timeout time.Duration) (Reply, bool) {
 	for isNotified := true; !ok && isNotified; reply, ok = f.takeReply() {
 		isNotified = f.signal.Wait(timeout)
 	}
-	if ok {
+	if ok && !reply.IsInterim {
 		index := slices.Index(f.pending, reply.Peer)
 		f.pending = slices.Delete(f.pending, index, index+1)
 	}

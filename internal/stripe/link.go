@@ -25,6 +25,8 @@ const (
 	saturationDivisor = 4
 	// maxBacklogDelay is also the delay at an unknown rate.
 	maxBacklogDelay = 4 * time.Second
+	// Suspended transfers make room for at most maxSuspendedFactor times minActiveBytes.
+	maxSuspendedFactor = 32
 	// ToleratedCongestion covers a full queue in a usual router. Above it, minActiveBytes shrinks in inverse proportion to the congestion.
 	ToleratedCongestion = 150 * time.Millisecond
 )
@@ -41,6 +43,8 @@ type LinkQueue struct {
 	mutex       sync.Mutex // protects the fields below and those of each Reservation
 	activeBytes int
 	waiters     []*Reservation
+	// suspendedBytes is the part of activeBytes that belongs to suspended transfers.
+	suspendedBytes int
 	// measuredSince is zero, or the time of the first progress since a transfer had to wait. measuredBytes is the progress since.
 	measuredSince  sched.Instant
 	measuredBytes  int
@@ -62,6 +66,7 @@ type Reservation struct {
 	copyCount      int
 	admitted       sched.Signal
 	isAccepted     bool
+	isSuspended    bool
 }
 
 // NewLinkQueue returns a queue that always admits transfers up to minActiveBytes.
@@ -139,7 +144,8 @@ func (q *LinkQueue) hasRoomLocked(next *Reservation) bool {
 	// The rate falls only while transfers wait, so a rate that recent progress does not confirm admits nothing.
 	q.advanceIntervalLocked(q.runtime.Now())
 	confirmedBytes := min(int(q.bytesPerSecond), maxGrowthFactor*max(q.recentBytes, q.previousBytes))
-	return q.activeBytes < max(q.computeMinActiveBytes()/next.copyCount, confirmedBytes, 1)
+	minActiveBytes := q.computeMinActiveBytes()
+	return q.activeBytes-min(q.suspendedBytes, maxSuspendedFactor*minActiveBytes) < max(minActiveBytes/next.copyCount, confirmedBytes, 1)
 }
 
 // computeMinActiveBytes follows the congestion, because minActiveBytes assumes a link of the node's own.
@@ -174,7 +180,8 @@ func (q *LinkQueue) checkWaiter(waiter *Reservation, deadline sched.Instant, gra
 	if waiter.isAccepted {
 		deadline = deadline.Add(gracePeriod)
 	}
-	if isMeasured := q.updateRateLocked(now); now < deadline && (!isMeasured || float64(backlogBytes) <= q.bytesPerSecond*deadline.Sub(now).Seconds()) {
+	// While most bytes wait for disks, the rate is not that of the link.
+	if isMeasured := q.updateRateLocked(now) && 2*q.suspendedBytes <= q.activeBytes; now < deadline && (!isMeasured || float64(backlogBytes) <= q.bytesPerSecond*deadline.Sub(now).Seconds()) {
 		waiter.isAccepted = waiter.isAccepted || isMeasured
 		return nil
 	}
@@ -231,6 +238,20 @@ func (r *Reservation) addProgressLocked(byteCount int) {
 	r.releaseLocked(min(byteCount, r.remainingBytes))
 }
 
+// SetSuspended reports whether the transfer waits for a peer's disk. Meanwhile it needs no link, so others are admitted instead.
+func (r *Reservation) SetSuspended(isSuspended bool) {
+	q := r.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if r.isSuspended {
+		q.suspendedBytes -= r.remainingBytes
+	}
+	if r.isSuspended = isSuspended; isSuspended {
+		q.suspendedBytes += r.remainingBytes
+	}
+	q.admitWaitersLocked()
+}
+
 // Release gives up the remaining bytes. It may be called repeatedly.
 func (r *Reservation) Release() {
 	r.queue.mutex.Lock()
@@ -244,7 +265,14 @@ func (r *Reservation) releaseLocked(byteCount int) {
 		q.activeCount--
 		q.isBacklogged = q.isBacklogged && q.activeCount+len(q.waiters) > 0
 	}
-	for q.activeBytes -= byteCount; len(q.waiters) > 0 && q.hasRoomLocked(q.waiters[0]); q.waiters = q.waiters[1:] {
+	if q.activeBytes -= byteCount; r.isSuspended {
+		q.suspendedBytes -= byteCount
+	}
+	q.admitWaitersLocked()
+}
+
+func (q *LinkQueue) admitWaitersLocked() {
+	for ; len(q.waiters) > 0 && q.hasRoomLocked(q.waiters[0]); q.waiters = q.waiters[1:] {
 		q.admitLocked(q.waiters[0])
 		q.waiters[0].admitted.Notify()
 	}

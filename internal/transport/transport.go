@@ -63,6 +63,9 @@ type Message struct {
 	Release func()
 	// ExtraConnectionCount, if positive, lets a request and its reply travel on one of that many further connections to the peer.
 	ExtraConnectionCount int
+	// OnSlowHandler, if set in a request, is called with true once the peer's handler has run for ProgressInterval, and then with false
+	// when it returns. In between, the call waits for the peer and not for a link. It must not block, and may race with the call's timeout.
+	OnSlowHandler func(isRunning bool)
 }
 
 // Handler answers one request. Each request runs in its own task, so a handler may block.

@@ -81,7 +81,7 @@ func (c *call) deliverRequest() {
 	callee.connections[c.caller] = true
 	callee.process.Go(func() {
 		network.observe(&c.request)
-		message := callee.handler(c.request.From, c.request.Class, c.request.Message)
+		message := c.runHandler(callee)
 		if callee.process.HasCrashed() {
 			return
 		}
@@ -91,6 +91,39 @@ func (c *call) deliverRequest() {
 			c.caller.connections[callee] = true
 			c.complete(reply, nil)
 		})
+	})
+}
+
+// runHandler returns the reply of callee's handler, and implements transport.Message.OnSlowHandler.
+func (c *call) runHandler(callee *Endpoint) transport.Message {
+	request, isReported := c.request.Message, false
+	if request.OnSlowHandler != nil {
+		request.OnSlowHandler = nil
+		timer := c.caller.network.scheduler.After(transport.ProgressInterval, func() {
+			isReported = true
+			c.sendHandlerReport(callee, true)
+		})
+		defer timer.Stop()
+	}
+	reply := callee.handler(c.request.From, c.request.Class, request)
+	if isReported {
+		c.sendHandlerReport(callee, false)
+	}
+	return reply
+}
+
+// sendHandlerReport uses no Packet, because a report overtakes all queued messages.
+func (c *call) sendHandlerReport(callee *Endpoint, isRunning bool) {
+	network := c.caller.network
+	deliver := func() {
+		if c.done != nil {
+			c.request.Message.OnSlowHandler(isRunning)
+		}
+	}
+	callee.process.Post(func() {
+		if !network.isCut(c.request.To, c.request.From) {
+			network.scheduler.After(network.Conditions.Delay, func() { c.caller.process.Post(deliver) })
+		}
 	})
 }
 

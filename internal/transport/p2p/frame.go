@@ -41,7 +41,13 @@ const (
 	// with its queueing delay in timeoutMillis.
 	frameCheckpoint
 	frameAcknowledgement
+	// frameHandlerRunning states that the handler of a request has run for transport.ProgressInterval, and frameHandlerReturned that it has then returned.
+	frameHandlerRunning
+	frameHandlerReturned
 )
+
+// flagReportSlowHandler asks for frameHandlerRunning and frameHandlerReturned.
+const flagReportSlowHandler = 1
 
 // The reasons in a frameRefusal.
 const (
@@ -89,6 +95,8 @@ type frameHeader struct {
 	kind        uint8
 	payloadSize uint32
 	callID      uint32
+	// flags is 0, or flagReportSlowHandler in a request.
+	flags uint8
 	// timeoutMillis is the remaining timeout of a request.
 	timeoutMillis uint32
 	// headerSize and bodySize are those of the whole message.
@@ -100,7 +108,7 @@ type frameHeader struct {
 func (h frameHeader) getMessageSize() int { return int(h.headerSize) + int(h.bodySize) }
 
 func (h frameHeader) appendTo(buffer []byte) []byte {
-	buffer = append(buffer, byte(h.frameType), byte(h.lane), h.kind, 0)
+	buffer = append(buffer, byte(h.frameType), byte(h.lane), h.kind, h.flags)
 	for _, field := range [...]uint32{h.payloadSize, h.callID, h.timeoutMillis, h.headerSize, h.bodySize, h.sentAtMillis} {
 		buffer = binary.BigEndian.AppendUint32(buffer, field)
 	}
@@ -113,6 +121,7 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		frameType:     frameType(encoded[0]),
 		lane:          lane(encoded[1]),
 		kind:          encoded[2],
+		flags:         encoded[3],
 		payloadSize:   binary.BigEndian.Uint32(encoded[4:]),
 		callID:        binary.BigEndian.Uint32(encoded[8:]),
 		timeoutMillis: binary.BigEndian.Uint32(encoded[12:]),
@@ -120,14 +129,14 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		bodySize:      binary.BigEndian.Uint32(encoded[20:]),
 		sentAtMillis:  binary.BigEndian.Uint32(encoded[24:]),
 	}
-	isValid := h.lane < messageLaneCount && encoded[3] == 0 && h.payloadSize <= maxChunkSize
+	isValid := h.lane < messageLaneCount && (h.flags == 0 || h.flags == flagReportSlowHandler && h.frameType == frameRequest) && h.payloadSize <= maxChunkSize
 	switch h.frameType {
 	case frameRequest, frameReply:
 		isValid = isValid && h.headerSize <= transport.MaxHeaderSize && h.bodySize <= transport.MaxBodySize &&
 			int(h.payloadSize) <= h.getMessageSize() && h.lane == selectLane(h.lane.getClass(), h.getMessageSize())
 	case frameContinuation, frameTunnel:
 		isValid = isValid && h.payloadSize > 0
-	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress, frameCheckpoint, frameAcknowledgement:
+	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress, frameCheckpoint, frameAcknowledgement, frameHandlerRunning, frameHandlerReturned:
 		isValid = isValid && h.payloadSize == 0
 	default:
 		isValid = false

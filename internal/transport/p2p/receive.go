@@ -80,6 +80,8 @@ func (r *receiver) readFrame() error {
 		r.receiveCheckpoint(header, now)
 	case frameAcknowledgement:
 		r.receiveAcknowledgement(header, now)
+	case frameHandlerRunning, frameHandlerReturned:
+		r.receiveHandlerReport(header)
 	case frameGoAway:
 		r.receiveGoAway()
 	case frameTunnel:
@@ -292,7 +294,7 @@ func (c *connection) handleRequest(header frameHeader, request transport.Message
 		c.refuseLocked(header.callID, refusalExpired)
 		return
 	}
-	reply := (*c.transport.handler.Load())(c.remote.key, header.lane.getClass(), request)
+	reply := c.runHandler(header, request)
 	if isWriter, isBusy := c.queueReply(header, reply, deadline); isWriter {
 		c.runWriter(isBusy)
 	}

@@ -70,6 +70,9 @@ func (b *batch) addChunk(item *outgoing, size int, now instant) {
 		header.headerSize, header.bodySize = uint32(len(first)), uint32(len(second))
 		header.timeoutMillis = uint32(min((item.deadline-now).Milliseconds()+1, math.MaxUint32))
 		header.sentAtMillis = uint32(now.Milliseconds())
+		if item.frameType == frameRequest && item.message.OnSlowHandler != nil {
+			header.flags = flagReportSlowHandler
+		}
 	}
 	b.addHeader(header)
 	start, end := item.sentBytes, item.sentBytes+size
