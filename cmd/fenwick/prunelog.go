@@ -133,6 +133,7 @@ func newPruneLogFetchCommand() *cobra.Command {
 			err = fetchAllLogs(command, mirror, gatewayClient)
 		} else {
 			err = mirror.Fetch(command.Context(), status.Position, gatewayClient)
+			err = errors.Join(err, prunelog.CheckNodeLog(command.Context(), gatewayClient, status.Position))
 		}
 		result := mirror.GetResult()
 		_, printErr := fmt.Fprintf(command.OutOrStdout(), "files downloaded %d (%s), unchanged %d\n",

@@ -51,6 +51,19 @@ func checkMissingCount(missingCount int64) error {
 	return nil
 }
 
+// CheckNodeLog returns an error if the node at position reports that it cannot read its log, or that the log lacks deletions.
+// The list of files that Fetch uses shows neither.
+func CheckNodeLog(ctx context.Context, gateway *client.Client, position placement.Position) error {
+	listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: position})
+	if statusErr, ok := errors.AsType[*client.StatusError](err); ok && statusErr.StatusCode != http.StatusInternalServerError {
+		return nil // A node that has left or was revoked serves its files, but not this listing.
+	}
+	if err = cmp.Or(err, checkMissingCount(listing.MissingCount)); err != nil {
+		return fmt.Errorf("node %s: %w", position, err)
+	}
+	return nil
+}
+
 // FetchAll is Fetch, through gateway, for every present member, for the recently evicted ones that answer, and for every leaver whose log a member keeps.
 // It passes each error that concerns one node to reportFailure, one call at a time, and continues.
 func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFailure func(error)) (Census, error) {
