@@ -5,7 +5,7 @@
 - **Fix.** A revoked node offers its keys to each member of their groups and sends what is missing, with an alarm until all 7 have everything. Its key may be stolen, so it is no source and has no vote,
   and a member accepts [at most 1/32 of its capacity](revoked-key-stores-records.md) from it. At the target's upload rate, 5 revoked holders can so return about a week of writes before an operator has to renew that.
 - **Failed attempts.** The first version used the revoked node's view. A revoked majority can evict running members of the other side, which never accepts that, so the groups differed for good (1 of 150 random scripts).
-  The hand-over now includes the members that revoked ones evicted and that answer a ping. A revoked node that had evicted the whole other side could not find it once its own side was gone (6 of 30 scripts), so a node without a lease now also tries evicted members.
+  The hand-over now uses [a member's table](revoked-node-has-a-stale-view.md). A revoked node that had evicted the whole other side could not find it once its own side was gone (6 of 30 scripts), so a node without a lease now also tries evicted members.
   The alarm lasts at least a lease, because a node that was destroyed at once left the rest of its side uninformed (1 of 40).
 - **What remains.** With 3 or more revoked members in a group, each side can answer 404 for the other's new records until the hand-over. `TestRecordOfARevokedSideIsFoundBeforeTheHeal` is expected to fail.
 - **Why no rule avoids that.** Split the network into A and B, with 5 of a group in B, and take three histories. In the first, A is destroyed, and B must save writes, since only 2 of that group are down. In the second, B is destroyed and revoked, and A must answer 404 for unwritten keys, since that is the remedy for a loss.

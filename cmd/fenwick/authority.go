@@ -215,6 +215,9 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("the revocations are in the network file, but were not delivered; repeat the command: %w", err)
 		}
+		if importErr != nil {
+			return fmt.Errorf("the revocations were delivered, but not checked against the member table, which may have other certificates of these keys; repeat the command: %w", importErr)
+		}
 		return nil
 	}
 	return command

@@ -51,6 +51,8 @@ type Node interface {
 	StartLeave() error
 	// ApplyRevocations verifies authority-signed revocations and spreads them.
 	ApplyRevocations(revocations []identity.Member) error
+	// ConfirmRevocations follows ApplyRevocations, and returns ErrRefused unless another member has saved revocations.
+	ConfirmRevocations(revocations []identity.Member) error
 }
 
 // WriteResult acknowledges a write.

@@ -41,6 +41,11 @@ func (a *Authority) Admit(applicants []Applicant) ([]identity.Admission, error) 
 		return nil, err
 	}
 	issued, isUsed, isRevoked := map[identity.PublicKey]identity.Certificate{}, map[placement.Position]bool{}, a.findRevoked()
+	// The network refuses every certificate of a revoked key, and the ledger may lack the revoked one.
+	isKeyRevoked := map[identity.PublicKey]bool{}
+	for _, revocation := range a.network.Revocations {
+		isKeyRevoked[revocation.Certificate.PublicKey], isUsed[revocation.Position()] = true, true
+	}
 	for _, certificate := range a.ledger.Certificates {
 		issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
 	}
@@ -52,7 +57,7 @@ func (a *Authority) Admit(applicants []Applicant) ([]identity.Admission, error) 
 	for _, applicant := range applicants {
 		certificate, isAdmitted := issued[applicant.PublicKey]
 		switch {
-		case isAdmitted && isRevoked[certificate.Position]:
+		case isKeyRevoked[applicant.PublicKey] || isAdmitted && isRevoked[certificate.Position]:
 			return nil, fmt.Errorf("public key %s is revoked; the node needs a new key", applicant.PublicKey)
 		case isAdmitted && applicant.Position != nil && *applicant.Position != certificate.Position:
 			return nil, fmt.Errorf("public key %s is already admitted at position %s", applicant.PublicKey, certificate.Position)

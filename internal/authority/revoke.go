@@ -69,7 +69,7 @@ func (a *Authority) checkRemainingCertificates(isRevoked map[placement.Position]
 // checkRemainingMembers returns an error if revocations take an active or joining member of the imported table off a ring that then has
 // fewer of those than a close group. Joining members count, because after a large loss they become active only once the lost ones are revoked.
 func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
-	isTarget := map[placement.Position]bool{}
+	isTarget, isRevoked := map[placement.Position]bool{}, a.findRevoked()
 	for index := range revocations {
 		isTarget[revocations[index].Position()] = true
 	}
@@ -80,7 +80,7 @@ func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
 			case member.State != identity.StateActive && member.State != identity.StateJoining || !member.Certificate.RingPrefixes.HasRing(ringIndex):
 			case isTarget[member.Position]:
 				isReduced = true
-			default:
+			case !isRevoked[member.Position]: // A revocation in the network file may not have been delivered yet.
 				remainingCount++
 			}
 		}

@@ -39,3 +39,27 @@ func TestRevokeCountsOnlyActiveAndJoiningMembers(t *testing.T) {
 		authority.Close()
 	}
 }
+
+func TestUndeliveredRevocationsCount(t *testing.T) {
+	directory, network := createNetwork(t)
+	if _, err := admitKey(t, directory, Applicant{PublicKey: derivePublicKey(8)}, nil); err != nil {
+		t.Fatal(err)
+	}
+	authority, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer authority.Close()
+	if _, err := authority.Revoke([]string{derivePublicKey(0).String()}); err != nil {
+		t.Fatal(err)
+	}
+	for _, founder := range network.Founders {
+		authority.members = append(authority.members, api.Member{Position: founder.Position(), Certificate: founder.Certificate, State: identity.StateActive})
+	}
+	_, err = authority.Revoke([]string{derivePublicKey(1).String()})
+	requireError(t, err, "would leave 6 active or joining members")
+
+	authority.ledger.Certificates = authority.ledger.Certificates[1:] // The ledger is older than the network file.
+	_, err = authority.Admit([]Applicant{{PublicKey: derivePublicKey(0)}})
+	requireError(t, err, "is revoked")
+}

@@ -48,6 +48,9 @@ func (g *Gateway) applyRevocations(w http.ResponseWriter, r *http.Request) error
 		if err := g.node.ApplyRevocations(revocations); err != nil {
 			return err
 		}
+		if err := g.node.ConfirmRevocations(revocations); err != nil {
+			return err
+		}
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	})

@@ -96,6 +96,9 @@ type Holder struct {
 	reachingSince, reachingUntil sched.Instant
 	// blockedSince is the first of the consecutive rounds in which only a possible eviction prevented a lease, or zero.
 	blockedSince sched.Instant
+	// disputedSince is the first undecided poll about an eviction of disputedIncarnation since the last lease, or zero.
+	disputedSince       sched.Instant
+	disputedIncarnation uint64
 	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
 	nextRaiseAt sched.Instant
 }
@@ -114,6 +117,7 @@ func (h *Holder) BeginRound(sentAt sched.Instant, current Basis, isIntact func(M
 func (h *Holder) AcceptGrants(round *Round) bool {
 	isChanged := h.Basis.Incarnation != round.current.Incarnation || !slices.Equal(h.Basis.Panel, round.current.Panel)
 	h.Basis = round.current
+	h.disputedSince = 0
 	return isChanged
 }
 
@@ -123,7 +127,7 @@ func (h *Holder) FinishRound(round *Round, now sched.Instant, hasLease bool) Act
 	if isPanelReached {
 		h.NotePanelReached(round.SentAt, now)
 	}
-	isRefused := isPanelReached && round.isEvictionSigned
+	isRefused := isPanelReached && (round.isEvictionSigned || !hasLease && h.isDisputeOverdue(round))
 	if hasLease || !isRefused && (!round.grants.IsQuorum() || round.IsGranted(false)) {
 		h.blockedSince = 0
 	} else if h.blockedSince == 0 {
@@ -141,6 +145,18 @@ func (h *Holder) FinishRound(round *Round, now sched.Instant, hasLease bool) Act
 		h.nextRaiseAt = round.SentAt.Add(h.LeaseDuration)
 	}
 	return action
+}
+
+// NoteUndecidedDispute records that some members have an eviction of the node's incarnation, but too few for the node to adopt it.
+func (h *Holder) NoteUndecidedDispute(incarnation uint64, now sched.Instant) {
+	if h.disputedSince == 0 || h.disputedIncarnation != incarnation {
+		h.disputedSince, h.disputedIncarnation = now, incarnation
+	}
+}
+
+// isDisputeOverdue reports whether such a dispute has lasted a lease duration. Like signers, those members grant leases only to a later incarnation.
+func (h *Holder) isDisputeOverdue(round *Round) bool {
+	return h.disputedSince != 0 && h.disputedIncarnation == round.GetIncarnation() && round.SentAt.Sub(h.disputedSince) >= h.LeaseDuration
 }
 
 // TryRaise reports whether the node may raise its incarnation at now on a peer's word, and if so counts that against the limit.

@@ -66,6 +66,9 @@ func (s *Service) pollDisputes() {
 			if tallies[index].NeedsSigners() {
 				tallies[index].SignerCount = s.countSigners(member, keys, reporters)
 			}
+			if member.Position() == s.position && tallies[index].AgreeingCount > 0 && !tallies[index].IsConfirmed() {
+				s.noteUndecidedDispute(member.Incarnation)
+			}
 			if tallies[index].IsConfirmed() {
 				confirmed = append(confirmed, member)
 			} else if subject := s.GetStanding().GetMember(member.Position()); subject != nil && tallies[index].IsContested() {
@@ -74,6 +77,14 @@ func (s *Service) pollDisputes() {
 			}
 		}
 		s.storeMembers(confirmed, originPulled)
+	}
+}
+
+func (s *Service) noteUndecidedDispute(incarnation uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tableState.AllowsLeases() {
+		s.leases.holder.NoteUndecidedDispute(incarnation, s.runtime.Now())
 	}
 }
 

@@ -130,6 +130,7 @@ func (s *Service) runEvictedProbes() {
 			s.SyncTable(evicted[index])
 			evicted = slices.Delete(evicted, index, index+1)
 		}
+		s.probeRevoked()
 	}
 }
 

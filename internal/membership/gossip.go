@@ -223,11 +223,12 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 	}
 	var reply wire.Gossip
 	members, isMember, err := s.mergePushed(senderKey, request.Members)
+	s.noteHandOverContact(senderKey, request.Members)
 	if isMember {
 		reply.Requested = s.gossip.recent.acceptOffers(request.Offered, s.runtime.Now())
 	}
 	if request.IsSaveRequired {
-		if err != nil || s.FindSender(senderKey) == nil {
+		if err != nil || !s.mayConfirm(senderKey, request.Members) {
 			return wire.StatusRefused.NewReply()
 		}
 		if err := s.state.saveChanges(); err != nil {

@@ -52,7 +52,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 }
 
 // mergePushed is merge for members from the peer with senderKey. Unless that is a present member once its own record is stored,
-// it changes nothing else.
+// it changes nothing else but by revocations, which only the authority can sign.
 func (s *Service) mergePushed(senderKey identity.PublicKey, members []identity.Member) (newer []identity.Member, isMember bool, err error) {
 	isPresent := func() bool {
 		sender := s.FindSender(senderKey)
@@ -61,11 +61,26 @@ func (s *Service) mergePushed(senderKey identity.PublicKey, members []identity.M
 	if !isPresent() {
 		own := slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool { return member.Certificate.PublicKey != senderKey })
 		if newer, err = s.merge(own, originPushed, nil); !isPresent() {
-			return newer, false, err
+			revocations := slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool { return member.State != identity.StateRevoked })
+			_, revocationErr := s.merge(revocations, originPushed, nil)
+			if s.IsKeyRevoked(senderKey) { // It never becomes present, so it has no other way to learn of departures.
+				newer = s.listSuperseding(members)
+			}
+			return newer, false, cmp.Or(err, revocationErr)
 		}
 	}
 	newer, err = s.merge(members, originPushed, nil)
 	return newer, true, err
+}
+
+// listSuperseding returns the known records that supersede any of members.
+func (s *Service) listSuperseding(members []identity.Member) (newer []identity.Member) {
+	for index := range members {
+		if known := s.findRecord(members[index].Position()); known != nil && identity.CompareMembers(&members[index], known) < 0 {
+			newer = append(newer, *known)
+		}
+	}
+	return newer
 }
 
 // merge stores the valid records that supersede known ones. It returns the known records that supersede any of members,

@@ -35,6 +35,9 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 		if err := latest.checkAuthority(s.network.Authority); err != nil {
 			return latest, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
 		}
+		for _, member := range latest.RevokedRecords {
+			s.table.keepRevokedRecord(member)
+		}
 		for _, saved := range latest.Members {
 			if s.storeMember(saved.Member) {
 				s.table.entries[saved.Member.Position()].storedAt = time.Unix(saved.StoredAtUnix, 0)
@@ -94,7 +97,7 @@ func (s *Service) takeChanges(hasEveryMember bool) savedState {
 		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
 		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
 		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),
-		MissedRemovals: s.leases.missedRemovals.exportCounts(s.leases.revocations.digest),
+		MissedRemovals: s.leases.missedRemovals.exportCounts(s.leases.revocations.digest), RevokedRecords: s.table.takeRevokedRecords(hasEveryMember),
 	}
 }
 

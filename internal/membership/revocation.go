@@ -1,9 +1,11 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
@@ -133,29 +135,31 @@ func (s *Service) checkReturn(member, known *identity.Member) error {
 	return nil
 }
 
-// BuildHandOverView returns the view of a revoked node with the running members that revoked ones have evicted.
-// The rest of the network has not accepted those evictions, so nothing supersedes them.
-func (s *Service) BuildHandOverView() *View {
-	view, fanout := s.GetStanding().View, s.client.NewFanout(transport.ClassControl, controlTimeout)
-	s.sendToAll(fanout, s.listEvictedByRevoked(view), wire.MethodPing.NewRequest())
-	members := slices.Clone(view.members)
-	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
-		if index, found := searchMembers(members, reply.Peer.Position()); !found && reply.GetStatus() == wire.StatusOK {
-			running := *reply.Peer
-			running.Evictions = nil
-			members = slices.Insert(members, index, &running)
+// revocationDeliveryTimeout is below the limit of a call of api.Node.
+const revocationDeliveryTimeout = 20 * time.Second
+
+// ConfirmRevocations follows ApplyRevocations, and returns an error unless another present member has saved each of revocations.
+// This node may be cut off, or among the revoked ones and about to be stopped.
+func (s *Service) ConfirmRevocations(revocations []identity.Member) error {
+	panel, deadline := s.refreshView().findPanel(s.position, 1), s.runtime.Now().Add(revocationDeliveryTimeout)
+	for page := range slices.Chunk(revocations, gossipPageSize) {
+		fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+		s.sendToAll(fanout, panel, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: page, IsSaveRequired: true}))
+		for isSaved := false; !isSaved; {
+			reply, ok := fanout.Receive(controlTimeout)
+			if !ok || s.runtime.Now() > deadline {
+				return errors.New("no other member has confirmed the revocations; use the gateway of a member that is connected and not revoked")
+			}
+			isSaved = reply.GetStatus() == wire.StatusOK
 		}
 	}
-	return newView(view.Self, members, view.presentRing)
+	return nil
 }
 
-func (s *Service) listEvictedByRevoked(view *View) []*identity.Member {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(view.evicted), func(member *identity.Member) bool {
-		return !slices.ContainsFunc(member.Evictions, func(vote identity.EvictionVote) bool {
-			signer := s.table.findMember(vote.Signer)
-			return signer != nil && signer.State == identity.StateRevoked
-		})
-	})
+// mayConfirm reports whether the node may confirm to the peer with senderKey that it has saved pushed.
+func (s *Service) mayConfirm(senderKey identity.PublicKey, pushed []identity.Member) bool {
+	if len(pushed) > 0 && pushed[0].State == identity.StateRevoked {
+		return s.GetStanding().Self.IsPresent()
+	}
+	return s.FindSender(senderKey) != nil
 }

@@ -69,6 +69,8 @@ type Service struct {
 	// conflictingKey, if not nil, is another member with this node's position.
 	conflictingKey      atomic.Pointer[identity.PublicKey]
 	isPullingTombstones atomic.Bool
+	// handOverContact, if not nil, is the latest member that has pushed its record to this node since its revocation.
+	handOverContact atomic.Pointer[identity.Member]
 
 	// updateMutex precedes the other mutexes. It excludes changes to the records of other members, and protects urgentVersion,
 	// which is that of the latest change in the neighborhood.

@@ -30,6 +30,10 @@ func (s *Standing) IsConfirmed() bool { return len(s.Unconfirmed) == 0 && !s.IsA
 // HasLease reports whether the lease is valid at now.
 func (s *Standing) HasLease(now sched.Instant) bool { return now < s.LeaseExpiry }
 
+// IsSelfCurrent reports whether this process has held a lease. Until then Self may be from an empty or restored disk,
+// and a later record in the network would supersede any successor of it.
+func (s *Standing) IsSelfCurrent() bool { return s.LeasedAt != 0 }
+
 // HasSupport reports whether the node has a lease at now, and is on no stale side.
 func (s *Standing) HasSupport(now sched.Instant) bool {
 	return s.HasLease(now) && now < s.SupportExpiry

@@ -56,6 +56,7 @@ type savedState struct {
 	Acknowledgements *savedAcknowledgements `cbor:"21,keyasint,omitempty"`
 	MissedRemovals   savedMissedRemovals    `cbor:"22,keyasint,omitzero"`
 	AllowanceCharges []allowanceCharge      `cbor:"23,keyasint,omitempty"`
+	RevokedRecords   []*identity.Member     `cbor:"24,keyasint,omitempty"`
 }
 
 type version2Grantee struct {

@@ -27,12 +27,16 @@ type table struct {
 	tombstoneByVersion map[wire.Version]*identity.Member
 	// unsaved has the records that were stored since the last takeUnsaved.
 	unsaved []*identity.Member
+	// revokedRecords has the last record of each revoked member from before its revocation, if one is known.
+	revokedRecords           map[placement.Position]*identity.Member
+	hasUnsavedRevokedRecords bool
 }
 
 func newTable() table {
 	return table{
 		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{},
 		sharedKeys: map[identity.PublicKey][]placement.Position{}, tombstoneByVersion: map[wire.Version]*identity.Member{},
+		revokedRecords: map[placement.Position]*identity.Member{},
 	}
 }
 
@@ -92,6 +96,11 @@ func (t *table) findVersion(version wire.Version) *identity.Member {
 func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime time.Time) bool {
 	position, stored := member.Position(), &entry{member: member, lastHeardAt: now, storedAt: wallTime, hasLeft: member.State == identity.StateDeparted}
 	if known := t.entries[position]; known != nil {
+		if member.State == identity.StateRevoked {
+			t.keepRevokedRecord(known.member)
+		} else if known.member.State == identity.StateRevoked { // The network file is loaded before the saved table.
+			t.keepRevokedRecord(member)
+		}
 		if identity.CompareMembers(member, known.member) <= 0 {
 			return false
 		}

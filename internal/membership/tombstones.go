@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -62,7 +63,7 @@ func (s *Service) findRecord(position placement.Position) *identity.Member {
 // findByVersion returns the record or the tombstone with version, or nil.
 func (s *Service) findByVersion(version wire.Version) *identity.Member {
 	s.mutex.RLock()
-	known, isTombstone := s.table.findVersion(version), s.table.tombstones.hasVersion(version)
+	known, isTombstone := cmp.Or(s.table.findVersion(version), s.table.findRevokedRecord(version)), s.table.tombstones.hasVersion(version)
 	s.mutex.RUnlock()
 	if known != nil || !isTombstone {
 		return known

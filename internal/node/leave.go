@@ -20,9 +20,12 @@ const (
 	handOverRetryTimeout = time.Hour
 )
 
+// firstLeaseTimeout is how long a leave waits for the first lease of a process.
+const firstLeaseTimeout = 5 * time.Second
+
 // StartLeave implements api.Node.
 func (n *Node) StartLeave() error {
-	for {
+	for deadline := n.runtime.Now().Add(firstLeaseTimeout); ; {
 		standing := n.membership.GetStanding()
 		switch standing.Self.State { // State disregards an eviction.
 		case identity.StateLeaving, identity.StateDeparted:
@@ -35,6 +38,14 @@ func (n *Node) StartLeave() error {
 		}
 		if !standing.Ring.HasFullGroups(standing.Self.Position()) {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
+		}
+		if !standing.IsSelfCurrent() {
+			if n.runtime.Now() >= deadline {
+				return fmt.Errorf("%w: the node has had no lease since its start, so the network may have a later record of it that would undo the leave: %s",
+					api.ErrRefused, n.membership.ExplainMissingLease())
+			}
+			sched.Sleep(n.runtime, leavePollInterval)
+			continue
 		}
 		if err := n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave); !errors.Is(err, membership.ErrStaleEvent) {
 			return err

@@ -196,6 +196,14 @@ func (n *Node) ApplyRevocations(revocations []identity.Member) error {
 	return nil
 }
 
+// ConfirmRevocations implements api.Node.
+func (n *Node) ConfirmRevocations(revocations []identity.Member) error {
+	if err := n.membership.ConfirmRevocations(revocations); err != nil {
+		return fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return nil
+}
+
 // SetAddresses publishes the node's addresses if they have changed.
 func (n *Node) SetAddresses(addresses []string) { n.membership.SetAddresses(addresses) }
 

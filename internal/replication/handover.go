@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -26,7 +27,9 @@ const (
 	revokedShareDivisor     = 32
 	concurrentHandOverCount = 16
 
-	handOverText = "this node is revoked and is handing its records over, some of which may have no other copy; keep it running until this alarm clears"
+	handOverText        = "this node is revoked and is handing its records over, some of which may have no other copy; keep it running until this alarm clears"
+	usedAllowanceFormat = "; member %s accepts no more, because this key has used its hand-over allowance: " +
+		"if that lasts, have its operator stop it, delete membership/hand-over and start it"
 	// unreadableHandOverText replaces handOverText once only unreadable data remains.
 	unreadableHandOverText = "this node is revoked and is handing its records over, but cannot read a part of its disk, which may have records with no other copy; " +
 		"it goes on trying, so repair the disk, or keep it when you stop the node"
@@ -101,7 +104,7 @@ func (s *Service) runHandOver() {
 	for {
 		hadUnreadableData := s.Store.HasUnreadableData()
 		recordCount, _ := s.Store.CountRange(record.FullRange)
-		if s.handOverIndexedRecords(); !hadUnreadableData {
+		if s.handOverIndexedRecords(earliestEnd); !hadUnreadableData {
 			break
 		}
 		for count := recordCount; count == recordCount && s.Store.HasUnreadableData(); count, _ = s.Store.CountRange(record.FullRange) {
@@ -110,24 +113,68 @@ func (s *Service) runHandOver() {
 		}
 		s.setAlarm(alarmHandOver, handOverText)
 	}
-	sched.Sleep(s.Runtime, max(earliestEnd.Sub(s.Runtime.Now()), 0))
 	s.setAlarm(alarmHandOver, "")
 }
 
-// handOverIndexedRecords returns once every record that the index had at the call is on a full group.
-func (s *Service) handOverIndexedRecords() {
-	confirmed := map[placement.Position]record.RangeSet{}
+// handOverProgress is the state of one call of handOverIndexedRecords.
+type handOverProgress struct {
+	// copied has the keys in which some member has each record, and confirmed those in which a given member has them all.
+	copied    record.RangeSet
+	confirmed map[placement.Position]record.RangeSet
+	// exhausted, if not nil, is a member that has refused a record in this pass because the allowance is used.
+	exhausted atomic.Pointer[identity.Member]
+}
+
+// handOverIndexedRecords returns once every record that the index had at the call is on a full group, in a view from after earliestEnd.
+func (s *Service) handOverIndexedRecords(earliestEnd sched.Instant) {
+	progress := &handOverProgress{confirmed: map[placement.Position]record.RangeSet{}}
 	backoff := sched.Backoff{First: s.getMaxRetryDelay(), Max: max(s.Network.LeaseDuration()/4, s.getMaxRetryDelay())}
-	for !s.runHandOverPass(confirmed) {
-		sched.Sleep(s.Runtime, sched.AddJitter(s.Runtime, backoff.NextDelay()))
+	for view := (*membership.View)(nil); ; sched.Sleep(s.Runtime, sched.AddJitter(s.Runtime, backoff.NextDelay())) {
+		mayEnd, latest := s.Runtime.Now() >= earliestEnd, s.Membership.BuildHandOverView(view)
+		if latest == nil {
+			continue
+		}
+		if view = latest; s.handOverLastCopies(view, progress) && s.runHandOverPass(view, progress) && mayEnd {
+			return
+		}
+		text := handOverText
+		if member := progress.exhausted.Swap(nil); member != nil {
+			text += fmt.Sprintf(usedAllowanceFormat, member.Position())
+		}
+		s.setAlarm(alarmHandOver, text)
 	}
 }
 
-// runHandOverPass offers each member the keys of its groups that are not in confirmed, and adds those that it then has.
+// handOverLastCopies sends the records that no answering member of their group has, and reports whether a member has taken each.
+// It precedes the other records, which a member can also fetch from its group, and which could use up the allowance.
+func (s *Service) handOverLastCopies(view *membership.View, progress *handOverProgress) bool {
+	isFinished := true
+	for cell := range view.Ring.SplitCells(record.RangeSet{record.FullRange}.Subtract(progress.copied)) {
+		accepted, isRefused := s.handOverRange(cell.Range, func(page wire.KeyList) (isRefused, isUnreadable bool) {
+			var receivers []*identity.Member
+			for _, member := range view.GetMembers(cell.Group) {
+				if missing, ok := s.offerRecords(member, page); ok && len(missing) == 0 {
+					return false, false
+				} else if ok {
+					page, receivers = missing, append(receivers, member)
+				}
+			}
+			for _, member := range receivers {
+				if isRefused, isUnreadable = s.sendRecords(member, page, progress); !isRefused {
+					return false, isUnreadable
+				}
+			}
+			return true, false
+		})
+		progress.copied, isFinished = progress.copied.Add(accepted...), isFinished && !isRefused
+	}
+	return isFinished
+}
+
+// runHandOverPass offers each member the keys of its groups that are not in progress.confirmed, and adds those that it then has.
 // It reports whether every record is on a full group.
-func (s *Service) runHandOverPass(confirmed map[placement.Position]record.RangeSet) bool {
-	published := s.Membership.GetStanding().View
-	view, isFinished := s.Membership.BuildHandOverView(), true
+func (s *Service) runHandOverPass(view *membership.View, progress *handOverProgress) bool {
+	confirmed, isFinished := progress.confirmed, true
 	hasRefused := map[placement.Position]bool{}
 	for cell := range view.Ring.SplitCells(record.RangeSet{record.FullRange}) {
 		if count, _ := s.Store.CountRange(cell.Range); count == 0 {
@@ -138,18 +185,18 @@ func (s *Service) runHandOverPass(confirmed map[placement.Position]record.RangeS
 			position := member.Position()
 			for _, keys := range (record.RangeSet{cell.Range}).Subtract(confirmed[position]) {
 				if !hasRefused[position] {
-					accepted, isRefused := s.handOverRange(member, keys)
+					accepted, isRefused := s.handOverRange(keys, func(page wire.KeyList) (bool, bool) { return s.handOverPage(member, page, progress) })
 					confirmed[position], hasRefused[position] = confirmed[position].Add(accepted...), isRefused
 				}
 			}
 			isFinished = isFinished && confirmed[position].Covers(cell.Range)
 		}
 	}
-	return isFinished && s.Membership.GetStanding().View == published
+	return isFinished
 }
 
-// handOverRange sends member the records in keys that it lacks, until it refuses one. accepted is the keys in which it has them all.
-func (s *Service) handOverRange(member *identity.Member, keys record.Range) (accepted record.RangeSet, isRefused bool) {
+// handOverRange calls sendPage for the records in keys, until a page is refused. accepted is the keys of the pages that were sent whole.
+func (s *Service) handOverRange(keys record.Range, sendPage func(wire.KeyList) (isRefused, isUnreadable bool)) (accepted record.RangeSet, isRefused bool) {
 	for remainder, hasRemainder := keys, true; hasRemainder && !isRefused; {
 		var page wire.KeyList
 		for _, entry := range s.Store.AppendEntries(nil, remainder, wire.MaxListCount) {
@@ -160,7 +207,7 @@ func (s *Service) handOverRange(member *identity.Member, keys record.Range) (acc
 			pageKeys.Last = page[len(page)-1]
 		}
 		if len(page) > 0 {
-			isRefused, isUnreadable = s.handOverPage(member, page)
+			isRefused, isUnreadable = sendPage(page)
 		}
 		if !isRefused && !isUnreadable {
 			accepted = accepted.Add(pageKeys)
@@ -171,20 +218,39 @@ func (s *Service) handOverRange(member *identity.Member, keys record.Range) (acc
 }
 
 // handOverPage sends member the records of page that it lacks. isUnreadable reports that this node cannot read one of those.
-func (s *Service) handOverPage(member *identity.Member, page wire.KeyList) (isRefused, isUnreadable bool) {
+func (s *Service) handOverPage(member *identity.Member, page wire.KeyList, progress *handOverProgress) (isRefused, isUnreadable bool) {
+	missing, ok := s.offerRecords(member, page)
+	if !ok {
+		return true, false
+	}
+	return s.sendRecords(member, missing, progress)
+}
+
+// offerRecords returns the keys of page that member lacks, and false if it has not accepted the offer.
+func (s *Service) offerRecords(member *identity.Member, page wire.KeyList) (missingKeys wire.KeyList, ok bool) {
 	fanout := s.Client.NewFanout(transport.ClassHandoff, summaryTimeout)
 	fanout.Send(member, wire.Encode(wire.MethodOfferRecords, &page))
 	reply, _ := fanout.ReceiveUnlessStalled(summaryTimeout)
 	s.Membership.SyncTableOnMismatch(reply)
 	missing, _ := rpc.Decode[proof.Bitmap](reply)
 	if missing == nil {
-		return true, false
+		return nil, false
 	}
+	for index, key := range page {
+		if missing.Get(index) {
+			missingKeys = append(missingKeys, key)
+		}
+	}
+	return missingKeys, true
+}
+
+// sendRecords sends member the records with keys, until it refuses one.
+func (s *Service) sendRecords(member *identity.Member, keys wire.KeyList, progress *handOverProgress) (isRefused, isUnreadable bool) {
 	var refusedCount, unreadableCount atomic.Int32
 	tasks := sched.NewTaskGroup(s.Runtime, concurrentHandOverCount)
-	for index, key := range page {
-		if !missing.Get(index) || refusedCount.Load() > 0 {
-			continue
+	for _, key := range keys {
+		if refusedCount.Load() > 0 {
+			break
 		}
 		tasks.Go(func() {
 			data, err := s.Store.Get(key)
@@ -194,7 +260,11 @@ func (s *Service) handOverPage(member *identity.Member, page wire.KeyList) (isRe
 			}
 			s.Governor.Pace(qos.ClassHandoff, len(data))
 			request := transport.Message{Kind: uint8(wire.MethodHandOverRecord), Body: data}
-			if s.Client.Call(member, transport.ClassHandoff, request, requestTimeout).GetStatus() != wire.StatusOK {
+			status := s.Client.Call(member, transport.ClassHandoff, request, requestTimeout).GetStatus()
+			if status == wire.StatusRefused {
+				progress.exhausted.Store(member)
+			}
+			if status != wire.StatusOK {
 				refusedCount.Add(1)
 			}
 		})

@@ -1,12 +1,14 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/devnet"
 )
 
@@ -59,5 +61,31 @@ func TestAdmitSuggestsGatewayOnlyForLaterMembers(t *testing.T) {
 		if actual := strings.Contains(stderr, "--gateway"); actual != expected {
 			t.Errorf("admit suggests --gateway: %t, expected %t; stderr %q", actual, expected, stderr)
 		}
+	}
+}
+
+func TestRevokeSucceedsOnlyIfAnotherMemberHasIt(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, groupSize+2, "1h")
+	nodes := cluster.listNodes()
+	revokeThroughTarget := func(target devnet.Node) error {
+		_, _, err := executeCommand(t, "revoke", "--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", target.Gateway, target.Position.String())
+		return err
+	}
+	requireNoError(t, revokeThroughTarget(nodes[0]))
+	cluster.runDevnet("kill", nodes[0].Name)
+	connection := connectClient(t, nodes[2])
+	waitUntil(t, func() error {
+		members, err := connection.ListMembers(t.Context())
+		if err == nil && members[0].State != client.StateRevoked {
+			return fmt.Errorf("%s has state %s, expected %s", nodes[0].Name, members[0].State, client.StateRevoked)
+		}
+		return err
+	})
+	for _, node := range nodes[2:] {
+		cluster.runDevnet("kill", node.Name)
+	}
+	if revokeThroughTarget(nodes[1]) == nil {
+		t.Error("revoke succeeded through a node that reaches no member")
 	}
 }

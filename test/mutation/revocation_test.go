@@ -54,7 +54,7 @@ func init() {
 			{"replication/service.go", "s.Runtime.Go(s.runHandOver)", ""},
 		}},
 		{"hand-over trusts the evictions of revoked members", detectByTest("sim", "TestRevokedSideHandsItsRecordsOver/revoked majority that evicts"), []edit{
-			{"replication/handover.go", "s.Membership.BuildHandOverView()", "published"},
+			{"replication/handover.go", "s.Membership.BuildHandOverView(view)", "s.Membership.GetStanding().View"},
 		}},
 		{"short group asks no nearby member", detectByTest("sim", "TestFewSurvivorsRecoverAfterARevocation/2 survivors"), []edit{
 			{"voting/verdict.go", " && len(v.Silent) > quorum.MaxMissing", ""},

@@ -136,7 +136,7 @@ paths:
               type: array
               items: {type: object, description: An element of the network file's revocations array., required: [certificate, state, signature]}
       responses:
-        "204": {description: The node has applied them.}
+        "204": {description: The node has applied them and another member has saved them.}
         default: *error
   /v1/prune-log:
     get:

@@ -165,3 +165,6 @@ func (n *Node) ApplyRevocations(revocations []identity.Member) error {
 	n.revocations = append(n.revocations, revocations...)
 	return nil
 }
+
+// ConfirmRevocations implements api.Node.
+func (n *Node) ConfirmRevocations([]identity.Member) error { return nil }

@@ -1,0 +1,94 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
+	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// The table of a revoked node need not converge to the network's: it may have evictions that the network never accepted,
+// and be unable to verify those that the network has. So the groups of a hand-over come from a copy of a member's table.
+
+// BuildHandOverView returns the view of a random member that answers, or nil. previous is an earlier result, or nil.
+// A wrong view only delays the hand-over, because each receiver refuses the keys that are not its own.
+func (s *Service) BuildHandOverView(previous *View) *View {
+	own := s.GetStanding().View
+	contactLists := [][]*identity.Member{s.bootstrap, own.members, own.evicted}
+	if previous != nil {
+		contactLists = append(contactLists, previous.members)
+	}
+	if contact := s.handOverContact.Load(); contact != nil {
+		contactLists = append(contactLists, []*identity.Member{contact})
+	}
+	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+	for _, contacts := range contactLists {
+		for _, contact := range drawSample(s.runtime, slices.DeleteFunc(slices.Clone(contacts), s.hasRevokedKey), gossipFanout) {
+			fanout.Send(contact, wire.MethodPing.NewRequest())
+		}
+	}
+	var running []*identity.Member
+	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
+		if reply.GetStatus() == wire.StatusOK {
+			running = append(running, reply.Peer)
+		}
+	}
+	if len(running) == 0 {
+		return nil
+	}
+	source := drawSample(s.runtime, running, 1)[0]
+	s.SyncTable(source).Wait(controlTimeout) // Either table may lack revocations.
+	members := slices.DeleteFunc(s.fetchTable(source), func(member *identity.Member) bool { return !member.IsPresent() || s.hasRevokedKey(member) })
+	if !slices.ContainsFunc(members, func(member *identity.Member) bool {
+		return member.Certificate.PublicKey == source.Certificate.PublicKey
+	}) {
+		return nil
+	}
+	return newView(own.Self, members, own.presentRing)
+}
+
+func (s *Service) hasRevokedKey(member *identity.Member) bool {
+	return s.IsKeyRevoked(member.Certificate.PublicKey)
+}
+
+// fetchTable returns the records of peer other than tombstones, ascending by position, or nil if a request fails or a record is invalid.
+func (s *Service) fetchTable(peer *identity.Member) []*identity.Member {
+	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{})
+	listing, _ := rpc.Decode[wire.CompareMembersReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
+	if listing == nil {
+		return nil
+	}
+	members := map[placement.Position]*identity.Member{}
+	var missing []wire.Version
+	for _, version := range listing.Versions {
+		if known := s.findByVersion(version); known != nil {
+			members[known.Position()] = known
+		} else {
+			missing = append(missing, version)
+		}
+	}
+	for page := range slices.Chunk(missing, gossipPageSize) {
+		reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &wire.Gossip{Requested: page}), controlTimeout))
+		if reply == nil || len(reply.Members) != len(page) {
+			return nil
+		}
+		for _, member := range reply.Members {
+			if member.Verify(s.network.Authority) != nil || member.IsPresent() && s.network.CheckRingCount(member.Certificate) != nil {
+				return nil
+			}
+			members[member.Position()] = &member
+		}
+	}
+	return slices.SortedFunc(maps.Values(members), comparePositions)
+}
+
+// noteHandOverContact keeps the sender of pushed if this node is revoked. The table may have only an evicted record of it, with an old address.
+func (s *Service) noteHandOverContact(senderKey identity.PublicKey, pushed []identity.Member) {
+	if len(pushed) > 0 && pushed[0].Certificate.PublicKey == senderKey && s.IsKeyRevoked(s.key.Public()) && !s.IsKeyRevoked(senderKey) && pushed[0].Verify(s.network.Authority) == nil {
+		s.handOverContact.Store(new(pushed[0]))
+	}
+}
