@@ -112,11 +112,18 @@ func Open(path string) (*Directory, error) {
 	return directory, nil
 }
 
-// setLockOwner gives a new lock file the owner of the directory. The node's user could not open one that a command of root has created.
+// setLockOwner gives a new lock file the owner of the directory or, if that is root, of the version file.
+// The node's user could not open one that a command of root has created.
 func (d *Directory) setLockOwner() {
-	if info, err := os.Stat(d.path); err == nil && os.Geteuid() == 0 {
-		owner := info.Sys().(*syscall.Stat_t)
-		_ = os.Lchown(d.GetPath(lockFile), int(owner.Uid), int(owner.Gid)) // A read-only filesystem has no new lock file.
+	for _, path := range []string{d.path, d.GetPath(VersionFile)} {
+		info, err := os.Stat(path)
+		if err != nil || os.Geteuid() != 0 {
+			return
+		}
+		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 0 {
+			_ = os.Lchown(d.GetPath(lockFile), int(owner.Uid), int(owner.Gid)) // A read-only filesystem has no new lock file.
+			return
+		}
 	}
 }
 

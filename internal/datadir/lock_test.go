@@ -9,13 +9,19 @@ import (
 )
 
 func TestLockFileOfRootBelongsToTheNodesUser(t *testing.T) {
+	t.Run("owner of the directory", func(t *testing.T) { checkLockOwner(t, ".") })
+	t.Run("owner of the version file", func(t *testing.T) { checkLockOwner(t, VersionFile) })
+}
+
+// checkLockOwner opens a directory in which only ownedName belongs to the node's user.
+func checkLockOwner(t *testing.T, ownedName string) {
 	const nodeUserID = 65534
 	if os.Geteuid() != 0 {
 		t.Skip("changing the owner of a file needs root")
 	}
 	path := t.TempDir()
 	versionPath := filepath.Join(path, VersionFile)
-	if err := errors.Join(os.WriteFile(versionPath, []byte("1\n"), 0o600), os.Chown(path, nodeUserID, nodeUserID)); err != nil {
+	if err := errors.Join(os.WriteFile(versionPath, []byte("1\n"), 0o600), os.Chown(filepath.Join(path, ownedName), nodeUserID, nodeUserID)); err != nil {
 		t.Fatal(err)
 	}
 	directory, err := Open(path)
