@@ -109,7 +109,8 @@ func (n *Node) isEmpty() bool {
 	}
 	// Without holes, such a copy keeps its whole file.
 	keptCount := int64(len(n.replication.ListIrreparable()))
-	return n.store.GetStats().RecordCount == keptCount && !n.prune.IsAuditing() && (keptCount > 0 || n.store.GetStats().UnreclaimedBytes == 0)
+	return n.store.GetStats().RecordCount == keptCount && !n.prune.IsAuditing() && (keptCount > 0 || n.store.GetStats().UnreclaimedBytes == 0) &&
+		n.store.CheckRestoredData() == nil
 }
 
 func (n *Node) listLeaveAlarms() []string {

@@ -37,6 +37,9 @@ func (n *Node) collectStatus() api.Status {
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
 	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)
 	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
+	if n.store.HasRestoredData() {
+		status.Alarms = append(status.Alarms, "a store file was put back after the start, so its records are not served and a leave cannot finish: restart the node")
+	}
 	status.Alarms = append(status.Alarms, n.listLeaveAlarms()...)
 	status.Alarms = append(status.Alarms, n.listReachabilityAlarms(status.State)...)
 	if err := n.checkCapacity(); err != nil {

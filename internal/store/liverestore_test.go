@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 )
 
@@ -76,4 +77,37 @@ func TestHoleEndsWithTheDataOfATruncatedSegment(t *testing.T) {
 func (f *fixture) reopen() {
 	f.kill()
 	f.check(f.open())
+}
+
+func TestUncatalogedSegmentThatIsCompletedWhileOpenKeepsItsRecords(t *testing.T) {
+	const sizeBytes = 200_000
+	for mode, interceptor := range map[string]memfs.Interceptor{"holes": nil, "no holes": rejectHoles} {
+		for name, distance := range map[string]int64{"at an entry boundary": 0, "within an entry": 5000} {
+			t.Run(mode+"/"+name, func(t *testing.T) {
+				runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+					records := makeEqualRecords(1, 3, sizeBytes)
+					f.putEach(records)
+					f.kill()
+					damage := f.applyDamage(fileDamage{kind: damageTruncation, name: f.listSegments()[0], start: 2*(entryHeaderSize+sizeBytes) + distance})
+					f.removeFile(tombstoneLogName)
+					f.fs.SetInterceptor(interceptor)
+					f.acknowledgeTwoStarts()
+					f.check(f.open())
+					f.modifyFile(damage.name, func(file vfs.File) error {
+						_, err := file.WriteAt(damage.original, 0)
+						return err
+					})
+					for _, removed := range []record.Record{records[1], records[0]} {
+						f.remove([]record.Record{removed})
+						f.sleep(settleTime)
+					}
+					if actual := f.GetStats().UnreclaimedBytes; actual > 0 {
+						t.Errorf("UnreclaimedBytes = %d, expected 0", actual)
+					}
+					f.reopen()
+					f.checkContent(records[2:])
+				})
+			})
+		}
+	}
 }

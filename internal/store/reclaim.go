@@ -183,16 +183,22 @@ func (s *Store) punchHoles(target *segment) error {
 	return nil
 }
 
+// findLostTail returns the blocks of target from that of its dataEnd on, if a resumed copy may have entries there that holes would erase.
+func (s *Store) findLostTail(target *segment, holes extentSet) extentSet {
+	s.mutex.RLock()
+	tail, isLost := extent{uint32(vfs.RoundDown(int64(target.dataEnd))), maxFileSize}, len(target.truncated.gaps.lost) > 0
+	s.mutex.RUnlock()
+	if isLost || target.mayBeTruncated && holes.overlaps(tail) && s.checkLostData(target) != nil {
+		return extentSet{tail}
+	}
+	return nil
+}
+
 func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) error {
 	if len(holes) == 0 {
 		return nil
 	}
-	var lostTail extentSet
-	s.mutex.RLock()
-	if len(target.truncated.gaps.lost) > 0 { // A resumed copy may have filled the last block.
-		lostTail = extentSet{{uint32(vfs.RoundDown(int64(target.dataEnd))), maxFileSize}}
-	}
-	s.mutex.RUnlock()
+	lostTail := s.findLostTail(target, holes)
 	var info vfs.FileInfo
 	err := s.files.useFile(target, func(file vfs.File) (err error) {
 		for _, hole := range holes.subtract(lostTail) {

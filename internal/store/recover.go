@@ -295,6 +295,7 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 		return err
 	}
 	l.classifyGaps(loaded, &content, parsedSize)
+	loaded.mayBeTruncated = !isSealed || loaded.cataloged.isRecovered || !loaded.cataloged.isListed
 	// A footer would take the place of the next entries of a copy that is resumed.
 	hasLostTail := content.dataEnd > getSpan(content.entries).end || len(loaded.truncated.gaps.lost) > 0
 	if !isSealed && l.isWritable && !l.parser.hasReadError && !hasLostTail {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,7 +24,7 @@ import (
 const salvagePrefix = directoryName + "/lost-"
 
 var (
-	errRestored      = errors.New("a lost gap has intact entries")
+	errRestored      = errors.New("a restored file has entries that are not indexed")
 	errUnreadableGap = errors.New("a lost gap is unreadable")
 )
 
@@ -37,18 +38,19 @@ type salvageState struct {
 	backoff sched.Backoff
 }
 
-// hasUnsalvagedData reports whether g has lost gaps, or a lost tail, that no salvage has covered. The caller holds the mutex.
+// hasUnsalvagedData reports whether g has restored entries, or lost data that no salvage has covered. The caller holds the mutex.
 func (g *segment) hasUnsalvagedData() bool {
-	return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 && !g.salvage.isComplete
+	return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 && !g.salvage.isComplete || g.salvage.isRestored
 }
 
-// checkLostData returns an error unless the lost data of source still has no intact entry. The operator may have
+// checkLostData returns an error unless the lost data of source, and the file after its dataEnd, still have no intact entry. The operator may have
 // restored the file since Open, and only the next Open indexes such entries.
 func (s *Store) checkLostData(source *segment) (err error) {
 	s.mutex.RLock()
 	lost, isRestored := source.gaps.lost.add(source.truncated.gaps.lost...), source.salvage.isRestored
+	dataEnd, removed := source.dataEnd, source.truncated.tombstones
 	s.mutex.RUnlock()
-	if len(lost) == 0 {
+	if len(lost) == 0 && !source.mayBeTruncated {
 		return nil
 	} else if isRestored {
 		return errRestored
@@ -60,19 +62,50 @@ func (s *Store) checkLostData(source *segment) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	parser := segmentParser{file: file, salt: source.salt}
-	for _, gap := range lost {
-		parser.scan(gap)
+	info, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	if parser.hasReadError {
-		return errUnreadableGap
-	} else if len(parser.entries) == 0 {
+	tail := extentSet{}.append(extent{dataEnd, uint32(min(info.Size, maxFileSize))}).subtract(removed)
+	parser := segmentParser{file: file, salt: source.salt}
+	for _, gap := range lost.add(tail...) {
+		parser.hasReadError = false
+		if parser.scan(gap); parser.hasReadError && lost.overlaps(gap) { // An unreadable footer keeps no file.
+			return errUnreadableGap
+		}
+	}
+	if len(parser.entries) == 0 {
 		return nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	source.salvage.isRestored = true
 	return errRestored
+}
+
+// HasRestoredData reports whether a file that was put back since Open is known to need the next Open. It never blocks.
+func (s *Store) HasRestoredData() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.hasUnknownSegment.Load() || slices.ContainsFunc(s.segments, func(current *segment) bool { return current.salvage.isRestored })
+}
+
+// CheckRestoredData looks for segment files that Open did not find, and returns an error if that fails or HasRestoredData holds.
+// A segment that is created or unlinked meanwhile can count as restored until the next call.
+func (s *Store) CheckRestoredData() error {
+	names, err := listDirectory(s.disk.fs)
+	if err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	s.hasUnknownSegment.Store(slices.ContainsFunc(names, func(name string) bool {
+		_, _, isSegment := parseSegmentName(name)
+		return isSegment && !slices.ContainsFunc(s.segments, func(current *segment) bool { return current.name == name })
+	}))
+	if s.mutex.RUnlock(); s.HasRestoredData() {
+		return errRestored
+	}
+	return nil
 }
 
 // needsSalvage reports whether the lost gaps of g keep its file from being unlinked or compacted. Until then they stay

@@ -60,6 +60,8 @@ type segment struct {
 	unreadable extentSet
 	// isRecovered marks a segment whose footer Open has written.
 	isRecovered bool
+	// mayBeTruncated reports that Open found no footer of the segment's writer, so the complete file may have entries after dataEnd. It is constant after Open.
+	mayBeTruncated bool
 	// isAbandoned marks a rewrite that never got its final name.
 	isAbandoned bool
 

@@ -83,7 +83,9 @@ type Store struct {
 	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
 	hasServedRequest atomic.Bool
 
-	isClosed, areReadErrorsPermanent                                       atomic.Bool
+	isClosed, areReadErrorsPermanent atomic.Bool
+	// hasUnknownSegment reports that the latest CheckRestoredData listed a segment file that is not in segments.
+	hasUnknownSegment                                                      atomic.Bool
 	tasks                                                                  *sched.TaskGroup
 	reclaimSignal, rewriteSignal, catalogSignal, reloadSignal, closeSignal sched.Signal
 

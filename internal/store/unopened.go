@@ -33,6 +33,7 @@ func (l *segmentLoader) loadUnopened(loaded *segment, cause error) {
 	loaded.chargedBytes, loaded.cataloged, loaded.dataEnd = info.AllocatedBytes, l.logContent.catalog[loaded.salt], maxFileSize
 	data := extentSet{}.append(extent{0, loaded.dataEnd})
 	loaded.setUnreadable(data.subtract(l.logContent.getTombstones(loaded.salt)))
+	loaded.mayBeTruncated = true
 	loaded.hasKnownLoss = l.logContent.showsLoss(loaded.salt)
 	loaded.setGaps(l.logContent.getGaps(loaded.salt).restrictTo(loaded.unreadable))
 	loaded.dead = computeDeadSpace(data.subtract(loaded.unreadable), loaded.dataEnd, nil, false)

@@ -11,7 +11,7 @@ func init() {
 		{"restored gap is salvaged", detectByTest("store", "TestGapThatIsRestoredWhileOpenKeepsItsRecord"), []edit{
 			{"store/salvage.go", "len(parser.entries) == 0", "len(parser.entries) >= 0"},
 		}},
-		{"segment is unlinked without a scan of its lost data", detectByTest("store", "TestGapThatIsRestoredAfterItsSalvageKeepsItsRecord"), []edit{
+		{"segment is unlinked without a scan of its lost data", detectByTest("store", "TestUncatalogedSegmentThatIsCompletedWhileOpenKeepsItsRecords"), []edit{
 			{"store/reclaim.go", "s.checkLostData(dead); err != nil", "s.checkLostData(dead); false"},
 		}},
 		{"hole covers the start of a lost tail", detectByTest("store", "TestHoleEndsWithTheDataOfATruncatedSegment"), []edit{
