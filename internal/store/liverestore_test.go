@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -82,13 +83,13 @@ func (f *fixture) reopen() {
 func TestUncatalogedSegmentThatIsCompletedWhileOpenKeepsItsRecords(t *testing.T) {
 	const sizeBytes = 200_000
 	for mode, interceptor := range map[string]memfs.Interceptor{"holes": nil, "no holes": rejectHoles} {
-		for name, distance := range map[string]int64{"at an entry boundary": 0, "within an entry": 5000} {
+		for name, testCase := range map[string]struct{ distance, batchSize int }{"at an entry boundary": {0, 1}, "within an entry": {5000, 1}, "one removal": {0, 2}} {
 			t.Run(mode+"/"+name, func(t *testing.T) {
 				runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
 					records := makeEqualRecords(1, 3, sizeBytes)
 					f.putEach(records)
 					f.kill()
-					damage := f.applyDamage(fileDamage{kind: damageTruncation, name: f.listSegments()[0], start: 2*(entryHeaderSize+sizeBytes) + distance})
+					damage := f.applyDamage(fileDamage{kind: damageTruncation, name: f.listSegments()[0], start: 2*(entryHeaderSize+sizeBytes) + int64(testCase.distance)})
 					f.removeFile(tombstoneLogName)
 					f.fs.SetInterceptor(interceptor)
 					f.acknowledgeTwoStarts()
@@ -97,8 +98,8 @@ func TestUncatalogedSegmentThatIsCompletedWhileOpenKeepsItsRecords(t *testing.T)
 						_, err := file.WriteAt(damage.original, 0)
 						return err
 					})
-					for _, removed := range []record.Record{records[1], records[0]} {
-						f.remove([]record.Record{removed})
+					for removed := range slices.Chunk([]record.Record{records[1], records[0]}, testCase.batchSize) {
+						f.remove(sortRecords(removed))
 						f.sleep(settleTime)
 					}
 					if actual := f.GetStats().UnreclaimedBytes; actual > 0 {
