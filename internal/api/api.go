@@ -102,6 +102,7 @@ type Status struct {
 	RingPositions placement.RingPositions `json:"ring_positions"`
 	State         identity.State          `json:"state"`
 	// Voting is true if the node is active, holds a lease, has caught up and has a working disk.
+	// An absent vote also needs support (see membership.Standing.HasSupport), without which Synchronized is false.
 	Voting bool `json:"voting"`
 	// NotVotingReason is set whenever Voting is false.
 	NotVotingReason string `json:"not_voting_reason,omitempty"`
