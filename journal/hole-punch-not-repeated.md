@@ -8,7 +8,7 @@ Found by a tester, a model that did not write the code, in the fixes for NAT tra
 
 **Fix.** The end that accepted a circuit repeats the punch 3 times, 10 s apart.
 
-**Test.** `TestFailedHolePunchIsRepeated` covers the schedule. In one run each of the tester's scripts, a newcomer had 6 of 8 direct connections instead of 0, a restarted node 6 of 7 instead of 0, and an outage cost none.
+**Test.** `TestFailedHolePunchIsRepeated` and `TestFailedHolePunchBacksOff` cover the schedule. In one run each of the tester's scripts, a newcomer had 6 of 8 direct connections instead of 0, a restarted node 6 of 7 instead of 0, and an outage cost none.
 
 **Cost.** Up to 4 times the dials between routers that allow no punch, in the first minutes of a circuit.
 

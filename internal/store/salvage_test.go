@@ -301,3 +301,17 @@ func TestResumedCopiesKeepEveryRecordAndNoSegment(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadableGapFailsBothScanAndEncoding(t *testing.T) {
+	runWithDamagedSegment(t, func(d damagedSegment) {
+		d.fs.SetBlockUnreadable(d.name, 100_000, true)
+		d.fs.DropPageCache()
+		source := d.segments[0]
+		scanErr, encodingErr := d.Store.checkLostData(source), d.files.useFile(source, func(file vfs.File) error {
+			return encodeLostData(file, source.gaps.lost, func([]byte) error { return nil })
+		})
+		if !errors.Is(scanErr, errUnreadableGap) || !errors.Is(encodingErr, errUnreadableGap) {
+			t.Errorf("the scan returned %v and the encoding %v, expected %v from both", scanErr, encodingErr, errUnreadableGap)
+		}
+	})
+}

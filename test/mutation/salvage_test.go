@@ -8,6 +8,12 @@ func init() {
 		{"unreadable gap is salvaged as zeros", detectByTest("store", "TestFailedSalvageKeepsTheSegmentAndIsRetried/read error"), []edit{
 			{"store/salvage.go", `errors.New("a lost gap is unreadable")`, "error(nil)"},
 		}},
+		{"scan ignores a read error", detectByTest("store", "TestUnreadableGapFailsBothScanAndEncoding"), []edit{
+			{"store/salvage.go", "parser.hasReadError && lost.overlaps(gap)", "false"},
+		}},
+		{"encoding ignores a read error", detectByTest("store", "TestUnreadableGapFailsBothScanAndEncoding"), []edit{
+			{"store/salvage.go", "if parser.hasReadError {", "if false {"},
+		}},
 		{"restored gap is salvaged", detectByTest("store", "TestGapThatIsRestoredWhileOpenKeepsItsRecord"), []edit{
 			{"store/salvage.go", "len(parser.entries) == 0", "len(parser.entries) >= 0"},
 		}},

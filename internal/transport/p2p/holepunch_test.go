@@ -2,7 +2,9 @@ package p2p
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
@@ -48,4 +50,18 @@ func TestHolePunchIsRefusedUnlessThisEndCanDial(t *testing.T) {
 			t.Errorf("%s: offered %v, expected %d addresses", testCase.name, offered, testCase.expectedCount)
 		}
 	}
+}
+
+func TestFailedHolePunchBacksOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var actual []time.Duration
+		expected, previous := []time.Duration{time.Second, time.Minute, time.Hour, time.Hour}, time.Now()
+		repeatHolePunch(nil, expected[:3], func() bool { return len(actual) == len(expected) }, func() error {
+			actual, previous = append(actual, time.Since(previous)), time.Now()
+			return errors.New("no good addresses")
+		})
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the delays are %v, expected %v", actual, expected)
+		}
+	})
 }
