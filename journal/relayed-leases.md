@@ -15,4 +15,4 @@ A second circuit for heartbeats was rejected, because small writes would still w
 
 **Tests.** `TestHeartbeatWaitsBehindOneWindowAtMost`, `TestSendWindowFillsThePathAndBoundsItsQueue`, `TestTunnelIsNotStarvedByReads`.
 
-**Cost.** Two frames of 28 bytes per batch on those connections, in peer protocol 5. A circuit starts with 64 KiB per round trip instead of 256, and yields to other traffic that keeps a router's queue above 500 ms.
+**Cost.** Two frames of 28 bytes per batch on those connections, in peer protocol 5. A circuit starts with 64 KiB per round trip instead of 256. Its fixed target [stalled it behind other traffic](circuit-behind-a-router-queue.md).

@@ -28,8 +28,11 @@ func startStreamNode(t *testing.T, index int) (*Transport, host.Host) {
 }
 
 // startRelayedPair returns two nodes with reservations at two relays, and the second's addresses through those.
-func startRelayedPair(t *testing.T) (caller *Transport, callee transport.Peer, relays map[identity.PublicKey]*Transport) {
+func startRelayedPair(t *testing.T, options ...func(*Transport)) (caller *Transport, callee transport.Peer, relays map[identity.PublicKey]*Transport) {
 	caller, callerHost := startStreamNode(t, 1)
+	for _, applyOption := range options {
+		applyOption(caller)
+	}
 	calleeNode, calleeHost := startStreamNode(t, 2)
 	callee, relays = transport.Peer{PublicKey: calleeNode.publicKey}, map[identity.PublicKey]*Transport{}
 	for index := range 2 {

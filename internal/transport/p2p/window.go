@@ -15,6 +15,7 @@ const (
 	// so it keeps its share of a router's queue. targetCircuitDelay allows for two such sockets, and two usual queues.
 	targetSocketDelay  = 100 * time.Millisecond
 	targetCircuitDelay = 500 * time.Millisecond
+	usualQueueDelay    = 150 * time.Millisecond
 	// These are in bytes. A window that has been unused for windowIdleTimeout is at most initialSendWindow.
 	minSendWindow, initialSendWindow, maxSendWindow = 8 << 10, 64 << 10, 2 * maxTunnelWindow
 	windowIdleTimeout                               = 2 * time.Second
@@ -95,14 +96,45 @@ func (w *sendWindow) acknowledge(size int, sentAt instant, delay, target time.Du
 	}
 }
 
+// subtractRouterDelay reduces the delay of a circuit by the queueing beyond usualQueueDelay that TCP measures between this node and the relay.
+// Other traffic may keep a router's queue full, and a smaller window would then only give up the circuit's share. The caller holds no mutex.
+func (c *connection) subtractRouterDelay(delay time.Duration) time.Duration {
+	if delay <= usualQueueDelay {
+		return delay
+	}
+	c.remote.mutex.Lock()
+	isRelayed, address := c.isRelayed, c.address
+	c.remote.mutex.Unlock()
+	if !isRelayed {
+		return delay
+	}
+	relayKey, _ := extractRelayKey(address)
+	relay := c.transport.findRemote(relayKey)
+	if relay == nil {
+		return delay
+	}
+	relay.mutex.Lock()
+	defer relay.mutex.Unlock()
+	var routerDelay time.Duration
+	for _, carrier := range relay.connections {
+		if carrier.streamCount.Load() > 0 {
+			state, _ := c.transport.getTCPState(carrier.socket)
+			routerDelay = max(routerDelay, state.roundTrip-state.minRoundTrip-usualQueueDelay)
+		}
+	}
+	return max(delay-routerDelay, usualQueueDelay)
+}
+
 func (r *receiver) receiveCheckpoint(header frameHeader, now instant) {
-	header.frameType, header.timeoutMillis = frameAcknowledgement, uint32(r.delays.estimateDelay(header.sentAtMillis, now).Milliseconds())
+	delay := r.subtractRouterDelay(r.delays.estimateDelay(header.sentAtMillis, now))
+	header.frameType, header.timeoutMillis = frameAcknowledgement, uint32(delay.Milliseconds())
 	r.sendSignal(header)
 }
 
 func (c *connection) receiveAcknowledgement(header frameHeader, now instant) {
 	// The peer's estimate is too high after this machine was suspended. The round trip bounds it.
 	roundTrip := time.Duration(uint32(now.Milliseconds())-header.sentAtMillis) * time.Millisecond
+	delay := c.subtractRouterDelay(min(time.Duration(header.timeoutMillis)*time.Millisecond, roundTrip))
 	target := targetCircuitDelay
 	if state, isKnown := c.transport.getTCPState(c.socket); isKnown {
 		target = targetSocketDelay + max(state.roundTrip-state.minRoundTrip, 0)
@@ -110,7 +142,7 @@ func (c *connection) receiveAcknowledgement(header frameHeader, now instant) {
 	c.remote.mutex.Lock()
 	defer c.remote.mutex.Unlock()
 	sentAt := now.Truncate(time.Millisecond) - roundTrip
-	c.window.acknowledge(int(header.bodySize), sentAt, min(time.Duration(header.timeoutMillis)*time.Millisecond, roundTrip), target)
+	c.window.acknowledge(int(header.bodySize), sentAt, delay, target)
 	if c.queue.backlogged != 0 {
 		c.startWriterLocked()
 	}
