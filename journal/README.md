@@ -230,16 +230,20 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K78: missed throughput targets (open)](k78-throughput.md)
 - [K79: the documents contradicted each other in 13 places](k79-contradictions.md)
 - [Abandoned reservations filled every relay](abandoned-reservations.md)
+- [A hand-over spent its allowance on records that the network had](allowance-spent-on-redundant-records.md)
 - [A log that nobody read could stop a node](blocked-log.md)
 - [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
 - [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
+- [A circuit stalled behind other traffic in a router](circuit-behind-a-router-queue.md)
 - [The Go client waited for ever on a stalled stream](client-stream-timeout.md)
 - [A listener stayed closed after a failed accept](closed-listener.md)
 - [404 after a holder with a damaged copy had vouched for evicted ones](damaged-holder-vouches-for-evictions.md)
 - [The deadline of a deferred copy restarted when the successor was evicted](deferral-deadline-restarts.md)
 - [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
+- [Admission took disk latency for a full link](disk-latency-as-a-full-link.md)
 - [A displaced member was the fifth faulty holder](displaced-member-counts-as-faulty.md)
 - [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
+- [The audit passed although an evicted member could not read its log](evicted-failed-disk-audit.md)
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
@@ -252,6 +256,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
 - [Kept copies of different logs were taken for one](kept-copy-identity.md)
 - [A kept copy with a zeroed tail passed the audit](kept-copy-zeroed-tail.md)
+- [A leave on a replaced disk was undone](leave-from-an-outdated-record.md)
+- [A leaver departed with the records of a restored segment](leave-ignores-restored-segment.md)
 - [`leave` exited 1 after a finished leave that kept a corrupt copy](leave-with-corrupt-copy-fails.md)
 - [One liar hid a record on evicted members after the loss of their successors](liar-accounts-for-evictions.md)
 - [`store list` as root locked out the node's user](lock-owned-by-root.md)
@@ -268,23 +274,33 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
+- [Open: `revoke` counts joiners that cannot become active](revoke-counts-blocked-joiners.md)
+- [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
 - [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)
+- [A revoked node handed over to groups that no longer existed](revoked-node-has-a-stale-view.md)
+- [Open: a revoked side is not notified if both sides have new addresses](revoked-side-has-new-addresses.md)
+- [A revoked side never learned of its revocation](revoked-side-is-never-told.md)
 - [The Python verifier called a log invalid after one gateway error](second-verifier-retries.md)
 - [A segment that was restored under a running node was unlinked](segment-restored-while-running.md)
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)
 - [A full member skipped small records that would fit](small-records-skipped.md)
+- [Open: a measured congestion outlasts its cause](stale-congestion.md)
 - [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
 - [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
+- [A tied eviction dispute was never resolved](tied-eviction-dispute.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
 - [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
 - [A leaver exited although no member had its departure](unannounced-departure.md)
+- [A restored segment without a catalog entry was unlinked](uncataloged-segment-restored-while-running.md)
 - [404 for a saved record after its unfetchable key was forgotten](unfetchable-key-forgotten.md)
 - [The audit ignored a lost log once the gateway no longer listed its leaver](unlisted-leaver.md)
+- [A member with an unmounted disk served an empty log as complete](unmounted-log-audit.md)
 - [Two ways to advertise addresses that some members cannot dial](unreachable-relays.md)
 - [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
 - [One unreadable log file kept the other files from auditors](unreadable-log-file-handover.md)
 - [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)
 - [A member missed both the join and the revocation of a newcomer](unseen-revoked-newcomer.md)
 - [The upgrade on a full btrfs never started](upgrade-on-full-btrfs.md)
+- [`voting` was true on a node that gave no absent vote](voting-without-support.md)

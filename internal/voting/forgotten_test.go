@@ -73,3 +73,17 @@ func TestSourceWithALostRecordAccountsForNoEviction(t *testing.T) {
 		}
 	}
 }
+
+// Only the first member knows of the eviction, and the others have a history.
+func TestSourceWithoutAHistoryAccountsForNoEviction(t *testing.T) {
+	for hasHistory, expected := range map[bool]Outcome{true: OutcomeComplete, false: OutcomeIncomplete} {
+		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return PresenceEvicted }}
+		for index := range byte(quorum.GroupSize) {
+			survey.Group, survey.Sources = append(survey.Group, placement.Position{index}), append(survey.Sources, Source{placement.Position{index}, Report{HasHistory: hasHistory || index > 0}})
+		}
+		survey.Sources[0].Report.Nearby.Evicted = []Tenure{{Position: placement.Position{8}}}
+		if actual := survey.Evaluate().Outcome; actual != expected {
+			t.Errorf("with hasHistory = %v, the outcome is %d, expected %d", hasHistory, actual, expected)
+		}
+	}
+}

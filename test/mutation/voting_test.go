@@ -20,7 +20,7 @@ func init() {
 		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "len(verdict.Evicted) == 0", "len(verdict.Evicted) <= 1"}}},
 		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
 		{"forgotten eviction is ignored", detectByTest("voting", "TestEveryCombinationOfFates/empty entrant"), []edit{{"voting/verdict.go", "s.appendForgottenEvictions(verdict.Evicted)", "verdict.Evicted"}}},
-		{"source without history accounts for an eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
+		{"source without history accounts for an eviction", detectByTest("voting", "TestSourceWithoutAHistoryAccountsForNoEviction"), []edit{{"voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
 		{"snapshot accounts for a later eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
 		{"unknown returner is ignored", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
 		{"report omits nearby evictions", detectByTest("sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
