@@ -252,6 +252,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
 - [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
 - [Punched holes counted as copies](holes-counted-as-copies.md)
+- [Open: hung disks in one group make a gateway refuse uploads to others](hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
 - [Kept copies of different logs were taken for one](kept-copy-identity.md)
@@ -274,6 +275,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
+- [Open: `revoke` exits 0 when only a revoked member has confirmed it](revocation-confirmed-by-a-revoked-member.md)
 - [Open: `revoke` counts joiners that cannot become active](revoke-counts-blocked-joiners.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
