@@ -195,7 +195,7 @@ func TestNetworkBehindForwardedPortsRecoversFromRestart(t *testing.T) {
 		router.run("ip address add %s/24 dev wan", getPublicIP(101+index))
 	}
 	for _, node := range nodes {
-		waitUntil(t, "the new addresses are known", func() bool { return node.countAddresses("/ip4/198.51.100.10") == len(nodes)-1 })
+		waitForNewAddresses(t, func() bool { return node.countAddresses("/ip4/198.51.100.10") == len(nodes)-1 })
 	}
 	for _, node := range nodes {
 		node.stop()
