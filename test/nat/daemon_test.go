@@ -181,6 +181,15 @@ func addWholeHomes(t *topology, count int) (nodes []*wholeNode, routers []namesp
 	return nodes, routers
 }
 
+// replacePublicIP moves a router from oldIP to newIP and drops all packets to oldIP. Otherwise its neighbors' ARP entries
+// would keep delivering them, and the rule of forwardPort, which matches any destination address, would forward them.
+func (n namespace) replacePublicIP(oldIP, newIP string) {
+	n.run(`nft add chain ip router old_addresses { type filter hook prerouting priority -300 ; } ;
+		add rule ip router old_addresses ip daddr %s drop`, oldIP)
+	n.run("ip address flush dev wan")
+	n.run("ip address add %s/24 dev wan", newIP)
+}
+
 func TestNetworkBehindForwardedPortsRecoversFromRestart(t *testing.T) {
 	network := newTopology(t)
 	nodes, routers := addWholeHomes(network, 7)
@@ -191,8 +200,7 @@ func TestNetworkBehindForwardedPortsRecoversFromRestart(t *testing.T) {
 	waitUntilServing(network, nodes, 0)
 	// The founders' addresses in the network file must not be what reconnects them, so all routers but one move.
 	for index, router := range routers[1:] {
-		router.run("ip address flush dev wan")
-		router.run("ip address add %s/24 dev wan", getPublicIP(101+index))
+		router.replacePublicIP(getPublicIP(nodes[1+index].index), getPublicIP(101+index))
 	}
 	for _, node := range nodes {
 		waitForNewAddresses(t, func() bool { return node.countAddresses("/ip4/198.51.100.10") == len(nodes)-1 })
