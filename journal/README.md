@@ -265,7 +265,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Lost gaps kept their segments for good](lost-gaps-keep-space.md)
 - [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
-- [Open: new router addresses are sometimes not published](new-router-address-not-published.md)
+- [A NAT test left a moved router's old address reachable](nat-test-old-address-reachable.md)
 - [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
 - [Old evictions raised a false loss alarm after replacements and joins](old-evictions-raise-a-false-alarm.md)
 - [Open: members can vote in an outdated view](outdated-view.md)

@@ -203,7 +203,7 @@ func TestNetworkBehindForwardedPortsRecoversFromRestart(t *testing.T) {
 		router.replacePublicIP(getPublicIP(nodes[1+index].index), getPublicIP(101+index))
 	}
 	for _, node := range nodes {
-		waitForNewAddresses(t, func() bool { return node.countAddresses("/ip4/198.51.100.10") == len(nodes)-1 })
+		waitUntil(t, "the new addresses are known", func() bool { return node.countAddresses("/ip4/198.51.100.10") == len(nodes)-1 })
 	}
 	for _, node := range nodes {
 		node.stop()
