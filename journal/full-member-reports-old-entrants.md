@@ -13,6 +13,4 @@
 
 With 2 full members, 3 lost ones and 2 entrants, the alarm stays: `TestKnownBugTwoFullMembersBesideThreeLosses`. A full member could forget its entrants after a comparison that lacked only space.
 But it still lacks the records then. If the 2 entrants lie, the messages are the same and the only copies are on the evicted members, so that would be K69's wrong 404.
-
-After 256 exits from one group, a member that has been full throughout names more former holders than a summary may, and counts as silent there. That was found by reading, and `TestKnownBugFullMemberNamesTooManyFormerHolders` shows the size of the report.
-An attempt had it drop the list together with its history, as an emptied disk does. It was not kept, because the member then gives no absent vote until it has space.
+`TestLyingSuccessorsBesideFullMembersHideNoRecord` has that case.

@@ -19,6 +19,7 @@ type Ledger struct {
 	isCatchingUp bool
 
 	formerHolders []FormerHolder // ascending by position, and then by incarnation
+	overflow      holderOverflow
 	entrants      []entrant
 	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
 	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
@@ -128,13 +129,14 @@ func (l *Ledger) NoteEviction(evicted Tenure) {
 // Only the node's own ledger counts, because one dishonest source could otherwise dismiss a whole group.
 func (l *Ledger) HasResolved(keys record.Range, position placement.Position) bool {
 	hasCompleted := l.previouslyComplete.Covers(keys) && !slices.Contains(l.laterEvictions, position)
-	return (hasCompleted || l.copies.hasResolved(keys, position)) && !l.isFormerHolder(position, keys)
+	return (hasCompleted || l.copies.hasResolved(keys, position)) && !l.isFormerHolder(position, keys) && !l.overflow.keys.Overlaps(keys)
 }
 
 // ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
 // so that retained includes every key that the node has not lost to another member since it last voted.
 func (l *Ledger) ExpireOutside(retained record.RangeSet, now sched.Instant) {
 	l.suspect = l.suspect.Intersect(retained)
+	l.overflow.keys = l.overflow.keys.Intersect(retained)
 	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
 		if now < holder.expiresAt {
 			return holder.Keys
@@ -153,6 +155,8 @@ type Comparison struct {
 	IsActive bool
 	// IsFirstTenure is the result of Verdict.RulesOutFormerHolder for the node.
 	IsFirstTenure bool
+	// LacksOnlySpace reports that the verdict was complete, and Outcome is not because the missing records did not fit.
+	LacksOnlySpace bool
 }
 
 // ApplyComparison records finished, and reports whether that changed the ledger.
@@ -198,6 +202,9 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 	if isComplete && l.resolveFormerHolders(finished) {
 		isChanged = true
 	}
+	if l.updateOverflow(finished) {
+		isChanged = true
+	}
 	return isChanged || !slices.Equal(l.spans, previous.spans)
 }
 
@@ -235,6 +242,9 @@ func (l *Ledger) BuildReport(keys record.Range, hasLease bool) Report {
 		report.Disk = DiskComplete
 	default:
 		report.Disk = DiskIntact
+	}
+	if l.overflow.keys.Overlaps(keys) {
+		report.MarkLostRecord()
 	}
 	return report
 }

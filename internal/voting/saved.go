@@ -40,6 +40,7 @@ func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
 	if len(l.laterEvictions) > 0 {
 		saved.PreviouslyComplete = l.ListKeys(StateComplete)
 	}
+	saved.PreviouslyComplete = saved.PreviouslyComplete.Subtract(l.overflow.keys)
 	for _, holder := range l.formerHolders {
 		if keys := holder.Keys.Intersect(retained); len(keys) > 0 {
 			saved.FormerHolders = append(saved.FormerHolders, SavedHolder{Tenure: holder.Tenure, Keys: keys})

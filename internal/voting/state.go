@@ -4,7 +4,8 @@
 //   - A key is in StateComplete only if the node has been in its group, with an unbroken lease and no loss of records,
 //     since the start of a comparison with OutcomeComplete.
 //   - After a comparison with OutcomeComplete, the node has every record that was saved before it began, unless every copy is destroyed.
-//   - A member that leaves the group of a key stays its former holder until such a comparison has begun after that.
+//   - A member that leaves the group of a key stays its former holder until such a comparison has begun after that,
+//     or else the node reports DiskSuspect and no history there until then.
 //
 // The caller saves Ledger.Export atomically with the member table, and reports every change of the view before it publishes that view.
 package voting

@@ -231,7 +231,7 @@ const (
 	// MaxRangeCount bounds the ranges in a request for keys, and in a hint.
 	MaxRangeCount = 256
 	// MaxTenureCount bounds the former holders, and the evictions, in a report.
-	MaxTenureCount = 256
+	MaxTenureCount = voting.MaxFormerHolderCount
 )
 
 // Summarize asks for the answers to Queries.
