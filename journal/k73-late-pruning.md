@@ -28,6 +28,7 @@ the record stayed at 5 copies for 1.77 departure timeouts in place of 0.30 (simu
 
 The proofs must be synced before the deletion (P5), and the deletion must come within the proof lifetime (P4). So that fsync has to fit in the lifetime, and any fix weakens one of the two.
 `TestKnownBugSlowLogSyncBlocksPruning` is expected to fail, and requires that pruning resumes with the disk.
+`pruning_blocked` blamed other nodes for it. It now names the slow log, which that test requires too.
 
 Each such attempt leaves an intent without a deletion in the log, and on a full node that uses the reserve. This was read, not measured: at most 32 audits run at a time, each waits for 2 fsyncs, and their batches halve after each failure.
 A disk whose fsync takes over 20 s also counts as hung meanwhile.

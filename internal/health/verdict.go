@@ -196,10 +196,14 @@ func (l *problemList) addStorage(o Observation) {
 		l.add(CodeDamagedRecords, api.HealthWarning, fmt.Sprintf("Records that are damaged or missing on this node: %d. It fetches good copies from other nodes.", count),
 			"If the number keeps growing, check the disk.")
 	}
-	switch summary := "Some surplus is kept, because too few other nodes have proved that they have it."; {
+	summary, advice := "Some surplus is kept, because too few other nodes have proved that they have it.", "No record is at risk. Tell the network's authority which members block it."
+	if index := slices.IndexFunc(status.BlockedCells, func(cell api.BlockedCell) bool { return len(cell.Members) == 0 }); index >= 0 {
+		summary, advice = "Some surplus is kept: "+status.BlockedCells[index].Reason+".", "No record is at risk. Pruning resumes once that cause is removed."
+	}
+	switch {
 	case len(status.BlockedCells) == 0:
 	case o.IsSurplusOverdue:
-		l.add(CodePruningBlocked, api.HealthWarning, summary, "No record is at risk. Tell the network's authority which members block it.")
+		l.add(CodePruningBlocked, api.HealthWarning, summary, advice)
 	default:
 		l.add(CodePruningBlocked, api.HealthOK, summary, "Nothing to do: the node tries again.")
 	}

@@ -24,6 +24,8 @@ type audit struct {
 	goodCopies map[record.Key][]byte
 	// mayPushToFetching allows pushes to members that are still fetching the range themselves.
 	mayPushToFetching bool
+	// isLogTooSlow reports that the proofs expired while the intent took more than its share of the proof lifetime.
+	isLogTooSlow bool
 }
 
 // auditResult tells the scheduler how an audit ended.
@@ -128,7 +130,9 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 		return result
 	}
 	result.reason, result.blockers, result.hasWastedReads = reasonTooFewProofs, listBlockers(r.provers), result.deletedCount == 0
-	if result.deletedCount < provedCount {
+	if current.isLogTooSlow {
+		result.reason, result.blockers = "the proofs expired, because this node's disk synced its prune log too slowly", nil
+	} else if result.deletedCount < provedCount {
 		result.reason = "the proofs expired, the group changed or a peer challenged this node before the deletion"
 	} else if r.digests == nil && s.Runtime.Now() >= r.deadline {
 		result.reason = "the local disk did not read the records within the proof lifetime"

@@ -44,9 +44,11 @@ func (c commitState) selectDeletions() proof.Bitmap {
 
 // commitAudit logs the intent, deletes what the commit rule allows, logs the outcome and frees the space. It returns the number of deletions.
 func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation, intent prunelog.Intent, challengedAt sched.Instant) (int, error) {
+	appendStartedAt := s.Runtime.Now()
 	if err := reservation.AppendIntent(intent); err != nil {
 		return 0, fmt.Errorf("log the intent: %w", err)
 	}
+	appendDuration := s.Runtime.Now().Sub(appendStartedAt)
 	state := commitState{keyCount: len(intent.Keys), proofs: intent.Proofs, proofLifetime: s.Network.ProofLifetime()}
 	var deleted proof.Bitmap
 	var removal *store.Removal
@@ -60,6 +62,7 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 			removal = s.Store.Remove(selectItems(intent.Keys, deleted.Get))
 		}
 	})
+	current.isLogTooSlow = state.age >= state.proofLifetime && appendDuration > state.proofLifetime-s.getRoundTimeout()
 	// The logged interval comes from the monotonic clock, so that a step of the wall clock does not distort it.
 	err := reservation.AppendOutcome(deleted, intent.ChallengedAt.Add(state.age))
 	if removal != nil {

@@ -135,6 +135,9 @@ func TestKnownBugSlowLogSyncBlocksPruning(t *testing.T) {
 		if f.sleep(f.networkFile.Scale(30 * time.Minute)); !pruner.disk.keys[f.saved.Key] {
 			return nil
 		}
+		problems := pruner.run.node.GetStatus().Problems
+		f.require(slices.ContainsFunc(problems, func(problem api.Problem) bool { return strings.Contains(problem.Summary, "synced its prune log too slowly") }),
+			"no problem of %v names the slow log: %v", pruner, problems)
 		pruner.disk.trigger = nil
 		f.requireDeletion(pruner, true)
 		return fmt.Errorf("%v kept its surplus for 30 scaled minutes while each fsync of its log took a proof lifetime", pruner)
