@@ -247,6 +247,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
+- [A full member's list of former holders grew until its summaries were rejected](full-member-names-too-many-holders.md)
 - [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
 - [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
 - [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
