@@ -179,7 +179,8 @@ func newRevokeCommand() *cobra.Command {
 		Use:   "revoke POSITION_OR_PUBLIC_KEY...",
 		Short: "Revoke certificates permanently, and print their positions",
 		Long: "Revoke certificates permanently, and print their positions.\n" +
-			"The revocations are added to the network file and, with a gateway, spread through the running network. Repeating the command is harmless.",
+			"The revocations are added to the network file and, with a gateway, spread through the running network, with any earlier ones that the gateway lacks.\n" +
+			"Repeating the command is harmless.",
 	}
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -197,6 +198,7 @@ func newRevokeCommand() *cobra.Command {
 		if importErr == nil {
 			importErr = importMembers(command, issuer, members)
 		}
+		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
 		revocations, err := issuer.Revoke(arguments)
 		if err != nil {
 			return errors.Join(err, importErr)
@@ -208,6 +210,11 @@ func newRevokeCommand() *cobra.Command {
 			command.PrintErrln("The revocations are only in the network file. Repeat the command with --gateway to tell the running network.")
 			return nil
 		}
+		isTarget := map[placement.Position]bool{}
+		for _, revocation := range revocations {
+			isTarget[revocation.Position()] = true
+		}
+		revocations = append(revocations, slices.DeleteFunc(issuer.ListUndelivered(), func(earlier identity.Member) bool { return isTarget[earlier.Position()] })...)
 		connection, err := gateway.newClient()
 		if err == nil {
 			err = connection.ApplyRevocations(command.Context(), revocations)
@@ -237,4 +244,13 @@ func (f *gatewayFlags) fetchMembers(ctx context.Context) ([]api.Member, error) {
 	}
 	defer connection.Close()
 	return connection.ListMembers(ctx)
+}
+
+func (f *gatewayFlags) fetchSurvey(ctx context.Context) (api.NetworkStatus, error) {
+	connection, err := f.newClient()
+	if err != nil {
+		return api.NetworkStatus{}, err
+	}
+	defer connection.Close()
+	return connection.GetNetworkStatus(ctx)
 }

@@ -45,6 +45,8 @@ type Authority struct {
 	ledger    ledger
 	// members is the table from ImportMembers, or nil.
 	members []api.Member
+	// survey is from SetSurvey, or nil.
+	survey func() (api.NetworkStatus, error)
 }
 
 // Create starts a new network in the empty directory, with founders at evenly spaced positions in the given order.

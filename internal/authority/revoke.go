@@ -2,12 +2,16 @@ package authority
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/health"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
@@ -66,30 +70,91 @@ func (a *Authority) checkRemainingCertificates(isRevoked map[placement.Position]
 	return nil
 }
 
-// checkRemainingMembers returns an error if revocations take an active or joining member of the imported table off a ring that then has
-// fewer of those than a close group. Joining members count, because after a large loss they become active only once the lost ones are revoked.
+// checkRemainingMembers returns an error if revocations, with the undelivered ones, take an active or joining member of the imported table off
+// a ring that then has fewer of those than a close group. Joining members count, because after a large loss they become active only once
+// the lost ones are revoked. Whether a target still answers does not matter, or a stolen key could prevent its revocation.
 func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
-	isTarget, isRevoked := map[placement.Position]bool{}, a.findRevoked()
+	isRevoked := a.findRevoked()
 	for index := range revocations {
-		isTarget[revocations[index].Position()] = true
+		isRevoked[revocations[index].Position()] = true
 	}
+	getSurvey := sync.OnceValues(a.surveyNetwork)
 	for ringIndex := range a.network.GetRingCount() {
 		remainingCount, isReduced := 0, false
+		var joiners []placement.Position
 		for _, member := range a.members {
 			switch {
 			case member.State != identity.StateActive && member.State != identity.StateJoining || !member.Certificate.RingPrefixes.HasRing(ringIndex):
-			case isTarget[member.Position]:
+			case isRevoked[member.Position]:
 				isReduced = true
-			case !isRevoked[member.Position]: // A revocation in the network file may not have been delivered yet.
+			case member.State == identity.StateActive:
+				remainingCount++
+			default:
+				joiners = append(joiners, member.Position)
+			}
+		}
+		if !isReduced || remainingCount >= quorum.GroupSize {
+			continue
+		}
+		var excluded strings.Builder
+		for _, position := range joiners {
+			survey, err := getSurvey()
+			if err != nil {
+				return fmt.Errorf("ring %d would depend on joining members, and the survey of their health failed: %w", ringIndex, err)
+			}
+			if problem := findJoinProblem(&survey, position); problem != "" {
+				fmt.Fprintf(&excluded, "; the joining member %s does not count (%s)", position, problem)
+			} else {
 				remainingCount++
 			}
 		}
-		if isReduced && remainingCount < quorum.GroupSize {
-			return fmt.Errorf("revocation would leave %d active or joining members on ring %d, and a close group needs %d; admit and start replacements first",
-				remainingCount, ringIndex, quorum.GroupSize)
+		if remainingCount < quorum.GroupSize {
+			return fmt.Errorf("revocation would leave %d active or joining members on ring %d, and a close group needs %d; admit and start replacements first%s",
+				remainingCount, ringIndex, quorum.GroupSize, excluded.String())
 		}
 	}
 	return nil
+}
+
+// SetSurvey sets the function with which Revoke gets the health of the members, if its result depends on joining ones.
+func (a *Authority) SetSurvey(survey func() (api.NetworkStatus, error)) { a.survey = survey }
+
+func (a *Authority) surveyNetwork() (api.NetworkStatus, error) {
+	if a.survey == nil {
+		return api.NetworkStatus{}, errors.New("no survey is set")
+	}
+	return a.survey()
+}
+
+// findJoinProblem returns the problem in survey that may keep the joining member at position from becoming active, or an empty code.
+// A missing lease is none, because the lost members may be its cause.
+func findJoinProblem(survey *api.NetworkStatus, position placement.Position) api.ProblemCode {
+	index := slices.IndexFunc(survey.Nodes, func(node api.NodeSummary) bool { return node.Position == position })
+	if index < 0 { // It has become active, has left or was not asked.
+		return "no report as a joining member"
+	}
+	for _, code := range survey.Nodes[index].Problems {
+		switch code {
+		case health.CodeUnreachable, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving, health.CodeRevoked:
+			return code
+		}
+	}
+	return ""
+}
+
+// ListUndelivered returns the revocations of the network file whose members have another state in the imported table.
+// The node with that table would accept a confirmation from those members.
+func (a *Authority) ListUndelivered() (undelivered []identity.Member) {
+	isUndelivered := map[placement.Position]bool{}
+	for _, member := range a.members {
+		isUndelivered[member.Position] = member.State != identity.StateRevoked
+	}
+	for _, revocation := range a.network.Revocations {
+		if isUndelivered[revocation.Position()] {
+			undelivered = append(undelivered, revocation)
+		}
+	}
+	return undelivered
 }
 
 // saveRevocations adds revocations to the network file.

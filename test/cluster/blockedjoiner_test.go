@@ -6,10 +6,9 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-func TestKnownBugRevokeCountsBlockedJoiners(t *testing.T) {
+func TestRevokeCountsNoBlockedJoiner(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	runCommand(t, "devnet", "up", "--dir", directory, "--nodes", fmt.Sprint(groupSize), "--rings", "1", "--hour", "1h")
@@ -38,13 +37,33 @@ func TestKnownBugRevokeCountsBlockedJoiners(t *testing.T) {
 	}
 	waitForMembers(groupSize)
 
-	var symptom error
-	_, stderr, err := executeCommand(t, "revoke", "--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", nodes[0].Gateway, nodes[1].Position.String())
-	if err == nil {
-		waitForMembers(groupSize - 1)
-		symptom = fmt.Errorf("revoke of a running member left %d active members, and the only joiner cannot become active", groupSize-1)
-	} else if !strings.Contains(stderr, "revocation would leave") {
-		t.Fatalf("revoke: %v\n%s", err, stderr)
-	}
-	knownbug.Expect(t, "revoke-counts-blocked-joiners", symptom)
+	requireFailure(t, "does not count (small_capacity)", cluster.buildRevokeArguments(nodes[0].Gateway, nodes[1])...)
+	waitForMembers(groupSize)
+}
+
+// The replacements cannot become active before the revocation, because 3 of 7 members are lost.
+func TestRevokeAfterALossCountsRunningJoiners(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, groupSize, "1h")
+	founders := cluster.listNodes()
+	entry, lost := founders[0], founders[4:]
+	cluster.runDevnet(append([]string{"kill"}, listNames(lost)...)...)
+	cluster.runDevnet("add", "--count", "3")
+	joiners, connection := excludeNodes(cluster.listNodes(), founders...), connectClient(t, entry)
+	waitUntil(t, func() error {
+		members, err := connection.ListMembers(t.Context())
+		if err == nil && len(members) != len(founders)+len(joiners) {
+			return fmt.Errorf("%s lists %d members, expected %d", entry.Name, len(members), len(founders)+len(joiners))
+		}
+		return err
+	})
+	arguments := cluster.buildRevokeArguments(entry.Gateway, lost...)
+	cluster.runDevnet("kill", joiners[0].Name)
+	requireFailure(t, "does not count (unreachable)", arguments...)
+	cluster.runDevnet("restart", joiners[0].Name)
+	waitUntil(t, func() error {
+		_, _, err := executeCommand(t, arguments...)
+		return err
+	})
+	requireNoError(t, cluster.WaitUntilVoting(createContext(t), joiners))
 }

@@ -1,0 +1,68 @@
+package cluster_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/devnet"
+)
+
+func (c *testCluster) buildRevokeArguments(gatewayURL string, targets ...devnet.Node) []string {
+	arguments := []string{"revoke", "--authority-dir", c.GetAuthorityDirectory(), "--gateway", gatewayURL}
+	for _, target := range targets {
+		arguments = append(arguments, target.Position.String())
+	}
+	return arguments
+}
+
+func waitUntilRevoked(t *testing.T, observer, target devnet.Node) {
+	t.Helper()
+	connection := connectClient(t, observer)
+	waitUntil(t, func() error {
+		members, err := connection.ListMembers(t.Context())
+		if err == nil && !slices.ContainsFunc(members, func(member client.Member) bool {
+			return member.Position == target.Position && member.State == client.StateRevoked
+		}) {
+			return fmt.Errorf("%s does not list %s as revoked", observer.Name, target.Name)
+		}
+		return err
+	})
+}
+
+func TestRevokedMemberConfirmsNoRevocation(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, groupSize+3, "1h")
+	nodes := cluster.listNodes()
+	isolated, others := nodes[:2], nodes[2:]
+	cluster.runDevnet(append([]string{"kill"}, listNames(isolated)...)...)
+	runCommand(t, cluster.buildRevokeArguments(others[0].Gateway, isolated...)...)
+	cluster.runDevnet(append([]string{"kill"}, listNames(others)...)...)
+	cluster.runDevnet(append([]string{"restart"}, listNames(isolated)...)...)
+	requireFailure(t, "no other member has confirmed", cluster.buildRevokeArguments(isolated[0].Gateway, others[1])...)
+}
+
+func TestRevokeFailsAfterAFailedImport(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, groupSize+1, "1h")
+	nodes := cluster.listNodes()
+	gatewayURL, err := url.Parse(nodes[0].Gateway)
+	requireNoError(t, err)
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(gatewayURL) }}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/members" {
+			http.Error(writer, "the test refuses the member table", http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	requireFailure(t, "delivered, but not checked against the member table", cluster.buildRevokeArguments(server.URL, nodes[1])...)
+	waitUntilRevoked(t, nodes[2], nodes[1])
+	runCommand(t, cluster.buildRevokeArguments(nodes[0].Gateway, nodes[1])...)
+}
