@@ -268,6 +268,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
 - [A NAT test left a moved router's old address reachable](nat-test-old-address-reachable.md)
 - [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
+- [Open: one member keeps an old address confirmed](old-address-confirmed-by-one-member.md)
 - [Old evictions raised a false loss alarm after replacements and joins](old-evictions-raise-a-false-alarm.md)
 - [Open: members can vote in an outdated view](outdated-view.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
@@ -277,8 +278,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
-- [Open: `revoke` exits 0 when only a revoked member has confirmed it](revocation-confirmed-by-a-revoked-member.md)
-- [Open: `revoke` counts joiners that cannot become active](revoke-counts-blocked-joiners.md)
+- [`revoke` exited 0 when only a revoked member had confirmed it](revocation-confirmed-by-a-revoked-member.md)
+- [`revoke` counted joiners that could not become active](revoke-counts-blocked-joiners.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
 - [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)

@@ -7,3 +7,4 @@
 - **Failed attempt.** Treating that as a loss of records ended the member's absent votes until it had space.
 - **Tests.** `TestFullMemberBoundsItsFormerHolders`, `internal/voting/overflow_test.go`, three mutations.
 - **What remains.** The member is one of the 4 faulty holders that rule 2 allows. The limit counts members, and the ledger has an element for each of their incarnations.
+  A member whose comparisons stay incomplete for another reason than space still exceeds it: `TestKnownBugIncompleteMemberNamesTooManyFormerHolders`. A reviewer, a model that did not write the code, showed that on the ledger.

@@ -97,17 +97,24 @@ func TestBlockedCellsShareOneRetryRate(t *testing.T) {
 // slowCatchUp is a return after recordCount missed writes, whose bytes take longer than the departure timeout of 4 s.
 type slowCatchUp struct {
 	ringCount, recordCount, recordSize, expectedStepBackCount int
+	// bufferBytes is the queue length above which the link drops packets, or 0 for an unbounded queue.
+	bufferBytes int
 }
 
 func (s *simulation) countStepBacks(plan slowCatchUp) {
 	const transferTime = 10 * time.Second
+	byteTime := transferTime / time.Duration(plan.recordCount*plan.recordSize)
 	s.startRingNetwork(plan.ringCount, 8, 24*time.Second)
 	returner, busyUntil := s.members[1], time.Duration(0)
 	s.stopNode(returner, false)
 	s.writeRandomRecords(plan.recordCount, plan.recordSize)
 	s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
-		if size := len(packet.Message.Body); size > 0 && s.membersByKey[packet.To] == returner {
-			busyUntil = max(busyUntil, packet.SentAt) + transferTime*time.Duration(size)/time.Duration(plan.recordCount*plan.recordSize)
+		switch size := len(packet.Message.Body); {
+		case size == 0 || s.membersByKey[packet.To] != returner:
+		case plan.bufferBytes > 0 && busyUntil > packet.SentAt+time.Duration(plan.bufferBytes)*byteTime:
+			packet.IsDropped = true
+		default:
+			busyUntil = max(busyUntil, packet.SentAt) + time.Duration(size)*byteTime
 			packet.Delay += busyUntil - packet.SentAt
 		}
 	}}}
@@ -126,6 +133,8 @@ func (s *simulation) countStepBacks(plan slowCatchUp) {
 }
 
 func TestOnlyALargeCatchUpStepsBack(t *testing.T) {
-	runPlan(t, "small differences", 1, (*simulation).countStepBacks, slowCatchUp{ringCount: 32, recordCount: 60, recordSize: 100})
-	runPlan(t, "large differences", 1, (*simulation).countStepBacks, slowCatchUp{ringCount: 1, recordCount: 4, recordSize: 1_100_000, expectedStepBackCount: 1})
+	for suffix, bufferBytes := range map[string]int{"": 0, " on a lossy link": 160 << 10} {
+		runPlan(t, "small differences"+suffix, 1, (*simulation).countStepBacks, slowCatchUp{ringCount: 32, recordCount: 60, recordSize: 100, bufferBytes: bufferBytes})
+		runPlan(t, "large differences"+suffix, 1, (*simulation).countStepBacks, slowCatchUp{ringCount: 1, recordCount: 4, recordSize: 1_100_000, expectedStepBackCount: 1, bufferBytes: bufferBytes})
+	}
 }
