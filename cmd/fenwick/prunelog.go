@@ -152,10 +152,13 @@ func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *clie
 	if err != nil {
 		return err
 	}
-	command.PrintErrf("asked for the logs of %d members and %d leavers; %d departed members have no kept log, because they were evicted or had deleted nothing, or their copies have expired or are lost\n",
+	command.PrintErrf("asked for the logs of %d members and %d leavers; %d departed members have no kept log, because they were evicted or handed over none, or their copies have expired or are lost\n",
 		census.MemberCount, census.LeaverCount, census.AbsentCount)
 	for _, position := range census.Outdated {
 		command.PrintErrf("notice: node %s was evicted or revoked, so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)
+	}
+	for _, position := range census.Unmarked {
+		command.PrintErrf("notice: node %s has departed and no member keeps its log; an earlier version fetched the copy, and did not record whether it is complete\n", position)
 	}
 	if census.UnverifiableCount > 0 {
 		command.PrintErrf("notice: %d leavers handed over their logs with an earlier version, whose copies do not show whether they are complete\n", census.UnverifiableCount)

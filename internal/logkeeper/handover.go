@@ -103,7 +103,8 @@ func (h *HandOver) orderCopies(logs []api.KeptLog) []api.KeptLog {
 }
 
 // sendLog reports whether log needs no further attempt. If no member accepts its files, it sends the manifest alone, so that an auditor
-// learns what is missing. The node's own log is not finished before a member has at least that.
+// learns what is missing. The node's own log is not finished before a member has at least that, unless it is empty.
+// The manifest of an empty log lets an auditor tell it from a lost one.
 func (h *HandOver) sendLog(log *api.KeptLog, mayRetry bool) bool {
 	s, directory := h.service, getLogDirectory(log)
 	files, listErr := s.listFiles(log)
@@ -112,7 +113,8 @@ func (h *HandOver) sendLog(log *api.KeptLog, mayRetry bool) bool {
 	}
 	expected, manifestErr := s.describeLog(log)
 	readErr := errors.Join(listErr, manifestErr)
-	if readErr == nil && len(files) == 0 && len(expected.Files) == 0 && expected.MissingCount == 0 {
+	isEmpty := readErr == nil && len(files) == 0 && len(expected.Files) == 0 && expected.MissingCount == 0
+	if isEmpty && log != nil && expected.Incarnation == nil { // The copy has expired, or its manifest was never saved.
 		return true
 	}
 	offer, fileErr := h.buildOffer(log, expected, files)
@@ -133,8 +135,8 @@ func (h *HandOver) sendLog(log *api.KeptLog, mayRetry bool) bool {
 	if fileErr != nil && mayRetry {
 		return false
 	}
-	isFinished := result.copyCount > 0 || log != nil
-	if result.copyCount == 0 && readErr == nil {
+	isFinished := result.copyCount > 0 || log != nil || isEmpty
+	if result.copyCount == 0 && readErr == nil && !isEmpty {
 		offer.FileBytes = 0
 		announced := s.askCandidates(offer.Pruner, func(keeper *identity.Member) error { return s.sendOffer(keeper, offer) })
 		isFinished = isFinished || announced.copyCount > 0
@@ -142,7 +144,7 @@ func (h *HandOver) sendLog(log *api.KeptLog, mayRetry bool) bool {
 	cause := cmp.Or(result.failure, fileErr, errNoSpace)
 	switch {
 	case log != nil:
-	case result.copyCount == 0:
+	case result.copyCount == 0 && !isEmpty:
 		h.ownLogAlarm.Store(new(fmt.Sprintf("no member has accepted the prune log, so keep the directory %s for auditors: %v", directory, cause)))
 	case fileErr != nil:
 		h.ownLogAlarm.Store(new(fmt.Sprintf("a part of the prune log is unreadable and was not handed over, so keep the directory %s for auditors: %v", directory, fileErr)))

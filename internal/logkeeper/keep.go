@@ -39,39 +39,50 @@ func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) t
 	directory := getLogDirectory(log)
 	names := []string{path.Join(directory, departureFile), path.Join(directory, manifestFile)}
 	addedBytes := vfs.RoundUp(int64(len(content))) + 2*vfs.BlockSize
-	// A leaver cannot depart before a member has the manifest of its own log, which is therefore outside the allowance.
-	priority := quota.PriorityRepair
-	if offer.Pruner != sender || offer.FileBytes != 0 {
-		priority = quota.PriorityClient
-		if err := s.checkAllowance(log, addedBytes, offer.FileBytes); err != nil {
-			return classifyError(err).NewReply()
+	priority, err := quota.PriorityClient, s.checkAllowance(log, addedBytes, offer.FileBytes)
+	var replaced []api.KeptLog
+	// A leaver cannot depart before a member has the manifest of its own log, which may therefore exceed the allowance.
+	if offer.Pruner == sender && offer.FileBytes == 0 {
+		if priority = quota.PriorityRepair; err != nil {
+			replaced, err = s.listReplacedCopies(log, offer)
 		}
-	} else if err := s.removeEmptyCopies(log); err != nil {
+	}
+	if err != nil {
 		return classifyError(err).NewReply()
 	}
-	return classifyError(s.writeCharged(priority, addedBytes, names, func() error {
+	err = s.writeCharged(priority, addedBytes, names, func() error {
 		if err := s.createLog(log, offer.Age); err != nil {
 			return err
 		}
 		return vfs.ReplaceFile(s.FS, names[1], content)
-	})).NewReply()
+	})
+	for _, other := range replaced {
+		if err == nil {
+			err = s.removeLog(getLogDirectory(&other))
+		}
+	}
+	return classifyError(err).NewReply()
 }
 
-// removeEmptyCopies removes the copies without files that have the pruner and sender of log, but another ID.
-// A sender thus has at most one manifest outside the allowance.
-func (s *Service) removeEmptyCopies(log *api.KeptLog) error {
+// listReplacedCopies returns the copies without files that have the pruner and sender of log, but another ID. Their removal leaves
+// a sender at most one manifest outside the allowance. It returns an error that wraps quota.ErrFull if offer does not include one of them.
+func (s *Service) listReplacedCopies(log *api.KeptLog, offer *wire.OfferLog) (replaced []api.KeptLog, _ error) {
 	logs, err := s.listKeptLogs()
 	for _, other := range logs {
 		if other.Pruner != log.Pruner || other.Sender != log.Sender || other.ID == log.ID {
 			continue
 		}
-		files, removeErr := s.listFiles(&other)
-		if removeErr == nil && len(files) == 0 {
-			removeErr = s.removeLog(getLogDirectory(&other))
+		if files, err := s.listFiles(&other); err != nil {
+			return nil, err
+		} else if len(files) > 0 {
+			continue
 		}
-		err = errors.Join(err, removeErr)
+		if earlier, err := s.readManifest(&other); err != nil || !includesManifest(offer, earlier) {
+			return nil, errors.Join(err, fmt.Errorf("%w: the offer does not include the manifest %s", quota.ErrFull, other.ID))
+		}
+		replaced = append(replaced, other)
 	}
-	return err
+	return replaced, err
 }
 
 // HandleKeep answers wire.MethodKeepLog. The bytes are durable before the reply.

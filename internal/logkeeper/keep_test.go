@@ -118,8 +118,10 @@ func TestOversizedLogLeavesOnlyItsManifest(t *testing.T) {
 		t.Errorf("the offer has status %q, expected %q", status, wire.StatusFull)
 	}
 	s.CapacityBytes, offer.FileBytes = 0, 0
-	s.HandleOffer(pruner, &wire.OfferLog{Pruner: pruner, Files: newOffer(pruner, 1).Files})
-	s.HandleOffer(pruner, offer)
+	smaller := &wire.OfferLog{Pruner: pruner, Files: newOffer(pruner, 1).Files}
+	for _, next := range []*wire.OfferLog{smaller, offer, smaller} {
+		s.HandleOffer(pruner, next)
+	}
 	if logs, err := s.listKeptLogs(); len(logs) != 1 {
 		t.Errorf("the node keeps %v (error %v), expected one manifest outside the allowance", logs, err)
 	}

@@ -99,6 +99,18 @@ func (s *Service) matchesManifest(log *api.KeptLog) bool {
 	})
 }
 
+// includesManifest reports whether offer is from the leave of earlier or a later one, and announces at least its files and missing deletions.
+func includesManifest(offer *wire.OfferLog, earlier manifest) bool {
+	isOlder := earlier.Incarnation != nil && (offer.Incarnation == nil || *offer.Incarnation < *earlier.Incarnation)
+	offered := map[string]api.PruneLogFile{}
+	for _, file := range offer.Files {
+		offered[file.Name] = file
+	}
+	return !isOlder && offer.MissingCount >= earlier.MissingCount && !slices.ContainsFunc(earlier.Files, func(file api.PruneLogFile) bool {
+		return offered[file.Name] != file && offered[file.Name].Size <= file.Size
+	})
+}
+
 func containsFile(files []api.PruneLogFile, name string) bool {
 	return slices.ContainsFunc(files, func(file api.PruneLogFile) bool { return file.Name == name })
 }

@@ -88,7 +88,11 @@ func (m *Mirror) GetResult() FetchResult {
 // Fetch copies the log of the node at position, except files whose size has not changed. It never discards an entry that it
 // has fetched before: it saves a contradicting file beside the copy, and after the other files returns ErrRewritten or ErrDiscarded.
 func (m *Mirror) Fetch(ctx context.Context, position placement.Position, remote Remote) error {
-	if err := m.fetchFiles(ctx, position, remote); err != nil {
+	var markerErr error
+	if len(m.markers[position]) == 0 { // FetchAll takes files without a marker for those of an earlier version.
+		markerErr = m.saveMarker(m.getMarker(position))
+	}
+	if err := errors.Join(markerErr, m.fetchFiles(ctx, position, remote)); err != nil {
 		return fmt.Errorf("node %s: %w", position, err)
 	}
 	return nil

@@ -35,12 +35,14 @@ const (
 type Census struct {
 	// MemberCount is the present and the evicted members that have answered, and LeaverCount the others whose logs members keep.
 	MemberCount, LeaverCount int
-	// AbsentCount is the departed members whose logs no member keeps: they were evicted or deleted nothing, or the copies have expired or are lost.
+	// AbsentCount is the departed members whose logs no member keeps: they were evicted or handed over none, or the copies have expired or are lost.
 	AbsentCount int
 	// Outdated has the evicted or revoked nodes that did not answer, and whose logs are in the mirror or are kept from an earlier leave. Their later deletions are only on their disks.
 	Outdated []placement.Position
 	// UnverifiableCount is the leavers whose kept copies have no incarnation, and so may be partial or from an earlier leave.
 	UnverifiableCount int
+	// Unmarked has the departed nodes whose logs only an earlier version has fetched, and no member keeps. Those copies may be incomplete.
+	Unmarked []placement.Position
 }
 
 // checkMissingCount returns ErrDiscarded if a log lacks deletions that its node has counted.
@@ -81,6 +83,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	}
 	copies, census := findCopies(ctx, gateway, members, report)
 	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
+	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {
 		listed[members[index].Position] = &members[index]
 	}
@@ -96,6 +99,9 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			census.Outdated = append(census.Outdated, position)
 		case len(node.copies) > 0:
 			census.LeaverCount++
+		case node.hasLeft && len(m.markers[position]) == 0 && (!node.isListed || m.hasLeaveDeletions(position)):
+			census.Unmarked = append(census.Unmarked, position)
+			continue
 		}
 		group.Go(func() error {
 			remote := &networkLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
@@ -208,6 +214,7 @@ func isUnanswered(err error) bool {
 }
 
 // findCopies asks each present or recently evicted member which logs it has, and returns their addresses by pruner.
+// A present member that did not answer has an entry without addresses.
 func findCopies(ctx context.Context, gateway *client.Client, members []client.Member, report func(error)) (map[placement.Position][]client.PruneLogAddress, Census) {
 	isPresent := func(member client.Member) bool {
 		return member.State != client.StateDeparted && member.State != client.StateRevoked
@@ -251,7 +258,7 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 			copies[position] = append(copies[position], client.PruneLogAddress{Member: position})
 			census.MemberCount++
 		case isPresent(member): // A copy from an earlier leave would look like a shortened log.
-			delete(copies, position)
+			copies[position] = nil
 		case copies[position] == nil:
 			census.AbsentCount++
 		}

@@ -121,7 +121,7 @@ func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFi
 		case err != nil:
 			listErrors[address.Kept.ID] = err
 			continue
-		case len(listing.Files) == 0 && len(listing.ExpectedFiles) == 0 && listing.MissingCount == 0:
+		case len(listing.Files) == 0 && len(listing.ExpectedFiles) == 0 && listing.MissingCount == 0 && listing.Incarnation == nil:
 			continue // The copy has expired, or its keeper stopped before it had saved the manifest.
 		default:
 			if len(listing.ExpectedFiles) > 0 {

@@ -166,7 +166,10 @@ func TestVanishedLogOfLeaverIsReported(t *testing.T) {
 	}
 	auditedNetwork{pruner: evictedPruner}.requireAudit(t, mirror, 3)
 	auditedNetwork{pruner: leftPruner, keptDirectories: []string{newDraft().sign().writeTo(t, t.TempDir())}}.requireAudit(t, mirror, 9)
-	auditedNetwork{pruner: leftPruner}.requireAudit(t, mirror, 9) // The kept copy has expired.
+	_, reported := fetchKeptCopies(t, mirror, &leftPruner) // The keeper is still a member, and its copy has expired.
+	if report, err := verifyPaths(mirror); reported != nil || err != nil || report.DeletionCount != 9*draftKeyCount {
+		t.Errorf("the fetch reported %v, and Verify returned %v with %d deletions; expected no error and %d", reported, err, report.DeletionCount, 9*draftKeyCount)
+	}
 }
 
 func TestForkedLogShowsBothBranches(t *testing.T) {

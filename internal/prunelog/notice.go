@@ -53,18 +53,7 @@ func (v *verification) addNotice(kind NoticeKind, file *parsedFile, number uint3
 // noteIrregularities adds the notices for the deleted keys of current. parties are its group and its pruner, with their rings.
 func (v *verification) noteIrregularities(current *batch, parties []identity.Certificate) {
 	file, number, intent, deleted := current.file, current.entry.number, current.intent, current.findDeleted()
-	var group []placement.RingPositions
-	for _, member := range parties[:len(intent.Group)] {
-		group = append(group, member.GetRingPositions())
-	}
-	pruner, nearerCount := parties[len(intent.Group)].GetRingPositions(), 0
-	for index, key := range intent.Keys {
-		isBehindPruner := func(member placement.RingPositions) bool { return pruner.IsNearer(key, member) }
-		if deleted.Get(index) && slices.ContainsFunc(group, isBehindPruner) {
-			nearerCount++
-		}
-	}
-	v.addNotice(NoticeNearerPruner, file, number, nearerCount)
+	v.addNotice(NoticeNearerPruner, file, number, current.countNearerDeletions(parties))
 	if slices.ContainsFunc(intent.Proofs, func(item proof.Proof) bool { return v.revokedPositions[item.Prover] }) {
 		v.addNotice(NoticeRevokedProver, file, number, deleted.Count())
 	}
@@ -73,4 +62,20 @@ func (v *verification) noteIrregularities(current *batch, parties []identity.Cer
 			v.addNotice(NoticeLateDecision, file, number, deleted.Count())
 		}
 	}
+}
+
+// countNearerDeletions returns the deleted keys to which the pruner is nearer than a member of the group. parties are the group and the pruner, with their rings.
+func (b *batch) countNearerDeletions(parties []identity.Certificate) (nearerCount int) {
+	var group []placement.RingPositions
+	for _, member := range parties[:len(b.intent.Group)] {
+		group = append(group, member.GetRingPositions())
+	}
+	pruner, deleted := parties[len(b.intent.Group)].GetRingPositions(), b.findDeleted()
+	for index, key := range b.intent.Keys {
+		isBehindPruner := func(member placement.RingPositions) bool { return pruner.IsNearer(key, member) }
+		if deleted.Get(index) && slices.ContainsFunc(group, isBehindPruner) {
+			nearerCount++
+		}
+	}
+	return nearerCount
 }

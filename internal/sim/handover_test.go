@@ -2,27 +2,32 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"path"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 // listKeepers returns the remaining members that durably have the file name of a log of pruner, with content unless that is nil.
+// The directory must be named after pruner, a sender and the SHA-256 of its manifest.
 func (f *guardFixture) listKeepers(pruner *member, name string, content []byte) []*member {
 	return slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool {
 		durable := m.disk.fs.CloneDurable()
 		directories, _ := durable.List(logkeeper.Directory) // A member that keeps no log has no such directory.
 		return m.isRetired || !slices.ContainsFunc(directories, func(directory string) bool {
+			manifest, manifestErr := vfs.ReadFile(durable, path.Join(logkeeper.Directory, directory, ".manifest"))
 			kept, err := vfs.ReadFile(durable, path.Join(logkeeper.Directory, directory, name))
-			return err == nil && strings.HasPrefix(directory, pruner.certificate.Position.String()) && (content == nil || bytes.Equal(kept, content))
+			return manifestErr == nil && err == nil && (content == nil || bytes.Equal(kept, content)) && slices.ContainsFunc(f.members, func(sender *member) bool {
+				return directory == fmt.Sprintf("%s-%s-%s", pruner.certificate.Position, sender.certificate.Position, record.ComputeKey(manifest))
+			})
 		})
 	})
 }
