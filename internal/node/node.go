@@ -113,7 +113,9 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if n.log, err = prunelog.Open(runtime, fs, n.account, config.Network.Authority, config.Key, config.Certificate); err != nil {
 		return nil, fmt.Errorf("open the prune log: %w", err)
 	}
-	if n.store, err = store.Open(runtime, fs, n.account, config.Tuning.Store); err != nil {
+	storeOptions := config.Tuning.Store
+	storeOptions.MinGeneration = n.membership.GetStanding().Ledger.GetStoreGeneration()
+	if n.store, err = store.Open(runtime, fs, n.account, storeOptions); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	if n.isStoreEmpty() {

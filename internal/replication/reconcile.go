@@ -302,6 +302,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	if s.catalogRecords(finished) != nil {
 		return voting.OutcomeFailed
 	}
+	finished.StoreGeneration = s.Store.GetGeneration()
 	var adopted []voting.NamedHolder
 	// A node that is complete already goes on voting absent.
 	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && c.standing.Ledger.GetState(keys) != voting.StateComplete

@@ -195,8 +195,8 @@ func TestCatalogOfManySegmentsCostsFewWrites(t *testing.T) {
 			t.Errorf("the log has %d bytes, expected at most %d", f.log.size, limit)
 		}
 		oldSize, added := f.log.size, makeEqualRecords(3, 1, 8)
-		if f.putEach(added); f.log.size != oldSize+tombstoneSize {
-			t.Errorf("a new segment added %d bytes to the log, expected %d", f.log.size-oldSize, tombstoneSize)
+		if f.putEach(added); f.log.size != oldSize+2*tombstoneSize { // The catalog entry and the generation
+			t.Errorf("a new segment added %d bytes to the log, expected %d", f.log.size-oldSize, 2*tombstoneSize)
 		}
 		f.kill()
 		f.removeFile(formatSegmentName(segmentCount, kindBulk))

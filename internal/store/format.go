@@ -172,11 +172,12 @@ func appendFooterItems(entries []indexEntry, block []byte, dataEnd uint32) []ind
 type logRecordKind uint32
 
 const (
-	logTombstone logRecordKind = iota // start, end
-	logSegment                        // flags, end of the entries
-	logComplete                       // no values: the catalog lists every segment that the store should have
-	logTornGap                        // start, end
-	logLostGap                        // start, end
+	logTombstone  logRecordKind = iota // start, end
+	logSegment                         // flags, end of the entries
+	logComplete                        // no values: the catalog lists every segment that the store should have
+	logTornGap                         // start, end
+	logLostGap                         // start, end
+	logGeneration                      // the low and the high 32 bits
 )
 
 // The flags of a catalog entry.
@@ -221,6 +222,7 @@ type logContent struct {
 	tornGaps, lostGaps  map[salt][]extent
 	catalog             map[salt]catalogEntry
 	isComplete          bool
+	generation          uint64
 	// isUncataloged marks the readable log of a store of uncatalogedVersion, in which the absence of a catalog shows no loss.
 	isUncataloged bool
 	// hasReadError reports that a part of the log is left out, and may be readable later.
@@ -283,6 +285,8 @@ func (c *logContent) addRecord(encoded []byte, tombstones map[salt][]extent) boo
 		c.lostGaps[owner] = append(c.lostGaps[owner], extent{first, second})
 	case kind == logSegment:
 		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first&sealedFlag != 0, isRecovered: first&recoveredFlag != 0, dataEnd: second})
+	case kind == logGeneration:
+		c.generation = max(c.generation, uint64(second)<<32|uint64(first))
 	default:
 		c.isComplete = true
 	}

@@ -184,21 +184,33 @@ func (s *Store) punchHoles(target *segment) error {
 }
 
 // findLostTail returns the blocks of target from that of its dataEnd on, if a resumed copy may have entries there that holes would erase.
-func (s *Store) findLostTail(target *segment, holes extentSet) extentSet {
+// With an error it returns those blocks too, and the caller must ask again.
+func (s *Store) findLostTail(target *segment, holes extentSet) (_ extentSet, err error) {
 	s.mutex.RLock()
 	tail, isLost := extent{uint32(vfs.RoundDown(int64(target.dataEnd))), maxFileSize}, len(target.truncated.gaps.lost) > 0
 	s.mutex.RUnlock()
-	if isLost || target.mayBeTruncated && holes.overlaps(tail) && s.checkLostData(target) != nil {
-		return extentSet{tail}
+	if !isLost && target.mayBeTruncated && holes.overlaps(tail) {
+		err = s.checkLostData(target)
 	}
-	return nil
+	switch {
+	case isLost || errors.Is(err, errRestored) || errors.Is(err, errUnreadableGap):
+		return extentSet{tail}, nil
+	case err != nil:
+		return extentSet{tail}, err
+	}
+	return nil, nil
 }
 
 func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) error {
 	if len(holes) == 0 {
 		return nil
 	}
-	lostTail := s.findLostTail(target, holes)
+	lostTail, tailErr := s.findLostTail(target, holes)
+	if tailErr != nil {
+		if holes = holes.subtract(lostTail); len(holes) == 0 {
+			return tailErr
+		}
+	}
 	var info vfs.FileInfo
 	err := s.files.useFile(target, func(file vfs.File) (err error) {
 		for _, hole := range holes.subtract(lostTail) {
@@ -228,5 +240,5 @@ func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) er
 	target.punched, target.punchedBytes = punched, target.punchedBytes+holes.getLength()
 	s.layoutVersion++
 	s.rewriteSignal.Notify()
-	return nil
+	return tailErr
 }

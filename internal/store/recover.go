@@ -80,6 +80,7 @@ func (s *Store) recoverDirectory() error {
 	if err != nil {
 		return err
 	}
+	s.checkGeneration(log)
 	log.isUncataloged = findFormatVersion(names) == uncatalogedVersion && !log.hasReadError
 	if slices.Contains(names, footerCacheName) {
 		info, _ := vfs.RetryLookup(fs.Stat, footerCacheName) // The quota has counted nothing if this fails.

@@ -143,8 +143,8 @@ func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 		})
 		f.remove(removed)
 		uncommittedCount := len(snapshots)
-		if f.sleep(settleTime); f.log.size != tombstoneSize*int64(1+len(f.segments)) {
-			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog", f.log.size)
+		if f.sleep(settleTime); f.log.size != tombstoneSize*int64(2+len(f.segments)) {
+			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog and the generation", f.log.size)
 		}
 		for index, snapshot := range snapshots {
 			for attempt := range 40 {

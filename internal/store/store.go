@@ -103,6 +103,8 @@ type Store struct {
 	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
 	losses                         []string
 	isLossPending, isCheckpointDue bool
+	// generation is written with the log's mutex held.
+	generation atomic.Uint64
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
 	activity        activity

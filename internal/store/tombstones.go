@@ -49,7 +49,10 @@ func (s *Store) writeQueuedTombstones() error {
 // appendToLog writes the queued tombstones and the changes of the catalog with one fsync. The caller holds the log's mutex.
 func (s *Store) appendToLog() error {
 	s.mutex.Lock()
-	queued, updates := s.queuedTombstones, s.listCatalogUpdates()
+	queued, updates, generation := s.queuedTombstones, s.listCatalogUpdates(), s.GetGeneration()
+	if len(updates) > 0 {
+		generation = s.getNextGeneration()
+	}
 	s.queuedTombstones = nil
 	s.mutex.Unlock()
 	if len(queued)+len(updates) == 0 {
@@ -59,6 +62,9 @@ func (s *Store) appendToLog() error {
 	var encoded []byte
 	for _, change := range changes {
 		encoded = appendExtents(encoded, logTombstone, change.owner.salt, change.extents)
+	}
+	if generation != s.GetGeneration() {
+		encoded = appendGeneration(encoded, generation)
 	}
 	for _, update := range updates {
 		encoded = appendGaps(encoded, update.owner.salt, update.owner.gaps.restrictTo(update.owner.unloggedGaps))
@@ -70,6 +76,7 @@ func (s *Store) appendToLog() error {
 		s.mutex.Unlock()
 		return err
 	}
+	s.generation.Store(generation)
 	s.updateInBatches(len(updates), func(index int) {
 		updates[index].owner.cataloged, updates[index].owner.unloggedGaps = updates[index].entry, nil
 	})
@@ -153,12 +160,12 @@ func (s *Store) checkpointLog() error {
 // rewriteLog replaces the log by the entries, tombstones and gaps of the existing segments. The caller holds the log's mutex.
 func (s *Store) rewriteLog() error {
 	s.mutex.RLock()
-	entries, isComplete := make([]catalogUpdate, len(s.segments)), !s.isLossPending
+	entries, isComplete, generation := make([]catalogUpdate, len(s.segments)), !s.isLossPending, s.getNextGeneration()
 	for index, current := range s.segments {
 		entries[index] = catalogUpdate{current, current.cataloged}
 	}
 	s.mutex.RUnlock()
-	var encoded []byte
+	encoded := appendGeneration(nil, generation)
 	for _, listed := range entries {
 		owner := listed.owner
 		encoded = appendExtents(encoded, logTombstone, owner.salt, owner.dead.extents.subtract(owner.gaps.getExtents()).add(owner.truncated.tombstones...))
@@ -178,6 +185,7 @@ func (s *Store) rewriteLog() error {
 	}
 	file, s.log.file = s.log.file, file
 	s.setLogSize(neededBytes)
+	s.generation.Store(generation)
 	s.mutex.Lock()
 	if isComplete || s.isLossPending { // Otherwise the loss was acknowledged during the rewrite.
 		s.isCheckpointDue = false

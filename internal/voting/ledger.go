@@ -24,6 +24,8 @@ type Ledger struct {
 	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
 	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
 	previouslyComplete record.RangeSet
+	// storeGeneration is the highest Comparison.StoreGeneration. An older store may lack records for which previouslyComplete vouches.
+	storeGeneration uint64
 	// laterEvictions has the evictions that the node has learned of while a previously complete key was not complete.
 	laterEvictions []placement.Position
 	copies         copyHistory
@@ -114,7 +116,13 @@ func (l *Ledger) LoseRecords(keys record.RangeSet) {
 	l.DistrustDisk(keys)
 	l.previouslyComplete = l.previouslyComplete.Subtract(keys)
 	l.copies.keys = l.copies.keys.Subtract(keys)
+	if keys.Covers(record.FullRange) {
+		l.storeGeneration = 0
+	}
 }
+
+// GetStoreGeneration returns the lowest generation of a store for which the ledger is true.
+func (l *Ledger) GetStoreGeneration() uint64 { return l.storeGeneration }
 
 // NoteEviction must accompany every eviction that the node learns of. Where the node is not complete, it may not know that the member was a holder.
 func (l *Ledger) NoteEviction(evicted Tenure) {
@@ -157,6 +165,8 @@ type Comparison struct {
 	IsFirstTenure bool
 	// LacksOnlySpace reports that the verdict was complete, and Outcome is not because the missing records did not fit.
 	LacksOnlySpace bool
+	// StoreGeneration is that of the store after it has cataloged the records of the comparison.
+	StoreGeneration uint64
 }
 
 // ApplyComparison records finished, and reports whether that changed the ledger.
@@ -166,7 +176,7 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 	}
 	previous, keys, isComplete, event := *l, record.RangeSet{finished.Keys}, finished.Outcome == OutcomeComplete, EventCompareIncomplete
 	if isComplete {
-		event = EventCompareComplete
+		event, l.storeGeneration = EventCompareComplete, max(l.storeGeneration, finished.StoreGeneration)
 	}
 	if l.GetState(finished.Keys) != StateComplete {
 		l.spans = l.spans.update(keys, func(status keyStatus) keyStatus {

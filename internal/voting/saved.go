@@ -12,6 +12,7 @@ type Saved struct {
 	PreviouslyComplete record.RangeSet `cbor:"1,keyasint,omitempty"`
 	FormerHolders      []SavedHolder   `cbor:"2,keyasint,omitempty"`
 	Deferrals          []SavedDeferral `cbor:"3,keyasint,omitempty"`
+	StoreGeneration    uint64          `cbor:"4,keyasint,omitempty"`
 }
 
 // SavedHolder is a FormerHolder.
@@ -36,7 +37,7 @@ type Clock struct {
 
 // Export returns what a restart must not forget about the retained keys.
 func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
-	saved := Saved{PreviouslyComplete: l.previouslyComplete}
+	saved := Saved{PreviouslyComplete: l.previouslyComplete, StoreGeneration: l.storeGeneration}
 	if len(l.laterEvictions) > 0 {
 		saved.PreviouslyComplete = l.ListKeys(StateComplete)
 	}
@@ -56,7 +57,7 @@ func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
 
 // RestoreLedger returns the ledger of a node that may have voted in an earlier run. No deadline is more than maxDelay away, whatever the wall clock says.
 func RestoreLedger(saved Saved, responsibility record.RangeSet, clock Clock, maxDelay time.Duration) Ledger {
-	l := Ledger{spans: newSpanList(), previouslyComplete: saved.PreviouslyComplete}
+	l := Ledger{spans: newSpanList(), previouslyComplete: saved.PreviouslyComplete, storeGeneration: saved.StoreGeneration}
 	l.SetResponsibility(responsibility, nil, 0)
 	for _, deferral := range saved.Deferrals {
 		delay := min(max(time.Unix(deferral.RepairAtUnix, 0).Sub(clock.WallTime), 0), maxDelay)

@@ -116,7 +116,7 @@ type Verdict struct {
 	FormerHolders HolderList
 	// Silent has the possible holders that are present but not sources.
 	Silent []placement.Position
-	// Unreadable has the suspect sources with unreadable data.
+	// Unreadable has the sources whose unreadable data may have a record that the others lack.
 	Unreadable []placement.Position
 	// Evicted has the possible holders that cannot be asked until they return.
 	Evicted []Tenure
@@ -179,7 +179,8 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	// Where the other rules fail, the group may have lost every ledger that named a former holder.
 	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)
-		counts.isEveryDiskListed = len(verdict.Silent)+len(verdict.Evicted) == 0
+		verdict.Unreadable = s.listUnreadableSources()
+		counts.isEveryDiskListed = len(verdict.Silent)+len(verdict.Evicted)+len(verdict.Unreadable) == 0
 	}
 	verdict.Outcome = counts.decide()
 	return verdict
