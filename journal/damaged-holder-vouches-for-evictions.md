@@ -7,4 +7,5 @@
 - **Fix.** A source that lacks a record which it lists or wants has no history in that comparison (`Report.MarkLostRecord`). A node applies that to itself while it knows of a damaged copy in the cell, and then resolves no eviction.
 - **Not enough.** The tester's suggestion, which is the second part alone, leaves the 404 if the bit flips after the holder's comparison.
 - **Tests.** `TestDamagedHolderAccountsForNoEviction`, `TestSourceWithALostRecordAccountsForNoEviction` and `TestDamagedHolderKeepsItsEvictedHolders`.
+- **A masked mutation.** Since [3 sources need a history](liar-accounts-for-evictions.md), the first of those tests passes without the fix. `TestDamagedHolderAmongSnapshotsAccountsForNoEviction` fails without it, because the other members are restored instead of destroyed.
 - **Cost.** A node with a damaged copy is one of the 4 faulty holders that its own comparison tolerates.

@@ -12,4 +12,4 @@ its smallest missing record fits, its group changes or a departure timeout has p
 
 **Test.** `TestFullMemberStopsComparing`.
 
-**Cost.** Room for less than one mean record stays unused for [up to 6 hours](small-records-skipped.md).
+**Cost.** Room for less than one mean record stays unused for [about 40 minutes](small-records-skipped.md).

@@ -30,7 +30,9 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, dis
 	}
 	defer c.acquireSlot(remote, local)()
 	// The totals show that the node stays full, so it rarely requests the key lists.
-	if size := estimateMissingSize(remote, local); size > 0 && s.Store.GetFailure() == nil && !s.hasSpaceFor(size) && !s.claimListing(c.cell.Range) {
+	size := estimateMissingSize(remote, local)
+	staysFull := size > 0 && s.Store.GetFailure() == nil && !s.hasSpaceFor(size)
+	if staysFull && !s.claimListing(c.cell.Range, remote.Fingerprint) {
 		c.fetcher.markFull(size)
 		return true
 	}
@@ -39,6 +41,9 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, dis
 	earlierCount := len(c.fetcher.unfetched)
 	isListed := search.compareParts(c.cell.Range, []wire.Summary{remote}, 0) && search.fetchUnlisted()
 	isFetched := c.fetcher.finishMember(member)
+	if staysFull && isListed && isFetched && c.fetcher.isFull {
+		s.finishListing(c.cell.Range, remote.Fingerprint, c.fetcher.missingSize)
+	}
 	c.denied[member] = slices.Clone(c.fetcher.unfetched[earlierCount:])
 	c.unreadable[member] = s.selectUnreadable(member, c.denied[member])
 	// A member of the group prunes nothing here. If it shows fewer records than in its summary, it has lost its disk or left the group since.

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -20,13 +22,26 @@ type spaceShortage struct {
 	keys  record.RangeSet
 	// blocked has the cells whose latest comparison lacked nothing but space.
 	blocked map[record.Range]blockedCell
-	// listed has the keys for which claimListing has returned true in the interval that ends at listedUntil.
-	listed      record.RangeSet
-	listedUntil sched.Instant
+	// listings has the cells whose keys the node has listed although their missing records did not fit on average.
+	listings map[record.Range]cellListing
 }
 
 // fullListingInterval spaces the key lists of a cell whose missing records do not fit on average. It scales with the hour.
-const fullListingInterval = 6 * time.Hour
+const fullListingInterval = 30 * time.Minute
+
+// cellListing is what the key lists of a cell have shown since the node lacks space there.
+type cellListing struct {
+	// nextAt is the earliest time of another list.
+	nextAt sched.Instant
+	// fingerprints has the latest summaries that were listed, and missingSize is the smallest of their records that did not fit.
+	fingerprints []wire.Fingerprint
+	missingSize  uint32
+}
+
+// isDue reports whether a list of the summary with fingerprint may show a record that fits. hasSpace applies to missingSize.
+func (l cellListing) isDue(now sched.Instant, fingerprint wire.Fingerprint, hasSpace func(uint32) bool) bool {
+	return now >= l.nextAt && (!slices.Contains(l.fingerprints, fingerprint) || hasSpace(l.missingSize))
+}
 
 // blockedCell needs no comparison before retryAt, unless its group changes or a record of size bytes fits.
 type blockedCell struct {
@@ -67,28 +82,55 @@ func (s *spaceShortage) getBlockedCell(keys record.Range) blockedCell {
 	return s.blocked[keys]
 }
 
-// claimListing returns true for keys once in each interval.
-func (s *spaceShortage) claimListing(keys record.Range, now sched.Instant, interval time.Duration) bool {
+func (s *spaceShortage) getListing(keys record.Range) cellListing {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now >= s.listedUntil {
-		s.listed, s.listedUntil = nil, now.Add(interval)
+	return s.listings[keys]
+}
+
+// setListing also forgets the cells that keys has replaced.
+func (s *spaceShortage) setListing(keys record.Range, listing cellListing) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.listings == nil {
+		s.listings = map[record.Range]cellListing{}
 	}
-	isListed := s.listed.Covers(keys)
-	s.listed = s.listed.Add(keys)
-	return !isListed
+	maps.DeleteFunc(s.listings, func(other record.Range, _ cellListing) bool { return record.RangeSet{other}.Overlaps(keys) })
+	s.listings[keys] = listing
 }
 
 // claimListing reports whether the node may list keys although the mean missing record does not fit. Only a list shows the smaller ones.
-func (s *Service) claimListing(keys record.Range) bool {
-	return s.hasSpaceFor(1) && s.shortage.claimListing(keys, s.Runtime.Now(), s.Network.Scale(fullListingInterval))
+func (s *Service) claimListing(keys record.Range, fingerprint wire.Fingerprint) bool {
+	listing, now := s.shortage.getListing(keys), s.Runtime.Now()
+	if !s.hasSpaceFor(1) || !listing.isDue(now, fingerprint, s.hasSpaceFor) {
+		return false
+	}
+	listing.nextAt = now.Add(s.Network.Scale(fullListingInterval))
+	s.shortage.setListing(keys, listing)
+	return true
 }
 
-// removeObsolete forgets the keys outside retained, and the blocked cells that are due at now.
+// finishListing records that the summary with fingerprint has no missing record below missingSize.
+func (s *Service) finishListing(keys record.Range, fingerprint wire.Fingerprint, missingSize uint32) {
+	listing := s.shortage.getListing(keys)
+	if len(listing.fingerprints) > 0 && s.hasSpaceFor(listing.missingSize) {
+		listing.fingerprints = nil
+	}
+	if len(listing.fingerprints) == 0 || missingSize < listing.missingSize {
+		listing.missingSize = missingSize
+	}
+	listing.fingerprints = append([]wire.Fingerprint{fingerprint}, listing.fingerprints[:min(len(listing.fingerprints), quorum.GroupSize)]...)
+	s.shortage.setListing(keys, listing)
+}
+
+// removeObsolete forgets the keys outside retained, the blocked cells that are due at now, and the listings of cells that have space.
 func (s *spaceShortage) removeObsolete(retained record.RangeSet, now sched.Instant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.keys = s.keys.Intersect(retained)
+	maps.DeleteFunc(s.listings, func(keys record.Range, listing cellListing) bool {
+		return now >= listing.nextAt && !s.keys.Overlaps(keys)
+	})
 	maps.DeleteFunc(s.blocked, func(keys record.Range, cell blockedCell) bool { return now >= cell.retryAt || !retained.Covers(keys) })
 }
 

@@ -143,10 +143,11 @@ func TestFullMemberFetchesSmallRecords(t *testing.T) {
 		for range 2 {
 			small := f.createRecordInGroup()
 			f.callThrough(f.getFarthest(), f.writeRecord, small)
-			f.sleep(f.networkFile.Scale(7 * time.Hour))
+			f.sleep(6 * f.networkFile.DepartureTimeout())
 			f.require(large.savedAt != 0 && small.savedAt != 0, "the records are not saved")
 			f.require(slices.Contains(f.listHolders(small.Key), full), "%v has not fetched a record of %d bytes, beside one of %d bytes that does not fit", full, len(small.Data), len(data))
 		}
+		f.sleep(f.networkFile.Scale(12 * time.Hour))
 		f.require(listCount <= 3, "%v requested %d key lists in 14 scaled hours, expected at most 3", full, listCount)
 	})
 }

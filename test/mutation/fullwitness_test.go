@@ -8,8 +8,8 @@ func init() {
 		{"entrant is reported after its exit", byFullMember, []edit{{"membership/ledger.go", "ledger.RemoveEntrant(exit.Position, exit.Keys)", ""}}},
 		{"only an earlier source reports entrants", detectByTest("voting", "TestSourcesWithoutARecordAreNoCredibleQuorum"), []edit{{"voting/entrant.go", " || slices.Contains(candidate.Report.Entrants, other.Position)", ""}}},
 		{"source outside the group accounts for an eviction", detectByTest("voting", "TestSourceOutsideTheGroupAccountsForNoEviction"), []edit{{"voting/forgotten.go", "s.Group.Contains(source.Position) && ", ""}}},
-		{"full member never lists keys", bySmallRecords, []edit{{"replication/shortage.go", "return !isListed", "return false && isListed"}}},
-		{"full member always lists keys", bySmallRecords, []edit{{"replication/shortage.go", "return !isListed", "return true || isListed"}}},
+		{"full member never lists keys", bySmallRecords, []edit{{"replication/shortage.go", "return now >= l.nextAt &&", "return false &&"}}},
+		{"full member always lists keys", bySmallRecords, []edit{{"replication/shortage.go", "!slices.Contains(l.fingerprints, fingerprint) ||", "!slices.Contains(l.fingerprints[:0], fingerprint) ||"}}},
 		{"displaced member waits for a lease", detectByTest("sim", "TestDisplacedMemberIsNoFifthFaultyHolder"), []edit{{"replication/repair.go", "r.displaced.add(s.Runtime, holder.Keys...)", ""}}},
 	})
 }
