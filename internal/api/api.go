@@ -94,6 +94,9 @@ type Member struct {
 	RevocationSignature identity.Signature   `json:"revocation_signature,omitzero"`
 }
 
+// ReasonNoSupport is the Status.NotVotingReason of a node that gives receipts and proofs, but no absent votes.
+const ReasonNoSupport = "too few of the node's panel hold leases, so it cannot rule out that a key is stored"
+
 // Status describes a node. Counters start at zero with the process, except PrunedCount and FreedBytes.
 type Status struct {
 	Assessment
@@ -101,8 +104,7 @@ type Status struct {
 	Position      placement.Position      `json:"position"`
 	RingPositions placement.RingPositions `json:"ring_positions"`
 	State         identity.State          `json:"state"`
-	// Voting is true if the node is active, holds a lease, has caught up and has a working disk.
-	// An absent vote also needs support (see membership.Standing.HasSupport), without which Synchronized is false.
+	// Voting is true if the node is active, holds a lease with support (see membership.Standing.HasSupport), has caught up and has a working disk.
 	Voting bool `json:"voting"`
 	// NotVotingReason is set whenever Voting is false.
 	NotVotingReason string `json:"not_voting_reason,omitempty"`

@@ -32,6 +32,10 @@ func TestEvaluate(t *testing.T) {
 			o.HasLease, o.UnleasedDuration, s.State, s.RecordCount, s.DamagedCount = false, leaseGracePeriod, identity.StateDeparted, 1, 1
 		}},
 		{"ok [catching_up]", func(_ *Observation, s *api.Status) { s.Voting = false }},
+		{"ok [no_support]", func(_ *Observation, s *api.Status) { s.Voting, s.NotVotingReason = false, api.ReasonNoSupport }},
+		{"warning [no_support]", func(o *Observation, s *api.Status) {
+			s.Voting, s.NotVotingReason, o.UnsupportedDuration = false, api.ReasonNoSupport, leaseGracePeriod
+		}},
 		{"ok [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.UnleasedDuration = false, leaseGracePeriod-1 }},
 		{"critical [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.UnleasedDuration = false, leaseGracePeriod }},
 		{"ok [neighbors_down]", func(_ *Observation, s *api.Status) { s.UnreachableNeighbors = down }},

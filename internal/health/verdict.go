@@ -21,6 +21,7 @@ const (
 	CodeRevoked           api.ProblemCode = "revoked"
 	CodeIsolated          api.ProblemCode = "isolated"
 	CodeNoLease           api.ProblemCode = "no_lease"
+	CodeNoSupport         api.ProblemCode = "no_support"
 	CodeNoQuorum          api.ProblemCode = "no_quorum"
 	CodeFewCopies         api.ProblemCode = "few_copies"
 	CodeNeighborsDown     api.ProblemCode = "neighbors_down"
@@ -57,6 +58,8 @@ type Observation struct {
 	HasLease bool
 	// UnleasedDuration is for how long the node has had no lease.
 	UnleasedDuration time.Duration
+	// UnsupportedDuration is for how long the status has had api.ReasonNoSupport.
+	UnsupportedDuration time.Duration
 	// IsIsolated reports that no neighbor answers.
 	IsIsolated bool
 	// UnwritableShare is the fraction of the node's keys whose group has less than a write quorum of working members.
@@ -154,6 +157,11 @@ func (l *problemList) addMembership(o Observation) {
 		l.add(CodeJoining, api.HealthOK, "This node is joining: it copies the part of its share that it lacks.", "Leave it running. After a restart it continues.")
 	case status.State == identity.StateLeaving:
 		l.add(CodeLeaving, api.HealthOK, "This node is leaving: it hands its records to other nodes.", "Leave it running until it exits.")
+	case status.NotVotingReason == api.ReasonNoSupport && o.UnsupportedDuration >= leaseGracePeriod:
+		l.add(CodeNoSupport, api.HealthWarning, "This node stores and serves records, but reaches too few working nodes to confirm that a key is missing.",
+			"Check its internet connection. If that works, tell the network's authority.")
+	case status.NotVotingReason == api.ReasonNoSupport:
+		l.add(CodeNoSupport, api.HealthOK, "This node is waiting for more of the network to answer.", noAction)
 	case !status.Voting:
 		l.add(CodeCatchingUp, api.HealthOK, "This node is fetching what it missed while it was away.", noAction)
 	}

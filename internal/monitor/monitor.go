@@ -77,6 +77,8 @@ type Service struct {
 	progress progressState
 	// leasedAt and replicatedAt are when the node was last seen with a lease and with enough live copies, or started.
 	leasedAt, replicatedAt sched.Instant
+	// supportedAt is when its status last had another reason than api.ReasonNoSupport, or none.
+	supportedAt sched.Instant
 	// The node counts as full until fullUntil, or until it has freed more than freedBytes.
 	fullUntil  sched.Instant
 	freedBytes int64
@@ -84,7 +86,7 @@ type Service struct {
 
 // New returns a service that answers requests, but probes no member and writes no file until Start.
 func New(config Config, log deletionLog, isStoreEmpty bool) *Service {
-	return &Service{Config: config, totals: loadTotals(config, log), leasedAt: config.Runtime.Now(), progress: progressState{isNew: isStoreEmpty}}
+	return &Service{Config: config, totals: loadTotals(config, log), leasedAt: config.Runtime.Now(), supportedAt: config.Runtime.Now(), progress: progressState{isNew: isStoreEmpty}}
 }
 
 // Start starts the background tasks.
@@ -112,6 +114,9 @@ func (s *Service) assessNode() Snapshot {
 	if snapshot.HasLease {
 		s.leasedAt = now
 	}
+	if status.NotVotingReason != api.ReasonNoSupport {
+		s.supportedAt = now
+	}
 	coverage := s.coverage
 	if len(snapshot.View.Retained) == 0 {
 		coverage.LiveCopyShares, coverage.UnwritableShare = api.CopyShares{}, 0
@@ -128,7 +133,7 @@ func (s *Service) assessNode() Snapshot {
 		s.fullUntil, s.freedBytes = 0, status.FreedBytes
 	}
 	status.Health, status.Problems = health.Evaluate(health.Observation{
-		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt),
+		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt), UnsupportedDuration: now.Sub(s.supportedAt),
 		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
 		IsFull:           now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
 		IsSurplusOverdue: surplusAge > s.Network.Scale(reclaimTimeout), MissingDeletionCount: s.GetMissingDeletionCount(),

@@ -20,7 +20,7 @@ func (n *Node) collectStatus() api.Status {
 	}
 	status.Deferred = standing.Ledger.ListDeferredKeys()
 	status.Voting = status.NotVotingReason == ""
-	status.Synchronized = status.Voting && standing.IsConfirmed() && standing.HasSupport(n.runtime.Now()) && len(standing.Ledger.ListDueKeys(n.runtime.Now())) == 0
+	status.Synchronized = status.Voting && standing.IsConfirmed() && len(standing.Ledger.ListDueKeys(n.runtime.Now())) == 0
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
 	for _, surplus := range standing.Retained.Complement() {
 		count, bytes := n.store.CountRange(surplus)
@@ -62,6 +62,8 @@ func (n *Node) findNotVotingReason(standing *membership.Standing) string {
 		return "the node is joining: it is copying its range"
 	case standing.Ledger.IsCatchingUp():
 		return "the node is catching up with its close groups"
+	case !standing.HasSupport(n.runtime.Now()):
+		return api.ReasonNoSupport
 	}
 	return ""
 }

@@ -88,7 +88,13 @@ func (m *member) isServing() bool {
 	return m.run != nil && m.run.node != nil && !m.run.process.IsPaused()
 }
 
-func (m *member) isVoting() bool { return m.isServing() && m.run.node.GetStatus().Voting }
+func (m *member) isVoting() bool {
+	if !m.isServing() {
+		return false
+	}
+	status := m.run.node.GetStatus()
+	return status.Voting || status.NotVotingReason == api.ReasonNoSupport // Such a node still gives receipts and proofs.
+}
 
 // knows reports whether the table of m, which is serving, has a record of other in any state.
 func (m *member) knows(other *member) bool {

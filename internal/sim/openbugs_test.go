@@ -136,7 +136,9 @@ func TestKnownBugSlowLogSyncBlocksPruning(t *testing.T) {
 			return nil
 		}
 		problems := pruner.run.node.GetStatus().Problems
-		f.require(slices.ContainsFunc(problems, func(problem api.Problem) bool { return strings.Contains(problem.Summary, "synced its prune log too slowly") }),
+		f.require(slices.ContainsFunc(problems, func(problem api.Problem) bool {
+			return strings.Contains(problem.Summary, "synced its prune log too slowly")
+		}),
 			"no problem of %v names the slow log: %v", pruner, problems)
 		pruner.disk.trigger = nil
 		f.requireDeletion(pruner, true)

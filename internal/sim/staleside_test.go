@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 )
@@ -40,6 +41,9 @@ func (s *simulation) joinStaleSide() {
 	s.sleep(5 * timeout)
 	for _, m := range s.members[1:][:holderCount] {
 		fixture.require(m.isVoting() && fixture.getKnownState(s.members[0], m) == identity.StateDeparted, "%v is no evicted lease holder", m)
+		status := m.run.node.GetStatus()
+		fixture.require(!status.Voting && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == "no_support" }),
+			"%v gives no absent vote, but has voting = %t and the problems %v", m, status.Voting, status.Problems)
 	}
 	fixture.require(len(joiner.run.node.GetStatus().Responsibility) > 0, "%v has taken no cell over", joiner)
 	for _, entries := range [][2]int{{0, 1}, {1, 0}} {
