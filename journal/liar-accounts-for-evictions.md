@@ -9,4 +9,4 @@
   `TestKnownBugLiarInARestoredGroupHidesARecord` is expected to fail. In the simulator that gave a wrong 404 in 1 of 10 seeds, as did a liar outside the group before it was excluded.
 - **Tests.** `TestLiarsAccountForNoForgottenEviction`, `TestTwoSourcesWithAHistoryAccountForNoEviction`, `TestSourceOutsideTheGroupAccountsForNoEviction`, `TestLiarOutsideARestoredGroupHidesNoRecord`.
 - **Cost.** Where 5 of a group are replaced or emptied before they can complete, the other 2 no longer rule out an old eviction nearby. Missing keys get 503 until that member is revoked too.
-  `TestKnownBugFiveEmptyDisksNearAnOldEviction` shows it. The 2 survivors send what the 2 liars of the first test do, and the 5 others have no knowledge of their own, so a rule that accepts the former brings the 404 back.
+  `TestKnownBugFiveReplacedMembersNearAnOldEviction` shows it. The 2 survivors send what the 2 liars of the first test do, and the 5 others have no knowledge of their own, so a rule that accepts the former brings the 404 back.

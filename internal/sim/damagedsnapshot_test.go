@@ -42,7 +42,7 @@ func TestDamagedHolderAmongSnapshotsAccountsForNoEviction(t *testing.T) {
 }
 
 // The 2 survivors have the records of the evicted member, but report what 2 liars do in TestLiarsAccountForNoForgottenEviction.
-func TestKnownBugFiveEmptyDisksNearAnOldEviction(t *testing.T) {
+func TestKnownBugFiveReplacedMembersNearAnOldEviction(t *testing.T) {
 	runKnownBug(t, "liar-accounts-for-evictions", 30, func(f *guardFixture) error {
 		timeout, unwritten := f.networkFile.DepartureTimeout(), f.createRecordInGroup()
 		f.impair(f.members...)
@@ -51,11 +51,11 @@ func TestKnownBugFiveEmptyDisksNearAnOldEviction(t *testing.T) {
 		f.checkConvergence()
 		f.stopNode(evicted, false)
 		f.sleep(7 * timeout)
-		emptied := f.getGroup()[:writeQuorum]
-		for _, m := range emptied {
-			f.wipeDisk(m)
+		replaced := f.getGroup()[:writeQuorum]
+		for _, m := range replaced {
+			f.destroyMember(m)
 		}
-		f.restartAndSettle(emptied...)
+		f.revokeMembers(replaced)
 		f.sleep(2 * timeout)
 		f.require(f.readThrough(f.getFarthest(), f.saved.Key) == nil, "the saved record is unreadable")
 		symptom := f.readThrough(f.getFarthest(), unwritten.Key)
