@@ -4,7 +4,7 @@
 - **Cause.** A copy counted as queued on the uplink until its receipt, so the measured rate was 2 MiB per fsync, and group commit never saw more than that. Forwarded writes and small reads had the same mistake.
   42cce5c ended the turn at the first receipt, which hid it only in groups with a fast disk.
 - **Fix.** The transport reports a handler that has run for 100 ms, and its return. A reported copy has left the uplink. A reported read or forwarded write takes no room until its reply is ready.
-  An attempt that a quorum is storing is extended instead of repeated, and a queue of 32 MiB bounds the writes that wait for disks.
+  An attempt that a quorum is storing is extended instead of repeated, and [a backlog of 32 MiB for each member](hung-disks-block-other-groups.md) bounds the writes that wait for disks.
 - **Test.** `TestLatencyIsNotMeasuredAsAFullLink`, `TestSlowHandlerIsReportedBeforeItsReply`. With an fsync of 1 s on 7 of 8 processes, one run each:
 
 | Concurrent uploads | Saved by 42cce5c | 36f1e66 | With the fix |

@@ -39,6 +39,8 @@ type attempt struct {
 	isQueued       bool
 	// turn is the zero value unless the attempt sends whole copies on the uplink.
 	turn uplinkTurn
+	// pending is nil unless the attempt is a small write of this node's client.
+	pending *pendingWrite
 	// slowMembers have sent an interim reply to a write: they have their copy, and wait for their disks.
 	slowMembers []placement.Position
 	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.

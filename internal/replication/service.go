@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/bulk"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/rpc"
@@ -77,8 +78,7 @@ type Service struct {
 	uplink, downlink *stripe.LinkQueue
 	// firstRequests admits the first request of each read, whose reply has up to smallRecordSize bytes.
 	firstRequests *stripe.LinkQueue
-	// pendingWrites admits small writes at the rate of their quorums. The uplink does not bound those that wait for disks.
-	pendingWrites *stripe.LinkQueue
+	pendingWrites pendingWriteTable
 	hedges        hedgeSlots
 	// These observe the parts of uploads and of reads.
 	writeCongestion, readCongestion stripe.CongestionMonitor
@@ -120,7 +120,7 @@ func New(config Config) *Service {
 		uploads: uploadTable{runtime: config.Runtime}, wholeReads: sched.NewSemaphore(config.Runtime, maxWholeReadCount),
 		uplink: stripe.NewLinkQueue(config.Runtime, minUplinkBytes), downlink: stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
 		firstRequests: stripe.NewLinkQueue(config.Runtime, minFirstRequestCount*smallRecordSize),
-		pendingWrites: stripe.NewLinkQueue(config.Runtime, minPendingWriteBytes),
+		pendingWrites: pendingWriteTable{runtime: config.Runtime, backlogs: map[placement.Position]*memberBacklog{}},
 		recordReads:   sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),

@@ -26,10 +26,6 @@ const (
 	receiptDomain = "fenwick receipt v1\x00"
 	// minUplinkBytes takes 0.8 s at 20 Mbit/s, which is well below firstAttemptTimeout.
 	minUplinkBytes = 2 << 20
-	// minPendingWriteBytes takes 13 s on a disk of 2.5 MB/s. A write counts as at least minPendingWriteSize, which keeps
-	// the number of requests below the transport's limit for one peer.
-	minPendingWriteBytes = 32 << 20
-	minPendingWriteSize  = 20 << 10
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
 	// maxForwardCount bounds the forwarded attempts of one write.
@@ -50,21 +46,18 @@ const (
 func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	deadline := s.Runtime.Now().Add(requestTimeout)
 	if len(item.Data) > smallRecordSize {
-		return s.writeRecord(item, deadline)
+		return s.writeRecord(item, deadline, nil)
 	}
-	pending, err := s.pendingWrites.Reserve(max(len(item.Data), minPendingWriteSize), 1, admissionTimeout)
-	if err != nil {
-		return api.WriteResult{}, fmt.Errorf("write record %s: %w: earlier uploads wait for the uplink or for the members' disks", item.Key, api.ErrBusy)
+	pending := s.pendingWrites.admitWrite(s.Membership.GetStanding().Ring.FindGroup(item.Key), len(item.Data), deadline.Add(admissionTimeout-requestTimeout))
+	if pending == nil {
+		return api.WriteResult{}, fmt.Errorf("write record %s: %w: earlier uploads to its group wait for the uplink or for the members' disks", item.Key, api.ErrBusy)
 	}
-	defer pending.Release()
-	result, err := s.writeRecord(item, deadline)
-	if err == nil {
-		pending.Complete()
-	}
-	return result, err
+	defer pending.release()
+	return s.writeRecord(item, deadline, pending)
 }
 
-func (s *Service) writeRecord(item record.Record, deadline sched.Instant) (api.WriteResult, error) {
+// writeRecord reports the receipts to pending, which is nil for a large record.
+func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pending *pendingWrite) (api.WriteResult, error) {
 	needsScatter := len(item.Data) > s.getWholeSizeLimit()
 	sentBytes, copyCount := len(item.Data)*quorum.GroupSize, 1
 	if needsScatter {
@@ -83,6 +76,9 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant) (api.W
 			link.Complete()
 		}
 		link.SetSuspended(false)
+		for _, receipt := range receipts {
+			pending.addReceipt(receipt.Signer)
+		}
 	}
 	for retries := s.newRetrySchedule(deadline); len(receipts) < quorum.Write; {
 		if needsScatter {
@@ -92,7 +88,7 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant) (api.W
 			link.Release()
 		}
 		view := s.Membership.GetStanding().View
-		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline()}
+		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline(), pending: pending}
 		if !needsScatter {
 			current.resendDeadline = deadline
 		}
@@ -165,7 +161,13 @@ func buildWholeWrite(header wire.Write, data []byte) transport.Message {
 // collectReceipts asks the whole group to store data, and returns on a quorum of receipts or once none can be expected.
 func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte) []wire.Receipt {
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
-	fanout.Observe, fanout.Quorum = s.observeMissedWrites(header.Key), min(quorum.Write, len(current.group))
+	observeMissedWrite, pending := s.observeMissedWrites(header.Key), current.pending
+	fanout.Quorum = min(quorum.Write, len(current.group))
+	fanout.Observe = func(reply rpc.Reply) {
+		if observeMissedWrite(reply); reply.GetStatus() == wire.StatusOK {
+			pending.addReceipt(reply.Peer.Position())
+		}
+	}
 	for _, member := range view.GetMembers(current.group) {
 		fanout.SendWithInterimReply(member, buildWrite(view, member, header, data))
 	}

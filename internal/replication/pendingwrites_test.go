@@ -1,0 +1,69 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/sched"
+	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
+)
+
+func TestPendingWriteWaitsOnlyForItsOwnQuorum(t *testing.T) {
+	const writeCount = maxBacklogBytes / smallRecordSize
+	positions := placement.SpreadPositions(quorum.GroupSize + 1)
+	// The first 3 members have full backlogs. slowGroup has all of them, and otherGroup 2.
+	slowGroup, otherGroup := placement.Group(positions[:quorum.GroupSize]), placement.Group(positions[1:])
+	for name, test := range map[string]struct {
+		group placement.Group
+		// receiptDelay, unless zero, is when a full member gives one receipt.
+		receiptDelay, timeout, expectedDelay time.Duration
+		isAdmissionExpected                  bool
+	}{
+		"2 full members":       {otherGroup, 0, admissionTimeout, 0, true},
+		"3 full members":       {slowGroup, 0, admissionTimeout, retryTimeout, false},
+		"a receipt makes room": {slowGroup, time.Second, admissionTimeout, time.Second, true},
+		"timeout":              {slowGroup, 0, 2 * time.Second, 2 * time.Second, false},
+	} {
+		scheduler := simsched.New(1)
+		t.Cleanup(scheduler.Close)
+		scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+			table, startedAt := &pendingWriteTable{runtime: runtime, backlogs: map[placement.Position]*memberBacklog{}}, runtime.Now()
+			writes := make([]*pendingWrite, writeCount)
+			for index := range writes {
+				writes[index] = table.admitWrite(slowGroup, smallRecordSize, startedAt)
+				for _, position := range slowGroup[quorum.MaxMissing+1:] {
+					writes[index].addReceipt(position)
+				}
+			}
+			if first := writes[0]; test.receiptDelay > 0 {
+				runtime.Go(func() { sched.Sleep(runtime, test.receiptDelay); first.addReceipt(slowGroup[0]) })
+			}
+			write := table.admitWrite(test.group, 1, startedAt.Add(test.timeout))
+			if delay := runtime.Now().Sub(startedAt); (write != nil) != test.isAdmissionExpected || delay.Round(time.Millisecond) != test.expectedDelay {
+				t.Errorf("%s: admitted is %t after %v, expected %t after %v", name, write != nil, delay, test.isAdmissionExpected, test.expectedDelay)
+			}
+			if write != nil {
+				write.release()
+			}
+			for _, earlier := range writes {
+				earlier.release()
+				earlier.addReceipt(slowGroup[1])
+			}
+			if len(table.backlogs)+len(table.waiters) > 0 {
+				t.Errorf("%s: %d backlogs and %d waiters remain, expected none", name, len(table.backlogs), len(table.waiters))
+			}
+		})
+	}
+}
+
+func TestSlowBacklogIsNotAwaitedBeyondTheDeadline(t *testing.T) {
+	const now = sched.Instant(time.Hour)
+	backlog := memberBacklog{byteCount: maxBacklogBytes, progressAt: now, latency: 10 * time.Second}
+	for timeout, isExpected := range map[time.Duration]bool{9 * time.Second: false, 11 * time.Second: true} {
+		if backlog.isDrainingInTime(now, now.Add(timeout)) != isExpected {
+			t.Errorf("isDrainingInTime is %t for a latency of %v and a timeout of %v", !isExpected, backlog.latency, timeout)
+		}
+	}
+}

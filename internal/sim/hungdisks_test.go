@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+)
+
+// blockStoreOperation makes each operation on the stores of members take a minute.
+func (f *guardFixture) blockStoreOperation(operation memfs.Operation, members []*member) {
+	for _, m := range members {
+		m.disk.trigger = func(current memfs.Operation, name string) {
+			if current == operation && strings.HasPrefix(name, storeDirectory) {
+				f.sleep(time.Minute)
+			}
+		}
+	}
+}
+
+func TestHungDisksDelayNoWriteToAnotherGroup(t *testing.T) {
+	runGuardTest(t, "3 hung disks", guardMemberCount, func(f *guardFixture) {
+		const blockedCount, healthyCount = 1700, 50
+		entry, hung := f.getFarthest(), f.getGroup()[:3]
+		var blocked, healthy []record.Record
+		for len(blocked) < blockedCount || len(healthy) < healthyCount {
+			data := make([]byte, 100)
+			f.operator.FillRandom(data)
+			item := record.New(data)
+			group := f.listNearest(item.Key, f.members)[:groupSize]
+			isAbsent := func(m *member) bool { return !slices.Contains(group, m) }
+			if slices.ContainsFunc(hung, isAbsent) && len(healthy) < healthyCount {
+				healthy = append(healthy, f.trackRecord(item).Record)
+			} else if !slices.ContainsFunc(f.getGroup(), isAbsent) && len(blocked) < blockedCount {
+				blocked = append(blocked, f.trackRecord(item).Record)
+			}
+		}
+		f.blockStoreOperation(memfs.OperationSync, hung)
+		endedCount := 0
+		for _, item := range blocked {
+			entry.run.process.Go(func() {
+				_, err := entry.run.node.WriteRecord(item)
+				f.require(err != nil, "a write succeeded with 3 hung disks in its group")
+				endedCount++
+			})
+		}
+		f.sleep(10 * time.Second)
+		startedAt := f.scheduler.Now()
+		successCount := f.countBurstSuccesses(entry, healthy, func(item record.Record) error { _, err := entry.run.node.WriteRecord(item); return err })
+		elapsed := f.scheduler.Now() - startedAt
+		f.require(successCount == healthyCount && elapsed < time.Second, "%d writes to healthy groups succeeded in %v, expected %d within 1s", successCount, elapsed, healthyCount)
+		f.require(endedCount > 0 && endedCount < blockedCount/10, "%d of %d writes to the hung group have ended, expected only those beyond the backlog", endedCount, blockedCount)
+	})
+}
