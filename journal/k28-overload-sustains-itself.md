@@ -32,7 +32,6 @@ The simulated processor now recovers at up to 850 µs per packet. Before, it did
 - **The first burst.** The evictions of the paused members fall within seconds, before any congestion is measured. About 130 leases lapse during the pause, as before, and each lapse needs a catch-up of every ring. The activations of the returners can cause a second wave.
 - **Full rounds of heartbeats.** Once a round trip exceeds a quarter of a lease, every round goes to 18 members instead of 7. Where idle heartbeats take half of the processor, that alone fills it. `TestOverloadOfABusyProcessorEndsInTime` is expected to fail for this reason.
 - **One filesystem for all nodes.** With two or three such networks on one ext4, hundreds of starved threads waited for its journal. Fsyncs took over 20 s, so nodes reported failed disks until that ended.
-- A congestion changes only with samples. A node that is cut off during one keeps its retry delay until it gets replies again.
 
 ## What did not work
 

@@ -105,6 +105,9 @@ type Client struct {
 	writeLatency time.Duration
 	// queueDelay is smoothed over all peers.
 	queueDelay time.Duration
+	unqueued   unqueuedStreak
+	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived.
+	lastArrivalAt sched.Instant
 }
 
 // NewClient returns a client for the node with the key self.
@@ -212,6 +215,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 			if errors.Is(err, transport.ErrTimeout) && isControlMethod(method) {
 				c.sampleTimeout(health, sentAt, now)
 			}
+			c.observeFailure(now)
 			if health.lastReplyAt < sentAt {
 				health.unansweredSince = 1 // The earliest instant, so that the peer is stalled at once.
 			}
@@ -235,7 +239,11 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	if class <= transport.ClassRead && !isDelayed && !isTransfer || elapsed < health.baseRoundTrip {
 		c.sampleBaseRoundTrip(health, elapsed, now)
 	}
-	if isControlMethod(method) {
+	// Without an idle round trip, a slow reply may as well be from a distant peer.
+	if mayBeQueued := elapsed > health.idleRoundTrip.duration+toleratedQueueDelay; !mayBeQueued || health.idleRoundTrip.sampledAt != 0 {
+		c.observeQueueing(mayBeQueued, now)
+	}
+	if c.lastArrivalAt = now; isControlMethod(method) {
 		c.sampleQueueDelay(health, elapsed, now)
 	}
 	if isTransfer {

@@ -16,6 +16,11 @@ const (
 	// GetRetryDelay is retryDelayFactor times the congestion, and at most maxRetryDelay.
 	retryDelayFactor = 8
 	maxRetryDelay    = 20 * time.Second
+	// A congestion has ended once minUnqueuedCount requests in a row have shown no queue, and none has shown one for minUnqueuedDuration.
+	minUnqueuedCount    = 6
+	minUnqueuedDuration = time.Second
+	// minSilenceDuration is the time without any reply, ping or heartbeat from which a failed request shows a partition instead of a queue.
+	minSilenceDuration = 5 * time.Second
 )
 
 // idleRoundTrip is the shortest recent round trip to a peer. Unlike the base round trip, it outlasts a congestion of minutes.
@@ -40,6 +45,31 @@ func (c *Client) sampleQueueDelay(health *peerHealth, sample time.Duration, now 
 	c.queueDelay += (min(health.idleRoundTrip.addSample(sample, now), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
 }
 
+// unqueuedStreak is the latest sequence of requests whose results showed no queue.
+type unqueuedStreak struct {
+	count int
+	// queuedAt is the end of the last request that may have waited in a queue.
+	queuedAt sched.Instant
+}
+
+// addResult reports whether any congestion has ended, given one more request that ended at now.
+func (s *unqueuedStreak) addResult(mayBeQueued bool, now sched.Instant) bool {
+	if mayBeQueued {
+		*s = unqueuedStreak{queuedAt: now}
+		return false
+	}
+	s.count++
+	return s.count >= minUnqueuedCount && now.Sub(s.queuedAt) >= minUnqueuedDuration
+}
+
+// observeQueueing takes the result of a request of any method, because an idle node sends too few pings and heartbeats for
+// the smoothed delay to fall in time. Single fast replies change nothing: an overloaded network has those too. The caller holds the mutex.
+func (c *Client) observeQueueing(mayBeQueued bool, now sched.Instant) {
+	if c.unqueued.addResult(mayBeQueued, now) {
+		c.queueDelay = min(c.queueDelay, toleratedQueueDelay)
+	}
+}
+
 // isControlMethod reports whether a request of method needs no work, so that the time to its reply is that of the queues.
 func isControlMethod(method wire.Method) bool {
 	return method == wire.MethodPing || method == wire.MethodHeartbeat
@@ -52,7 +82,8 @@ func (c *Client) observeRequest(sender identity.PublicKey, method wire.Method) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if health := c.peers[sender]; health != nil {
-		health.lastRequestAt = c.runtime.Now()
+		c.lastArrivalAt = c.runtime.Now()
+		health.lastRequestAt = c.lastArrivalAt
 	}
 }
 
@@ -61,6 +92,15 @@ func (c *Client) observeRequest(sender identity.PublicKey, method wire.Method) {
 func (c *Client) sampleTimeout(health *peerHealth, sentAt, now sched.Instant) {
 	if health.lastRequestAt > sentAt {
 		c.queueDelay += (min(now.Sub(sentAt), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+		c.observeQueueing(true, now)
+	}
+}
+
+// observeFailure takes a request without a reply. A queue delays messages but still delivers them, so a node at which
+// nothing has arrived for minSilenceDuration is cut off. The caller holds the mutex.
+func (c *Client) observeFailure(now sched.Instant) {
+	if now.Sub(c.lastArrivalAt) >= minSilenceDuration {
+		c.observeQueueing(false, now)
 	}
 }
 
