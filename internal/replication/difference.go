@@ -41,7 +41,7 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, dis
 	earlierCount := len(c.fetcher.unfetched)
 	isListed := search.compareParts(c.cell.Range, []wire.Summary{remote}, 0) && search.fetchUnlisted()
 	isFetched := c.fetcher.finishMember(member)
-	if staysFull && isListed && isFetched && c.fetcher.isFull {
+	if staysFull && c.fetcher.isFull && isFetched && isListed {
 		s.finishListing(c.cell.Range, remote.Fingerprint, c.fetcher.missingSize)
 	}
 	c.denied[member] = slices.Clone(c.fetcher.unfetched[earlierCount:])

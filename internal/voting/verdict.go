@@ -180,7 +180,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)
 		verdict.Unreadable = s.listUnreadableSources()
-		counts.isEveryDiskListed = len(verdict.Silent)+len(verdict.Evicted)+len(verdict.Unreadable) == 0
+		counts.isEveryDiskListed = len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0
 	}
 	verdict.Outcome = counts.decide()
 	return verdict

@@ -21,7 +21,7 @@ func init() {
 			{"store/reclaim.go", "s.checkLostData(dead); err != nil", "s.checkLostData(dead); false"},
 		}},
 		{"hole covers the start of a lost tail", detectByTest("store", "TestHoleEndsWithTheDataOfATruncatedSegment"), []edit{
-			{"store/reclaim.go", "holes.subtract(lostTail)", "holes.subtract(lostTail[:0])"},
+			{"store/reclaim.go", "range holes.subtract(lostTail)", "range holes.subtract(lostTail[:0])"},
 		}},
 		{"lost gap keeps its segment", detectByTest("store", "TestLostGapKeepsOnlyItsOwnBytes"), []edit{
 			{"store/reclaim.go", "s.salvageSegments()", "sched.Forever"},
