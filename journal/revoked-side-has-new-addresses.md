@@ -1,8 +1,14 @@
-# Open: a revoked side is not notified if both sides have new addresses
+# Partly open: a revoked side is not notified if both sides have new addresses
 
-- **Found by** the model that wrote [the probe of revoked members](revoked-side-is-never-told.md), by reading it. Reproduced in the simulator only.
-- **How it showed.** 5 of 12 members are cut off and revoked, and all 12 change their addresses. Ten departure timeouts after the heal, the 5 still acknowledge a write that only they hold. If they keep their addresses, they learn of the revocation.
-- **Cause.** Neither side has a current address of the other, so for both the partition continues. The same follows if the members that the revoked side knew have left.
-- **Rejected.** Stopping a side that reaches nobody else: it [cannot tell this from a loss](k8-revoked-side-loses-writes.md). A fix needs an address that outlasts the members', and none was attempted.
-- **Workaround.** Add a member to `peers.bootstrap` of the revoked nodes, and restart them.
-- **Test.** `TestKnownBugRevokedSideWithNewAddressesIsNotNotified` is expected to fail.
+- **Found by** the model that wrote [the probe of revoked members](revoked-side-is-never-told.md), by reading it.
+- **How it showed.** 5 of 12 members are cut off and revoked, and neither side has a current address of the other at the heal. The 5 go on acknowledging writes.
+  That held even if they had a current member in `peers.bootstrap`: on real processes, 41 of their 41 records got 404.
+- **Cause.** A node dialed its bootstrap peers only while it had no lease. And a revoked node that had found the network told nobody on its side.
+- **Fix.** Once per lease, a node with a lease exchanges tables with each bootstrap peer that is unknown, evicted or silent, and with every present one while most of its panel is silent.
+  During its hand-over, a revoked node sends a member's record and their revocations to the revoked nodes that are connected to it. So one address on one node is enough: on real processes, 56 of 56 records got 200.
+- **Failed attempt.** With the probe alone, the rest of the side stayed unaware in 2 of 10 scripts, because it had dropped the informed node from its panels. A side that had evicted the others found no member to hand over to.
+- **What remains, and why no rule avoids it.** Suppose that no node has an address, in its table, network file, certificate or configuration, at which a node of the other side accepts connections.
+  Then no message crosses, and each side sees exactly what it saw during the partition. [The argument for a partition](k8-revoked-side-loses-writes.md) applies unchanged: the revoked side cannot tell this history from the loss of the others, after which it must save writes,
+  and the others cannot tell it from the loss of the revoked members, after which they must answer 404. A timeout would end one of those two guarantees. Only a service with a permanent address, which the network does not have, could carry the revocation.
+- **Tests.** `TestRevokedSideWithLeasesDialsItsBootstrapPeer`, `TestBootstrapPeersThatNeedAProbe`. `TestKnownBugRevokedSideWithNewAddressesIsNotNotified`, in which no such address exists, is expected to fail.
+- **Cost.** One dial per lease to each bootstrap peer or certificate contact that is evicted, silent or no longer in the table.

@@ -10,6 +10,7 @@ func TestDisputeTally(t *testing.T) {
 		{AgreeingCount: 1, ObjectingCount: 15}:                  {false, true},
 		{AgreeingCount: 5, ObjectingCount: 11}:                  {false, true},
 		{AgreeingCount: 5, ObjectingCount: 11, SignerCount: 16}: {false, true},
+		{AgreeingCount: 6, ObjectingCount: 10}:                  {false, true}, // The signers are forgotten, or forged.
 		{AgreeingCount: 6, ObjectingCount: 8, SignerCount: 8}:   {false, true},
 		{AgreeingCount: 6, ObjectingCount: 8, SignerCount: 9}:   {true, false},
 		{AgreeingCount: 6, ObjectingCount: 13, SignerCount: 10}: {false, true},

@@ -131,6 +131,7 @@ func (s *Service) runEvictedProbes() {
 			evicted = slices.Delete(evicted, index, index+1)
 		}
 		s.probeRevoked()
+		s.probeBootstrapPeers()
 	}
 }
 

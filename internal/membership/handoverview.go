@@ -22,8 +22,10 @@ func (s *Service) BuildHandOverView(previous *View) *View {
 	if previous != nil {
 		contactLists = append(contactLists, previous.members)
 	}
-	if contact := s.handOverContact.Load(); contact != nil {
-		contactLists = append(contactLists, []*identity.Member{contact})
+	for _, contact := range []*identity.Member{s.handOverContact.Load(), s.forwardedContact.Load()} {
+		if contact != nil {
+			contactLists = append(contactLists, []*identity.Member{contact})
+		}
 	}
 	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
 	for _, contacts := range contactLists {
@@ -43,12 +45,27 @@ func (s *Service) BuildHandOverView(previous *View) *View {
 	source := drawSample(s.runtime, running, 1)[0]
 	s.SyncTable(source).Wait(controlTimeout) // Either table may lack revocations.
 	members := slices.DeleteFunc(s.fetchTable(source), func(member *identity.Member) bool { return !member.IsPresent() || s.hasRevokedKey(member) })
-	if !slices.ContainsFunc(members, func(member *identity.Member) bool {
+	sourceIndex := slices.IndexFunc(members, func(member *identity.Member) bool {
 		return member.Certificate.PublicKey == source.Certificate.PublicKey
-	}) {
+	})
+	if sourceIndex < 0 {
 		return nil
 	}
+	s.notifyRevokedPeers(members[sourceIndex])
 	return newView(own.Self, members, own.presentRing)
+}
+
+// notifyRevokedPeers sends contact, and their revocations, to the revoked members that are connected to this node.
+// It may be the only one on its side of a partition that has an address of the network.
+func (s *Service) notifyRevokedPeers(contact *identity.Member) {
+	s.mutex.RLock()
+	revoked := slices.SortedFunc(maps.Values(s.table.revokedRecords), comparePositions)
+	s.mutex.RUnlock()
+	for _, peer := range revoked {
+		if revocation := s.FindMember(peer.Position()); revocation != nil && s.client.IsConnected(peer) {
+			s.pushMembers([]*identity.Member{peer}, []*identity.Member{contact, revocation, s.FindMember(s.position)})
+		}
+	}
 }
 
 func (s *Service) hasRevokedKey(member *identity.Member) bool {
@@ -86,9 +103,15 @@ func (s *Service) fetchTable(peer *identity.Member) []*identity.Member {
 	return slices.SortedFunc(maps.Values(members), comparePositions)
 }
 
-// noteHandOverContact keeps the sender of pushed if this node is revoked. The table may have only an evicted record of it, with an old address.
+// noteHandOverContact keeps the first of pushed if this node is revoked, and that is the sender or comes from another revoked member.
+// The table may have only an evicted record of it, with an old address.
 func (s *Service) noteHandOverContact(senderKey identity.PublicKey, pushed []identity.Member) {
-	if len(pushed) > 0 && pushed[0].Certificate.PublicKey == senderKey && s.IsKeyRevoked(s.key.Public()) && !s.IsKeyRevoked(senderKey) && pushed[0].Verify(s.network.Authority) == nil {
+	if len(pushed) == 0 || !s.IsKeyRevoked(s.key.Public()) || s.hasRevokedKey(&pushed[0]) || pushed[0].Verify(s.network.Authority) != nil {
+		return
+	}
+	if pushed[0].Certificate.PublicKey == senderKey {
 		s.handOverContact.Store(new(pushed[0]))
+	} else if s.IsKeyRevoked(senderKey) {
+		s.forwardedContact.Store(new(pushed[0]))
 	}
 }

@@ -71,6 +71,8 @@ type Service struct {
 	isPullingTombstones atomic.Bool
 	// handOverContact, if not nil, is the latest member that has pushed its record to this node since its revocation.
 	handOverContact atomic.Pointer[identity.Member]
+	// forwardedContact, if not nil, is the latest member that another revoked one has named. That key may be stolen, so it replaces no other contact.
+	forwardedContact atomic.Pointer[identity.Member]
 
 	// updateMutex precedes the other mutexes. It excludes changes to the records of other members, and protects urgentVersion,
 	// which is that of the latest change in the neighborhood.

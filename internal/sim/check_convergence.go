@@ -74,7 +74,7 @@ func (s *simulation) restartOrphans() {
 }
 
 // listOrphans returns the newcomers from which no chain of contacts leads to a voting member, provided that one exists.
-// A member has contact with one whose record or address it has, or that has its record. A member with a lease dials no bootstrap peer.
+// A member has contact with one whose record or address it has, or that has its record.
 func (s *simulation) listOrphans() []*member {
 	connected := s.selectMembers((*member).isVoting)
 	if len(connected) == 0 {
