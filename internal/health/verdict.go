@@ -201,8 +201,11 @@ func (l *problemList) addStorage(o Observation) {
 		l.add(CodeFull, api.HealthWarning, "This node is full and refuses new records, which get one copy less. Any remaining space is reserved for repairs and logs.", fullAdvice)
 	}
 	if count := status.DamagedCount + status.WantedCount; count > 0 {
-		l.add(CodeDamagedRecords, api.HealthWarning, fmt.Sprintf("Records that are damaged or missing on this node: %d. It fetches good copies from other nodes.", count),
-			"If the number keeps growing, check the disk.")
+		summary := fmt.Sprintf("Records that are damaged or missing on this node: %d.", count)
+		if status.State != identity.StateDeparted && status.State != identity.StateRevoked {
+			summary += " It fetches good copies from other nodes."
+		}
+		l.add(CodeDamagedRecords, api.HealthWarning, summary, "If the number keeps growing, check the disk.")
 	}
 	summary, advice := "Some surplus is kept, because too few other nodes have proved that they have it.", "No record is at risk. Tell the network's authority which members block it."
 	if index := slices.IndexFunc(status.BlockedCells, func(cell api.BlockedCell) bool { return len(cell.Members) == 0 }); index >= 0 {

@@ -28,7 +28,7 @@ func (n *Node) StartLeave() error {
 	for deadline := n.runtime.Now().Add(firstLeaseTimeout); ; {
 		standing := n.membership.GetStanding()
 		switch standing.Self.State { // State disregards an eviction.
-		case identity.StateLeaving, identity.StateDeparted:
+		case identity.StateDeparted:
 			return nil
 		case identity.StateRevoked:
 			return fmt.Errorf("%w: the node's certificate is revoked", api.ErrRefused)
@@ -36,7 +36,8 @@ func (n *Node) StartLeave() error {
 		if !standing.Self.IsPresent() {
 			return fmt.Errorf("%w: the node was evicted after its disk had failed, and cannot hand its records over", api.ErrRefused)
 		}
-		if !standing.Ring.HasFullGroups(standing.Self.Position()) {
+		isLeaving := standing.Self.State == identity.StateLeaving
+		if !isLeaving && !standing.Ring.HasFullGroups(standing.Self.Position()) {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
 		}
 		if !standing.IsSelfCurrent() {
@@ -46,6 +47,9 @@ func (n *Node) StartLeave() error {
 			}
 			sched.Sleep(n.runtime, leavePollInterval)
 			continue
+		}
+		if isLeaving {
+			return nil
 		}
 		if err := n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave); !errors.Is(err, membership.ErrStaleEvent) {
 			return err
@@ -63,7 +67,11 @@ func (n *Node) runLeave() {
 		case standing.Self.GetState() != identity.StateLeaving:
 			handedOverCount, coverage = -1, groupCoverage{}
 			n.logKeeper.HandOver.Reset()
-			changed.Wait(sched.Forever)
+			timeout := sched.Forever
+			if n.store.HasRestoredData() && n.store.CheckRestoredData() != nil { // Only another check clears the alarm of a canceled leave.
+				timeout = n.config.Network.LeaseDuration()
+			}
+			changed.Wait(timeout)
 		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
 			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
 			_ = n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave) // The next iteration has the newer record.

@@ -33,6 +33,10 @@ const (
 	// unreadableHandOverText replaces handOverText once only unreadable data remains.
 	unreadableHandOverText = "this node is revoked and is handing its records over, but cannot read a part of its disk, which may have records with no other copy; " +
 		"it goes on trying, so repair the disk, or keep it when you stop the node"
+	// The next two replace handOverText once every indexed record is handed over.
+	missingHandOverFormat = "this node is revoked and is handing its records over, but has lost data that may have no other copy (%s); " +
+		"put the file back if you have it, and in any case restart the node"
+	restoredHandOverFormat = "this node is revoked and is handing its records over, but its store may have records that only a restart finds (%v); restart the node"
 )
 
 // HandleRevokedRequest answers a request of the revoked member with senderKey.
@@ -93,7 +97,7 @@ func (s *Service) handleHandOver(senderKey identity.PublicKey, item record.Recor
 	return status.NewReply()
 }
 
-// runHandOver waits for the node's revocation, and returns once each member of their groups has confirmed its records.
+// runHandOver waits for the node's revocation, and keeps an alarm until each member of their groups has confirmed its records.
 func (s *Service) runHandOver() {
 	for changed := s.Membership.Subscribe(); !s.Membership.IsKeyRevoked(s.Key.Public()); {
 		changed.Wait(sched.Forever)
@@ -113,7 +117,19 @@ func (s *Service) runHandOver() {
 		}
 		s.setAlarm(alarmHandOver, handOverText)
 	}
-	s.setAlarm(alarmHandOver, "")
+	for ; ; sched.Sleep(s.Runtime, s.Network.LeaseDuration()) { // The operator can put a file back at any time.
+		s.setAlarm(alarmHandOver, s.describeUnindexedData())
+	}
+}
+
+// describeUnindexedData returns an alarm if the store may lack records that the operator can put back, or has put back since the start.
+func (s *Service) describeUnindexedData() string {
+	if err := s.Store.CheckRestoredData(); err != nil {
+		return fmt.Sprintf(restoredHandOverFormat, err)
+	} else if missing := s.Store.ListMissingData(); len(missing) > 0 {
+		return fmt.Sprintf(missingHandOverFormat, missing[0])
+	}
+	return ""
 }
 
 // handOverProgress is the state of one call of handOverIndexedRecords.

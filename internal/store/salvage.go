@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -90,7 +91,7 @@ func (s *Store) HasRestoredData() bool {
 	return s.hasUnknownSegment.Load() || slices.ContainsFunc(s.segments, func(current *segment) bool { return current.salvage.isRestored })
 }
 
-// CheckRestoredData looks for segment files that Open did not find, and returns an error if that fails or HasRestoredData holds.
+// CheckRestoredData looks for segment files and entries that Open did not find, and returns an error if that fails or HasRestoredData holds.
 // A segment that is created or unlinked meanwhile can count as restored until the next call.
 func (s *Store) CheckRestoredData() error {
 	names, err := listDirectory(s.disk.fs)
@@ -102,11 +103,30 @@ func (s *Store) CheckRestoredData() error {
 		_, _, isSegment := parseSegmentName(name)
 		return isSegment && !slices.ContainsFunc(s.segments, func(current *segment) bool { return current.name == name })
 	}))
+	// The reloader indexes the entries of a segment with unreadable data.
+	readable := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return len(current.unreadable) > 0 })
 	if s.mutex.RUnlock(); s.HasRestoredData() {
 		return errRestored
 	}
+	for _, current := range readable {
+		if err := s.checkLostData(current); err != nil {
+			return err
+		}
+	}
 	return nil
 }
+
+// findMissingData returns the losses other than mere read errors. It must precede the background tasks.
+func (s *Store) findMissingData() []string {
+	return slices.DeleteFunc(s.ListLosses(), func(loss string) bool {
+		return slices.ContainsFunc(s.segments, func(current *segment) bool {
+			return len(current.unreadable) > 0 && len(current.truncated.gaps.lost) == 0 && strings.HasPrefix(loss, current.name)
+		})
+	})
+}
+
+// ListMissingData returns the elements of ListLosses that only a restored file can undo. The caller must not modify them.
+func (s *Store) ListMissingData() []string { return s.missingData }
 
 // needsSalvage reports whether the lost gaps of g keep its file from being unlinked or compacted. Until then they stay
 // in the segment, where a resumed copy can complete them. The caller holds the mutex.

@@ -84,6 +84,8 @@ type Store struct {
 	hasServedRequest atomic.Bool
 
 	isClosed, areReadErrorsPermanent atomic.Bool
+	// missingData is constant after Open.
+	missingData []string
 	// hasUnknownSegment reports that the latest CheckRestoredData listed a segment file that is not in segments.
 	hasUnknownSegment                                                      atomic.Bool
 	tasks                                                                  *sched.TaskGroup
@@ -159,6 +161,7 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	}
 	s.layoutVersion, s.rewriteCreditBytes = 1, s.computeBacklogCredit()
 	s.activity.recordTransfer(runtime.Now()) // A node that returns is about to be challenged.
+	s.missingData = s.findMissingData()
 	s.tasks.Go(s.runReclaimer)
 	s.tasks.Go(s.runRewriter)
 	s.tasks.Go(s.runCataloger)
