@@ -305,13 +305,23 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	finished.StoreGeneration = s.Store.GetGeneration()
 	var adopted []voting.NamedHolder
 	// A node that is complete already goes on voting absent.
-	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && c.standing.Ledger.GetState(keys) != voting.StateComplete
-	if isUndecided {
+	isComplete := c.standing.Ledger.GetState(keys) == voting.StateComplete
+	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && !isComplete
+	// A full node lacks the records of the former holders as an undecided one does, and outlasts the members that name them.
+	if isUndecided || finished.LacksOnlySpace && !isComplete {
 		adopted = slices.DeleteFunc(c.adoptable, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
+	}
+	if finished.LacksOnlySpace {
+		adopted = s.selectRecoverable(adopted, keys)
 	}
 	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)
 	return finished.Outcome
+}
+
+// selectRecoverable is voting.HolderList.SelectRecoverable for former holders of keys.
+func (s *Service) selectRecoverable(holders voting.HolderList, keys record.Range) voting.HolderList {
+	return holders.SelectRecoverable(func(tenure voting.Tenure) voting.Presence { return s.Membership.FindPresence(tenure, keys, false) })
 }
 
 // updateShortage records whether the cell lacks space. With isOtherwiseComplete, nothing else calls for another comparison.

@@ -21,6 +21,9 @@ type Ledger struct {
 	formerHolders []FormerHolder // ascending by position, and then by incarnation
 	overflow      holderOverflow
 	entrants      []entrant
+	// incompleteExits is the keys whose groups the node has left without having completed them since its entry.
+	// It may lack the records of its predecessors there, and its successors find those only through its formerHolders.
+	incompleteExits record.RangeSet
 	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
 	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
 	previouslyComplete record.RangeSet
@@ -30,7 +33,8 @@ type Ledger struct {
 	laterEvictions []placement.Position
 	copies         copyHistory
 
-	// unverified is the keys without a complete comparison since the disk may last have lost records, which was at distrustEpoch.
+	// unverified is the keys without a complete comparison since the disk may last have lost records, which was at distrustEpoch,
+	// or since ExpireOutside has dropped former holders that the node had not resolved.
 	// suspect is the part of it for which the node may have voted before then.
 	unverified, suspect record.RangeSet
 	distrustEpoch       Epoch
@@ -71,6 +75,7 @@ func (l *Ledger) SetResponsibility(responsibility, deferrable record.RangeSet, r
 	gained := responsibility.Subtract(previous)
 	l.applyEvent(previous.Subtract(responsibility), EventExit)
 	l.dropEntrants(previous.Subtract(responsibility), l.epoch)
+	l.incompleteExits = l.incompleteExits.Add(previous.Subtract(l.previouslyComplete)...).Subtract(responsibility)
 	l.previouslyComplete = l.previouslyComplete.Intersect(responsibility)
 	l.applyEvent(gained, EventEnter)
 	l.deferKeys(gained.Intersect(deferrable), repairAt)
@@ -142,13 +147,16 @@ func (l *Ledger) HasResolved(keys record.Range, position placement.Position) boo
 
 // ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
 // so that retained includes every key that the node has not lost to another member since it last voted.
+// Where a successor may depend on a dropped holder, the node becomes unverified, and so counts as the faulty holder in place of that one.
 func (l *Ledger) ExpireOutside(retained record.RangeSet, now sched.Instant) {
 	l.suspect = l.suspect.Intersect(retained)
+	l.unverified = l.unverified.Add(l.overflow.keys.Subtract(retained)...)
 	l.overflow.keys = l.overflow.keys.Intersect(retained)
 	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
 		if now < holder.expiresAt {
 			return holder.Keys
 		}
+		l.unverified = l.unverified.Add(holder.Keys.Intersect(l.incompleteExits).Subtract(retained)...)
 		return holder.Keys.Intersect(retained)
 	})
 }
@@ -198,9 +206,9 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 			l.suspect = nil
 		}
 	}
-	// If the node is named as a former holder from now on, that is for votes since its restart.
+	// If the node is named as a former holder from now on, that is for votes since its restart. An exit may have followed the verdict.
 	if finished.IsFirstTenure && !l.IsDistrustedSince(finished.Epoch) && l.unverified.Overlaps(finished.Keys) {
-		l.unverified = l.unverified.Subtract(keys.Subtract(l.suspect))
+		l.unverified = l.unverified.Subtract(keys.Subtract(l.suspect).Subtract(l.incompleteExits))
 		isChanged = isChanged || !slices.Equal(l.unverified, previous.unverified)
 	}
 	if isComplete && l.updateCopies(finished) {

@@ -43,6 +43,8 @@ type modelMember struct {
 	unreadable recordSet
 	// isReplaced is set once a comparison has completed after the member's eviction. The network has then had all of its records.
 	isReplaced bool
+	// isFull keeps the member from fetching. If that leaves it incomplete, it adopts no former holder, as if their names had not reached it.
+	isFull bool
 }
 
 type model struct {
@@ -192,7 +194,7 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 	for _, tenure := range m.table.group {
 		survey.Group = append(survey.Group, tenure.Position)
 	}
-	isStopped := false
+	isStopped, lacksSpace := false, false
 	for _, source := range slices.Concat([]*modelMember{asker}, order) {
 		if !source.isReachable() || survey.findSource(source.tenure.Position) != nil {
 			continue
@@ -203,16 +205,21 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 		report := source.ledger.BuildReport(record.FullRange, true)
 		report.HasUnreadableData, report.Nearby.Evicted = source.unreadable != 0, source.table.evicted
 		survey.Sources = append(survey.Sources, Source{source.tenure.Position, report})
-		asker.records |= source.records
+		if lacksSpace = lacksSpace || asker.isFull && source.records&^asker.records != 0; !lacksSpace {
+			asker.records |= source.records
+		}
 	}
 	survey.IsNearbyCovered = !isStopped && !slices.ContainsFunc(m.members, func(member *modelMember) bool { return member.presence == PresenceMember && member.isSilent })
 	verdict := survey.Evaluate()
+	if lacksSpace {
+		verdict.Outcome = min(verdict.Outcome, OutcomeIncomplete)
+	}
 	asker.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: asker.ledger.GetEpoch(), Outcome: verdict.Outcome, IsFirstTenure: verdict.RulesOutFormerHolder(asker.tenure.Position)})
 	if verdict.Outcome == OutcomeComplete {
 		m.checkComplete(asker)
 	}
 	for _, named := range verdict.FormerHolders {
-		if verdict.Outcome == OutcomeIncomplete && !asker.ledger.HasFormerHolder(named) {
+		if verdict.Outcome == OutcomeIncomplete && !lacksSpace && !asker.ledger.HasFormerHolder(named) {
 			asker.ledger.AddFormerHolder(named.Tenure, wholeCell, 0)
 		}
 	}

@@ -1,6 +1,10 @@
 package voting
 
-import "github.com/fenwick-commons/fenwick/internal/record"
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/record"
+)
 
 // MaxFormerHolderCount is the most former holders that peers accept in a Report.
 const MaxFormerHolderCount = 256
@@ -25,4 +29,21 @@ func (l *Ledger) updateOverflow(finished Comparison) (isChanged bool) {
 		return false
 	}
 	return true
+}
+
+// SelectRecoverable returns up to MaxFormerHolderCount of l that are not PresenceGone. Evicted holders get the room that present ones leave.
+// Unlike a gone holder, these may have the last copy of a record, and be too far from the cell to count as nearby members.
+func (l HolderList) SelectRecoverable(findPresence func(Tenure) Presence) HolderList {
+	var present, evicted HolderList
+	for _, named := range l {
+		if presence := findPresence(named.Tenure); presence == PresenceMember {
+			present = append(present, named)
+		} else if presence != PresenceGone {
+			evicted = append(evicted, named)
+		}
+	}
+	selected := slices.Concat(present, evicted)
+	selected = selected[:min(len(selected), MaxFormerHolderCount)]
+	slices.SortFunc(selected, func(a, b NamedHolder) int { return a.Tenure.Position.Compare(b.Tenure.Position) })
+	return selected
 }

@@ -6,6 +6,7 @@
 //   - After a comparison with OutcomeComplete, the node has every record that was saved before it began, unless every copy is destroyed.
 //   - A member that leaves the group of a key stays its former holder until such a comparison has begun after that,
 //     or else the node reports DiskSuspect and no history there until then.
+//   - Outside its groups, a node that has not completed a key since its entry keeps those former holders, or else reports DiskUnverified.
 //
 // The caller saves Ledger.Export atomically with the member table, and reports every change of the view before it publishes that view.
 package voting

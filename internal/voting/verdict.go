@@ -15,7 +15,7 @@ type Disk uint8
 const (
 	// DiskSuspect may lack records for which the source has voted.
 	DiskSuspect Disk = iota
-	// DiskUnverified is DiskSuspect where the source is a former holder. Otherwise the source has not voted in the cell before its restart.
+	// DiskUnverified is DiskSuspect where the source is a former holder. Otherwise no record depends on its tenures before its restart or its last exit.
 	DiskUnverified
 	// DiskIntact has every record for which the source has voted and that it has not pruned.
 	DiskIntact
