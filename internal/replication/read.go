@@ -306,10 +306,11 @@ func (r *readAttempt) awaitQueuedReplies() bool {
 	return true
 }
 
-// askFallbackMembers asks the members around the group, and then each member that has deferred its answer.
+// askFallbackMembers asks the members around the group, then each member that has deferred its answer, and then the former holders.
 func (r *readAttempt) askFallbackMembers() bool {
 	r.isLastResort = true
-	for _, member := range append(r.view.ListNearby(r.key, r.group), r.view.Self) {
+	nearby := append(r.view.ListNearby(r.key, r.group), r.view.Self)
+	for _, member := range nearby {
 		if !r.group.Contains(member.Position()) {
 			r.send(member)
 		}
@@ -322,7 +323,13 @@ func (r *readAttempt) askFallbackMembers() bool {
 			return true
 		}
 	}
-	return !r.isAbsent() && (r.receiveUntilAbsent(requestTimeout) || r.receiveObjections())
+	if r.isAbsent() {
+		return false
+	}
+	for _, member := range r.listFormerHolders(nearby) {
+		r.send(member)
+	}
+	return r.receiveUntilAbsent(requestTimeout) || r.receiveObjections()
 }
 
 // receiveUntilAbsent receives replies until the key is absent, or none comes within timeout.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/voting"
@@ -75,13 +74,13 @@ func TestFullNewcomersPassFormerHoldersOn(t *testing.T) {
 			}
 			f.waitForEvictions(entry, staying)
 			f.sleep(2 * f.networkFile.DepartureTimeout())
-			err := f.readThrough(entry, lacking.Key)
-			f.require(!errors.Is(err, api.ErrNotFound), "a saved record is on %v, and its read returned %v", f.listHolders(lacking.Key), err)
+			err := f.readThrough(f.getFarthest(), lacking.Key)
+			f.require(err == nil, "a saved record is on %v, and its read returned %v", f.listHolders(lacking.Key), err)
 
 			f.setCapacity(newcomers[2*waveSize:], defaultCapacityBytes)
 			f.sleep(2 * f.networkFile.DepartureTimeout())
-			err = f.readThrough(entry, lacking.Key)
-			f.require(err == nil, "the read returned %v although the group has space", err)
+			f.inspectSyncedDisks()
+			f.require(entry.disk.keys[lacking.Key], "%v has not fetched %.8s although it has space", entry, lacking.Key)
 		})
 	}
 }
