@@ -1,6 +1,6 @@
 # A revoked node cleared its alarm beside a lost or restored store file
 
-- **Found by** a reviewer, a model that did not write the code, by reading. A simulator script and real processes confirmed it.
+- **Found by** a reviewer, by reading, and by a tester on real processes. Both are models that did not write the code.
 - **How it showed.** A revoked node started without a segment that had the only copies of some records. Its hand-over alarm cleared, and stayed clear after the file was put back, so the operator was told to wipe the disk.
 - **Cause.** The hand-over covered the index and the unreadable data. Only a leave looked for restored files.
 - **Fix.** If the start found a file missing or truncated, the alarm names it and lasts until a restart. After the hand-over the node looks for restored files once per lease, and raises the alarm again for one.

@@ -68,6 +68,8 @@ func (s *Service) ExplainMissingLease() string {
 		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap"
 	case !isRecent(&contacts.repliedAt):
 		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
+	case s.getTableState() == lifecycle.TableInitial:
+		return "too few members of its panel respond; if no node votes, start more founders, or have the authority revoke those that have left or are lost"
 	}
 	return "too few members of its panel respond"
 }

@@ -37,6 +37,10 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	if previous != nil && previous.IsPresent() && (!member.IsPresent() || member.State == identity.StateJoining && member.Incarnation > previous.Incarnation) {
 		s.state.noteRemoval()
 	}
+	// In a small network this may be the only address at which the node can find the others after a crash. A large one would save all the time.
+	if member.IsPresent() && len(standing.members) <= maxSurveyedCount && (previous == nil || !slices.Equal(previous.Addresses, member.Addresses)) {
+		s.state.requestSave()
+	}
 	s.gossip.recent.noteReceived(member)
 	if !s.table.entries[member.Position()].hasLeft {
 		s.noteDeparture(member)
