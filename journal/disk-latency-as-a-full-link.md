@@ -14,4 +14,5 @@
 
 - **Cost.** Two frame types and a flag in peer protocol 5, and a timer for each small request on its holder.
 - **Rejected.** A ping behind the copy, which overtakes it in another lane. A window that grows with the reported disk time, which needs more rounds than a burst has.
-- **Open.** A large read still holds its turn while the holders read: with 1 s per disk read, 18 of 113 concurrent reads of 1 MB were served at 36f1e66, and 17 of 131 at 42cce5c. The others got 429. `TestKnownBugSlowDisksRefuseLargeReads`.
+- **Large reads** had the [same mistake](slow-disks-refuse-large-reads.md).
+- **Not reproduced.** An earlier run had most of 1,200 concurrent small reads fail with 1 s per disk read. At 2ca5fc6, all succeeded in 4 runs, of 1,233 to 3,005 reads with 1 or 2 s.

@@ -96,7 +96,7 @@ func (r *readAttempt) downloadParts(result download, peers []*identity.Member, w
 	plan, hasOtherSize := s.planParts(r.view, layout.Size), map[*identity.Member]bool{}
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline, Link: s.downlink, Congestion: &s.readCongestion,
-		Peers: peers, PartCount: layout.CountParts(), Width: width,
+		Peers: peers, PartCount: layout.CountParts(), Width: width, SetSuspended: link.SetSuspended,
 		Window: downloadWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount, PartInterval: plan.partInterval,
 		BuildRequest: func(partIndex int) transport.Message {
 			start, end := layout.GetBounds(partIndex)

@@ -130,6 +130,7 @@ func New(config Config) *Service {
 	for _, link := range []*stripe.LinkQueue{s.uplink, s.downlink, s.firstRequests} {
 		link.GetCongestion = config.Client.GetCongestion
 	}
+	s.downlink.HasLargeTransfers = true
 	s.blocks = blockCache{runtime: config.Runtime, readStore: config.Store.ReadPart, blocks: map[blockID]*cachedBlock{}}
 	s.Stage = bulk.NewStage(config.Runtime, config.Store)
 	s.downloader = bulk.NewDownloader(bulk.Config{

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 )
 
@@ -53,5 +55,31 @@ func TestHungDisksDelayNoWriteToAnotherGroup(t *testing.T) {
 		elapsed := f.scheduler.Now() - startedAt
 		f.require(successCount == healthyCount && elapsed < time.Second, "%d writes to healthy groups succeeded in %v, expected %d within 1s", successCount, elapsed, healthyCount)
 		f.require(endedCount > 0 && endedCount < blockedCount/10, "%d of %d writes to the hung group have ended, expected only those beyond the backlog", endedCount, blockedCount)
+	})
+}
+
+func TestLargeReadsAvoidHungDisks(t *testing.T) {
+	runGuardTest(t, "the 3 nearest holders", guardMemberCount, func(f *guardFixture) {
+		const readCount, maxLatency = 100, 4 * time.Second
+		item, group, entry := f.prepareLargeReads()
+		f.round.filters = append(f.round.filters, &packetFilter{func(packet *simnet.Packet) {
+			if slices.Contains(group[3:], f.membersByKey[packet.From]) {
+				packet.Delay += 10 * time.Millisecond
+			}
+		}})
+		f.sleep(20 * time.Second)
+		f.blockStoreOperation(memfs.OperationRead, group[:3])
+		successCount := 0
+		for range readCount {
+			entry.run.process.Go(func() {
+				startedAt := f.scheduler.Now()
+				if _, err := entry.run.node.ReadRecord(item.Key, api.AdmitAll); err == nil && f.scheduler.Now()-startedAt < maxLatency {
+					successCount++
+				}
+			})
+			f.sleep(50 * time.Millisecond)
+		}
+		f.sleep(maxLatency)
+		f.require(successCount == readCount, "%d reads succeeded within %v, expected %d", successCount, maxLatency, readCount)
 	})
 }

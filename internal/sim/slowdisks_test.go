@@ -78,22 +78,36 @@ func TestLatencyIsNotMeasuredAsAFullLink(t *testing.T) {
 	})
 }
 
-func TestKnownBugSlowDisksRefuseLargeReads(t *testing.T) {
-	runKnownBug(t, "large reads from slow disks", guardMemberCount, func(f *guardFixture) error {
-		const readCount = 60
-		data := make([]byte, 1<<20)
-		f.operator.FillRandom(data)
-		item := f.trackRecord(record.New(data)).Record
-		entry := f.listNearest(item.Key, f.members)[groupSize]
-		savedCount := f.countBurstSuccesses(entry, []record.Record{item}, func(item record.Record) error { _, err := entry.run.node.WriteRecord(item); return err })
-		f.require(savedCount == 1, "the upload got 429, expected success")
-		f.sleep(settleDuration)
-		f.delayStoreOperation(memfs.OperationRead, 2*time.Second)
-		successCount := f.countBurstReads(entry, slices.Repeat([]record.Record{item}, readCount))
-		f.require(successCount > 0, "no read succeeded, expected at least 1")
-		if successCount == readCount {
-			return nil
-		}
-		return fmt.Errorf("%d of %d reads got 429 on idle links", readCount-successCount, readCount)
-	})
+// prepareLargeReads writes a record of 1 MiB, and returns it, its group, and a member outside the group that has no cache.
+func (f *guardFixture) prepareLargeReads() (item record.Record, group []*member, entry *member) {
+	data := make([]byte, 1<<20)
+	f.operator.FillRandom(data)
+	item = f.trackRecord(record.New(data)).Record
+	nearest := f.listNearest(item.Key, f.members)
+	group, entry = nearest[:groupSize], nearest[groupSize]
+	f.tuning.Replication.CacheBytes = -1
+	f.restartAndSettle(entry)
+	savedCount := f.countBurstSuccesses(entry, []record.Record{item}, func(item record.Record) error { _, err := entry.run.node.WriteRecord(item); return err })
+	f.require(savedCount == 1, "the upload got 429, expected success")
+	f.sleep(settleDuration)
+	return item, group, entry
+}
+
+func TestLargeReadsFromSlowDisks(t *testing.T) {
+	for name, test := range map[string]struct {
+		latency, bytesPerSecond  time.Duration
+		readCount, expectedCount int
+	}{
+		"idle links":       {2 * time.Second, 1e9, 60, 60},
+		"full link":        {time.Second, 500_000, 60, 7},
+		"overloaded disks": {7 * time.Second, 1e9, 100, 12},
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			item, _, entry := f.prepareLargeReads()
+			f.delayStoreOperation(memfs.OperationRead, test.latency)
+			f.limitDownlink(entry, test.bytesPerSecond)
+			successCount := f.countBurstReads(entry, slices.Repeat([]record.Record{item}, test.readCount))
+			f.require(successCount >= test.expectedCount, "%d reads succeeded, expected at least %d", successCount, test.expectedCount)
+		})
+	}
 }

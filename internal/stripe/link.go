@@ -27,6 +27,8 @@ const (
 	maxBacklogDelay = 4 * time.Second
 	// Suspended transfers make room for at most maxSuspendedFactor times minActiveBytes.
 	maxSuspendedFactor = 32
+	// Large ones make room for at most maxSuspendedSeconds at the confirmed rate, because so many would outlast their timeouts on disks that are full.
+	maxSuspendedSeconds = 3
 	// ToleratedCongestion covers a full queue in a usual router. Above it, minActiveBytes shrinks in inverse proportion to the congestion.
 	ToleratedCongestion = 150 * time.Millisecond
 )
@@ -39,12 +41,16 @@ type LinkQueue struct {
 	minActiveBytes int
 	// GetCongestion, if set before the first use, is rpc.Client.GetCongestion.
 	GetCongestion func() time.Duration
+	// HasLargeTransfers, if set before the first use, selects maxSuspendedSeconds.
+	HasLargeTransfers bool
 
 	mutex       sync.Mutex // protects the fields below and those of each Reservation
 	activeBytes int
 	waiters     []*Reservation
 	// suspendedBytes is the part of activeBytes that belongs to suspended transfers.
 	suspendedBytes int
+	// diskBoundAt is the last time at which that was the larger part.
+	diskBoundAt sched.Instant
 	// measuredSince is zero, or the time of the first progress since a transfer had to wait. measuredBytes is the progress since.
 	measuredSince  sched.Instant
 	measuredBytes  int
@@ -130,7 +136,12 @@ func (q *LinkQueue) GetBacklogDelay() time.Duration {
 	if !q.isBacklogged {
 		return 0
 	}
-	return time.Duration(min(float64(q.activeBytes)/max(q.bytesPerSecond, 1), maxBacklogDelay.Seconds()) * float64(time.Second))
+	// Without recent progress, a repeated request would probably wait for a disk as well.
+	queuedBytes := q.activeBytes
+	if q.advanceIntervalLocked(q.runtime.Now()); q.recentBytes+q.previousBytes > 0 {
+		queuedBytes -= q.suspendedBytes
+	}
+	return time.Duration(min(float64(queuedBytes)/max(q.bytesPerSecond, 1), maxBacklogDelay.Seconds()) * float64(time.Second))
 }
 
 func (q *LinkQueue) admitLocked(reservation *Reservation) {
@@ -145,7 +156,11 @@ func (q *LinkQueue) hasRoomLocked(next *Reservation) bool {
 	q.advanceIntervalLocked(q.runtime.Now())
 	confirmedBytes := min(int(q.bytesPerSecond), maxGrowthFactor*max(q.recentBytes, q.previousBytes))
 	minActiveBytes := q.computeMinActiveBytes()
-	return q.activeBytes-min(q.suspendedBytes, maxSuspendedFactor*minActiveBytes) < max(minActiveBytes/next.copyCount, confirmedBytes, 1)
+	maxSuspendedBytes := maxSuspendedFactor * minActiveBytes
+	if q.HasLargeTransfers {
+		maxSuspendedBytes = maxSuspendedSeconds * confirmedBytes
+	}
+	return q.activeBytes-min(q.suspendedBytes, maxSuspendedBytes) < max(minActiveBytes/next.copyCount, confirmedBytes, 1)
 }
 
 // computeMinActiveBytes follows the congestion, because minActiveBytes assumes a link of the node's own.
@@ -181,12 +196,24 @@ func (q *LinkQueue) checkWaiter(waiter *Reservation, deadline sched.Instant, gra
 		deadline = deadline.Add(gracePeriod)
 	}
 	// While most bytes wait for disks, the rate is not that of the link.
-	if isMeasured := q.updateRateLocked(now) && 2*q.suspendedBytes <= q.activeBytes; now < deadline && (!isMeasured || float64(backlogBytes) <= q.bytesPerSecond*deadline.Sub(now).Seconds()) {
+	isDiskBound := q.updateDiskBoundLocked(now)
+	if isDiskBound && q.HasLargeTransfers {
+		deadline = deadline.Add(-maxBacklogDelay) // Those in progress need that long.
+	}
+	if isMeasured := q.updateRateLocked(now) && !isDiskBound; now < deadline && (!isMeasured || float64(backlogBytes) <= q.bytesPerSecond*deadline.Sub(now).Seconds()) {
 		waiter.isAccepted = waiter.isAccepted || isMeasured
 		return nil
 	}
 	q.waiters = slices.Delete(q.waiters, index, index+1)
 	return fmt.Errorf("%d bytes wait for a link that carries %.0f bytes/s", backlogBytes, q.bytesPerSecond)
+}
+
+// updateDiskBoundLocked reports whether most bytes in progress have waited for disks within minRateInterval, which spans the gap between two rounds of requests.
+func (q *LinkQueue) updateDiskBoundLocked(now sched.Instant) (isDiskBound bool) {
+	if 2*q.suspendedBytes > q.activeBytes {
+		q.diskBoundAt = now
+	}
+	return q.diskBoundAt != 0 && now.Sub(q.diskBoundAt) < minRateInterval
 }
 
 // updateRateLocked reports whether the current measurement is long enough. A shorter one gives only a lower bound.

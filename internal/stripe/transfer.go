@@ -59,6 +59,8 @@ type Transfer struct {
 	Congestion *CongestionMonitor
 	// IsRelayed states that a peer replies only after a second hop.
 	IsRelayed bool
+	// SetSuspended, if not nil, is Reservation.SetSuspended of the transfer's turn on Link.
+	SetSuspended func(isSuspended bool)
 
 	// Run's task calls the functions below.
 	BuildRequest func(partIndex int) transport.Message
@@ -77,6 +79,7 @@ func (t *Transfer) Run() bool {
 		reply rpc.Reply
 	}
 	plan, results := newSchedule(t.PartCount, len(t.Peers), t.Width, t.Window), sched.NewQueue[result](t.Runtime)
+	suspension := &suspensionTracker{setSuspended: t.SetSuspended}
 	plan.hedgesOnlySilence = t.Client.GetBaseRoundTrip() <= maxShortRoundTrip
 	hopCount := time.Duration(1)
 	if t.IsRelayed {
@@ -99,7 +102,7 @@ func (t *Transfer) Run() bool {
 			return plan.remainingCount == 0
 		}
 		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
-			t.sendRequest(next, func(reply rpc.Reply) { results.Push(result{next, reply}) })
+			t.sendRequest(next, suspension, func(reply rpc.Reply) { results.Push(result{next, reply}) })
 		}
 		next, ok := results.Pop(0)
 		switch {
@@ -127,7 +130,7 @@ func (t *Transfer) Run() bool {
 	}
 }
 
-func (t *Transfer) sendRequest(next request, done func(rpc.Reply)) {
+func (t *Transfer) sendRequest(next request, suspension *suspensionTracker, done func(rpc.Reply)) {
 	peer := t.Peers[next.peerIndex]
 	if t.TakeReplies != nil {
 		if replies := t.TakeReplies(peer, next.partIndex); replies != nil {
@@ -140,7 +143,14 @@ func (t *Transfer) sendRequest(next request, done func(rpc.Reply)) {
 	}
 	message := t.BuildRequest(next.partIndex)
 	message.ExtraConnectionCount = t.ExtraConnectionCount
-	t.Client.Send(peer, t.Class, message, t.Deadline.Sub(next.sentAt), done)
+	finishRequest := func() {}
+	if t.SetSuspended != nil {
+		message.OnSlowHandler, finishRequest = suspension.addRequest()
+	}
+	t.Client.Send(peer, t.Class, message, t.Deadline.Sub(next.sentAt), func(reply rpc.Reply) {
+		finishRequest()
+		done(reply)
+	})
 }
 
 func (t *Transfer) observeProgress(plan *schedule, now sched.Instant) {
