@@ -7,4 +7,10 @@
 - **Failed attempt.** Treating that as a loss of records ended the member's absent votes until it had space.
 - **Tests.** `TestFullMemberBoundsItsFormerHolders`, `internal/voting/overflow_test.go`, three mutations.
 - **What remains.** The member is one of the 4 faulty holders that rule 2 allows. The limit counts members, and the ledger has an element for each of their incarnations.
-  A member whose comparisons stay incomplete for another reason than space still exceeds it: `TestKnownBugIncompleteMemberNamesTooManyFormerHolders`. A reviewer, a model that did not write the code, showed that on the ledger.
+
+## Members that are not full
+
+- **Found by** a reviewer, a model that did not write the code. A member whose comparisons failed or stayed incomplete still exceeded the limit. If a whole group did, its members rejected each other's summaries.
+- **Fix.** A summary with over 256 names leaves out the members that have left or are revoked, and then evicted ones, and reports the cell as an emptied disk does. The ledger keeps them all for the node's own verdicts.
+- **Tests.** `TestGroupResolvesMoreFormerHoldersThanAReportHolds` replaces the known-bug test, `TestSelectRecoverable`, one mutation.
+- **What remains.** Such a member's ledger grows with each exit until it completes the cell.

@@ -303,7 +303,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 		return voting.OutcomeFailed
 	}
 	finished.StoreGeneration = s.Store.GetGeneration()
-	var adopted []voting.NamedHolder
+	var adopted voting.HolderList
 	// A node that is complete already goes on voting absent.
 	isComplete := c.standing.Ledger.GetState(keys) == voting.StateComplete
 	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && !isComplete
@@ -312,16 +312,16 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 		adopted = slices.DeleteFunc(c.adoptable, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
 	}
 	if finished.LacksOnlySpace {
-		adopted = s.selectRecoverable(adopted, keys)
+		adopted = adopted.SelectRecoverable(s.newPresenceFinder(keys))
 	}
 	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)
 	return finished.Outcome
 }
 
-// selectRecoverable is voting.HolderList.SelectRecoverable for former holders of keys.
-func (s *Service) selectRecoverable(holders voting.HolderList, keys record.Range) voting.HolderList {
-	return holders.SelectRecoverable(func(tenure voting.Tenure) voting.Presence { return s.Membership.FindPresence(tenure, keys, false) })
+// newPresenceFinder returns a lookup of the former holders of keys that never gives voting.PresenceResolved.
+func (s *Service) newPresenceFinder(keys record.Range) func(voting.Tenure) voting.Presence {
+	return func(tenure voting.Tenure) voting.Presence { return s.Membership.FindPresence(tenure, keys, false) }
 }
 
 // updateShortage records whether the cell lacks space. With isOtherwiseComplete, nothing else calls for another comparison.

@@ -47,3 +47,13 @@ func (l HolderList) SelectRecoverable(findPresence func(Tenure) Presence) Holder
 	slices.SortFunc(selected, func(a, b NamedHolder) int { return a.Tenure.Position.Compare(b.Tenure.Position) })
 	return selected
 }
+
+// LimitFormerHolders makes r acceptable to peers, and reports whether that has changed it. The source then counts as a faulty holder in place of the omitted ones.
+func (r *Report) LimitFormerHolders(findPresence func(Tenure) Presence) (isChanged bool) {
+	if len(r.FormerHolders) <= MaxFormerHolderCount {
+		return false
+	}
+	r.FormerHolders = r.FormerHolders.SelectRecoverable(findPresence)
+	r.MarkLostRecord()
+	return true
+}
