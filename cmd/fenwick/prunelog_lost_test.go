@@ -18,6 +18,7 @@ func TestFetchOfOneNodeReportsLostLog(t *testing.T) {
 		{http.StatusNotFound, `{}`, false},
 		{http.StatusOK, `{"missing_count": 1}`, true},
 		{http.StatusInternalServerError, `{}`, true},
+		{http.StatusServiceUnavailable, `{}`, true},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body := "{}"

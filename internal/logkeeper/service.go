@@ -208,7 +208,8 @@ func (s *Service) HandleRead(chunk *wire.LogChunk) transport.Message {
 
 // ListPruneLog asks a member to list one of its logs.
 func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
-	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, &wire.ListLog{Log: address.Kept}))
+	request := &wire.ListLog{Log: address.Kept}
+	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, request), func() transport.Message { return s.HandleList(request) })
 	if err != nil {
 		return api.PruneLogListing{}, err
 	}
@@ -221,16 +222,22 @@ func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing
 
 // ReadPruneLog asks a member for the next bytes from offset in the file name. It returns none at the end of the file.
 func (s *Service) ReadPruneLog(address api.PruneLogAddress, name string, offset int64) ([]byte, error) {
-	reply, err := s.callMember(address, wire.Encode(wire.MethodReadLog, &wire.LogChunk{Log: address.Kept, Name: name, Offset: offset}))
+	chunk := &wire.LogChunk{Log: address.Kept, Name: name, Offset: offset}
+	reply, err := s.callMember(address, wire.Encode(wire.MethodReadLog, chunk), func() transport.Message { return s.HandleRead(chunk) })
 	return reply.Body, err
 }
 
-func (s *Service) callMember(address api.PruneLogAddress, request transport.Message) (transport.Message, error) {
-	member := s.FindMember(address.Member)
-	if member == nil || !member.IsPresent() && len(member.Evictions) == 0 {
+// callMember calls handleLocally for this node if it has left or is revoked, because its dispatcher then refuses its requests.
+func (s *Service) callMember(address api.PruneLogAddress, request transport.Message, handleLocally func() transport.Message) (transport.Message, error) {
+	var reply rpc.Reply
+	if member := s.FindMember(address.Member); member != nil && (member.IsPresent() || len(member.Evictions) > 0) {
+		reply = s.Client.Call(member, transport.ClassAudit, request, requestTimeout)
+	} else if address.Member == s.GetView().Self.Position() {
+		reply.Message = handleLocally()
+	} else {
 		return transport.Message{}, fmt.Errorf("%w: %s is neither a present nor an evicted member", api.ErrMemberUnavailable, address.Member)
 	}
-	switch reply := s.Client.Call(member, transport.ClassAudit, request, requestTimeout); reply.GetStatus() {
+	switch reply.GetStatus() {
 	case wire.StatusOK:
 		return reply.Message, nil
 	case wire.StatusAbsent:

@@ -121,7 +121,7 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 		}
 		var download limitedBuffer
 		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); errors.Is(err, errSuperseded) {
-			isSuperseded[id.chain] = true
+			isSuperseded[id.chain], servedIDs = true, servedIDs[:len(servedIDs)-1]
 			continue
 		} else if err != nil {
 			isSuperseded[id.chain] = errors.Is(err, errPredecessorsSkipped)

@@ -57,8 +57,8 @@ func checkMissingCount(missingCount int64) error {
 // The list of files that Fetch uses shows neither.
 func CheckNodeLog(ctx context.Context, gateway *client.Client, position placement.Position) error {
 	listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: position})
-	if statusErr, ok := errors.AsType[*client.StatusError](err); ok && statusErr.StatusCode != http.StatusInternalServerError {
-		return nil // A node that has left or was revoked serves its files, but not this listing.
+	if statusErr, ok := errors.AsType[*client.StatusError](err); ok && statusErr.StatusCode == http.StatusNotFound {
+		return nil // An earlier version lacks this listing.
 	}
 	if err = cmp.Or(err, checkMissingCount(listing.MissingCount)); err != nil {
 		return fmt.Errorf("node %s: %w", position, err)
@@ -185,6 +185,7 @@ func (m *Mirror) fetchNode(ctx context.Context, remote *networkLog) (next marker
 		} else if next.incarnation > node.marker.incarnation {
 			next.kind = markerPending
 		}
+	case remote.hasUnlistedCopy: // err has that failure, and the copy may be the last one.
 	case next.kind != markerFinal:
 		err = errors.Join(err, fmt.Errorf("%w: the node has left, and no member that answered keeps the log of its last leave", ErrDiscarded))
 	}

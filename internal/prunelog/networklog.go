@@ -43,6 +43,10 @@ type networkLog struct {
 	isCurrent map[string]bool
 	// listErr has the missing deletions of lastLeave, and the failure to list a copy that has no duplicate.
 	listErr error
+	// hasUnlistedCopy reports such a failure.
+	hasUnlistedCopy bool
+	// isDownloaded has the names for which DownloadPruneLogFile has succeeded.
+	isDownloaded map[string]bool
 }
 
 // candidate is one copy of a file, with its entry in the copy's manifest.
@@ -107,7 +111,7 @@ func startsWithFile(content []byte, expected client.PruneLogFile) bool {
 
 // ListPruneLogFiles returns the pruner's own version of each file, or else the longest.
 func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error) {
-	l.candidates, l.isCurrent = map[string][]candidate{}, map[string]bool{}
+	l.candidates, l.isCurrent, l.isDownloaded = map[string][]candidate{}, map[string]bool{}, map[string]bool{}
 	var missingCount int64
 	var announced, latest []client.PruneLogFile
 	listErrors, hasManifest := map[record.Key]error{}, map[record.Key]bool{}
@@ -141,6 +145,7 @@ func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFi
 		l.addCandidates(address, listing)
 	}
 	maps.DeleteFunc(listErrors, func(id record.Key, _ error) bool { return hasManifest[id] })
+	l.hasUnlistedCopy = len(listErrors) > 0
 	l.listErr = errors.Join(append(slices.Collect(maps.Values(listErrors)), checkMissingCount(missingCount))...)
 	l.required = selectRequiredFiles(announced, latest)
 	for _, file := range slices.Concat(l.required, latest) {
@@ -175,14 +180,17 @@ func (l *networkLog) addCandidates(address client.PruneLogAddress, listing clien
 
 // considerEarlierFiles changes files so that the mirror keeps what is newer than an outdated copy, and replaces a damaged copy.
 func (l *networkLog) considerEarlierFiles(files map[string]client.PruneLogFile) {
-	mayBeOutdated := !l.node.hasOwnCopy() && (!l.node.hasLeft || !l.hasLastLeave())
-	for id, path := range l.mirror.earlierPaths[l.node.marker.position] {
+	mayBeOutdated := !l.node.hasOwnCopy() && (!l.node.hasLeft || !l.hasLastLeave() || l.hasUnlistedCopy)
+	paths := l.mirror.earlierPaths[l.node.marker.position]
+	for id, path := range paths {
 		name := id.formatName()
 		candidates := l.candidates[name]
 		switch info, err := os.Stat(path); {
 		case err != nil:
 		case mayBeOutdated && info.Size() > files[name].Size:
 			files[name] = client.PruneLogFile{Name: name, Size: info.Size()}
+		case len(candidates) > 0 && !l.isCurrent[name] && l.hasSuccessor(id) && paths[fileID{id.chain, id.index + 1}] == "":
+			files[name] = client.PruneLogFile{Name: name, Size: unknownSize} // Only a download shows whether the copy is superseded.
 		case len(candidates) > 0 && candidates[0].address.Kept != nil:
 			if file, err := newOSSource(path).readFile(); err != nil || len(file.damage) > 0 || file.validSize < file.size {
 				files[name] = client.PruneLogFile{Name: name, Size: unknownSize}
@@ -198,7 +206,8 @@ func (l *networkLog) downloadCandidate(ctx context.Context, source candidate) ([
 }
 
 // DownloadPruneLogFile writes the one of the longest copies that has the most intact bytes. If all are damaged, it writes the first, for Verify to report.
-func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) error {
+func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) (err error) {
+	defer func() { l.isDownloaded[name] = err == nil }()
 	candidates := l.candidates[name]
 	if candidates[0].address.Kept == nil {
 		return l.gateway.DownloadMemberPruneLogFile(ctx, candidates[0].address, name, destination)
@@ -234,7 +243,7 @@ func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, dest
 	case isFromEarlierLeave && (best == nil || !best.isSealed() || l.candidates[fileID{id.chain, id.index + 1}.formatName()] == nil):
 		return errSuperseded
 	}
-	_, err := destination.Write(content)
+	_, err = destination.Write(content)
 	return err
 }
 
@@ -264,7 +273,9 @@ func (l *networkLog) checkVersions(ctx context.Context) (err error) {
 				err = errors.Join(err, fmt.Errorf("download %s: %w", name, downloadErr))
 				continue
 			}
-			if hasFurtherEntries(content, local) {
+			if l.isOutdated(name, local) && bytes.HasPrefix(content, local) {
+				continue // The fetch has reported its failure, and the next one extends the file.
+			} else if hasFurtherEntries(content, local) {
 				err = errors.Join(err, saveBranch(path, content))
 			} else if parseIntactFile(local) == nil {
 				continue
@@ -278,6 +289,11 @@ func (l *networkLog) checkVersions(ctx context.Context) (err error) {
 		}
 	}
 	return errors.Join(err, missingErr)
+}
+
+// isOutdated reports whether local, the mirror's file name, is shorter than a version that the fetch has not obtained.
+func (l *networkLog) isOutdated(name string, local []byte) bool {
+	return !l.isDownloaded[name] && int64(len(local)) < l.candidates[name][0].size
 }
 
 // hasFurtherEntries reports whether content and local are intact files of one pruner, and content has committed entries that local lacks.

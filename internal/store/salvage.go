@@ -67,7 +67,9 @@ func (s *Store) checkLostData(source *segment) (err error) {
 	if err != nil {
 		return err
 	}
-	tail := extentSet{}.append(extent{dataEnd, uint32(min(info.Size, maxFileSize))}).subtract(removed)
+	size := uint32(min(info.Size, maxFileSize))
+	tail := extentSet{}.append(extent{dataEnd, size}).subtract(removed)
+	lost = lost.subtract(extentSet{}.append(extent{size, maxFileSize})) // The parser reads zeros there, which could complete a truncated entry.
 	parser := segmentParser{file: file, salt: source.salt}
 	for _, gap := range lost.add(tail...) {
 		parser.hasReadError = false
