@@ -63,9 +63,19 @@ type pendingWrite struct {
 // Otherwise the caller must call release, once.
 func (t *pendingWriteTable) admitWrite(group placement.Group, size int, deadline sched.Instant) *pendingWrite {
 	write := &pendingWrite{table: t, group: group, byteCount: max(size, minPendingWriteSize)}
+	for isAdmitted := t.addWrite(write); !isAdmitted; isAdmitted = write.admitted.Wait(backlogCheckInterval) {
+		if t.removeLateWaiter(write, deadline) {
+			return nil
+		}
+	}
+	return write
+}
+
+// addWrite admits write, or makes it a waiter.
+func (t *pendingWriteTable) addWrite(write *pendingWrite) (isAdmitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index, position := range group {
+	for index, position := range write.group {
 		if t.backlogs[position] == nil {
 			t.backlogs[position] = &memberBacklog{}
 		}
@@ -73,20 +83,23 @@ func (t *pendingWriteTable) admitWrite(group placement.Group, size int, deadline
 		write.backlogs[index].referenceCount++
 	}
 	if write.tryAdmitLocked() {
-		return write
+		return true
 	}
 	write.admitted, t.waiters = t.runtime.NewSignal(), append(t.waiters, write)
-	for write.admittedAt == 0 {
-		if now := t.runtime.Now(); !write.hasQuorum(func(backlog *memberBacklog) bool { return backlog.isDrainingInTime(now, deadline) }) {
-			t.waiters = slices.DeleteFunc(t.waiters, func(other *pendingWrite) bool { return other == write })
-			write.releaseLocked()
-			return nil
-		}
-		t.mutex.Unlock()
-		write.admitted.Wait(backlogCheckInterval)
-		t.mutex.Lock()
+	return false
+}
+
+// removeLateWaiter removes write if it still waits, and no quorum of receipts is expected before deadline.
+func (t *pendingWriteTable) removeLateWaiter(write *pendingWrite, deadline sched.Instant) (isRemoved bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.runtime.Now()
+	if write.admittedAt != 0 || write.hasQuorum(func(backlog *memberBacklog) bool { return backlog.isDrainingInTime(now, deadline) }) {
+		return false
 	}
-	return write
+	t.waiters = slices.DeleteFunc(t.waiters, func(other *pendingWrite) bool { return other == write })
+	write.releaseLocked()
+	return true
 }
 
 func (t *pendingWriteTable) admitWaitersLocked() {

@@ -67,3 +67,21 @@ func TestSlowBacklogIsNotAwaitedBeyondTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The simulator ends a waiting task with a panic, which runs its deferred calls.
+func TestWaitingWriteLeavesTheMutexUnlockedAtShutdown(t *testing.T) {
+	scheduler, table := simsched.New(1), &pendingWriteTable{backlogs: map[placement.Position]*memberBacklog{}}
+	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+		table.runtime = runtime
+		for range maxBacklogBytes/smallRecordSize + 1 {
+			runtime.Go(func() {
+				table.admitWrite(placement.SpreadPositions(1), smallRecordSize, runtime.Now().Add(admissionTimeout))
+			})
+		}
+		sched.Sleep(runtime, time.Second)
+	})
+	scheduler.Close()
+	if len(table.waiters) != 1 || !table.mutex.TryLock() {
+		t.Errorf("%d writes wait, expected 1 and an unlocked mutex", len(table.waiters))
+	}
+}
