@@ -231,6 +231,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K79: the documents contradicted each other in 13 places](k79-contradictions.md)
 - [Abandoned reservations filled every relay](abandoned-reservations.md)
 - [A hand-over spent its allowance on records that the network had](allowance-spent-on-redundant-records.md)
+- [An audit directory from 42cce5c failed permanently](audit-directory-without-markers.md)
 - [A log that nobody read could stop a node](blocked-log.md)
 - [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
 - [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
@@ -245,38 +246,54 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
 - [The audit passed although an evicted member could not read its log](evicted-failed-disk-audit.md)
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
+- [Open: after the loss of every table, `first-start` waits for founders that have left](first-start-with-departed-founders.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
 - [A full member's list of former holders grew until its summaries were rejected](full-member-names-too-many-holders.md)
 - [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
+- [Full newcomers forgot the holders that they had displaced](full-newcomers-forget-holders.md)
 - [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
+- [A revoked node cleared its alarm beside a lost or restored store file](hand-over-ignores-lost-and-restored-files.md)
 - [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
 - [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
 - [Punched holes counted as copies](holes-counted-as-copies.md)
+- [Hung disks in one group refused uploads to all groups](hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
+- [A copy from an earlier leave hid that a node had archived an unfetched file](kept-copy-hides-an-archived-file.md)
 - [Kept copies of different logs were taken for one](kept-copy-identity.md)
 - [A kept copy with a zeroed tail passed the audit](kept-copy-zeroed-tail.md)
+- [A leave was accepted on an old disk in state `leaving`](leave-accepted-on-an-old-leaving-disk.md)
 - [A leave on a replaced disk was undone](leave-from-an-outdated-record.md)
 - [A leaver departed with the records of a restored segment](leave-ignores-restored-segment.md)
 - [`leave` exited 1 after a finished leave that kept a corrupt copy](leave-with-corrupt-copy-fails.md)
+- [A leaver with an irreparable copy departed with restored records](leaver-with-a-kept-segment.md)
+- [`fetch --all` passed without any deletion of a leaver](leaver-with-only-a-marker.md)
 - [One liar hid a record on evicted members after the loss of their successors](liar-accounts-for-evictions.md)
 - [`store list` as root locked out the node's user](lock-owned-by-root.md)
 - [Lost gaps kept their segments for good](lost-gaps-keep-space.md)
 - [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
+- [A keeper replaced a manifest by a smaller one](manifest-replaced-by-a-smaller-one.md)
 - [A NAT test left a moved router's old address reachable](nat-test-old-address-reachable.md)
 - [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
 - [Open: one member keeps an old address confirmed](old-address-confirmed-by-one-member.md)
 - [Old evictions raised a false loss alarm after replacements and joins](old-evictions-raise-a-false-alarm.md)
+- [An older `store/` beside a newer `membership/` dismissed an evicted holder](older-store-beside-a-newer-ledger.md)
+- [A transient open error kept the last block of a pruned record](open-error-kept-a-dead-block.md)
+- [An outage during `fetch --all` accused an honest node](outage-accuses-an-honest-node.md)
 - [Open: members can vote in an outdated view](outdated-view.md)
+- [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
+- [The documented rclone command left out names that differ only in Unicode normalization](rclone-omits-unicode-duplicates.md)
 - [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
+- [A read did not ask the former holders behind the nearby members](read-misses-distant-holders.md)
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
+- [Open: returners whose eviction nobody can verify skip the join](returners-with-forgotten-signers.md)
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
 - [`revoke` exited 0 when only a revoked member had confirmed it](revocation-confirmed-by-a-revoked-member.md)
 - [`revoke` counted joiners that could not become active](revoke-counts-blocked-joiners.md)
@@ -284,25 +301,29 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
 - [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)
 - [A revoked node handed over to groups that no longer existed](revoked-node-has-a-stale-view.md)
-- [Open: a revoked side is not notified if both sides have new addresses](revoked-side-has-new-addresses.md)
+- [`prune-log fetch` passed the lost log of a revoked node](revoked-node-lost-log.md)
+- [Partly open: a revoked side is not notified if both sides have new addresses](revoked-side-has-new-addresses.md)
 - [A revoked side never learned of its revocation](revoked-side-is-never-told.md)
 - [The Python verifier called a log invalid after one gateway error](second-verifier-retries.md)
 - [A segment that was restored under a running node was unlinked](segment-restored-while-running.md)
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
+- [Large reads got 429 on idle links while disks were slow or hung](slow-disks-refuse-large-reads.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)
 - [A full member skipped small records that would fit](small-records-skipped.md)
-- [Open: a measured congestion outlasts its cause](stale-congestion.md)
+- [A measured congestion outlasted its cause](stale-congestion.md)
 - [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
 - [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
 - [A tied eviction dispute was never resolved](tied-eviction-dispute.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
 - [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
+- [A segment that was truncated in a record's trailing zeros counted as put back](truncated-zeros-count-as-restored.md)
 - [A leaver exited although no member had its departure](unannounced-departure.md)
 - [A restored segment without a catalog entry was unlinked](uncataloged-segment-restored-while-running.md)
 - [404 for a saved record after its unfetchable key was forgotten](unfetchable-key-forgotten.md)
 - [The audit ignored a lost log once the gateway no longer listed its leaver](unlisted-leaver.md)
 - [A member with an unmounted disk served an empty log as complete](unmounted-log-audit.md)
 - [Two ways to advertise addresses that some members cannot dial](unreachable-relays.md)
+- [Rule 3 ignored unreadable data on a member that no ledger named](unreadable-data-of-an-unnamed-holder.md)
 - [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
 - [One unreadable log file kept the other files from auditors](unreadable-log-file-handover.md)
 - [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)
