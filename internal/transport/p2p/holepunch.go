@@ -1,11 +1,13 @@
 package p2p
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
+	libp2ptransport "github.com/libp2p/go-libp2p/core/transport"
 	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
 	"github.com/multiformats/go-multiaddr"
 )
@@ -46,4 +48,34 @@ func (f holePunchFilter) FilterLocal(id peer.ID, addresses []multiaddr.Multiaddr
 
 func (holePunchFilter) FilterRemote(_ peer.ID, addresses []multiaddr.Multiaddr) []multiaddr.Multiaddr {
 	return addresses
+}
+
+// holePunchFallbackDelay is the time after which an unfinished punch in the server role gets a concurrent ordinary dial.
+const holePunchFallbackDelay = 500 * time.Millisecond
+
+type dialFunc func(context.Context) (libp2ptransport.CapableConn, error)
+
+// dialWithFallback calls punch and, unless that returns within holePunchFallbackDelay, also fallback. It cancels the other call
+// once punch returns or fallback succeeds. It returns the result of fallback only if that succeeds and punch fails.
+func dialWithFallback(ctx context.Context, punch, fallback dialFunc) (libp2ptransport.CapableConn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	fallbackConns := make(chan libp2ptransport.CapableConn, 1)
+	go func() {
+		defer close(fallbackConns)
+		if waitUnlessDone(ctx.Done(), holePunchFallbackDelay) {
+			if conn, err := fallback(ctx); err == nil {
+				fallbackConns <- conn
+				cancel()
+			}
+		}
+	}()
+	conn, err := punch(ctx)
+	cancel()
+	if fallbackConn, isConnected := <-fallbackConns; isConnected {
+		if err != nil {
+			return fallbackConn, nil
+		}
+		_ = fallbackConn.Close()
+	}
+	return conn, err
 }

@@ -69,10 +69,21 @@ func (p punchingTransport) Dial(ctx context.Context, address multiaddr.Multiaddr
 }
 
 func (p punchingTransport) DialWithUpdates(ctx context.Context, address multiaddr.Multiaddr, id peer.ID, updates chan<- libp2ptransport.DialUpdate) (libp2ptransport.CapableConn, error) {
-	if isHolePunch, _, _ := network.GetSimultaneousConnect(ctx); isHolePunch {
+	isHolePunch, isClient, reason := network.GetSimultaneousConnect(ctx)
+	if !isHolePunch {
+		return p.dialer.DialWithUpdates(ctx, address, id, updates)
+	}
+	punch := func(ctx context.Context) (libp2ptransport.CapableConn, error) {
 		return p.TcpTransport.DialWithUpdates(ctx, address, id, updates)
 	}
-	return p.dialer.DialWithUpdates(ctx, address, id, updates)
+	if isClient {
+		return punch(ctx)
+	}
+	// If address is a forwarded port, the punch reaches the peer's listener, and both ends wait in the server role until the timeout.
+	// The swarm joins all other dials of address to this one.
+	return dialWithFallback(ctx, punch, func(ctx context.Context) (libp2ptransport.CapableConn, error) {
+		return p.dialer.Dial(network.WithSimultaneousConnect(ctx, true, reason), address, id)
+	})
 }
 
 // newSwarm returns libp2p's dialer and listener. The listener selects kindMain whenever a dialer offers it.
