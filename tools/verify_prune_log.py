@@ -262,6 +262,15 @@ class GatewayUnavailable(Exception):
     """The gateway has neither returned a record nor reported it absent, so the log has no verdict."""
 
 
+def is_absence_report(error, key):
+    """Tells a gateway's report that the record key is absent from the 404 of a proxy or of a wrong URL."""
+    try:
+        document = json.loads(error.read(16 << 10))
+        return document["code"] == "not_found" and key.hex() in document["error"]
+    except (OSError, http.client.HTTPException, ValueError, KeyError, TypeError):
+        return False
+
+
 def fetch_record(gateway, key, retry_timeout):
     """Returns the bytes of the record key. Retries transient failures for retry_timeout seconds."""
     deadline, delay = None, 0.1
@@ -274,7 +283,7 @@ def fetch_record(gateway, key, retry_timeout):
                 return data
         except (OSError, http.client.HTTPException) as error:
             status = error.code if isinstance(error, urllib.error.HTTPError) else None
-            require(status != 404, f"record {key.hex()} cannot be fetched: {error}")
+            require(status != 404 or not is_absence_report(error, key), f"record {key.hex()} cannot be fetched: {error}")
             deadline = deadline or time.monotonic() + retry_timeout
             if status not in (None, 408, 429, 500, 502, 503, 504) or time.monotonic() >= deadline:
                 raise GatewayUnavailable(f"record {key.hex()} cannot be fetched: {error}") from None

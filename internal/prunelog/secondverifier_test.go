@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"testing"
 )
@@ -21,12 +22,15 @@ func TestSecondVerifierRetriesTransientFailures(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		firstStatus, expectedExitCode int
 		flags                         []string
+		firstBody                     string
 	}{
 		"unavailable":    {firstStatus: http.StatusServiceUnavailable},
 		"busy":           {firstStatus: http.StatusTooManyRequests},
 		"truncated body": {firstStatus: http.StatusOK},
-		"absent":         {firstStatus: http.StatusNotFound, expectedExitCode: 1},
-		"retry timeout":  {http.StatusServiceUnavailable, 2, []string{"--retry-timeout", "0"}},
+		"absent":         {http.StatusNotFound, 1, nil, `{"code":"not_found","error":"read record ` + newRecords(0, 1)[0].Key.String() + `: record not found"}`},
+		"unknown route":  {http.StatusNotFound, 2, nil, "404 page not found"},
+		"other resource": {http.StatusNotFound, 2, nil, `{"code":"not_found","error":"the tree has no entry v1"}`},
+		"retry timeout":  {http.StatusServiceUnavailable, 2, []string{"--retry-timeout", "0"}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var hasFailed atomic.Bool
@@ -35,8 +39,9 @@ func TestSecondVerifierRetriesTransientFailures(t *testing.T) {
 					must(w.Write(newRecords(0, 1)[0].Data))
 					return
 				}
-				w.Header().Set("Content-Length", "1")
+				w.Header().Set("Content-Length", strconv.Itoa(max(len(testCase.firstBody), 1)))
 				w.WriteHeader(testCase.firstStatus)
+				must(w.Write([]byte(testCase.firstBody)))
 			}))
 			defer server.Close()
 			arguments := append([]string{"../../tools/verify_prune_log.py", "--network", networkPath, "--gateway", server.URL, directory}, testCase.flags...)

@@ -1,0 +1,8 @@
+# The second verifier called a log invalid under a wrong URL
+
+- **Found by** a model that read the code.
+- **Symptom.** With a wrong path in `--gateway`, `tools/verify_prune_log.py` printed "invalid" and exited with 1 for a valid log.
+- **Cause.** It took every 404 for the network's answer that the record is absent.
+- **Fix.** As in the Go client, only a body with the code `not_found` and the record's key is that answer. Any other 404 gives exit code 2 and no verdict.
+- **Test.** `TestSecondVerifierRetriesTransientFailures`. Its case "absent" now sends a gateway's body in place of a bare 404.
+- **Cost.** A proxy that replaces error bodies turns the verdict on a lost record into "no verdict".
