@@ -16,4 +16,4 @@ A tester, a model that did not write the code, noted it as a lead at 82da5ff. It
 
 **Cost.** Those lists, also after each restart: up to 2 an hour for a cell with continuing writes, and none for an unchanged one. A small record can wait for 30 minutes and a departure timeout. The member stays full, and counts as no copy of the cell.
 
-**Limit.** A list ends with the first batch of records that does not fit whole, so a small record behind 1 GiB of larger missing ones is not fetched.
+A list that ended early had the [same effect](small-record-after-large-ones.md).

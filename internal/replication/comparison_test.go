@@ -76,8 +76,8 @@ type keyCollector struct{ keys []record.Key }
 func (c *keyCollector) add(_ *identity.Member, entry record.Entry) {
 	c.keys = append(c.keys, entry.Key)
 }
-func (*keyCollector) isStopped() bool { return false }
-func (*keyCollector) hasFailed() bool { return false }
+func (*keyCollector) acceptsEntries() bool { return true }
+func (*keyCollector) hasFailed() bool      { return false }
 
 func TestDifferenceSearchFindsTheMissingKeysInFewRequests(t *testing.T) {
 	for _, testCase := range []struct{ recordCount, missingCount, maxRequestCount int }{{180, 2, 1}, {22_000, 1, 3}, {22_000, 100, 3}, {22_000, 22_000, 3}} {

@@ -54,7 +54,7 @@ func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, dis
 // fetchQueue is the part of a fetcher that a differenceSearch calls.
 type fetchQueue interface {
 	add(lister *identity.Member, entry record.Entry)
-	isStopped() bool
+	acceptsEntries() bool
 	hasFailed() bool
 }
 
@@ -109,7 +109,7 @@ func (d *differenceSearch) compareParts(keys record.Range, parts []wire.Summary,
 // fetchUnlisted queues the records that the member lists in unlisted and that the store lacks.
 func (d *differenceSearch) fetchUnlisted() bool {
 	s, keys := d.service, d.unlisted
-	for d.unlisted = nil; len(keys) > 0 && !d.fetcher.isStopped(); {
+	for d.unlisted = nil; len(keys) > 0 && d.fetcher.acceptsEntries(); {
 		page, _ := rpc.Decode[wire.ListReply](s.summaries.call(d.member, wire.Encode(wire.MethodList, &keys)))
 		if page == nil || page.DiskEpoch != d.diskEpoch || d.fetcher.hasFailed() {
 			return false

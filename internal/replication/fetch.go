@@ -53,7 +53,7 @@ type fetcher struct {
 	listerUnfetchedCount int
 	isListerFailed       bool
 	isFull, isDiskFailed bool
-	// missingSize, with isFull, is the size of the smallest record that is known to be missing.
+	// missingSize, with isFull, is the size of the smallest missing record, or 1 if a key list has ended early.
 	missingSize uint32
 }
 
@@ -78,7 +78,7 @@ func (f *fetcher) isRetained() bool {
 	return !f.isAbandoned.Load()
 }
 
-// isStopped reports that the local store takes no more records of the cell.
+// isStopped reports that the local store cannot take every record of the cell, so that no further member needs listing.
 func (f *fetcher) isStopped() bool {
 	if !f.isRetained() {
 		return true
@@ -86,6 +86,22 @@ func (f *fetcher) isStopped() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.isFull || f.isDiskFailed
+}
+
+// acceptsEntries reports whether the rest of a key list may have a record that the store takes. Unlike isStopped, it allows for one that is
+// smaller than those that did not fit. If it ends a list for lack of space, the missing records may have any size.
+func (f *fetcher) acceptsEntries() bool {
+	if !f.isRetained() {
+		return false
+	}
+	f.mutex.Lock()
+	isFull, isDiskFailed := f.isFull, f.isDiskFailed
+	f.mutex.Unlock()
+	if isFull && !isDiskFailed && !f.service.hasSpaceFor(1) {
+		f.markFull(1)
+		return false
+	}
+	return !isDiskFailed
 }
 
 func (f *fetcher) hasFailed() bool {
@@ -103,7 +119,7 @@ func (f *fetcher) add(lister *identity.Member, entry record.Entry) {
 
 func (f *fetcher) flush(lister *identity.Member) {
 	s, entries, isBulk := f.service, f.queued, f.rank != rankSmall
-	if f.queued, f.queuedBytes = nil, 0; len(entries) == 0 || f.isStopped() || f.hasFailed() {
+	if f.queued, f.queuedBytes = nil, 0; len(entries) == 0 || !f.acceptsEntries() || f.hasFailed() {
 		return
 	}
 	slices.SortFunc(entries, func(a, b record.Entry) int { return a.Key.Compare(b.Key) })

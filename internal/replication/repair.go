@@ -124,15 +124,32 @@ func (r *repairScheduler) collectResults() {
 		case result.isComplete:
 		case result.isMissedWrite:
 			r.missed.add(s.Runtime, result.keys)
-		case s.Membership.GetStanding().Ledger.GetState(result.keys) == voting.StateComplete:
-			r.completeRetries.add(s.Runtime, result.keys)
-		case s.Membership.GetStanding().Ledger.GetState(result.keys) == voting.StateIncomplete:
-			r.undecidedRetries.add(s.Runtime, result.keys)
 		default:
-			r.firstRetries.add(s.Runtime, result.keys)
+			r.scheduleRetry(result.keys)
 		}
 	}
 	r.running = r.running.Subtract(record.RangeSet(nil).Add(finished...))
+}
+
+// scheduleRetry queues the keys of a failed comparison. After a change of view, they may be in several states.
+func (r *repairScheduler) scheduleRetry(keys record.Range) {
+	s := r.service
+	ledger := &s.Membership.GetStanding().Ledger
+	switch ledger.GetState(keys) {
+	case voting.StateComplete:
+		r.completeRetries.add(s.Runtime, keys)
+		return
+	case voting.StateIncomplete:
+		r.undecidedRetries.add(s.Runtime, keys)
+	default:
+		r.firstRetries.add(s.Runtime, keys)
+	}
+	// Those two queues only delay keys that are due, which complete ones never are. The periodic check covers them, unless they have lacked space.
+	if short := s.ListShortKeys().Intersect(record.RangeSet{keys}); len(short) > 0 {
+		if complete := short.Intersect(ledger.ListKeys(voting.StateComplete)); len(complete) > 0 {
+			r.completeRetries.add(s.Runtime, complete...)
+		}
+	}
 }
 
 // runPass starts the comparisons that are due at now.

@@ -1,0 +1,12 @@
+package mutation
+
+func init() {
+	registerMutations("repairspace", []mutation{
+		{"a key list ends with the first record that does not fit", detectByTest("sim", "TestFullMemberFetchesSmallRecordAfterManyLargeOnes"), []edit{
+			{"replication/fetch.go", " && !f.service.hasSpaceFor(1)", ""},
+		}},
+		{"the complete part of a split cell has no retry", detectByTest("sim", "TestFullCellIsComparedAgainAfterASplit"), []edit{
+			{"replication/repair.go", "len(complete) > 0 {", "len(complete) < 0 {"},
+		}},
+	})
+}
