@@ -249,12 +249,14 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Open: after the loss of every table, `first-start` waits for founders that have left](first-start-with-departed-founders.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
+- [The alarm "too full" outlasted the lack of space](full-alarm-after-a-split-cell.md)
 - [A full member's list of former holders grew until its summaries were rejected](full-member-names-too-many-holders.md)
 - [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
 - [Full newcomers forgot the holders that they had displaced](full-newcomers-forget-holders.md)
 - [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
 - [A revoked node cleared its alarm beside a lost or restored store file](hand-over-ignores-lost-and-restored-files.md)
 - [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
+- [A hole punch at a forwarded port blocked all direct dials to that member](hole-punch-at-a-forwarded-port.md)
 - [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
 - [Punched holes counted as copies](holes-counted-as-copies.md)
 - [Hung disks in one group refused uploads to all groups](hung-disks-block-other-groups.md)
@@ -305,10 +307,12 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Partly open: a revoked side is not notified if both sides have new addresses](revoked-side-has-new-addresses.md)
 - [A revoked side never learned of its revocation](revoked-side-is-never-told.md)
 - [The Python verifier called a log invalid after one gateway error](second-verifier-retries.md)
+- [The second verifier called a log invalid under a wrong URL](second-verifier-wrong-url.md)
 - [A segment that was restored under a running node was unlinked](segment-restored-while-running.md)
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
 - [Large reads got 429 on idle links while disks were slow or hung](slow-disks-refuse-large-reads.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)
+- [A full member skipped a small record that followed many large ones](small-record-after-large-ones.md)
 - [A full member skipped small records that would fit](small-records-skipped.md)
 - [A measured congestion outlasted its cause](stale-congestion.md)
 - [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
