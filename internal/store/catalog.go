@@ -77,7 +77,7 @@ func (s *Store) listCatalogUpdates() (updates []catalogUpdate) {
 }
 
 // FlushCatalog returns once the catalog durably lists every segment as it was before the call.
-// The next Open then reports the loss of any record that is indexed now. It writes nothing if the catalog is current.
+// The next Open then reports the loss of any record that is indexed now. It writes nothing if the catalog is current and has a generation.
 func (s *Store) FlushCatalog() error {
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()

@@ -22,7 +22,7 @@ type Options struct {
 	SegmentBytes int64 `toml:"segment_bytes"`
 	// MaxOpenFiles is the most idle segment files kept open for reading, 256 by default.
 	MaxOpenFiles int `toml:"max_open_files"`
-	// MinGeneration is an earlier result of GetGeneration. A store with a lower generation reports a loss.
+	// MinGeneration is an earlier result of GetGeneration. A store that has not continued from it reports a loss.
 	MinGeneration uint64 `toml:"-"`
 }
 

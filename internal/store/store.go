@@ -107,6 +107,8 @@ type Store struct {
 	isLossPending, isCheckpointDue bool
 	// generation is written with the log's mutex held.
 	generation atomic.Uint64
+	// initialGeneration has the ID for a log without a generation, and a count of zero.
+	initialGeneration uint64
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
 	activity        activity

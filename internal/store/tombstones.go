@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/quota"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 )
@@ -50,12 +52,14 @@ func (s *Store) writeQueuedTombstones() error {
 func (s *Store) appendToLog() error {
 	s.mutex.Lock()
 	queued, updates, generation := s.queuedTombstones, s.listCatalogUpdates(), s.GetGeneration()
-	if len(updates) > 0 {
+	// Every backup from before an upgrade has generation zero, so a store with records must not keep that.
+	if len(updates) > 0 || generation == 0 && len(s.segments) > 0 {
 		generation = s.getNextGeneration()
 	}
 	s.queuedTombstones = nil
 	s.mutex.Unlock()
-	if len(queued)+len(updates) == 0 {
+	isGenerationOnly := len(queued)+len(updates) == 0
+	if isGenerationOnly && generation == s.GetGeneration() {
 		return nil
 	}
 	changes := s.groupBySegment(queued)
@@ -70,7 +74,9 @@ func (s *Store) appendToLog() error {
 		encoded = appendGaps(encoded, update.owner.salt, update.owner.gaps.restrictTo(update.owner.unloggedGaps))
 		encoded = appendCatalogEntry(encoded, update.owner.salt, update.entry)
 	}
-	if err := s.writeLogRecords(encoded); err != nil {
+	if err := s.writeLogRecords(encoded); isGenerationOnly && errors.Is(err, quota.ErrFull) {
+		return nil // The catalog is current, and a full filesystem must not keep the node from completing a range.
+	} else if err != nil {
 		s.mutex.Lock()
 		s.queuedTombstones = append(s.queuedTombstones, queued...)
 		s.mutex.Unlock()
