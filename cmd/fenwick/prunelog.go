@@ -1,14 +1,17 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -143,12 +146,30 @@ func newPruneLogFetchCommand() *cobra.Command {
 	return command
 }
 
+// waitForGatewayLease returns an error if the gateway's node reports the lack of a lease for 5 s. Its member table may then be outdated, as just after a start.
+func waitForGatewayLease(ctx context.Context, gateway *client.Client) error {
+	const timeout, pollInterval = 5 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		status, err := gateway.GetStatus(ctx)
+		if err != nil || !strings.HasPrefix(status.NotVotingReason, api.ReasonNoLease) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the gateway may not know every member, because %s", status.NotVotingReason)
+		}
+	}
+}
+
 func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *client.Client) error {
 	failureCount := 0
-	census, err := mirror.FetchAll(command.Context(), gateway, func(err error) {
+	reportFailure := func(err error) {
 		command.PrintErrln(err)
 		failureCount++
-	})
+	}
+	if err := waitForGatewayLease(command.Context(), gateway); err != nil {
+		reportFailure(err)
+	}
+	census, err := mirror.FetchAll(command.Context(), gateway, reportFailure)
 	if err != nil {
 		return err
 	}

@@ -94,6 +94,9 @@ type Member struct {
 	RevocationSignature identity.Signature   `json:"revocation_signature,omitzero"`
 }
 
+// ReasonNoLease begins the Status.NotVotingReason of an active or joining node without a lease.
+const ReasonNoLease = "the node has no lease"
+
 // ReasonNoSupport is the Status.NotVotingReason of a node that gives receipts and proofs, but no absent votes.
 const ReasonNoSupport = "too few of the node's panel hold leases, so it cannot rule out that a key is stored"
 

@@ -55,7 +55,7 @@ func (n *Node) findNotVotingReason(standing *membership.Standing) string {
 	case state != identity.StateActive && state != identity.StateJoining:
 		return fmt.Sprintf("the node's state is %s", state)
 	case !standing.HasLease(n.runtime.Now()):
-		return "the node has no lease: " + n.membership.ExplainMissingLease()
+		return api.ReasonNoLease + ": " + n.membership.ExplainMissingLease()
 	case state == identity.StateJoining && n.checkCapacity() != nil:
 		return "the node enters no group: its capacity is too small for its certificate"
 	case state == identity.StateJoining:
