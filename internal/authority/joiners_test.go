@@ -40,7 +40,7 @@ func TestRevokeCountsOnlyJoinersWithoutProblems(t *testing.T) {
 		_, err := authority.Revoke(targets)
 		requireError(t, err, expected)
 	}
-	for _, code := range []api.ProblemCode{health.CodeUnreachable, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving} {
+	for _, code := range []api.ProblemCode{health.CodeUnreachable, health.CodeNoAddress, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving} {
 		requireRefusal("does not count ("+string(code), buildSurvey(joiner, health.CodeJoining, code))
 	}
 	requireRefusal("does not count (no report", buildSurvey(authority.members[2].Position, health.CodeJoining))

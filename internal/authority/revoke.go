@@ -135,7 +135,7 @@ func findJoinProblem(survey *api.NetworkStatus, position placement.Position) api
 	}
 	for _, code := range survey.Nodes[index].Problems {
 		switch code {
-		case health.CodeUnreachable, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving, health.CodeRevoked:
+		case health.CodeUnreachable, health.CodeNoAddress, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving, health.CodeRevoked:
 			return code
 		}
 	}

@@ -31,6 +31,9 @@ func TestEvaluate(t *testing.T) {
 		{"warning [damaged_records leaving]", func(o *Observation, s *api.Status) {
 			o.HasLease, o.UnleasedDuration, s.State, s.RecordCount, s.DamagedCount = false, leaseGracePeriod, identity.StateDeparted, 1, 1
 		}},
+		{"ok [joining no_address]", func(o *Observation, s *api.Status) {
+			s.State, s.Voting, o.LacksAddress = identity.StateJoining, false, true
+		}},
 		{"ok [catching_up]", func(_ *Observation, s *api.Status) { s.Voting = false }},
 		{"ok [no_support]", func(_ *Observation, s *api.Status) { s.Voting, s.NotVotingReason = false, api.ReasonNoSupport }},
 		{"warning [no_support]", func(o *Observation, s *api.Status) {

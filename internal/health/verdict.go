@@ -31,6 +31,7 @@ const (
 	CodePruningBlocked    api.ProblemCode = "pruning_blocked"
 	CodePruneLogShortened api.ProblemCode = "prune_log_shortened"
 	CodeJoining           api.ProblemCode = "joining"
+	CodeNoAddress         api.ProblemCode = "no_address"
 	CodeCatchingUp        api.ProblemCode = "catching_up"
 	CodeLeaving           api.ProblemCode = "leaving"
 	// CodeUnreachable appears only in an api.NetworkStatus.
@@ -60,6 +61,8 @@ type Observation struct {
 	UnleasedDuration time.Duration
 	// UnsupportedDuration is for how long the status has had api.ReasonNoSupport.
 	UnsupportedDuration time.Duration
+	// LacksAddress reports that the node is joining, and knows of no address at which peers can connect to it.
+	LacksAddress bool
 	// IsIsolated reports that no neighbor answers.
 	IsIsolated bool
 	// UnwritableShare is the fraction of the node's keys whose group has less than a write quorum of working members.
@@ -111,6 +114,9 @@ func Evaluate(o Observation) (api.Health, []api.Problem) {
 	problems := problemList{}
 	problems.addAlarms(o.Status.Alarms)
 	problems.addMembership(o)
+	if o.LacksAddress && !problems.hasCode(CodeAlarm) {
+		problems.add(CodeNoAddress, api.HealthOK, "This node starts its copy once other nodes can connect to it.", noAction)
+	}
 	problems.addCopies(o)
 	problems.addStorage(o)
 	if len(problems) == 0 {

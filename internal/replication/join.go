@@ -100,6 +100,11 @@ func (s *Service) runJoin() {
 	}
 }
 
+// IsWaitingForAddress reports whether the node is joining, and takes nothing over because no peer can connect to it. It does no I/O.
+func (s *Service) IsWaitingForAddress() bool {
+	return s.CheckReachable != nil && s.Membership.GetStanding().Self.GetState() == identity.StateJoining && s.CheckReachable() != nil
+}
+
 // isReachable also raises or clears the alarm of a node that has been joining for elapsed.
 func (s *Service) isReachable(elapsed time.Duration) bool {
 	// NAT traversal takes up to 17 s to find an address.
