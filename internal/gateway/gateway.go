@@ -171,6 +171,8 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, recordPathPrefix) {
 		// The hottest route skips the ServeMux, which cleans the path and allocates for wildcards.
 		g.writeError(w, r, g.readRecord(w, r))
+	} else if escapedPath := r.URL.EscapedPath(); cleanPath(escapedPath) != escapedPath {
+		g.serveUncleanPath(w, r)
 	} else {
 		g.routes.ServeHTTP(w, r)
 	}

@@ -116,8 +116,7 @@ func describeLinks(r *http.Request, source tree.Source, links []tree.Link) iter.
 }
 
 func describeLink(ctx context.Context, source tree.Source, link tree.Link, isForBrowser bool) listingItem {
-	// Without "./", a name such as "javascript:x" would be read as a URL scheme.
-	item := listingItem{Name: strings.ToValidUTF8(link.Name, "\ufffd"), URL: "./" + url.PathEscape(link.Name), Detail: humanize.IBytes(link.Size)}
+	item := listingItem{Name: strings.ToValidUTF8(link.Name, "\ufffd"), URL: getLinkPrefix(ctx) + url.PathEscape(link.Name), Detail: humanize.IBytes(link.Size)}
 	if link.CID.Type() == cid.Raw { // A raw block is always a file, so it need not be read.
 		return item
 	}

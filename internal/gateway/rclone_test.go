@@ -15,16 +15,23 @@ import (
 
 func TestDocumentedRcloneCommandCopiesEveryName(t *testing.T) {
 	command := string(regexp.MustCompile(`(?m)^rclone .*$`).Find(must(os.ReadFile("../../docs/archiving.md"))))
-	if !strings.Contains(command, " --no-unicode-normalization ") {
-		t.Errorf("the documented command is %q, expected --no-unicode-normalization in it", command)
+	for _, flag := range []string{"--no-unicode-normalization", "--local-encoding Slash,Ctl,Del,Dot"} {
+		if !strings.Contains(command, " "+flag+" ") {
+			t.Errorf("the documented command is %q, expected %s in it", command, flag)
+		}
 	}
 	rclone, err := exec.LookPath("rclone")
 	if err != nil {
 		t.Skip("rclone is not installed")
 	}
 	files := map[string][]byte{}
-	for _, name := range []string{"Z\u00fcrich", "Zu\u0308rich", "z\u00fcrich"} {
-		files[name+".txt"], files[name+"/file"] = []byte(name), []byte(name)
+	for _, name := range []string{
+		"Z\u00fcrich", "Zu\u0308rich", "z\u00fcrich", "scan 12:30", "scan%2012:30", "a:b (it's #1+[2]?)",
+		"Icon\r", "Icon\u240d", "\u201bquoted\u2019", "a\x7f", "a\u2421", "a\uff0fb", "\uff0e",
+	} {
+		for _, path := range []string{name + ".txt", name + "/file", name + "/" + name + "/" + name} {
+			files[path] = []byte(path)
+		}
 	}
 	node, workingDirectory := fakenode.New(), t.TempDir()
 	root := importFiles(t, node, files)
