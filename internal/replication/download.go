@@ -76,7 +76,14 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	} else if r.early != nil && r.early.peers[0] == holder {
 		peers = r.early.peers
 	}
-	return r.downloadParts(result, peers, width, r.startedAt.Add(requestTimeout), link) && (r.verifyDownload(result) || r.replaceWrongParts(result, peers, link))
+	deadline := r.startedAt.Add(requestTimeout)
+	if r.downloadParts(result, peers, width, deadline, link) {
+		return r.verifyDownload(result) || r.replaceWrongParts(result, peers, link)
+	}
+	if s.Runtime.Now() >= deadline && slices.ContainsFunc(result.sources, func(source *identity.Member) bool { return source != nil }) {
+		r.isDownloadLate = true
+	}
+	return false
 }
 
 // sortByPendingParts puts first the connected peers that owe this node the fewest parts. A ping overtakes queued parts,

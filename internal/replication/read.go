@@ -122,6 +122,9 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 			return nil, fmt.Errorf("read record %s: %w", key, api.ErrNotFound)
 		}
 		if !retries.waitToRetry(&read.attempt) {
+			if read.isDownloadLate {
+				return nil, fmt.Errorf("read record %s: %w: the holders send its parts, but the download did not end within %v", key, api.ErrBusy, requestTimeout)
+			}
 			return nil, fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent (%s)",
 				key, s.classifyFailure(), read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
 		}
@@ -146,6 +149,8 @@ type readAttempt struct {
 	data  []byte
 	// refusal reports a lack of memory or of link capacity.
 	refusal error
+	// isDownloadLate reports that a download had received parts and was still running at the request's deadline, which shows no outage.
+	isDownloadLate bool
 	// isLastResort is set once members that are catching up are asked for the record.
 	isLastResort bool
 	// isListed reports that some member has or wants the record, which rules out "not found".
