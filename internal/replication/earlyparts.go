@@ -33,10 +33,11 @@ func findEarlyPart(layout stripe.Layout, minSize, stripeIndex int) (partIndex in
 	return stripe.FindFirstPart(stripeIndex, quorum.GroupSize, layout.CountParts()), stripeIndex < quorum.GroupSize && layout.Size >= max(minSize, 1)
 }
 
-// requestEarlyParts returns nil unless the whole group is distant, connected and responsive.
+// requestEarlyParts returns nil unless the whole group is distant, connected and responsive. During a congestion near holders seem distant too,
+// and 6 more requests for each small read would sustain it.
 func (s *Service) requestEarlyParts(key record.Key, view *membership.View, group []*identity.Member) *earlyParts {
 	plan := s.planParts(view, record.MaxSize)
-	if plan.scaledSize > minPartSize || len(group) < quorum.GroupSize || slices.ContainsFunc(group, func(member *identity.Member) bool {
+	if plan.scaledSize > minPartSize || s.Client.GetCongestion() > 0 || len(group) < quorum.GroupSize || slices.ContainsFunc(group, func(member *identity.Member) bool {
 		health := s.Client.GetHealth(member)
 		return member.Position() == view.Self.Position() || health.IsStalled || health.IsSuspect || !s.Client.IsConnected(member)
 	}) {

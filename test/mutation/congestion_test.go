@@ -8,5 +8,8 @@ func init() {
 		{"a partition ends no congestion", detectByTest("rpc", "TestCongestionEndsWithItsCause/partition"), []edit{
 			{"rpc/client.go", "c.observeFailure(now)", ""},
 		}},
+		{"a congested read requests first parts", detectByTest("sim", "TestCongestedReadRequestsNoFirstParts"), []edit{
+			{"replication/earlyparts.go", "s.Client.GetCongestion() > 0", "false"},
+		}},
 	})
 }
