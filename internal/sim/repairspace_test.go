@@ -149,5 +149,12 @@ func TestFullMemberFetchesSmallRecords(t *testing.T) {
 		}
 		f.sleep(f.networkFile.Scale(12 * time.Hour))
 		f.require(listCount <= 3, "%v requested %d key lists in 14 scaled hours, expected at most 3", full, listCount)
+		// Each write changes the summaries, so only the interval of 30 minutes limits the lists.
+		listCount = 0
+		for range 12 {
+			f.callThrough(f.getFarthest(), f.writeRecord, f.createRecordInGroup())
+			f.sleep(f.networkFile.Scale(10 * time.Minute))
+		}
+		f.require(listCount <= 5, "%v requested %d key lists in 2 scaled hours of writes, expected at most 5", full, listCount)
 	})
 }

@@ -10,6 +10,7 @@ func init() {
 		{"source outside the group accounts for an eviction", detectByTest("voting", "TestSourceOutsideTheGroupAccountsForNoEviction"), []edit{{"voting/forgotten.go", "s.Group.Contains(source.Position) && ", ""}}},
 		{"full member never lists keys", bySmallRecords, []edit{{"replication/shortage.go", "return now >= l.nextAt &&", "return false &&"}}},
 		{"full member always lists keys", bySmallRecords, []edit{{"replication/shortage.go", "!slices.Contains(l.fingerprints, fingerprint) ||", "!slices.Contains(l.fingerprints[:0], fingerprint) ||"}}},
+		{"full member lists keys after each change", bySmallRecords, []edit{{"replication/shortage.go", "listing.nextAt = now.Add(s.Network.Scale(fullListingInterval))", "listing.nextAt = now"}}},
 		{"displaced member waits for a lease", detectByTest("sim", "TestDisplacedMemberIsNoFifthFaultyHolder"), []edit{{"replication/repair.go", "r.displaced.add(s.Runtime, holder.Keys...)", ""}}},
 	})
 }
