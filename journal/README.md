@@ -232,6 +232,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Abandoned reservations filled every relay](abandoned-reservations.md)
 - [A hand-over spent its allowance on records that the network had](allowance-spent-on-redundant-records.md)
 - [An audit directory from 42cce5c failed permanently](audit-directory-without-markers.md)
+- [`fetch --all` could use the outdated table of a node that had just started](audit-through-a-starting-gateway.md)
+- [An older `store/` passed the generation check after a disk replacement or an upgrade](backup-of-a-replaced-store.md)
 - [A log that nobody read could stop a node](blocked-log.md)
 - [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
 - [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
@@ -243,6 +245,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
 - [Admission took disk latency for a full link](disk-latency-as-a-full-link.md)
 - [A displaced member was the fifth faulty holder](displaced-member-counts-as-faulty.md)
+- [Open: an emptied group forgets holders behind the 14 nearest members](emptied-group-forgets-distant-holders.md)
 - [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
 - [The audit passed although an evicted member could not read its log](evicted-failed-disk-audit.md)
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
@@ -266,6 +269,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A copy from an earlier leave hid that a node had archived an unfetched file](kept-copy-hides-an-archived-file.md)
 - [Kept copies of different logs were taken for one](kept-copy-identity.md)
 - [A kept copy with a zeroed tail passed the audit](kept-copy-zeroed-tail.md)
+- [A large read that was still downloading at its deadline got 503](late-download-reported-as-outage.md)
 - [A leave was accepted on an old disk in state `leaving`](leave-accepted-on-an-old-leaving-disk.md)
 - [A leave on a replaced disk was undone](leave-from-an-outdated-record.md)
 - [A leaver departed with the records of a restored segment](leave-ignores-restored-segment.md)
@@ -288,9 +292,11 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Open: members can vote in an outdated view](outdated-view.md)
 - [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
+- [The documented rclone command renamed and merged names with control pictures](rclone-encodes-names.md)
 - [The documented rclone command left out names that differ only in Unicode normalization](rclone-omits-unicode-duplicates.md)
 - [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
 - [A read did not ask the former holders behind the nearby members](read-misses-distant-holders.md)
+- [The redirect for an unclean path escaped it twice](redirect-escapes-path-twice.md)
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
@@ -299,6 +305,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
 - [`revoke` exited 0 when only a revoked member had confirmed it](revocation-confirmed-by-a-revoked-member.md)
 - [`revoke` counted joiners that could not become active](revoke-counts-blocked-joiners.md)
+- [`revoke` counted joiners that no peer could connect to](revoke-counts-unreachable-joiners.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
 - [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)
