@@ -33,8 +33,8 @@ func startWithoutThreeFounders(t *testing.T) *testNetwork {
 
 func TestRevocationOfDepartedFoundersCompletesAFirstStart(t *testing.T) {
 	n := startWithoutThreeFounders(t)
-	if reason := n.services[0].ExplainMissingLease(); !strings.Contains(reason, "revoke") {
-		t.Errorf("ExplainMissingLease returned %q, expected it to name the revocation", reason)
+	if reason := n.services[0].ExplainMissingLease(); !strings.Contains(reason, "revoke") || !strings.Contains(reason, "none that is only cut off") {
+		t.Errorf("ExplainMissingLease returned %q, expected it to name the revocation and to exclude a partition", reason)
 	}
 	var revocations []identity.Member
 	for _, founder := range n.file.Founders[remainingFounderCount:] {

@@ -69,7 +69,7 @@ func (s *Service) ExplainMissingLease() string {
 	case !isRecent(&contacts.repliedAt):
 		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
 	case s.getTableState() == lifecycle.TableInitial:
-		return "too few members of its panel respond; if no node votes, start more founders, or have the authority revoke those that have left or are lost"
+		return "too few members of its panel respond; if no node votes, start more founders, or have the authority revoke those that have left or are lost, but none that is only cut off"
 	}
 	return "too few members of its panel respond"
 }
