@@ -4,5 +4,5 @@
 - **Symptom.** 3 replacements had a wrong `peers.advertise`. `revoke` of 3 of the 7 founders, 8 s after their start, succeeded, and writes then got 503.
 - **Cause.** [The survey](revoke-counts-blocked-joiners.md) relied on the joiner's alarm, which waits 30 s because NAT traversal can take that long. The join is blocked from the start.
 - **Fix.** A joiner reports `no_address` at once, with the health `ok`, and `revoke` does not count it.
-- **Tests.** `TestRevokeCountsOnlyJoinersWithoutProblems`, and a case in the health verdicts. The report of a real node was checked only with the tester's script.
+- **Tests.** `TestRevokeCountsOnlyJoinersWithoutProblems`, `TestSurveyReportsAJoinerWithoutAnAddress` in the simulator, and a case in the health verdicts.
 - **Cost.** A new problem code. A revocation that depends on joiners behind a router is refused until they have an address.

@@ -31,6 +31,8 @@ type member struct {
 	extraBootstrap []transport.Peer
 	// hasNoBootstrap leaves those three out.
 	hasNoBootstrap bool
+	// checkReachable is the node.Environment.CheckReachable of the next start.
+	checkReachable func() error
 	// run is nil while the node is stopped.
 	run *nodeRun
 	// double, if set, answers requests in place of the node, whose handler it may call.
@@ -169,7 +171,7 @@ func (s *simulation) startNode(m *member) {
 	run.bootstrap = config.Bootstrap
 	run.process.Go(func() {
 		errorCount := m.disk.countErrors()
-		started, err := node.Start(config, node.Environment{Runtime: run.process, FS: m.disk.fs, Transport: run.transport})
+		started, err := node.Start(config, node.Environment{Runtime: run.process, FS: m.disk.fs, Transport: run.transport, CheckReachable: m.checkReachable})
 		if err != nil {
 			// The node must start on any disk that returns no I/O error, even a full or damaged one.
 			if m.disk.countErrors() == errorCount {

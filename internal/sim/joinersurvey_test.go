@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/health"
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+// surveyJoiner returns the problems of joiner in a survey of the network, from which "fenwick revoke" decides whether it counts.
+func (f *guardFixture) surveyJoiner(joiner *member) []api.ProblemCode {
+	var survey api.NetworkStatus
+	f.callThrough(f.nearest[0], func(entry *member, _ *trackedRecord) { survey = entry.run.node.SurveyNetwork() }, nil)
+	index := slices.IndexFunc(survey.Nodes, func(node api.NodeSummary) bool { return node.Position == joiner.certificate.Position })
+	f.require(index >= 0 && slices.Contains(survey.Nodes[index].Problems, health.CodeJoining), "the survey has %+v, expected %v as joining", survey.Nodes, joiner)
+	return survey.Nodes[index].Problems
+}
+
+func TestSurveyReportsAJoinerWithoutAnAddress(t *testing.T) {
+	runGuardTest(t, "before the alarm", groupSize, func(f *guardFixture) {
+		joiner, reachabilityErr := f.admitAtKey(), errors.New("peers cannot connect to this node")
+		joiner.checkReachable = func() error { return reachabilityErr }
+		f.dropAllRequests(wire.MethodFetch)
+		f.startNode(joiner)
+		f.sleep(settleDuration)
+		problems := f.surveyJoiner(joiner)
+		f.require(slices.Contains(problems, health.CodeNoAddress), "%v has the problems %v, expected %s", joiner, problems, health.CodeNoAddress)
+		reachabilityErr = nil
+		problems = f.surveyJoiner(joiner)
+		f.require(len(problems) == 1, "%v has an address and the problems %v, expected only %s", joiner, problems, health.CodeJoining)
+	})
+}
+
+func TestKnownBugJoinerWithASmallFilesystemReportsNoProblem(t *testing.T) {
+	runKnownBug(t, "revoke-counts-joiner-with-small-filesystem", groupSize, func(f *guardFixture) error {
+		const recordCount = 64
+		for range recordCount {
+			f.callThrough(f.nearest[0], f.writeRecord, f.createRecordInGroup())
+		}
+		joiner := f.admitAtKey()
+		f.dropAllRequests(wire.MethodFetch) // The survey runs before the copy has filled the filesystem.
+		f.startNode(joiner)
+		f.sleep(time.Second)
+		joiner.disk.fs.SetLimit(joiner.disk.fs.GetAllocatedBytes() + recordCount/8*guardRecordSize)
+		f.restartAndSettle(joiner)
+		problems := f.surveyJoiner(joiner)
+		f.removeFilters()
+		f.sleep(time.Minute)
+		state := f.getKnownState(f.nearest[0], joiner)
+		f.require(state == identity.StateJoining, "%v is %s, expected its filesystem to block the join", joiner, state)
+		if len(problems) == 1 {
+			return fmt.Errorf("%v had only the problems %v, so a revocation counts it, but it cannot become active", joiner, problems)
+		}
+		return nil
+	})
+}
