@@ -305,6 +305,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
 - [`revoke` exited 0 when only a revoked member had confirmed it](revocation-confirmed-by-a-revoked-member.md)
 - [`revoke` counted joiners that could not become active](revoke-counts-blocked-joiners.md)
+- [Open: `revoke` counts a joiner whose filesystem is too small, until it is full](revoke-counts-joiner-with-small-filesystem.md)
 - [`revoke` counted joiners that no peer could connect to](revoke-counts-unreachable-joiners.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)

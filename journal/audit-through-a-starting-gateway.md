@@ -7,3 +7,4 @@
 - **Test.** `TestFetchOfAllNodesNeedsALease`, against a mock gateway.
 - **Cost.** An audit through a node without a lease fails, even if its list is complete.
 - **Limit.** Membership spreads by gossip, and a lease does not prove a complete table. In 3 of 24 restarts, the list at the first lease still lacked members that had joined within the last seconds. A later run fetches their logs.
+  `TestKnownBugLeasePrecedesTheListOfNewMembers` is expected to fail.

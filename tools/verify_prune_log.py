@@ -294,7 +294,8 @@ def fetch_record(gateway, key, retry_timeout):
 def verify_digest(gateway, nonce, pair, retry_timeout):
     key, digest = pair[:32], pair[32:]
     data = fetch_record(gateway, key, retry_timeout)
-    require(hashlib.sha256(data).digest() == key, f"the gateway returned other bytes for {key.hex()}")
+    if hashlib.sha256(data).digest() != key:
+        raise GatewayUnavailable(f"the gateway returned other bytes for {key.hex()}")
     require(hmac.digest(nonce, data, "sha256") == digest, f"the digest of {key.hex()} is not that of its bytes")
 
 

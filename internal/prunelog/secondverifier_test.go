@@ -30,6 +30,7 @@ func TestSecondVerifierRetriesTransientFailures(t *testing.T) {
 		"absent":         {http.StatusNotFound, 1, nil, `{"code":"not_found","error":"read record ` + newRecords(0, 1)[0].Key.String() + `: record not found"}`},
 		"unknown route":  {http.StatusNotFound, 2, nil, "404 page not found"},
 		"other resource": {http.StatusNotFound, 2, nil, `{"code":"not_found","error":"the tree has no entry v1"}`},
+		"other page":     {http.StatusOK, 2, nil, "<!doctype html>"},
 		"retry timeout":  {http.StatusServiceUnavailable, 2, []string{"--retry-timeout", "0"}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
