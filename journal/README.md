@@ -300,6 +300,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
+- [Open: a restart of all members during a restore raises `possible_loss` for an old eviction](restart-during-a-restore.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
 - [Open: returners whose eviction nobody can verify skip the join](returners-with-forgotten-signers.md)
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
