@@ -16,6 +16,8 @@ const (
 	maxBacklogBytes      = 32 << 20
 	minPendingWriteSize  = 20 << 10
 	backlogCheckInterval = 250 * time.Millisecond
+	// progressTimeout is the time without a receipt after which a failed write reports a member's disk as hung.
+	progressTimeout = requestTimeout / 2
 )
 
 // pendingWriteTable bounds the small writes that wait for each member's receipt. The uplink does not bound those that wait for disks.
@@ -147,6 +149,20 @@ func (w *pendingWrite) addReceipt(signer placement.Position) {
 			w.table.admitWaitersLocked()
 		}
 	}
+}
+
+// hasProgressingQuorum reports whether a quorum has given its receipt for w, or one for another write within progressTimeout.
+// That distinguishes overloaded disks from hung ones. It returns false if w is nil.
+func (w *pendingWrite) hasProgressingQuorum() bool {
+	if w == nil {
+		return false
+	}
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	since := max(w.admittedAt, w.table.runtime.Now().Add(-progressTimeout))
+	return w.hasQuorum(func(backlog *memberBacklog) bool {
+		return !w.isCounted[slices.Index(w.backlogs[:], backlog)] || backlog.progressAt > since
+	})
 }
 
 // subtractBytesLocked removes w from the backlog at index, and reports whether that was full and now has room.

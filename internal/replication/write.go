@@ -116,7 +116,7 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 			}
 			link = next
 			continue
-		} else if current.isQueued {
+		} else if current.isQueued || s.Runtime.Now() >= deadline && current.hasQuorumWithCopy(view.Self.Position()) && pending.hasProgressingQuorum() {
 			cause = api.ErrBusy
 		}
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
@@ -235,6 +235,18 @@ func (a *attempt) isAwaitingDisks(view *membership.View, key record.Key) bool {
 		}
 	}
 	return storingCount+a.countStatus(wire.StatusOK) >= quorum.Write && slices.Equal(a.group, view.Ring.FindGroup(key))
+}
+
+// hasQuorumWithCopy reports whether a quorum has stored the record, or has reported its copy and given no other reply.
+// It accepts wire.StatusNoReply, because the requests can time out at the same instant as the write.
+func (a *attempt) hasQuorumWithCopy(self placement.Position) bool {
+	count := a.countStatus(wire.StatusOK)
+	for index, position := range a.group {
+		if status := a.statuses[index]; (status == 0 || status == wire.StatusNoReply) && (position == self || slices.Contains(a.slowMembers, position)) {
+			count++
+		}
+	}
+	return count >= quorum.Write
 }
 
 // receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.
