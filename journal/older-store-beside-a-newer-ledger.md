@@ -7,4 +7,4 @@
 - **Rejected.** A write of its own for the generation: a node with a full filesystem could then complete no cell.
 - **Tests.** `TestOlderStoreAccountsForNoEviction`, `TestOlderStoreIsALossUntilAcknowledged`, `TestLedgerSavesStoreGenerationUntilALoss`. Two tests of the log's exact size count the new record.
 - **Cost.** 24 bytes for each write of the catalog, and no further fsync. Such a restore, and a removal of `store/` alone, now raise the alarm for lost records and a verification of the store.
-- **Limit.** The generation is a counter. It does not tell apart two stores that have both continued from one snapshot. Other stores are told apart by [an ID](backup-of-a-replaced-store.md).
+- **Limit.** The generation is a counter. It does not tell apart two stores that have both continued from one snapshot. [An ID for each start](generation-reused-after-a-rollback.md) has since removed this limit.

@@ -177,7 +177,7 @@ const (
 	logComplete                        // no values: the catalog lists every segment that the store should have
 	logTornGap                         // start, end
 	logLostGap                         // start, end
-	logGeneration                      // the low and the high 32 bits
+	logGeneration                      // the high and the low 32 bits
 )
 
 // The flags of a catalog entry.
@@ -222,7 +222,7 @@ type logContent struct {
 	tornGaps, lostGaps  map[salt][]extent
 	catalog             map[salt]catalogEntry
 	isComplete          bool
-	generation          uint64
+	generations         generationsByID
 	// isUncataloged marks the readable log of a store of uncatalogedVersion, in which the absence of a catalog shows no loss.
 	isUncataloged bool
 	// hasReadError reports that a part of the log is left out, and may be readable later.
@@ -286,7 +286,10 @@ func (c *logContent) addRecord(encoded []byte, tombstones map[salt][]extent) boo
 	case kind == logSegment:
 		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first&sealedFlag != 0, isRecovered: first&recoveredFlag != 0, dataEnd: second})
 	case kind == logGeneration:
-		c.generation = max(c.generation, uint64(second)<<32|uint64(first))
+		if c.generations == nil {
+			c.generations = generationsByID{}
+		}
+		c.generations[second] = max(c.generations[second], uint64(first)<<32|uint64(second))
 	default:
 		c.isComplete = true
 	}

@@ -1,47 +1,61 @@
 package store
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 )
 
-// The low half of the generation counts the durable changes of the catalog, and the high half is an ID that differs for each count from zero.
-// A caller that saves it elsewhere can tell an older copy of the store or of a replaced one, whose catalog is consistent, from the current one.
+// The high half of a generation counts the durable changes of the catalog, and the low half is the random ID of the Open that made the last one.
+// The log has the last generation of each ID. A caller that saves a generation elsewhere can thus tell the current store from
+// any copy that does not descend from it, although the catalog of that copy is consistent.
 //
-// Invariant: the generation does not advance while a loss is pending, so every Open reports an older store until that is acknowledged.
+// Invariant: only the Open that drew an ID writes generations with it. So no rollback, detected or not, lets a generation be reached twice.
 
-// GetGeneration returns the durable generation. After FlushCatalog, a store that Open accepts with that Options.MinGeneration
+// maxAncestorCount bounds the generations of earlier Opens in a rewritten log, apart from that of Options.MinGeneration.
+const maxAncestorCount = 16
+
+// generationsByID maps the ID of an Open to its greatest generation.
+type generationsByID map[uint32]uint64
+
+// includes reports whether a store with g has continued from one with earlier, which is zero if nothing is known.
+func (g generationsByID) includes(earlier uint64) bool { return g[uint32(earlier)] >= earlier }
+
+// selectAncestors returns the generations that a rewritten log keeps, in ascending order: the latest ones, and that with the ID of minGeneration.
+func (g generationsByID) selectAncestors(minGeneration uint64) (ancestors []uint64) {
+	for index, generation := range slices.Sorted(maps.Values(g)) {
+		if index >= len(g)-maxAncestorCount || uint32(generation) == uint32(minGeneration) {
+			ancestors = append(ancestors, generation)
+		}
+	}
+	return ancestors
+}
+
+// GetGeneration returns the durable generation, which only increases. After FlushCatalog, a store that Open accepts with that Options.MinGeneration
 // has every record that was indexed before the call and not removed since, or reports a loss. It never blocks.
 func (s *Store) GetGeneration() uint64 { return s.generation.Load() }
 
-// getNextGeneration returns the generation for a write of the catalog. The caller holds the mutex and that of the log.
+// getNextGeneration returns the generation for a write of the catalog. The caller holds the mutex of the log.
 func (s *Store) getNextGeneration() uint64 {
-	if s.isLossPending {
-		return s.GetGeneration()
-	}
-	return cmp.Or(s.GetGeneration(), s.initialGeneration) + 1
+	return (s.GetGeneration()>>32+1)<<32 | uint64(s.openID)
 }
 
-// isSuccessor reports whether a store with generation has continued from one with earlier, which is zero if nothing is known.
-func isSuccessor(generation, earlier uint64) bool {
-	return earlier == 0 || generation>>32 == earlier>>32 && generation >= earlier
-}
-
-// checkGeneration adopts the generation of log, and records a loss unless it follows Options.MinGeneration.
+// checkGeneration adopts the latest generation of log, and records a loss unless log includes Options.MinGeneration.
 func (s *Store) checkGeneration(log logContent) {
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(s.runtime.WallTime().UnixNano())))
-	s.initialGeneration = uint64(binary.BigEndian.Uint32(hash[:])) << 32
-	if !log.hasReadError { // Otherwise the unread part may have a higher count, so the rewritten log gets a new ID.
-		s.generation.Store(log.generation)
+	// The ID must differ even if the disk and the clock are rolled back.
+	var id [4]byte
+	s.runtime.FillRandom(id[:])
+	s.openID, s.ancestors = binary.BigEndian.Uint32(id[:]), log.generations.selectAncestors(s.options.MinGeneration)
+	if len(s.ancestors) > 0 {
+		s.generation.Store(slices.Max(s.ancestors))
 	}
-	if !isSuccessor(log.generation, s.options.MinGeneration) {
-		s.addLoss(fmt.Sprintf("%s is older than the rest of the data directory, or from another store: its generation is %#x, expected %#x or a later one with the same high 32 bits",
-			tombstoneLogName, log.generation, s.options.MinGeneration))
+	if !log.generations.includes(s.options.MinGeneration) {
+		s.addLoss(fmt.Sprintf("%s is older than the rest of the data directory, or from another store: it has %d changes, and does not include change %d of the expected store",
+			tombstoneLogName, s.GetGeneration()>>32, s.options.MinGeneration>>32))
 	}
 }
 
 func appendGeneration(buffer []byte, generation uint64) []byte {
-	return appendLogRecord(buffer, logGeneration, 0, uint32(generation), uint32(generation>>32))
+	return appendLogRecord(buffer, logGeneration, 0, uint32(generation>>32), uint32(generation))
 }

@@ -107,8 +107,9 @@ type Store struct {
 	isLossPending, isCheckpointDue bool
 	// generation is written with the log's mutex held.
 	generation atomic.Uint64
-	// initialGeneration has the ID for a log without a generation, and a count of zero.
-	initialGeneration uint64
+	// openID is the ID in the generations that this Store writes, and ancestors has those of earlier Opens. Both are constant after Open.
+	openID    uint32
+	ancestors []uint64
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
 	activity        activity

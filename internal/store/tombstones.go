@@ -172,6 +172,9 @@ func (s *Store) rewriteLog() error {
 	}
 	s.mutex.RUnlock()
 	encoded := appendGeneration(nil, generation)
+	for _, ancestor := range s.ancestors {
+		encoded = appendGeneration(encoded, ancestor)
+	}
 	for _, listed := range entries {
 		owner := listed.owner
 		encoded = appendExtents(encoded, logTombstone, owner.salt, owner.dead.extents.subtract(owner.gaps.getExtents()).add(owner.truncated.tombstones...))
