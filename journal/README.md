@@ -257,6 +257,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
 - [Full newcomers forgot the holders that they had displaced](full-newcomers-forget-holders.md)
 - [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
+- [A backup from before a rollback passed the generation check](generation-reused-after-a-rollback.md)
 - [A revoked node cleared its alarm beside a lost or restored store file](hand-over-ignores-lost-and-restored-files.md)
 - [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
 - [A hole punch at a forwarded port blocked all direct dials to that member](hole-punch-at-a-forwarded-port.md)
@@ -290,6 +291,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A transient open error kept the last block of a pruned record](open-error-kept-a-dead-block.md)
 - [An outage during `fetch --all` accused an honest node](outage-accuses-an-honest-node.md)
 - [Open: members can vote in an outdated view](outdated-view.md)
+- [Uploads to overloaded disks got 503](overloaded-disks-reported-as-unavailable.md)
 - [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
 - [The documented rclone command renamed and merged names with control pictures](rclone-encodes-names.md)
