@@ -40,6 +40,8 @@ type (
 	PruneLogFile = api.PruneLogFile
 	// PruneLogListing has the Files of a prune log, and the logs of departed members that are Kept beside it.
 	PruneLogListing = api.PruneLogListing
+	// MemberID is the Position and Incarnation of a member.
+	MemberID = api.MemberID
 	// KeptLog identifies a member's copy of the log of a departed Pruner, which it received from Sender.
 	KeptLog = api.KeptLog
 	// PruneLogAddress selects the own log of a Member, or one that it has Kept.

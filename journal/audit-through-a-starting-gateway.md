@@ -1,10 +1,13 @@
-# `fetch --all` could use the outdated table of a node that had just started
+# `fetch --all` exited 0 through a gateway with an outdated table
 
 - **Found by** a model that read the code.
-- **Symptom.** Right after a restart, a gateway listed 8 of 18 members. On loopback the list was complete before `fetch --all` had started, so no short audit was seen there. With a slower network it would exit with 0.
-- **Cause.** The command did not check whether the node had been in contact with the network.
-- **Fix.** It waits up to 5 s for the node's lease. Without one it fetches what it can, and exits with 1.
-- **Test.** `TestFetchOfAllNodesNeedsALease`, against a mock gateway.
-- **Cost.** An audit through a node without a lease fails, even if its list is complete.
-- **Limit.** Membership spreads by gossip, and a lease does not prove a complete table. In 3 of 24 restarts, the list at the first lease still lacked members that had joined within the last seconds. A later run fetches their logs.
-  `TestKnownBugLeasePrecedesTheListOfNewMembers` is expected to fail.
+- **Symptom.** Right after a restart, a gateway listed 8 of 18 members. On real processes, with 2 joins while the gateway was cut off, 8 of 8 fetches just after the heal exited 0 without the newcomers' logs.
+- **Cause.** The command took the gateway's table as complete, but membership spreads by gossip.
+- **Fix.** The gateway sends digests of its present members with each request for a listing, and the member names its own in the buckets that differ. If the gateway lacks one, it exchanges tables before it replies.
+  The command lists the members again until there is no new one, and fails for any that a member named and the gateway lacks. The same 8 fetches, and 8 after restarts, then asked every member.
+  It also needs the gateway's lease within 5 s, because the members on a cut-off side can all be outdated.
+- **Tests.** `TestLogListingRevealsNewMembers` in the simulator, `TestFetchAllThroughAGatewayWithAnOutdatedTable`, `TestListDifferingMembers`, `TestFetchOfAllNodesNeedsALease`.
+- **Cost.** Two fields in peer protocol 5, 128 digests for each member asked, and at least one more request for the table. An audit through a node without a lease fails, even if its list is complete.
+- **Failed attempt.** The lease alone: in 3 of 24 restarts, the list at the first lease still lacked members.
+- **Rejected.** One exchange of tables since the start: it misses a short partition, and that peer may have restarted too.
+- **Limit.** Only present members are compared. A node that joined and was evicted while the gateway was away is asked once the gateway has its tombstone.

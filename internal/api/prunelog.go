@@ -17,6 +17,15 @@ type PruneLogListing struct {
 	ExpectedFiles []PruneLogFile `json:"expected_files,omitempty"`
 	// Incarnation, for a kept log, is that in which its pruner left. It is nil if the copy does not record it.
 	Incarnation *uint64 `json:"incarnation,omitempty"`
+	// UnknownMembers, for a member's own log, has the present members of its table that the gateway lacks even after an exchange of tables.
+	UnknownMembers []MemberID `json:"unknown_members,omitempty"`
+}
+
+// MemberID identifies one incarnation of a member.
+type MemberID struct {
+	_           struct{}           `cbor:",toarray"`
+	Position    placement.Position `json:"position"`
+	Incarnation uint64             `json:"incarnation"`
 }
 
 // PruneLogFile is one file of a prune log. Size is in bytes.

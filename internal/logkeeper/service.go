@@ -52,6 +52,10 @@ type Config struct {
 	GetView func() *membership.View
 	// FindMember returns the record, in any state, of the member at a position, or nil.
 	FindMember func(placement.Position) *identity.Member
+	// HasIncarnation, ListMembers and SyncTable are the methods of membership.Service.
+	HasIncarnation func(placement.Position, uint64) bool
+	ListMembers    func() []*identity.Member
+	SyncTable      func(*identity.Member) sched.Signal
 	// GetUptime is the clock of the node's prune log, on which a kept log expires after Retention.
 	GetUptime     func() time.Duration
 	Retention     time.Duration
@@ -183,6 +187,9 @@ func classifyError(err error) wire.Status {
 
 // HandleList answers wire.MethodListLog.
 func (s *Service) HandleList(request *wire.ListLog) transport.Message {
+	if count := len(request.MemberDigests); count != 0 && count != wire.BucketCount {
+		return wire.StatusMalformed.NewReply()
+	}
 	files, listErr := s.listFiles(request.Log)
 	expected, err := s.describeLog(request.Log)
 	listing := api.PruneLogListing{Files: files, ExpectedFiles: expected.Files, MissingCount: expected.MissingCount, Incarnation: expected.Incarnation}
@@ -192,6 +199,9 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 	}
 	if err != nil {
 		return classifyError(err).NewReply()
+	}
+	if len(request.MemberDigests) > 0 {
+		listing.UnknownMembers = listDifferingMembers(s.ListMembers(), request.MemberDigests)
 	}
 	return wire.Encode(wire.StatusOK, &listing)
 }
@@ -206,9 +216,12 @@ func (s *Service) HandleRead(chunk *wire.LogChunk) transport.Message {
 	return reply
 }
 
-// ListPruneLog asks a member to list one of its logs.
+// ListPruneLog asks a member to list one of its logs. After a listing of its own log, each present member of its table is in this node's table or in UnknownMembers.
 func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
 	request := &wire.ListLog{Log: address.Kept}
+	if address.Kept == nil {
+		request.MemberDigests = computeBucketDigests(s.ListMembers())
+	}
 	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, request), func() transport.Message { return s.HandleList(request) })
 	if err != nil {
 		return api.PruneLogListing{}, err
@@ -217,6 +230,7 @@ func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing
 	if err != nil {
 		return api.PruneLogListing{}, fmt.Errorf("%w: member %s: %w", api.ErrMemberUnavailable, address.Member, err)
 	}
+	listing.UnknownMembers = s.syncUnknownMembers(address.Member, listing.UnknownMembers)
 	return *listing, nil
 }
 

@@ -60,6 +60,12 @@ func (s *Service) findRecord(position placement.Position) *identity.Member {
 	return s.archive.findTombstone(position)
 }
 
+// HasIncarnation reports whether the table or the archive has a record of position from incarnation or a later one.
+func (s *Service) HasIncarnation(position placement.Position, incarnation uint64) bool {
+	known := s.findRecord(position)
+	return known != nil && known.Incarnation >= incarnation
+}
+
 // findByVersion returns the record or the tombstone with version, or nil.
 func (s *Service) findByVersion(version wire.Version) *identity.Member {
 	s.mutex.RLock()

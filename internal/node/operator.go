@@ -29,8 +29,8 @@ func (n *Node) addOperatorServices(fs vfs.FS) {
 	n.logKeeper = logkeeper.Start(logkeeper.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger,
 		GetView:    func() *membership.View { return n.membership.GetStanding().View },
-		FindMember: n.membership.FindMember,
-		GetUptime:  n.log.GetUptime, Retention: retention, CapacityBytes: n.config.CapacityBytes,
+		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
+		GetUptime: n.log.GetUptime, Retention: retention, CapacityBytes: n.config.CapacityBytes,
 		CountMissingDeletions: func() (int64, error) {
 			_, err := n.log.CountLostDeletions()
 			return n.monitor.GetMissingDeletionCount(), err

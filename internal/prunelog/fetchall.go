@@ -25,6 +25,9 @@ var ErrIncomplete = errors.New("the log was not handed over completely")
 // memberConcurrency is the number of members that FetchAll reads at a time.
 const memberConcurrency = 32
 
+// maxListingRoundCount ends the requests of FetchAll if the gateway's table grows during each round of them.
+const maxListingRoundCount = 8
+
 // FetchAll asks at most maxEvictedCount evicted members, because each one that has stopped can cost evictedTimeout.
 const (
 	maxEvictedCount = 256
@@ -69,10 +72,6 @@ func CheckNodeLog(ctx context.Context, gateway *client.Client, position placemen
 // FetchAll is Fetch, through gateway, for every present member, for the recently evicted ones that answer, and for every leaver whose log a member keeps.
 // It passes each error that concerns one node to reportFailure, one call at a time, and continues.
 func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFailure func(error)) (Census, error) {
-	members, err := gateway.ListMembers(ctx)
-	if err != nil {
-		return Census{}, err
-	}
 	var mutex sync.Mutex
 	report := func(err error) {
 		mutex.Lock()
@@ -81,11 +80,15 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			reportFailure(err)
 		}
 	}
-	copies, census := findCopies(ctx, gateway, members, report)
+	members, err := collectListings(ctx, gateway, report)
+	if err != nil {
+		return Census{}, err
+	}
+	copies, census := findCopies(members, report)
 	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
 	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {
-		listed[members[index].Position] = &members[index]
+		listed[members[index].Position] = &members[index].Member
 	}
 	slices.SortFunc(positions, placement.Position.Compare)
 	var unverifiableCount atomic.Int64
@@ -214,17 +217,63 @@ func isUnanswered(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || hasStatus && statusErr.StatusCode == http.StatusServiceUnavailable
 }
 
-// findCopies asks each present or recently evicted member which logs it has, and returns their addresses by pruner.
-// A present member that did not answer has an entry without addresses.
-func findCopies(ctx context.Context, gateway *client.Client, members []client.Member, report func(error)) (map[placement.Position][]client.PruneLogAddress, Census) {
-	isPresent := func(member client.Member) bool {
-		return member.State != client.StateDeparted && member.State != client.StateRevoked
+func isPresent(member client.Member) bool {
+	return member.State != client.StateDeparted && member.State != client.StateRevoked
+}
+
+// listedMember is the gateway's record of a node, with the listing of its own log if it has answered.
+type listedMember struct {
+	client.Member
+	listing client.PruneLogListing
+	// isLate is set if the gateway's first list lacked this incarnation.
+	hasAnswered, isLate bool
+}
+
+// coversIncarnation reports whether the audit needs no further request to a node that is present in incarnation. The receiver is nil for an unlisted node.
+func (l *listedMember) coversIncarnation(incarnation uint64) bool {
+	return l != nil && (isPresent(l.Member) || l.Incarnation >= incarnation)
+}
+
+// collectListings returns the gateway's members with their listings, in ascending order of position.
+// A listing can add members to the gateway's table, so it repeats until the table has no new one.
+func collectListings(ctx context.Context, gateway *client.Client, report func(error)) ([]*listedMember, error) {
+	listed := map[placement.Position]*listedMember{}
+	for round := 0; ; round++ {
+		table, err := gateway.ListMembers(ctx)
+		if err != nil {
+			return nil, err
+		}
+		added := slices.DeleteFunc(table, func(member client.Member) bool { return listed[member.Position].coversIncarnation(member.Incarnation) })
+		if len(added) == 0 {
+			break
+		} else if round == maxListingRoundCount {
+			report(fmt.Errorf("the gateway lists %d further nodes after %d rounds of requests; repeat the command", len(added), round))
+			break
+		}
+		for _, member := range requestListings(ctx, gateway, added, report) {
+			listed[member.Position], member.isLate = member, round > 0
+		}
 	}
-	keptLogs, hasAnswered := make([][]client.KeptLog, len(members)), make([]bool, len(members))
-	isRecentlyEvicted := selectRecentlyEvicted(members)
+	members := slices.SortedFunc(maps.Values(listed), func(a, b *listedMember) int { return a.Position.Compare(b.Position) })
+	isReported := map[placement.Position]bool{}
+	for _, member := range members {
+		for _, id := range member.listing.UnknownMembers {
+			if !listed[id.Position].coversIncarnation(id.Incarnation) && !isReported[id.Position] {
+				isReported[id.Position] = true
+				report(fmt.Errorf("node %s: the gateway does not list it as a member, but %.12s does; repeat the command, or use another gateway", id.Position, member.Position))
+			}
+		}
+	}
+	return members, nil
+}
+
+// requestListings asks each of members that is present or recently evicted which logs it has.
+func requestListings(ctx context.Context, gateway *client.Client, members []client.Member, report func(error)) []*listedMember {
+	listed, isRecentlyEvicted := make([]*listedMember, len(members)), selectRecentlyEvicted(members)
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
 	for index, member := range members {
+		listed[index] = &listedMember{Member: member}
 		if !isPresent(member) && !isRecentlyEvicted[member.Position] {
 			continue
 		}
@@ -235,7 +284,7 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 			}
 			defer cancel()
 			listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: member.Position})
-			keptLogs[index], hasAnswered[index] = listing.Kept, err == nil
+			listed[index].listing, listed[index].hasAnswered = listing, err == nil
 			if !isPresent(member) && isUnanswered(err) {
 				return nil
 			}
@@ -246,21 +295,28 @@ func findCopies(ctx context.Context, gateway *client.Client, members []client.Me
 		})
 	}
 	_ = group.Wait() // The tasks return no error.
+	return listed
+}
 
+// findCopies returns the addresses of the logs that members have, by pruner. A present member that did not answer has an entry without addresses.
+func findCopies(members []*listedMember, report func(error)) (map[placement.Position][]client.PruneLogAddress, Census) {
 	copies, census := map[placement.Position][]client.PruneLogAddress{}, Census{}
-	for index, member := range members {
-		for _, kept := range keptLogs[index] {
+	for _, member := range members {
+		for _, kept := range member.listing.Kept {
 			copies[kept.Pruner] = append(copies[kept.Pruner], client.PruneLogAddress{Member: member.Position, Kept: &kept})
 		}
 	}
-	for index, member := range members {
+	for _, member := range members {
 		switch position := member.Position; {
-		case hasAnswered[index]:
+		case member.hasAnswered:
 			copies[position] = append(copies[position], client.PruneLogAddress{Member: position})
 			census.MemberCount++
-		case isPresent(member): // A copy from an earlier leave would look like a shortened log.
+		case isPresent(member.Member): // A copy from an earlier leave would look like a shortened log.
 			copies[position] = nil
-		case copies[position] == nil:
+		case copies[position] != nil:
+		case member.isLate && !isExcluded(member.Member):
+			report(fmt.Errorf("node %s: it may have left after its keepers were asked; repeat the command", position))
+		default:
 			census.AbsentCount++
 		}
 	}

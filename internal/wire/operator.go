@@ -53,6 +53,8 @@ type SurveyReply struct {
 type ListLog struct {
 	_   struct{} `cbor:",toarray"`
 	Log *api.KeptLog
+	// MemberDigests is empty, or has BucketCount digests of the sender's present members. The reply names the receiver's in each bucket that differs.
+	MemberDigests []uint64
 }
 
 // LogChunk locates bytes in a file of a prune log, which it names as ListLog does.

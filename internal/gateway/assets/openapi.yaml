@@ -158,6 +158,7 @@ paths:
                   missing_count: {type: integer, description: Deletions that the member has counted and its log lacks.}
                   expected_files: {type: array, description: The files that the pruner of a kept log had when it left., items: *logFile}
                   incarnation: {type: integer, format: int64, description: The incarnation in which the pruner of a kept log left.}
+                  unknown_members: {type: array, description: Present members that this member has and the gateway lacks., items: {type: object, properties: {position: *hex, incarnation: *count}}}
         default: *error
   /v1/prune-log/{name}:
     get:

@@ -1,0 +1,11 @@
+package mutation
+
+func init() {
+	byListing, byFetch := detectByTest("sim", "TestLogListingRevealsNewMembers"), detectByTest("prunelog", "TestFetchAllThroughAGatewayWithAnOutdatedTable")
+	registerMutations("audit members", []mutation{
+		{"a listing compares no members", byListing, []edit{{"logkeeper/service.go", "if address.Kept == nil {", "if false {"}}},
+		{"the table is taken once", byFetch, []edit{{"prunelog/fetchall.go", "if len(added) == 0 {", "if round > 0 {"}}},
+		{"unknown members are ignored", byFetch, []edit{{"prunelog/fetchall.go", "!listed[id.Position].coversIncarnation(id.Incarnation)", "false"}}},
+		{"a tombstone covers a return", byFetch, []edit{{"prunelog/fetchall.go", "l.Incarnation >= incarnation", "true"}}},
+	})
+}
