@@ -183,6 +183,7 @@ func newRevokeCommand() *cobra.Command {
 			"Repeating the command is harmless.",
 	}
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
+	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, as for a stolen key; writes can fail until then")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
 		if err != nil {
@@ -198,6 +199,7 @@ func newRevokeCommand() *cobra.Command {
 		if importErr == nil {
 			importErr = importMembers(command, issuer, members)
 		}
+		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
 		revocations, err := issuer.Revoke(arguments)
 		if err != nil {

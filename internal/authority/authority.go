@@ -47,6 +47,8 @@ type Authority struct {
 	members []api.Member
 	// survey is from SetSurvey, or nil.
 	survey func() (api.NetworkStatus, error)
+	// isForced is from SetForced.
+	isForced bool
 }
 
 // Create starts a new network in the empty directory, with founders at evenly spaced positions in the given order.

@@ -34,6 +34,7 @@ func TestRevokeCountsOnlyJoinersWithoutProblems(t *testing.T) {
 	authority := openWithActiveFounders(t)
 	targets, joiner := []string{authority.members[0].Position.String()}, authority.members[1].Position
 	authority.members[1].State = identity.StateJoining
+	authority.SetForced(true)
 	requireRefusal := func(expected string, survey func() (api.NetworkStatus, error)) {
 		t.Helper()
 		authority.SetSurvey(survey)
@@ -48,6 +49,37 @@ func TestRevokeCountsOnlyJoinersWithoutProblems(t *testing.T) {
 	authority.SetSurvey(buildSurvey(joiner, health.CodeNoLease, health.CodePossibleLoss))
 	if _, err := authority.Revoke(targets); err != nil {
 		t.Errorf("Revoke returned %v with a joiner that lacks only a lease, expected no error", err)
+	}
+}
+
+// A joiner whose filesystem is too small for its share reports only health.CodeJoining until that is full.
+func TestJoinersReplaceNoWorkingMember(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		targetProblems      []api.ProblemCode
+		isForced, isRefused bool
+	}{
+		"healthy or not surveyed": {nil, false, true},
+		"without a lease":         {[]api.ProblemCode{health.CodeNoLease}, false, true},
+		"unreachable":             {[]api.ProblemCode{health.CodeUnreachable}, false, false},
+		"failed disk":             {[]api.ProblemCode{health.CodeDiskFailed}, false, false},
+		"forced":                  {nil, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			authority := openWithActiveFounders(t)
+			target, joiner, lost := authority.members[0].Position, &authority.members[1], authority.members[2].Position
+			joiner.State = identity.StateJoining
+			nodes := []api.NodeSummary{{Position: joiner.Position, Problems: []api.ProblemCode{health.CodeJoining}}, {Position: lost, Problems: []api.ProblemCode{health.CodeUnreachable}}}
+			if testCase.targetProblems != nil {
+				nodes = append(nodes, api.NodeSummary{Position: target, Problems: testCase.targetProblems})
+			}
+			authority.SetSurvey(func() (api.NetworkStatus, error) { return api.NetworkStatus{Nodes: nodes}, nil })
+			authority.SetForced(testCase.isForced)
+			if _, err := authority.Revoke([]string{target.String()}); testCase.isRefused {
+				requireError(t, err, target.String()+" is not known to be lost")
+			} else if err != nil {
+				t.Errorf("Revoke returned %v, expected no error", err)
+			}
+		})
 	}
 }
 

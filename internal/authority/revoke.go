@@ -72,7 +72,7 @@ func (a *Authority) checkRemainingCertificates(isRevoked map[placement.Position]
 
 // checkRemainingMembers returns an error if revocations, with the undelivered ones, take an active or joining member of the imported table off
 // a ring that then has fewer of those than a close group. Joining members count, because after a large loss they become active only once
-// the lost ones are revoked. Whether a target still answers does not matter, or a stolen key could prevent its revocation.
+// the lost ones are revoked. No report shows that a join will finish, so they replace no working member unless SetForced allows it.
 func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
 	isRevoked := a.findRevoked()
 	for index := range revocations {
@@ -80,28 +80,32 @@ func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
 	}
 	getSurvey := sync.OnceValues(a.surveyNetwork)
 	for ringIndex := range a.network.GetRingCount() {
-		remainingCount, isReduced := 0, false
-		var joiners []placement.Position
+		remainingCount := 0
+		var joiners, targets []placement.Position
 		for _, member := range a.members {
 			switch {
 			case member.State != identity.StateActive && member.State != identity.StateJoining || !member.Certificate.RingPrefixes.HasRing(ringIndex):
 			case isRevoked[member.Position]:
-				isReduced = true
+				targets = append(targets, member.Position)
 			case member.State == identity.StateActive:
 				remainingCount++
 			default:
 				joiners = append(joiners, member.Position)
 			}
 		}
-		if !isReduced || remainingCount >= quorum.GroupSize {
+		if len(targets) == 0 || remainingCount >= quorum.GroupSize {
 			continue
 		}
-		var excluded strings.Builder
-		for _, position := range joiners {
-			survey, err := getSurvey()
-			if err != nil {
+		var survey api.NetworkStatus
+		if len(joiners) > 0 {
+			var err error
+			if survey, err = getSurvey(); err != nil {
 				return fmt.Errorf("ring %d would depend on joining members, and the survey of their health failed: %w", ringIndex, err)
 			}
+		}
+		activeCount := remainingCount
+		var excluded strings.Builder
+		for _, position := range joiners {
 			if problem := findJoinProblem(&survey, position); problem != "" {
 				fmt.Fprintf(&excluded, "; the joining member %s does not count (%s)", position, problem)
 			} else {
@@ -112,9 +116,25 @@ func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
 			return fmt.Errorf("revocation would leave %d active or joining members on ring %d, and a close group needs %d; admit and start replacements first%s",
 				remainingCount, ringIndex, quorum.GroupSize, excluded.String())
 		}
+		for _, position := range targets {
+			if !a.isForced && mayBeWorking(&survey, position) {
+				return fmt.Errorf("revocation would leave %d active members on ring %d, a close group needs %d, and member %s is not known to be lost; "+
+					"wait until the joining members are active, revoke only lost members, or pass --force if its key is stolen", activeCount, ringIndex, quorum.GroupSize, position)
+			}
+		}
 	}
 	return nil
 }
+
+// mayBeWorking is false only if survey shows that the member at position does not answer or has a failed disk, so that no quorum loses a vote with it.
+func mayBeWorking(survey *api.NetworkStatus, position placement.Position) bool {
+	return !slices.ContainsFunc(survey.Nodes, func(node api.NodeSummary) bool {
+		return node.Position == position && (slices.Contains(node.Problems, health.CodeUnreachable) || slices.Contains(node.Problems, health.CodeDiskFailed))
+	})
+}
+
+// SetForced sets whether joining members may replace working ones in Revoke. Stolen keys could otherwise answer the survey, block every join, and never be revoked.
+func (a *Authority) SetForced(isForced bool) { a.isForced = isForced }
 
 // SetSurvey sets the function with which Revoke gets the health of the members, if its result depends on joining ones.
 func (a *Authority) SetSurvey(survey func() (api.NetworkStatus, error)) { a.survey = survey }

@@ -32,6 +32,7 @@ func TestRevokeCountsOnlyActiveAndJoiningMembers(t *testing.T) {
 		if _, err := authority.ImportMembers(members); err != nil {
 			t.Fatal(err)
 		}
+		authority.SetForced(true)
 		authority.SetSurvey(buildSurvey(members[1].Position, health.CodeJoining))
 		if _, err := authority.Revoke([]string{members[0].Position.String()}); testCase.isRefused {
 			requireError(t, err, "would leave 6 active or joining members")

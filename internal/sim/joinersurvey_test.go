@@ -2,14 +2,11 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/health"
-	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -34,29 +31,5 @@ func TestSurveyReportsAJoinerWithoutAnAddress(t *testing.T) {
 		reachabilityErr = nil
 		problems = f.surveyJoiner(joiner)
 		f.require(len(problems) == 1, "%v has an address and the problems %v, expected only %s", joiner, problems, health.CodeJoining)
-	})
-}
-
-func TestKnownBugJoinerWithASmallFilesystemReportsNoProblem(t *testing.T) {
-	runKnownBug(t, "revoke-counts-joiner-with-small-filesystem", groupSize, func(f *guardFixture) error {
-		const recordCount = 64
-		for range recordCount {
-			f.callThrough(f.nearest[0], f.writeRecord, f.createRecordInGroup())
-		}
-		joiner := f.admitAtKey()
-		f.dropAllRequests(wire.MethodFetch) // The survey runs before the copy has filled the filesystem.
-		f.startNode(joiner)
-		f.sleep(time.Second)
-		joiner.disk.fs.SetLimit(joiner.disk.fs.GetAllocatedBytes() + recordCount/8*guardRecordSize)
-		f.restartAndSettle(joiner)
-		problems := f.surveyJoiner(joiner)
-		f.removeFilters()
-		f.sleep(time.Minute)
-		state := f.getKnownState(f.nearest[0], joiner)
-		f.require(state == identity.StateJoining, "%v is %s, expected its filesystem to block the join", joiner, state)
-		if len(problems) == 1 {
-			return fmt.Errorf("%v had only the problems %v, so a revocation counts it, but it cannot become active", joiner, problems)
-		}
-		return nil
 	})
 }

@@ -5,6 +5,9 @@ func init() {
 		{"blocked joiners count", detectByTest("authority", "TestRevokeCountsOnlyJoinersWithoutProblems"), []edit{
 			{"authority/revoke.go", `problem != ""`, "false"},
 		}},
+		{"joiners replace working members", detectByTest("authority", "TestJoinersReplaceNoWorkingMember"), []edit{
+			{"authority/revoke.go", "!a.isForced && mayBeWorking(&survey, position)", "false"},
+		}},
 		{"earlier revocations are not sent", detectByTest("authority", "TestUndeliveredRevocationsAreListedAndChecked"), []edit{
 			{"authority/revoke.go", "member.State != identity.StateRevoked", "false"},
 		}},
