@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ type HandOver struct {
 	isIntact map[api.KeptLog]bool
 	// ownLogAlarm is set while no member has all of the node's own log, and retries have ended.
 	ownLogAlarm atomic.Pointer[string]
+	// keptErrors has, by directory, why a kept log was not passed on whole although retries have ended. keptLogAlarm summarizes it.
+	keptErrors   map[string]error
+	keptLogAlarm atomic.Pointer[string]
 }
 
 // Reset discards the progress, after a leave has been canceled.
@@ -48,16 +52,33 @@ func (h *HandOver) Reset() {
 	clear(h.finished)
 	clear(h.digests)
 	clear(h.isIntact)
+	clear(h.keptErrors)
 	h.retryUntil = 0
+	h.keptLogAlarm.Store(nil)
 	h.ownLogAlarm.Store(nil)
 }
 
 // ListAlarms never blocks, and any task may call it.
-func (h *HandOver) ListAlarms() []string {
-	if alarm := h.ownLogAlarm.Load(); alarm != nil {
-		return []string{*alarm}
+func (h *HandOver) ListAlarms() (alarms []string) {
+	for _, alarm := range []*string{h.ownLogAlarm.Load(), h.keptLogAlarm.Load()} {
+		if alarm != nil {
+			alarms = append(alarms, *alarm)
+		}
 	}
-	return nil
+	return alarms
+}
+
+// setKeptError records the result for directory, which is a kept log or Directory, and updates the alarm.
+func (h *HandOver) setKeptError(directory string, err error) {
+	if h.keptErrors[directory] = err; err == nil {
+		delete(h.keptErrors, directory)
+	}
+	if len(h.keptErrors) == 0 {
+		h.keptLogAlarm.Store(nil)
+		return
+	}
+	cause := h.keptErrors[slices.Min(slices.Collect(maps.Keys(h.keptErrors)))]
+	h.keptLogAlarm.Store(new(fmt.Sprintf("not every log of an earlier leaver was handed over, so keep the directory %s for auditors: %v", Directory, cause)))
 }
 
 // SendLogs makes one attempt for each unfinished or changed log, and reports whether the node may depart in incarnation.
@@ -72,6 +93,12 @@ func (h *HandOver) SendLogs(incarnation uint64, retryTimeout time.Duration) bool
 	s.writeLock.Lock() // The node is leaving, so it accepts nothing after a write that is in progress.
 	logs, err := s.listKeptLogs()
 	s.writeLock.Unlock()
+	if err != nil && !mayRetry && h.keptErrors[Directory] == nil {
+		s.Logger.Warn("cannot list the logs of earlier leavers, so keep this directory for auditors", "directory", Directory, "error", err)
+	}
+	if err == nil || !mayRetry {
+		h.setKeptError(Directory, err)
+	}
 	isFinished := h.sendLog(nil, mayRetry) && (err == nil || !mayRetry)
 	for _, log := range h.orderCopies(logs) {
 		isFinished = h.sendLog(&log, mayRetry) && isFinished
@@ -143,7 +170,10 @@ func (h *HandOver) sendLog(log *api.KeptLog, mayRetry bool) bool {
 	}
 	cause := cmp.Or(result.failure, fileErr, errNoSpace)
 	switch {
+	case log != nil && result.copyCount == 0:
+		h.setKeptError(directory, cause)
 	case log != nil:
+		h.setKeptError(directory, fileErr)
 	case result.copyCount == 0 && !isEmpty:
 		h.ownLogAlarm.Store(new(fmt.Sprintf("no member has accepted the prune log, so keep the directory %s for auditors: %v", directory, cause)))
 	case fileErr != nil:

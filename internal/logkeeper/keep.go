@@ -18,12 +18,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-const (
-	// departureFile, in a kept log's directory, has the reading of this node's uptime clock at which the pruner left. It may be negative.
-	departureFile   = ".departure"
-	departureFormat = "version 1, uptime %d ns\n"
-)
-
 // HandleOffer answers wire.MethodOfferLog. The manifest is durable before the reply.
 func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) transport.Message {
 	content, id := encodeManifest(offer)
@@ -51,7 +45,7 @@ func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) t
 		return classifyError(err).NewReply()
 	}
 	err = s.writeCharged(priority, addedBytes, names, func() error {
-		if err := s.createLog(log, offer.Age); err != nil {
+		if err := s.createLog(log, clampAge(offer.Age)); err != nil {
 			return err
 		}
 		return vfs.ReplaceFile(s.FS, names[1], content)
@@ -147,7 +141,8 @@ func (s *Service) createLog(log *api.KeptLog, age time.Duration) error {
 			return err
 		}
 	}
-	return vfs.ReplaceFile(s.FS, path.Join(getLogDirectory(log), departureFile), fmt.Appendf(nil, departureFormat, s.GetUptime()-max(age, 0)))
+	s.ages.setDeparture(*log, s.Runtime.Now().Add(-age))
+	return s.saveAge(log, age)
 }
 
 func (s *Service) appendDurably(name string, size int64, data []byte) error {
@@ -167,25 +162,22 @@ func (s *Service) appendDurably(name string, size int64, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// getAge returns for how long log has been kept, by this node and those before it. It is 0 if that is unknown.
-func (s *Service) getAge(log *api.KeptLog) time.Duration {
-	var departedAt time.Duration
-	content, _ := vfs.ReadFile(s.FS, path.Join(getLogDirectory(log), departureFile))
-	if _, err := fmt.Sscanf(string(content), departureFormat, &departedAt); err != nil {
-		return 0
-	}
-	return max(0, s.GetUptime()-departedAt)
-}
-
+// removeExpiredLogs also saves the age of each remaining copy. A failure to save one only extends its retention after a restart.
 func (s *Service) removeExpiredLogs() error {
 	s.writeLock.Lock()
 	defer s.writeLock.Unlock()
 	logs, err := s.listKeptLogs()
+	var remaining []api.KeptLog
 	for _, log := range logs {
-		if s.getAge(&log) >= s.Retention {
-			err = errors.Join(err, s.removeLog(getLogDirectory(&log)))
+		var logErr error
+		if age := s.getAge(&log); age < s.Retention {
+			logErr = s.writeCharged(quota.PriorityRepair, vfs.BlockSize, []string{getDeparturePath(&log)}, func() error { return s.saveAge(&log, age) })
+		} else if logErr = s.removeLog(getLogDirectory(&log)); logErr == nil {
+			continue
 		}
+		remaining, err = append(remaining, log), errors.Join(err, logErr)
 	}
+	s.ages.finishScan(remaining, s.Runtime.Now())
 	return err
 }
 

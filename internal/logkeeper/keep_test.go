@@ -29,8 +29,8 @@ func startKeeper(t *testing.T, capacityBytes int64, retention time.Duration) (*S
 	}
 	view := &membership.View{Self: &identity.Member{State: identity.StateActive}}
 	return Start(Config{
-		Runtime: scheduler.NewProcess("keeper"), FS: fs, Account: account, GetView: func() *membership.View { return view },
-		GetUptime: scheduler.Now, Retention: retention, CapacityBytes: capacityBytes,
+		Runtime: scheduler.NewProcess("keeper"), FS: fs, UnmonitoredFS: fs, Account: account, GetView: func() *membership.View { return view },
+		Retention: retention, CapacityBytes: capacityBytes,
 	}), scheduler
 }
 

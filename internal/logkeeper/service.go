@@ -50,14 +50,15 @@ type Config struct {
 	Client  *rpc.Client
 	Logger  *slog.Logger
 	GetView func() *membership.View
+	// UnmonitoredFS is FS without the disk checks, for departureFile. The hourly write to a read-only copy must not fail the disk.
+	UnmonitoredFS vfs.FS
 	// FindMember returns the record, in any state, of the member at a position, or nil.
 	FindMember func(placement.Position) *identity.Member
 	// HasIncarnation, ListMembers and SyncTable are the methods of membership.Service.
 	HasIncarnation func(placement.Position, uint64) bool
 	ListMembers    func() []*identity.Member
 	SyncTable      func(*identity.Member) sched.Signal
-	// GetUptime is the clock of the node's prune log, on which a kept log expires after Retention.
-	GetUptime     func() time.Duration
+	// Retention is the running time after which a kept log expires.
 	Retention     time.Duration
 	CapacityBytes int64
 	// CountMissingDeletions returns the number of deletions that the node's own log has lost.
@@ -69,12 +70,14 @@ type Service struct {
 	Config
 	HandOver  *HandOver
 	writeLock sched.Mutex // protects the changes under Directory
+	ages      ageCache
 }
 
 // Start returns a service, and starts the task that removes expired logs.
 func Start(config Config) *Service {
 	s := &Service{Config: config, writeLock: sched.NewMutex(config.Runtime)}
-	s.HandOver = &HandOver{service: s, finished: map[string][]api.PruneLogFile{}, digests: map[api.PruneLogFile]record.Key{}, isIntact: map[api.KeptLog]bool{}}
+	s.ages.finishScan(nil, config.Runtime.Now())
+	s.HandOver = &HandOver{service: s, keptErrors: map[string]error{}, finished: map[string][]api.PruneLogFile{}, digests: map[api.PruneLogFile]record.Key{}, isIntact: map[api.KeptLog]bool{}}
 	config.Runtime.Go(func() {
 		for {
 			sched.Sleep(config.Runtime, time.Hour)
@@ -130,7 +133,10 @@ func (s *Service) sortByLeave(logs []api.KeptLog) {
 			if err != nil { // The copy may be the latest, so a request without an ID must get its error.
 				expected.Incarnation = new(uint64(math.MaxUint64))
 			}
-			ranks[log] = []uint64{*cmp.Or(expected.Incarnation, new(uint64)), uint64(math.MaxInt64 - s.getAge(&log))}
+			ranks[log] = []uint64{*cmp.Or(expected.Incarnation, new(uint64)), uint64(math.MaxInt64 - s.getAge(&log)), 0}
+			for _, file := range expected.Files { // Two copies from the hour before a restart have the same age, and a log only grows.
+				ranks[log][2] += uint64(file.Size)
+			}
 		}
 		return ranks[log]
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/membership"
@@ -11,7 +12,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/transport"
-	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/voting"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -19,7 +19,7 @@ import (
 var _ api.Network = (*Node)(nil)
 
 // addOperatorServices adds the parts that serve operators and auditors.
-func (n *Node) addOperatorServices(fs vfs.FS) {
+func (n *Node) addOperatorServices(fs *diskhealth.Monitor) {
 	n.monitor = monitor.New(monitor.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
 		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange,
@@ -27,10 +27,10 @@ func (n *Node) addOperatorServices(fs vfs.FS) {
 	retention := cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention)
 	n.log.SetRetention(retention)
 	n.logKeeper = logkeeper.Start(logkeeper.Config{
-		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger,
+		Runtime: n.runtime, FS: fs, UnmonitoredFS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger,
 		GetView:    func() *membership.View { return n.membership.GetStanding().View },
 		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
-		GetUptime: n.log.GetUptime, Retention: retention, CapacityBytes: n.config.CapacityBytes,
+		Retention: retention, CapacityBytes: n.config.CapacityBytes,
 		CountMissingDeletions: func() (int64, error) {
 			_, err := n.log.CountLostDeletions()
 			return n.monitor.GetMissingDeletionCount(), err

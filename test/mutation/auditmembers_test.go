@@ -8,4 +8,11 @@ func init() {
 		{"unknown members are ignored", byFetch, []edit{{"prunelog/fetchall.go", "!listed[id.Position].coversIncarnation(id.Incarnation)", "false"}}},
 		{"a tombstone covers a return", byFetch, []edit{{"prunelog/fetchall.go", "l.Incarnation >= incarnation", "true"}}},
 	})
+	byAlarm, byExpiry := detectByTest("sim", "TestLeaverReportsAnUnreadableKeptLog"), detectByTest("logkeeper", "TestKeptLogExpiresAfterItsRunningTime")
+	registerMutations("kept logs", []mutation{
+		{"an unlisted directory raises no alarm", byAlarm, []edit{{"logkeeper/handover.go", "h.setKeptError(Directory, err)", ""}}},
+		{"an unsent copy raises no alarm", byAlarm, []edit{{"logkeeper/handover.go", "h.setKeptError(directory, cause)", ""}}},
+		{"a partial copy raises no alarm", byAlarm, []edit{{"logkeeper/handover.go", "h.setKeptError(directory, fileErr)", ""}}},
+		{"a copy ages before the start", byExpiry, []edit{{"logkeeper/service.go", "finishScan(nil, config.Runtime.Now())", "finishScan(nil, 0)"}}},
+	})
 }
