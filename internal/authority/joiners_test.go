@@ -99,3 +99,19 @@ func TestUndeliveredRevocationsAreListedAndChecked(t *testing.T) {
 		t.Errorf("ListUndelivered returned %v after the delivery, expected none", authority.ListUndelivered())
 	}
 }
+
+func TestRevocationOfAnUnlistedKeyIsUndelivered(t *testing.T) {
+	authority := openWithActiveFounders(t)
+	unlisted, table := authority.members[0].Position, authority.members[1:]
+	authority.members = nil
+	if _, err := authority.Revoke([]string{unlisted.String()}); err != nil {
+		t.Fatal(err)
+	}
+	if undelivered := authority.ListUndelivered(); len(undelivered) > 0 {
+		t.Errorf("ListUndelivered returned %v without a table to check them against, expected none", undelivered)
+	}
+	authority.members = table
+	if undelivered := authority.ListUndelivered(); len(undelivered) != 1 || undelivered[0].Position() != unlisted {
+		t.Errorf("ListUndelivered returned %v, expected the revocation of %s", undelivered, unlisted)
+	}
+}

@@ -162,15 +162,18 @@ func findJoinProblem(survey *api.NetworkStatus, position placement.Position) api
 	return ""
 }
 
-// ListUndelivered returns the revocations of the network file whose members have another state in the imported table.
-// The node with that table would accept a confirmation from those members.
+// ListUndelivered returns the revocations of the network file that the imported table lacks, including those of keys that have not joined.
+// Without a table it returns none, because Revoke could not check what they would leave.
 func (a *Authority) ListUndelivered() (undelivered []identity.Member) {
+	if a.members == nil {
+		return nil
+	}
 	isUndelivered := map[placement.Position]bool{}
 	for _, member := range a.members {
 		isUndelivered[member.Position] = member.State != identity.StateRevoked
 	}
 	for _, revocation := range a.network.Revocations {
-		if isUndelivered[revocation.Position()] {
+		if isMissing, isListed := isUndelivered[revocation.Position()]; isMissing || !isListed {
 			undelivered = append(undelivered, revocation)
 		}
 	}

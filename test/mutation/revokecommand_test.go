@@ -8,6 +8,9 @@ func init() {
 		{"joiners replace working members", detectByTest("authority", "TestJoinersReplaceNoWorkingMember"), []edit{
 			{"authority/revoke.go", "!a.isForced && mayBeWorking(&survey, position)", "false"},
 		}},
+		{"revocations of unlisted keys are not sent", detectByTest("authority", "TestRevocationOfAnUnlistedKeyIsUndelivered"), []edit{
+			{"authority/revoke.go", "isMissing || !isListed", "isMissing && isListed"},
+		}},
 		{"earlier revocations are not sent", detectByTest("authority", "TestUndeliveredRevocationsAreListedAndChecked"), []edit{
 			{"authority/revoke.go", "member.State != identity.StateRevoked", "false"},
 		}},
