@@ -15,8 +15,8 @@ var (
 	ErrNotFound = errors.New("record not found")
 	// ErrUnavailable reports that too few members answered to decide. The caller may retry.
 	ErrUnavailable = errors.New("close group unavailable")
-	// ErrBusy reports that the node's link cannot carry the record in time. The caller may retry.
-	ErrBusy = errors.New("the node's link is busy")
+	// ErrBusy reports that the node's link or the members' disks cannot handle the record in time. The caller may retry.
+	ErrBusy = errors.New("the node is busy")
 	// ErrGroupFull reports that too many members of the close group have no space.
 	ErrGroupFull = errors.New("close group is full")
 	// ErrRefused reports an administrative request that the node's state or the request's content rules out.

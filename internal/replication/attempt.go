@@ -65,11 +65,13 @@ func (a *attempt) countStatus(status wire.Status) (count int) {
 	return count
 }
 
-// describe lists the members whose status is not expected.
-func (a *attempt) describe(expected wire.Status) string {
+// describe lists the members whose status is not expected. storing has those that have reported their copy of a write.
+func (a *attempt) describe(expected wire.Status, storing ...placement.Position) string {
 	var parts []string
 	for index, position := range a.group {
-		if status := a.statuses[index]; status == 0 {
+		if status := a.statuses[index]; slices.Contains(storing, position) {
+			parts = append(parts, fmt.Sprintf("%.8s: still storing the record", position))
+		} else if status == 0 {
 			parts = append(parts, fmt.Sprintf("%.8s: %s", position, wire.StatusNoReply))
 		} else if status != expected {
 			parts = append(parts, fmt.Sprintf("%.8s: %s", position, status))

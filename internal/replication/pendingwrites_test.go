@@ -4,10 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/sim/simsched"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 func TestPendingWriteWaitsOnlyForItsOwnQuorum(t *testing.T) {
@@ -84,4 +88,76 @@ func TestWaitingWriteLeavesTheMutexUnlockedAtShutdown(t *testing.T) {
 	if len(table.waiters) != 1 || !table.mutex.TryLock() {
 		t.Errorf("%d writes wait, expected 1 and an unlocked mutex", len(table.waiters))
 	}
+}
+
+func runWithPendingWriteTable(t *testing.T, run func(*pendingWriteTable)) {
+	scheduler := simsched.New(1)
+	t.Cleanup(scheduler.Close)
+	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+		run(&pendingWriteTable{runtime: runtime, backlogs: map[placement.Position]*memberBacklog{}})
+	})
+}
+
+// buildWriteReply returns an interim reply if status is zero.
+func buildWriteReply(position placement.Position, status wire.Status) rpc.Reply {
+	member := &identity.Member{}
+	member.Certificate.Position = position
+	return rpc.Reply{Peer: member, Message: status.NewReply(), IsInterim: status == 0}
+}
+
+func TestEndedWriteStaysInTheBacklogOnlyWhileItIsBeingStored(t *testing.T) {
+	group := placement.Group(placement.SpreadPositions(quorum.GroupSize))
+	for name, test := range map[string]struct {
+		isLocal bool
+		// statuses are the replies after the release. Zero is an interim reply.
+		statuses                            []wire.Status
+		expectedBytes, expectedBacklogCount int
+	}{
+		"no reply":                 {false, nil, 0, 1},
+		"local request":            {true, nil, smallRecordSize, 1},
+		"report":                   {false, []wire.Status{0}, smallRecordSize, 1},
+		"report and receipt":       {false, []wire.Status{0, wire.StatusOK}, 0, 0},
+		"report and timeout":       {false, []wire.Status{0, wire.StatusNoReply}, 0, 0},
+		"report after the timeout": {false, []wire.Status{wire.StatusNoReply, 0}, 0, 0},
+	} {
+		runWithPendingWriteTable(t, func(table *pendingWriteTable) {
+			write := table.admitWrite(group, smallRecordSize, 0)
+			backlog := table.backlogs[group[0]]
+			write.addRequest(group[0], test.isLocal)
+			write.release()
+			for _, status := range test.statuses {
+				write.addReply(buildWriteReply(group[0], status))
+			}
+			if backlog.byteCount != test.expectedBytes || backlog.storingBytes != test.expectedBytes || len(table.backlogs) != test.expectedBacklogCount {
+				t.Errorf("%s: the backlog is %+v and the table has %d, expected %d bytes and %d", name, *backlog, len(table.backlogs), test.expectedBytes, test.expectedBacklogCount)
+			}
+		})
+	}
+}
+
+func TestWritesToSlowDisksLeaveUploadBudgetToOtherGroups(t *testing.T) {
+	positions := placement.SpreadPositions(quorum.GroupSize + 1)
+	slowGroup, otherGroup := placement.Group(positions[:quorum.GroupSize]), placement.Group(positions[1:])
+	runWithPendingWriteTable(t, func(table *pendingWriteTable) {
+		var last *pendingWrite
+		for range sharedBudgetBytes / record.MaxSize {
+			if last = table.admitWrite(slowGroup, record.MaxSize, 0); last == nil {
+				t.Errorf("a write was refused at %d bytes, below sharedBudgetBytes", table.budgetBytes)
+				return
+			}
+			for _, position := range slowGroup[:quorum.MaxMissing+1] {
+				last.addRequest(position, false)
+				last.addReply(buildWriteReply(position, 0))
+			}
+		}
+		if table.admitWrite(slowGroup, record.MaxSize, 0) != nil || table.admitWrite(slowGroup, 1, 0) != nil {
+			t.Error("a write to a group with 3 slow disks was admitted above sharedBudgetBytes")
+		}
+		if last.release(); table.admitWrite(slowGroup, record.MaxSize, 0) == nil {
+			t.Error("a write was refused although a release had made room")
+		}
+		if table.admitWrite(otherGroup, record.MaxSize, 0) == nil {
+			t.Error("a write to a group with 2 slow disks was refused")
+		}
+	})
 }

@@ -45,9 +45,6 @@ const (
 // WriteRecord implements api.Node.
 func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	deadline := s.Runtime.Now().Add(requestTimeout)
-	if len(item.Data) > smallRecordSize {
-		return s.writeRecord(item, deadline, nil)
-	}
 	pending := s.pendingWrites.admitWrite(s.Membership.GetStanding().Ring.FindGroup(item.Key), len(item.Data), deadline.Add(admissionTimeout-requestTimeout))
 	if pending == nil {
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: earlier uploads to its group wait for the uplink or for the members' disks", item.Key, api.ErrBusy)
@@ -56,7 +53,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	return s.writeRecord(item, deadline, pending)
 }
 
-// writeRecord reports the receipts to pending, which is nil for a large record.
+// writeRecord reports its requests and their replies to pending.
 func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pending *pendingWrite) (api.WriteResult, error) {
 	needsScatter := len(item.Data) > s.getWholeSizeLimit()
 	sentBytes, copyCount := len(item.Data)*quorum.GroupSize, 1
@@ -103,6 +100,10 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 		}
 		link.Release()
 		cause := s.classifyFailure()
+		var storing []placement.Position
+		if s.Runtime.Now() >= deadline {
+			storing = current.listStoringMembers(view.Self.Position())
+		}
 		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
 			cause = api.ErrGroupFull
 		} else if s.hasGroupChanged(current, item.Key) || retries.waitToRetry(current) {
@@ -116,11 +117,11 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 			}
 			link = next
 			continue
-		} else if current.isQueued || s.Runtime.Now() >= deadline && current.hasQuorumWithCopy(view.Self.Position()) && pending.hasProgressingQuorum() {
+		} else if current.isQueued || current.hasResponsiveQuorum(storing) && pending.hasProgressingQuorum() {
 			cause = api.ErrBusy
 		}
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
-			item.Key, cause, len(receipts), quorum.Write, len(current.group), current.describe(wire.StatusOK))
+			item.Key, cause, len(receipts), quorum.Write, len(current.group), current.describe(wire.StatusOK, storing...))
 	}
 	result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
 	for index := range receipts {
@@ -164,11 +165,12 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	observeMissedWrite, pending := s.observeMissedWrites(header.Key), current.pending
 	fanout.Quorum = min(quorum.Write, len(current.group))
 	fanout.Observe = func(reply rpc.Reply) {
-		if observeMissedWrite(reply); reply.GetStatus() == wire.StatusOK {
-			pending.addReceipt(reply.Peer.Position())
+		if pending.addReply(reply); !reply.IsInterim {
+			observeMissedWrite(reply)
 		}
 	}
 	for _, member := range view.GetMembers(current.group) {
+		pending.addRequest(member.Position(), member.Position() == view.Self.Position())
 		fanout.SendWithInterimReply(member, buildWrite(view, member, header, data))
 	}
 	for _, joiner := range view.GetMembers(listJoiners(view, current.group, header.Key)) {
@@ -193,6 +195,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 		if reply.GetStatus() == wire.StatusIncomplete && current.resendDeadline != 0 && !slices.Contains(wholeReceivers, reply.Peer) {
 			// No relay can be relied on, so the member gets the whole record, and the time for it.
 			wholeReceivers, current.deadline = append(wholeReceivers, reply.Peer), current.resendDeadline
+			pending.addRequest(reply.Peer.Position(), false)
 			fanout.Send(reply.Peer, buildWholeWrite(header, data))
 		}
 		if reply.GetStatus() != wire.StatusOK {
@@ -237,16 +240,20 @@ func (a *attempt) isAwaitingDisks(view *membership.View, key record.Key) bool {
 	return storingCount+a.countStatus(wire.StatusOK) >= quorum.Write && slices.Equal(a.group, view.Ring.FindGroup(key))
 }
 
-// hasQuorumWithCopy reports whether a quorum has stored the record, or has reported its copy and given no other reply.
+// hasResponsiveQuorum reports whether a quorum has stored the record, has refused it for a full queue, or is in storing.
+func (a *attempt) hasResponsiveQuorum(storing []placement.Position) bool {
+	return a.countStatus(wire.StatusOK)+a.countStatus(wire.StatusBusy)+len(storing) >= quorum.Write
+}
+
+// listStoringMembers returns the members that have reported their copy and given no other reply.
 // It accepts wire.StatusNoReply, because the requests can time out at the same instant as the write.
-func (a *attempt) hasQuorumWithCopy(self placement.Position) bool {
-	count := a.countStatus(wire.StatusOK)
+func (a *attempt) listStoringMembers(self placement.Position) (storing []placement.Position) {
 	for index, position := range a.group {
 		if status := a.statuses[index]; (status == 0 || status == wire.StatusNoReply) && (position == self || slices.Contains(a.slowMembers, position)) {
-			count++
+			storing = append(storing, position)
 		}
 	}
-	return count >= quorum.Write
+	return storing
 }
 
 // receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.

@@ -17,7 +17,7 @@ type Fanout struct {
 	class   transport.Class
 	timeout time.Duration
 	pending []*identity.Member
-	// Observe, if set before the first Send, sees every reply, also after the fanout was dropped. It must not block.
+	// Observe, if set before the first Send, sees every reply, interim ones included, also after the fanout was dropped. It must not block.
 	Observe func(Reply)
 	// Quorum, if set before the first Send, delays the wake-up of a waiting Receive until that many replies have arrived,
 	// one has not succeeded, or the timeout expires. It must be at most the number of requests.
@@ -54,13 +54,18 @@ func (f *Fanout) SendObserved(peer *identity.Member, request transport.Message, 
 func (f *Fanout) SendWithInterimReply(peer *identity.Member, request transport.Message) {
 	sentAt, isReported := f.client.runtime.Now(), false
 	request.OnSlowHandler = func(bool) {
-		elapsed := f.client.runtime.Now().Sub(sentAt)
+		reply := Reply{Peer: peer, Elapsed: f.client.runtime.Now().Sub(sentAt), IsInterim: true}
 		f.mutex.Lock()
-		if !isReported {
-			isReported, f.replies = true, append(f.replies, Reply{Peer: peer, Elapsed: elapsed, IsInterim: true})
-			defer f.signal.Notify()
+		if isReported {
+			f.mutex.Unlock()
+			return
 		}
+		isReported, f.replies = true, append(f.replies, reply)
 		f.mutex.Unlock()
+		if f.Observe != nil {
+			f.Observe(reply)
+		}
+		f.signal.Notify()
 	}
 	f.Send(peer, request)
 }

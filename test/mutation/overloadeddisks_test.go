@@ -7,7 +7,19 @@ func init() {
 			{"replication/write.go", "&& pending.hasProgressingQuorum()", "&& false"},
 		}},
 		{"hung disks are reported as busy", detector, []edit{
-			{"replication/pendingwrites.go", "backlog.progressAt > since", "since > 0"},
+			{"replication/pendingwrites.go", "member.backlog.receiptAt > since", "since > 0"},
+		}},
+		{"a saved write leaves the backlogs of members that are storing it", detectByTest("sim", "TestWriteBehindTheCopiesOfSavedWritesIsRefusedEarly"), []edit{
+			{"replication/pendingwrites.go", "(!w.isReleased || member.hasCopy)", "!w.isReleased"},
+		}},
+		{"lost copies stay in a backlog", detectByTest("replication", "TestEndedWriteStaysInTheBacklogOnlyWhileItIsBeingStored"), []edit{
+			{"replication/pendingwrites.go", "(!w.isReleased || member.hasCopy)", "(!w.isReleased || member.requestCount > 0)"},
+		}},
+		{"writes to slow disks take the whole upload budget", detectByTest("replication", "TestWritesToSlowDisksLeaveUploadBudgetToOtherGroups"), []edit{
+			{"replication/pendingwrites.go", "t.budgetBytes > sharedBudgetBytes", "false"},
+		}},
+		{"a member with a full queue counts as down", detectByTest("replication", "TestMemberWithAFullQueueIsResponsive"), []edit{
+			{"replication/write.go", "+a.countStatus(wire.StatusBusy)", ""},
 		}},
 		{"a request timeout discards the reported copy", detectByTest("replication", "TestReportedCopyCountsAfterItsRequestTimesOut"), []edit{
 			{"replication/write.go", "(status == 0 || status == wire.StatusNoReply) && (position == self", "status == 0 && (position == self"},
