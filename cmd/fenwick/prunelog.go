@@ -113,7 +113,7 @@ func newPruneLogFetchCommand() *cobra.Command {
 		Use:   "fetch [--all] --gateway URL DIRECTORY",
 		Short: "Copy the log of one node, or of all, into a directory",
 		Long: "Copy a node's log into DIRECTORY, which may hold earlier copies and the logs of other nodes. A rerun downloads\n" +
-			"only the files whose size has changed, and fails if the node no longer has an entry that was fetched before.",
+			"only the files that have changed, and fails if the node no longer has an entry that was fetched before.",
 		Args: cobra.ExactArgs(1),
 	}
 	gateway := addGatewayFlags(command)

@@ -33,7 +33,7 @@ type PruneLogFile struct {
 	_    struct{} `cbor:",toarray"`
 	Name string   `json:"name"`
 	Size int64    `json:"size"`
-	// Digest is the SHA-256 of an expected file, or zero if that is unknown.
+	// Digest is the SHA-256 of the first Size bytes of an expected file, or of the newest file of a node's own log. It is zero if that is unknown.
 	Digest record.Key `json:"sha256,omitzero"`
 }
 

@@ -336,7 +336,7 @@ func TestPruneLogServesOnlyItsOwnFiles(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(dataDirectory, "outside"), []byte("private"), 0o600))
 	must(0, os.WriteFile(filepath.Join(logDirectory, "a.log"), []byte("entries"), 0o600))
 	must(0, os.Symlink("../outside", filepath.Join(logDirectory, "link")))
-	expectListing(`{"files":[{"name":"a.log","size":7}]}`)
+	expectListing(`{"files":[{"name":"a.log","size":7,"sha256":"87d05cd08817497883161da4d8a323c8986b6aa1c1fdff34d53fc824dec598b2"}]}`)
 	if actual := expectStatus(t, g, newRequest("GET", "/v1/prune-log/a.log", nil), 200).Body.String(); actual != "entries" {
 		t.Errorf("file content = %q, expected \"entries\"", actual)
 	}

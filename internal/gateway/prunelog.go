@@ -1,15 +1,19 @@
 package gateway
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 // listPruneLogFiles returns the regular files of the prune log in ascending order of name.
@@ -38,7 +42,27 @@ func (g *Gateway) listPruneLog(w http.ResponseWriter, _ *http.Request) error {
 	if err != nil {
 		return err
 	}
+	for index, file := range slices.Backward(files) {
+		if filepath.Ext(file.Name) == ".log" {
+			files[index].Digest = g.computePruneLogDigest(file)
+			break
+		}
+	}
 	return writeJSON(w, http.StatusOK, api.PruneLogListing{Files: files})
+}
+
+// computePruneLogDigest returns the SHA-256 of the first listed.Size bytes of a file, or zero if they are unreadable.
+func (g *Gateway) computePruneLogDigest(listed api.PruneLogFile) record.Key {
+	file, err := os.OpenInRoot(g.pruneLogDirectory, listed.Name)
+	if err != nil {
+		return record.Key{}
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.CopyN(hash, file, listed.Size); err != nil {
+		return record.Key{}
+	}
+	return record.Key(hash.Sum(nil))
 }
 
 func (g *Gateway) servePruneLogFile(w http.ResponseWriter, r *http.Request) error {

@@ -1,6 +1,7 @@
 package logkeeper
 
 import (
+	"errors"
 	"io/fs"
 	"path"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/vfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -73,5 +75,19 @@ func TestUnmountedLogIsNotListedAsEmpty(t *testing.T) {
 	s.FS = unmountedFS{s.FS}
 	if status := wire.Status(s.HandleList(&wire.ListLog{Log: &log}).Kind); status != wire.StatusDiskFailed {
 		t.Errorf("the listing has status %q, expected %q", status, wire.StatusDiskFailed)
+	}
+}
+
+func TestOwnListingHasTheDigestOfTheNewestFile(t *testing.T) {
+	s, _ := startKeeper(t, 1<<30, 0)
+	s.CountMissingDeletions = func() (int64, error) { return 0, nil }
+	expected := []api.PruneLogFile{{Name: testFileName, Size: 3}, {Name: "0000000001-0000000000000007.log", Size: 3, Digest: record.ComputeKey([]byte("abc"))}}
+	for _, file := range expected {
+		if err := errors.Join(s.FS.MakeDirectory(prunelog.Directory), vfs.ReplaceFile(s.FS, path.Join(prunelog.Directory, file.Name), []byte("abc"))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if listing, err := wire.Decode[api.PruneLogListing](s.HandleList(&wire.ListLog{})); err != nil || !slices.Equal(listing.Files, expected) {
+		t.Errorf("the listing is %+v (error %v), expected the files %v", listing, err, expected)
 	}
 }

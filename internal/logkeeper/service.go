@@ -202,6 +202,10 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 	if err = errors.Join(listErr, err); err == nil && request.Log == nil {
 		listing.Kept, err = s.listKeptLogs()
 		s.sortByLeave(listing.Kept)
+		if len(files) > 0 {
+			newest := &files[len(files)-1]
+			newest.Digest, _ = s.computeDigest(nil, *newest) // An unreadable file must not hide the others.
+		}
 	}
 	if err != nil {
 		return classifyError(err).NewReply()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
 )
 
 // Ways in which a node's log can contradict an earlier copy.
@@ -85,7 +86,7 @@ func (m *Mirror) GetResult() FetchResult {
 	return m.result
 }
 
-// Fetch copies the log of the node at position, except files whose size has not changed. It never discards an entry that it
+// Fetch copies the log of the node at position, except the files that have not changed. It never discards an entry that it
 // has fetched before: it saves a contradicting file beside the copy, and after the other files returns ErrRewritten or ErrDiscarded.
 func (m *Mirror) Fetch(ctx context.Context, position placement.Position, remote Remote) error {
 	var markerErr error
@@ -106,6 +107,9 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 	var servedIDs []fileID
 	var conflicts error
 	isSuperseded, failureCount := map[chainID]bool{}, 0
+	// A file may be forked unless a later one agrees with the mirror. Only a node's own listing has a digest; checkVersions compares kept copies.
+	hasDigest := slices.ContainsFunc(files, func(file client.PruneLogFile) bool { return file.Digest != record.Key{} })
+	mayBeForked := map[chainID]bool{}
 	for _, file := range slices.Backward(files) {
 		// The node chooses the names, so only well-formed ones become paths.
 		id, ok := parseFileName(file.Name)
@@ -113,7 +117,7 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 			continue
 		}
 		servedIDs = append(servedIDs, id)
-		if info, err := os.Stat(m.earlierPaths[position][id]); err == nil && info.Size() == file.Size {
+		if !mayBeForked[id.chain] && matchesListing(m.earlierPaths[position][id], file) {
 			m.mutex.Lock()
 			m.result.UnchangedCount++
 			m.mutex.Unlock()
@@ -133,11 +137,24 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 		}
 		failureCount = 0
 		err := m.saveCopy(position, id, download.content)
+		mayBeForked[id.chain] = hasDigest && (errors.Is(err, ErrRewritten) || m.earlierPaths[position][id] == "")
 		if conflicts = errors.Join(conflicts, err); err != nil && !errors.Is(err, ErrRewritten) {
 			return conflicts
 		}
 	}
 	return errors.Join(conflicts, checkContinuation(slices.Collect(maps.Keys(m.earlierPaths[position])), servedIDs))
+}
+
+// matchesListing reports whether path has the size of listed, and its digest if it has one. A restored node that repeats its deletions
+// often reaches the same size. The digest of its newest file covers the others through the hash chain.
+func matchesListing(path string, listed client.PruneLogFile) bool {
+	if info, err := os.Stat(path); err != nil || info.Size() != listed.Size {
+		return false
+	} else if listed.Digest == (record.Key{}) {
+		return true
+	}
+	content, err := newOSSource(path).readPrefix(maxFileSize)
+	return err == nil && startsWithFile(content, listed)
 }
 
 // checkContinuation returns ErrDiscarded unless served is one chain, and has the newest file of each chain in earlier.
@@ -193,6 +210,9 @@ func (m *Mirror) findPath(position placement.Position, id fileID) string {
 // saveBranch saves content, which contradicts the file path, beside it. It always returns ErrRewritten.
 func saveBranch(path string, content []byte) error {
 	conflictPath := fmt.Sprintf("%s%s%d.log", path, conflictInfix, len(content))
+	if other, err := os.ReadFile(conflictPath); err == nil && !bytes.Equal(other, content) {
+		conflictPath = fmt.Sprintf("%s%s%d-%.16s.log", path, conflictInfix, len(content), record.ComputeKey(content))
+	}
 	return errors.Join(fmt.Errorf("%w: another version of %s was saved as %s", ErrRewritten, path, conflictPath), saveConflict(path, conflictPath, content))
 }
 

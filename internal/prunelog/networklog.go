@@ -155,6 +155,9 @@ func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFi
 	for name, candidates := range l.candidates {
 		slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.getPriority(), a.getPriority()) })
 		files[name] = client.PruneLogFile{Name: name, Size: candidates[0].size}
+		if candidates[0].address.Kept == nil {
+			files[name] = candidates[0].expected // It may have a digest. checkVersions compares those of the kept copies.
+		}
 	}
 	l.considerEarlierFiles(files)
 	return slices.SortedFunc(maps.Values(files), func(a, b client.PruneLogFile) int { return cmp.Compare(a.Name, b.Name) }), nil

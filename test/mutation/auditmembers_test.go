@@ -15,4 +15,11 @@ func init() {
 		{"a partial copy raises no alarm", byAlarm, []edit{{"logkeeper/handover.go", "h.setKeptError(directory, fileErr)", ""}}},
 		{"a copy ages before the start", byExpiry, []edit{{"logkeeper/service.go", "finishScan(nil, config.Runtime.Now())", "finishScan(nil, 0)"}}},
 	})
+	byFork := detectByTest("prunelog", "TestFetchDetectsAForkOfEqualSize")
+	registerMutations("forked log", []mutation{
+		{"only sizes are compared", byFork, []edit{{"prunelog/fetch.go", "listed.Digest == (record.Key{})", "true"}}},
+		{"earlier files are not compared", byFork, []edit{{"prunelog/fetch.go", "!mayBeForked[id.chain] && ", ""}}},
+		{"a branch replaces another", byFork, []edit{{"prunelog/fetch.go", "!bytes.Equal(other, content)", "other == nil"}}},
+		{"a member lists no digest", detectByTest("logkeeper", "TestOwnListingHasTheDigestOfTheNewestFile"), []edit{{"logkeeper/service.go", "if len(files) > 0 {", "if false {"}}},
+	})
 }
