@@ -103,6 +103,7 @@ func (s *Service) runHandOver() {
 		changed.Wait(sched.Forever)
 	}
 	s.setAlarm(alarmHandOver, handOverText)
+	s.clearMemberAlarms()
 	// The other members on its side of a partition may learn of their revocations only through their heartbeats to this node.
 	earliestEnd := s.Runtime.Now().Add(s.Network.LeaseDuration())
 	for {
@@ -118,7 +119,15 @@ func (s *Service) runHandOver() {
 		s.setAlarm(alarmHandOver, handOverText)
 	}
 	for ; ; sched.Sleep(s.Runtime, s.Network.LeaseDuration()) { // The operator can put a file back at any time.
+		s.clearMemberAlarms() // A comparison from before the revocation may have raised one since.
 		s.setAlarm(alarmHandOver, s.describeUnindexedData())
+	}
+}
+
+// clearMemberAlarms clears the alarms of repairs and joins, which a revoked node never continues.
+func (s *Service) clearMemberAlarms() {
+	for _, kind := range []alarmKind{alarmPossibleLoss, alarmUnreachable, alarmFull, alarmTooSmall} {
+		s.clearCellAlarm(kind, record.RangeSet{record.FullRange})
 	}
 }
 
