@@ -73,8 +73,7 @@ func (n *Node) runLeave() {
 			}
 			changed.Wait(timeout)
 		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
-			n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
-			_ = n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave) // The next iteration has the newer record.
+			n.cancelLeaveIfNeeded()
 		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
 		case n.store.HasUnreadableData() && !coverage.isComplete:
@@ -105,6 +104,19 @@ func (n *Node) runLeave() {
 			n.departed.Notify()
 			return
 		}
+	}
+}
+
+// cancelLeaveIfNeeded cancels the leave if a ring lacks active members even with the tables of the panel. The node's own may lack a newcomer.
+func (n *Node) cancelLeaveIfNeeded() {
+	if !n.membership.SyncWithPanel() {
+		sched.Sleep(n.runtime, leavePollInterval)
+		return
+	}
+	standing := n.membership.GetStanding()
+	if standing.Self.GetState() == identity.StateLeaving && standing.HasLease(n.runtime.Now()) && !standing.Ring.HasFullGroups() {
+		n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
+		_ = n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave) // The next call has the newer record.
 	}
 }
 
