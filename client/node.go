@@ -29,6 +29,11 @@ func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
 	return list.Members, err
 }
 
+// SyncMembers has the node exchange its member table with other members, and fails if none answers.
+func (c *Client) SyncMembers(ctx context.Context) error {
+	return c.send(ctx, request{method: http.MethodPost, path: "/v1/members/sync"})
+}
+
 // ListLocalKeys returns the keys stored on the node, in ascending order.
 func (c *Client) ListLocalKeys(ctx context.Context) ([]Key, error) {
 	var keys []Key

@@ -195,9 +195,10 @@ func newRevokeCommand() *cobra.Command {
 		}
 		defer issuer.Close()
 		// A gateway that is down or wrong must not keep a revocation out of the network file.
+		syncErr := gateway.syncMembers(command.Context())
 		members, importErr := gateway.fetchMembers(command.Context())
 		if importErr == nil {
-			importErr = importMembers(command, issuer, members)
+			importErr = errors.Join(importMembers(command, issuer, members), syncErr)
 		}
 		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
@@ -212,6 +213,9 @@ func newRevokeCommand() *cobra.Command {
 			command.PrintErrln("The revocations are only in the network file. Repeat the command with --gateway to tell the running network.")
 			return nil
 		}
+		if importErr != nil {
+			return fmt.Errorf("the revocations are in the network file, but were not delivered, because they were not checked against a current member table; repeat the command: %w", importErr)
+		}
 		isTarget := map[placement.Position]bool{}
 		for _, revocation := range revocations {
 			isTarget[revocation.Position()] = true
@@ -224,9 +228,6 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("the revocations are in the network file, but were not delivered; repeat the command: %w", err)
 		}
-		if importErr != nil {
-			return fmt.Errorf("the revocations were delivered, but not checked against the member table, which may have other certificates of these keys; repeat the command: %w", importErr)
-		}
 		return nil
 	}
 	return command
@@ -234,6 +235,19 @@ func newRevokeCommand() *cobra.Command {
 
 // isSet reports whether the user named a gateway, for the commands that also work without one.
 func (f *gatewayFlags) isSet() bool { return f.url != "" || os.Getenv("FENWICK_GATEWAY") != "" }
+
+// syncMembers updates the gateway's member table, which may lack departures after a pause or a restart. It does nothing if the user named no gateway.
+func (f *gatewayFlags) syncMembers(ctx context.Context) error {
+	if !f.isSet() {
+		return nil
+	}
+	connection, err := f.newClient()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return connection.SyncMembers(ctx)
+}
 
 // fetchMembers returns the gateway's member table, or nil if the user named no gateway.
 func (f *gatewayFlags) fetchMembers(ctx context.Context) ([]api.Member, error) {

@@ -45,6 +45,8 @@ type Node interface {
 	GetStatus() Status
 	// ListMembers returns the member table in ascending order of position, departed members included.
 	ListMembers() []Member
+	// SyncMembers exchanges the member table with other members, and returns ErrRefused if that has failed.
+	SyncMembers() error
 	// ListEntries returns the first limit locally stored records within bounds, in ascending order.
 	ListEntries(bounds record.Range, limit int) []record.Entry
 	// StartLeave starts a graceful leave, which ends in StateDeparted.

@@ -129,6 +129,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /v1/local/keys":       g.serveLocalKeys,
 		"GET /v1/local/directory":  g.serveDataDirectory,
 		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
+		"POST /v1/members/sync":    g.syncMembers,
 		"POST /v1/revocations":     g.applyRevocations,
 		"GET /v1/prune-log":        g.listPruneLog,
 		"GET /v1/prune-log/{name}": g.servePruneLogFile,

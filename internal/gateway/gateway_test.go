@@ -303,6 +303,7 @@ func TestAccessPolicy(t *testing.T) {
 			send("GET", "/v1/status", "", testCase.expectedRead)
 			send("POST", "/v1/records", "", cmp.Or(testCase.expectedWrite, 201))
 			send("PUT", "/v1/records/"+record.ComputeKey(nil).String(), "", cmp.Or(testCase.expectedWrite, 201))
+			send("POST", "/v1/members/sync", "", cmp.Or(testCase.expectedWrite, 204))
 			send("POST", "/v1/revocations", "[]", cmp.Or(testCase.expectedWrite, 204))
 			send("POST", "/v1/leave", "", cmp.Or(testCase.expectedWrite, 401))
 			if isChanged := node.GetWriteCount() > 0; isChanged != (testCase.expectedWrite == 0) || !node.GetStatus().Voting {

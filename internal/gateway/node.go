@@ -26,6 +26,14 @@ func (g *Gateway) serveMembers(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, schema.MemberList{Members: replaceNil(g.node.ListMembers())})
 }
 
+func (g *Gateway) syncMembers(w http.ResponseWriter, _ *http.Request) error {
+	if err := g.node.SyncMembers(); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 // serveLocalKeys streams the keys page by page, so its memory does not depend on their number.
 func (g *Gateway) serveLocalKeys(w http.ResponseWriter, _ *http.Request) error {
 	writeBody(w, http.StatusOK, textType, nil)

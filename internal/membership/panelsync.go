@@ -1,18 +1,27 @@
 package membership
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 )
+
+// maxSyncedJoinerCount bounds the joining members that SyncMembers asks.
+const maxSyncedJoinerCount = 32
 
 // SyncWithPanel exchanges tables with each member of the panel, publishes the result, and reports whether any exchange has succeeded.
 // A lease does not show that the table is current. A silent member costs controlTimeout.
 func (s *Service) SyncWithPanel() bool {
+	return s.syncWithAll(s.GetStanding().findPanel(s.position, 1))
+}
+
+func (s *Service) syncWithAll(peers []*identity.Member) bool {
 	var hasSucceeded atomic.Bool
-	panel := s.GetStanding().findPanel(s.position, 1)
-	tasks := sched.NewTaskGroup(s.runtime, max(1, len(panel)))
-	for _, member := range panel {
+	tasks := sched.NewTaskGroup(s.runtime, max(1, len(peers)))
+	for _, member := range peers {
 		tasks.Go(func() {
 			if s.exchangeTables(member) {
 				hasSucceeded.Store(true)
@@ -22,4 +31,24 @@ func (s *Service) SyncWithPanel() bool {
 	tasks.Wait()
 	s.refreshView()
 	return hasSucceeded.Load()
+}
+
+// SyncMembers is SyncWithPanel for the authority, which counts members in this table. If the whole panel is lost, the joiners that replace it are asked.
+func (s *Service) SyncMembers() error {
+	self := s.GetStanding().Self
+	isSynced := s.SyncWithPanel()
+	if !isSynced {
+		joiners := slices.DeleteFunc(s.ListMembers(), func(member *identity.Member) bool {
+			return member.GetState() != identity.StateJoining || member.Position() == s.position
+		})
+		isSynced = s.syncWithAll(joiners[:min(len(joiners), maxSyncedJoinerCount)])
+	}
+	// A peer sends an evicted node no departures of others until it has joined again.
+	switch current := s.GetStanding().Self; {
+	case current.GetState() == identity.StateDeparted:
+		return errors.New("the node has departed, so its member table may be outdated; use the gateway of a member")
+	case !isSynced || current.Incarnation != self.Incarnation && !s.SyncWithPanel():
+		return errors.New("no other member has answered, so the member table may be outdated; use the gateway of a member that is connected")
+	}
+	return nil
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 )
@@ -24,4 +26,12 @@ func (n *Node) ListMembers() []api.Member {
 		}
 	}
 	return members
+}
+
+// SyncMembers implements api.Node.
+func (n *Node) SyncMembers() error {
+	if err := n.membership.SyncMembers(); err != nil {
+		return fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return nil
 }

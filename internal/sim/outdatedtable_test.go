@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -58,4 +60,45 @@ func TestLogListingRevealsNewMembers(t *testing.T) {
 				"ListPruneLog returned the unknown members %v and the error %v, with hasRecord = %t for %v", listing.UnknownMembers, err, hasRecord, newcomer)
 		})
 	}
+}
+
+// "fenwick revoke" counts the members in the gateway's table after SyncMembers.
+func TestSyncMembersFindsAMissedLeave(t *testing.T) {
+	for name, isEvicted := range map[string]bool{"within the lease": false, "after an eviction": true} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			gateway, leaver := f.getFarthest(), f.nearest[0]
+			var err error
+			var state identity.State
+			syncMembers := func(entry *member, _ *trackedRecord) {
+				err = entry.run.node.SyncMembers()
+				state = f.getKnownState(entry, leaver)
+			}
+			f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool { return sender == gateway || receiver == gateway })
+			f.askToLeave([]*member{leaver})
+			if f.sleep(time.Second); isEvicted {
+				f.requireDeparture(leaver, 2*time.Minute, true)
+				f.waitForEvictions(f.nearest[1], []*member{gateway})
+				f.callThrough(gateway, syncMembers, nil)
+				f.require(errors.Is(err, api.ErrRefused), "SyncMembers returned %v on a node that is cut off, expected %v", err, api.ErrRefused)
+			}
+			f.require(f.getKnownState(gateway, leaver) == identity.StateActive, "%v knows of the leave, expected an outdated table", gateway)
+			f.removeFilters()
+			f.callThrough(gateway, syncMembers, nil)
+			f.require(err == nil && state != identity.StateActive, "SyncMembers returned %v with %v in state %s, expected its leave", err, leaver, state)
+		})
+	}
+}
+
+func TestLastSurvivorSyncsWithAJoiner(t *testing.T) {
+	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
+		for _, m := range f.nearest[1:] {
+			f.stopNode(m, false)
+		}
+		survivor, joiner := f.nearest[0], f.admitAtKey()
+		f.startNode(joiner)
+		f.require(f.waitUntil(time.Minute, time.Second, func() bool { return f.getKnownState(survivor, joiner) != "" }), "%v does not list %v", survivor, joiner)
+		err := errors.New("no result")
+		f.callThrough(survivor, func(entry *member, _ *trackedRecord) { err = entry.run.node.SyncMembers() }, nil)
+		f.require(err == nil, "SyncMembers returned %v, so the lost members cannot be revoked", err)
+	})
 }

@@ -54,15 +54,20 @@ func TestRevokeFailsAfterAFailedImport(t *testing.T) {
 	gatewayURL, err := url.Parse(nodes[0].Gateway)
 	requireNoError(t, err)
 	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(gatewayURL) }}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/v1/members" {
-			http.Error(writer, "the test refuses the member table", http.StatusForbidden)
-			return
-		}
-		proxy.ServeHTTP(writer, request)
-	}))
-	defer server.Close()
-	requireFailure(t, "delivered, but not checked against the member table", cluster.buildRevokeArguments(server.URL, nodes[1])...)
-	waitUntilRevoked(t, nodes[2], nodes[1])
+	for _, refusedPath := range []string{"/v1/members", "/v1/members/sync"} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch request.URL.Path {
+			case refusedPath:
+				http.Error(writer, "the test refuses the member table", http.StatusForbidden)
+			case "/v1/revocations":
+				t.Errorf("revoke sent the revocations although %s had failed", refusedPath)
+			default:
+				proxy.ServeHTTP(writer, request)
+			}
+		}))
+		t.Cleanup(server.Close)
+		requireFailure(t, "were not delivered", cluster.buildRevokeArguments(server.URL, nodes[1])...)
+	}
 	runCommand(t, cluster.buildRevokeArguments(nodes[0].Gateway, nodes[1])...)
+	waitUntilRevoked(t, nodes[2], nodes[1])
 }

@@ -11,6 +11,12 @@ func init() {
 		{"revocations of unlisted keys are not sent", detectByTest("authority", "TestRevocationOfAnUnlistedKeyIsUndelivered"), []edit{
 			{"authority/revoke.go", "isMissing || !isListed", "isMissing && isListed"},
 		}},
+		{"an evicted gateway exchanges its table once", detectByTest("sim", "TestSyncMembersFindsAMissedLeave"), []edit{
+			{"membership/panelsync.go", "current.Incarnation != self.Incarnation", "self == nil"},
+		}},
+		{"the gateway exchanges no table", detectByTest("sim", "TestSyncMembersFindsAMissedLeave"), []edit{
+			{"membership/panelsync.go", "s.exchangeTables(member)", "member != nil"},
+		}},
 		{"earlier revocations are not sent", detectByTest("authority", "TestUndeliveredRevocationsAreListedAndChecked"), []edit{
 			{"authority/revoke.go", "member.State != identity.StateRevoked", "false"},
 		}},

@@ -123,6 +123,14 @@ paths:
       responses:
         "202": {$ref: "#/components/responses/Status"}
         default: *error
+  /v1/members/sync:
+    post:
+      operationId: syncMembers
+      summary: Exchange the member table with the node's panel
+      security: *writeSecurity
+      responses:
+        "204": {description: "The table has the records of each member that answered, and at least one did."}
+        default: *error
   /v1/revocations:
     post:
       operationId: applyRevocations

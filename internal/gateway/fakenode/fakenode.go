@@ -166,5 +166,8 @@ func (n *Node) ApplyRevocations(revocations []identity.Member) error {
 	return nil
 }
 
+// SyncMembers implements api.Node.
+func (n *Node) SyncMembers() error { return nil }
+
 // ConfirmRevocations implements api.Node.
 func (n *Node) ConfirmRevocations([]identity.Member) error { return nil }
