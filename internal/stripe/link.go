@@ -29,6 +29,10 @@ const (
 	maxSuspendedFactor = 32
 	// Large ones make room for at most maxSuspendedSeconds at the confirmed rate, because so many would outlast their timeouts on disks that are full.
 	maxSuspendedSeconds = 3
+	// For measurementLifetime after a measurement, a large transfer starts only if those in progress need less than maxOverlapSeconds.
+	// It delays them by about as long, which must fit into the margin between an accepted estimate and a request's timeout.
+	maxOverlapSeconds   = 3
+	measurementLifetime = 30 * time.Second
 	// ToleratedCongestion covers a full queue in a usual router. Above it, minActiveBytes shrinks in inverse proportion to the congestion.
 	ToleratedCongestion = 150 * time.Millisecond
 )
@@ -41,7 +45,7 @@ type LinkQueue struct {
 	minActiveBytes int
 	// GetCongestion, if set before the first use, is rpc.Client.GetCongestion.
 	GetCongestion func() time.Duration
-	// HasLargeTransfers, if set before the first use, selects maxSuspendedSeconds.
+	// HasLargeTransfers, if set before the first use, selects maxSuspendedSeconds and maxOverlapSeconds.
 	HasLargeTransfers bool
 
 	mutex       sync.Mutex // protects the fields below and those of each Reservation
@@ -55,6 +59,8 @@ type LinkQueue struct {
 	measuredSince  sched.Instant
 	measuredBytes  int
 	bytesPerSecond float64
+	// rateExpiresAt is the time until which bytesPerSecond counts as the link's rate, and not only as a lower bound.
+	rateExpiresAt sched.Instant
 	// recentBytes is the progress since recentSince, which gives a lower bound of the rate while no transfer waits.
 	recentSince sched.Instant
 	recentBytes int
@@ -159,6 +165,9 @@ func (q *LinkQueue) hasRoomLocked(next *Reservation) bool {
 	maxSuspendedBytes := maxSuspendedFactor * minActiveBytes
 	if q.HasLargeTransfers {
 		maxSuspendedBytes = maxSuspendedSeconds * confirmedBytes
+		if q.runtime.Now() < q.rateExpiresAt {
+			minActiveBytes = min(minActiveBytes, int(maxOverlapSeconds*q.bytesPerSecond))
+		}
 	}
 	return q.activeBytes-min(q.suspendedBytes, maxSuspendedBytes) < max(minActiveBytes/next.copyCount, confirmedBytes, 1)
 }
@@ -200,7 +209,13 @@ func (q *LinkQueue) checkWaiter(waiter *Reservation, deadline sched.Instant, gra
 	if isDiskBound && q.HasLargeTransfers {
 		deadline = deadline.Add(-maxBacklogDelay) // Those in progress need that long.
 	}
-	if isMeasured := q.updateRateLocked(now) && !isDiskBound; now < deadline && (!isMeasured || float64(backlogBytes) <= q.bytesPerSecond*deadline.Sub(now).Seconds()) {
+	isMeasured := q.updateRateLocked(now) && !isDiskBound
+	if isMeasured {
+		q.rateExpiresAt = now.Add(measurementLifetime)
+	} else if isDiskBound {
+		q.rateExpiresAt = 0
+	}
+	if now < deadline && (!isMeasured || float64(backlogBytes) <= q.bytesPerSecond*deadline.Sub(now).Seconds()) {
 		waiter.isAccepted = waiter.isAccepted || isMeasured
 		return nil
 	}

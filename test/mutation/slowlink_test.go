@@ -1,0 +1,9 @@
+package mutation
+
+func init() {
+	registerMutations("slowlink", []mutation{
+		{"large reads overlap whatever the link's rate", detectByTest("stripe", "TestLargeTransfersOnASlowLinkEndBeforeTheirDeadlines"), []edit{
+			{"stripe/link.go", "q.runtime.Now() < q.rateExpiresAt", "false"},
+		}},
+	})
+}
