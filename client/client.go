@@ -47,6 +47,8 @@ type Client struct {
 	httpClient    *http.Client
 	authorization string
 	retryCount    int
+	// backpressureTimeout is the age of a request from which each of its 429s counts towards retryCount.
+	backpressureTimeout time.Duration
 	// stallTimeout bounds one read of a stream.
 	stallTimeout  time.Duration
 	lastSuccessAt atomic.Pointer[time.Time]
@@ -72,6 +74,12 @@ func WithToken(token string) Option {
 // Nor does one in its first 30 s while another request awaits its reply.
 func WithRetries(retryCount int) Option { return func(c *Client) { c.retryCount = retryCount } }
 
+// WithBackpressureTimeout replaces the 5 minutes of WithRetries. A gateway admits retries in no order, so a request can wait for many later ones.
+// Only a caller with a finite number of requests should remove that bound.
+func WithBackpressureTimeout(timeout time.Duration) Option {
+	return func(c *Client) { c.backpressureTimeout = timeout }
+}
+
 // WithHTTPClient replaces the default HTTP client.
 func WithHTTPClient(httpClient *http.Client) Option {
 	return func(c *Client) { c.httpClient = httpClient }
@@ -91,8 +99,9 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 		return nil, fmt.Errorf("invalid gateway URL %q: expected http://HOST:PORT or https://HOST:PORT", parsed.Redacted())
 	}
 	c := &Client{
-		baseURL:      strings.TrimRight(parsed.String(), "/"),
-		stallTimeout: transferTimeout,
+		baseURL:             strings.TrimRight(parsed.String(), "/"),
+		stallTimeout:        transferTimeout,
+		backpressureTimeout: maxRetryAfter,
 		httpClient: &http.Client{Transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
 			DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
@@ -138,7 +147,7 @@ func (c *Client) send(ctx context.Context, call request) error {
 			c.lastSuccessAt.Store(new(time.Now()))
 			return nil
 		}
-		if c.retryCount == 0 || !c.isBackpressure(err, startedAt) || time.Since(startedAt) > maxRetryAfter {
+		if c.retryCount == 0 || !c.isBackpressure(err, startedAt) || time.Since(startedAt) > c.backpressureTimeout {
 			failureCount++
 		}
 		if !isRetryable || failureCount > c.retryCount || errors.Is(err, ctx.Err()) {

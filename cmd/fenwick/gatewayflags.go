@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"syscall"
@@ -61,7 +62,12 @@ func (f *gatewayFlags) newClient() (*client.Client, error) {
 		return nil, errors.New("no gateway given: pass --gateway URL or set FENWICK_GATEWAY")
 	}
 	token := strings.TrimSpace(cmp.Or(f.token, os.Getenv("FENWICK_TOKEN")))
-	return client.New(url, client.WithToken(token), client.WithRetries(f.retryCount))
+	return client.New(url, append(f.listRetryOptions(), client.WithToken(token))...)
+}
+
+// listRetryOptions lets a refused request wait for as long as the command's others succeed, which ends with the command's work.
+func (f *gatewayFlags) listRetryOptions() []client.Option {
+	return []client.Option{client.WithRetries(f.retryCount), client.WithBackpressureTimeout(math.MaxInt64)}
 }
 
 // newNodeClient is newClient, and checks that the gateway which --data-dir selects is that node's.
