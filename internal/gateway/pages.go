@@ -69,6 +69,10 @@ func writePage[Page listingPage | errorPage](w http.ResponseWriter, status int, 
 // serveDirectory writes an index page in which a subdirectory's link ends with "/", as rclone and wget expect.
 func (g *Gateway) serveDirectory(w treeResponse, r *http.Request, directory tree.Entry, hasParent bool) error {
 	if !strings.HasSuffix(r.URL.Path, "/") {
+		// rclone gets such a URL only as a file. It would follow the redirect, and save the index in place of the directory.
+		if r.Method == http.MethodGet && strings.HasPrefix(r.UserAgent(), "rclone/") {
+			return newError(schema.CodeBadRequest, "%q is a directory, so its URL must end with \"/\"", r.URL.Path)
+		}
 		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusMovedPermanently)
 		return nil
 	}

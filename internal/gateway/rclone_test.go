@@ -49,3 +49,32 @@ func TestDocumentedRcloneCommandCopiesEveryName(t *testing.T) {
 		}
 	}
 }
+
+func TestDocumentedRcloneCommandLeavesNoOtherBytes(t *testing.T) {
+	command := string(regexp.MustCompile(`(?m)^rclone .*$`).Find(must(os.ReadFile("../../docs/archiving.md"))))
+	rclone, err := exec.LookPath("rclone")
+	if err != nil {
+		t.Skip("rclone is not installed")
+	}
+	node, workingDirectory := fakenode.New(), t.TempDir()
+	server := httptest.NewServer(New(Config{Node: node}))
+	defer server.Close()
+	copyVersion := func(content, operands string) error {
+		root := importFiles(t, node, map[string][]byte{"letters/a.txt": []byte(content)})
+		line := strings.NewReplacer("$FENWICK_GATEWAY/ipfs/CID", server.URL+root, ":http: copied", operands).Replace(command)
+		process := exec.CommandContext(t.Context(), rclone, strings.Fields(line)[1:]...)
+		process.Dir, process.Env = workingDirectory, []string{"HOME=" + workingDirectory}
+		return process.Run()
+	}
+	for _, version := range []struct{ content, operands string }{{"draft", ":http: copied"}, {"corrected", ":http: copied"}, {"final", ":http:letters/ copied/letters"}} {
+		err := copyVersion(version.content, version.operands)
+		if actual, _ := os.ReadFile(filepath.Join(workingDirectory, "copied/letters/a.txt")); err != nil || string(actual) != version.content {
+			t.Errorf("rclone returned %v and left %q, expected %q", err, actual, version.content)
+		}
+	}
+	if copyVersion("draft", ":http:letters subdirectory") == nil {
+		if _, err := os.Stat(filepath.Join(workingDirectory, "subdirectory/a.txt")); err != nil {
+			t.Errorf("rclone succeeded for a directory without a final slash, but: %v", err)
+		}
+	}
+}
