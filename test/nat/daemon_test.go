@@ -91,7 +91,10 @@ type wholeNode struct {
 }
 
 // foundNetwork creates a network whose founders are nodes, each at the default port of getPublicIP(index), and starts them.
-func foundNetwork(t *topology, nodes []*wholeNode) {
+// It admits joiners too, but does not start them.
+func foundNetwork(t *topology, nodes []*wholeNode, joiners ...*wholeNode) {
+	founderCount := len(nodes)
+	nodes = slices.Concat(nodes, joiners)
 	directory := t.TempDir()
 	binaryPath, authorityFlag := filepath.Join(directory, "fenwick"), "--authority-dir="+filepath.Join(directory, "authority")
 	runProgram := func(name string, arguments ...string) string {
@@ -112,7 +115,7 @@ func foundNetwork(t *topology, nodes []*wholeNode) {
 		keys = append(keys, fields[len(fields)-1])
 		founders = append(founders, fmt.Sprintf("%s@/ip4/%s/tcp/%d", fields[len(fields)-1], getPublicIP(node.index), defaultPeerPort))
 	}
-	runProgram(binaryPath, append([]string{"network", "init", authorityFlag, "--capacity", nodeCapacity}, founders...)...)
+	runProgram(binaryPath, append([]string{"network", "init", authorityFlag, "--capacity", nodeCapacity}, founders[:founderCount]...)...)
 	for index, certificate := range strings.Split(runProgram(binaryPath, append([]string{"admit", authorityFlag}, keys...)...), "\n") {
 		node := nodes[index]
 		if err := os.WriteFile(node.dataDirectory+".json", []byte(certificate), 0o600); err != nil {
@@ -123,7 +126,9 @@ func foundNetwork(t *topology, nodes []*wholeNode) {
 				t.Logf("log of node %d:\n%s", node.index, content[max(0, len(content)-2000):])
 			}
 		})
-		node.start()
+		if index < founderCount {
+			node.start()
+		}
 	}
 }
 

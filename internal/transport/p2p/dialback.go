@@ -80,21 +80,21 @@ func (n *natTraversal) performDialBack(stream network.Stream) (result byte, err 
 	defer slot.Done()
 	ctx, cancel := context.WithTimeout(n.ctx, dialBackTimeout)
 	defer cancel()
-	if n.probeAddresses(ctx, key, []multiaddr.Multiaddr{address}) != nil {
+	if n.transport.probeAddresses(ctx, key, []multiaddr.Multiaddr{address}) != nil {
 		return dialBackFailure, n.ctx.Err()
 	}
 	return dialBackSuccess, nil
 }
 
 // probeAddresses returns nil if a new connection to one of the public ones among addresses reaches key.
-func (n *natTraversal) probeAddresses(ctx context.Context, key identity.PublicKey, addresses []multiaddr.Multiaddr) error {
+func (t *Transport) probeAddresses(ctx context.Context, key identity.PublicKey, addresses []multiaddr.Multiaddr) error {
 	var candidates []multiaddr.Multiaddr
 	for _, address := range addresses {
 		resolved, _ := madns.Resolve(ctx, address) // A name without addresses is a failure.
 		candidates = append(candidates, multiaddr.FilterAddrs(resolved, isPublicDirectAddress)...)
 	}
 	// A bulk connection leaves from a new port, and does not replace the main connection.
-	c, err := n.transport.dialExtra(ctx, key, kindBulk, candidates)
+	c, err := t.dialExtra(ctx, key, kindBulk, candidates)
 	if err == nil {
 		c.retire()
 	}

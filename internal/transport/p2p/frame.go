@@ -44,6 +44,8 @@ const (
 	// frameHandlerRunning states that the handler of a request has run for transport.ProgressInterval, and frameHandlerReturned that it has then returned.
 	frameHandlerRunning
 	frameHandlerReturned
+	// frameDialRequest asks the receiver to dial the sender's advertised addresses.
+	frameDialRequest
 )
 
 // flagReportSlowHandler asks for frameHandlerRunning and frameHandlerReturned.
@@ -136,7 +138,8 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 			int(h.payloadSize) <= h.getMessageSize() && h.lane == selectLane(h.lane.getClass(), h.getMessageSize())
 	case frameContinuation, frameTunnel:
 		isValid = isValid && h.payloadSize > 0
-	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress, frameCheckpoint, frameAcknowledgement, frameHandlerRunning, frameHandlerReturned:
+	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress, frameCheckpoint, frameAcknowledgement, frameHandlerRunning, frameHandlerReturned,
+		frameDialRequest:
 		isValid = isValid && h.payloadSize == 0
 	default:
 		isValid = false

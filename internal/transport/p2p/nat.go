@@ -71,7 +71,7 @@ func (t *Transport) addNATTraversal(bus event.Bus, upgrader libp2ptransport.Upgr
 		return errors.New("Config.NATTraversal requires Config.ListPeers")
 	}
 	n := &natTraversal{
-		transport: t, members: &memberCache{listPeers: t.config.ListPeers, localKey: t.publicKey}, newHostObserved: make(chan struct{}, 1),
+		transport: t, members: t.members, newHostObserved: make(chan struct{}, 1),
 		memberDialBacks:   counter{unit: "dial-backs for members", limit: maxMemberDialBackCount},
 		outsiderDialBacks: counter{unit: "dial-backs for other keys", limit: maxOutsiderDialBackCount},
 		state:             reachability{reservations: map[identity.PublicKey][]multiaddr.Multiaddr{}},
@@ -222,6 +222,7 @@ func (n *natTraversal) runRounds() {
 func (n *natTraversal) runRound(local []multiaddr.Multiaddr) bool {
 	testers, hosts := n.observeHosts(n.drawTesters())
 	if len(testers) == 0 {
+		n.requestDials()
 		return false
 	}
 	n.mutex.Lock()
@@ -263,7 +264,7 @@ func (t *Transport) CheckReachable() error {
 		// No round has a result if no peer serves dial-backs, or for private addresses.
 		return nil
 	}
-	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; that needs a member with a public address and NAT traversal on",
+	return fmt.Errorf("%w yet: no peer has confirmed one of its addresses %v; if no member with a public address has NAT traversal on, open or forward the TCP port and set peers.advertise",
 		ErrNotReachable, t.GetAddresses())
 }
 

@@ -82,6 +82,8 @@ func (r *receiver) readFrame() error {
 		r.receiveAcknowledgement(header, now)
 	case frameHandlerRunning, frameHandlerReturned:
 		r.receiveHandlerReport(header)
+	case frameDialRequest:
+		r.receiveDialRequest()
 	case frameGoAway:
 		r.receiveGoAway()
 	case frameTunnel:

@@ -66,6 +66,8 @@ type remote struct {
 	progressAt atomic.Int64
 	// isMember is set under mutex once Config.IsMember has accepted key.
 	isMember atomic.Bool
+	// isDialRequested is set while a frameDialRequest of the peer is served.
+	isDialRequested atomic.Bool
 
 	// mutex protects the fields below and those of the connections. It is never held during I/O or a call's callback.
 	mutex sync.Mutex

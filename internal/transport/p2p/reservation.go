@@ -130,7 +130,7 @@ func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey, isRe
 	}
 	// Only a dial from a new port shows that other members can reach the relay.
 	if !isRenewal && (conn.Stat().Direction == network.DirInbound || n.isPunched(conn)) {
-		if err := n.probeAddresses(ctx, key, relayAddresses); err != nil {
+		if err := n.transport.probeAddresses(ctx, key, relayAddresses); err != nil {
 			return nil, nil, err
 		}
 	}

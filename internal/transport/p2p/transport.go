@@ -61,7 +61,7 @@ type Config struct {
 	// router reachable. It is off by default because it sends port mapping requests to the local network and costs memory
 	// for each connection. Turn it on for every node of a network on the Internet. See journal/transport.md.
 	NATTraversal bool
-	// ListPeers returns the current members. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
+	// ListPeers returns the current members, which may ask to be dialed. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
 	ListPeers func() []transport.Peer
 	// OnAddressesChanged, unless nil, receives each new result of GetAddresses. Calls do not overlap.
 	OnAddressesChanged func(addresses []string)
@@ -87,6 +87,9 @@ type Transport struct {
 	limiter *uploadLimiter
 	// nat is nil without NATTraversal.
 	nat *natTraversal
+	// members is unusable without Config.ListPeers.
+	members        *memberCache
+	requestedDials counter
 	// closers are closed in reverse order.
 	closers   []io.Closer
 	closeOnce sync.Once
@@ -135,6 +138,8 @@ func New(config Config) (*Transport, error) {
 			outsiderWindows: counter{unit: "bytes of other keys' stream windows", limit: maxOutsiderWindowBytes},
 			windowGrowth:    counter{unit: "bytes of enlarged stream windows", limit: maxWindowGrowthBytes},
 		},
+		members:          &memberCache{listPeers: config.ListPeers, localKey: config.Key.Public()},
+		requestedDials:   counter{unit: "requested dials", limit: maxRequestedDialCount},
 		getTCPState:      (*socket).getTCPState,
 		closed:           make(chan struct{}),
 		addressesChanged: make(chan struct{}, 1),
