@@ -3,16 +3,13 @@
 package nat
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // Six routers get a new address, and only the seventh still reaches their old ones. See journal/old-address-confirmed-by-one-member.md.
-func TestKnownBugOneMemberKeepsAnOldAddressConfirmed(t *testing.T) {
+func TestNewAddressIsPublishedAlthoughOneMemberConfirmsTheOld(t *testing.T) {
 	const observationTime = 30 * time.Second // three times the documented delay of a dial-back after a change of address
 	network := newTopology(t)
 	nodes, routers := addWholeHomes(network, 7)
@@ -29,15 +26,17 @@ func TestKnownBugOneMemberKeepsAnOldAddressConfirmed(t *testing.T) {
 			add rule ip router partial_route ip daddr %s ip saddr != %s drop`, newIP, oldIP, getPublicIP(nodes[0].index))
 	}
 	lacksNewAddress := func(node *wholeNode) bool { return node.countAddresses("/ip4/198.51.100.10") != len(nodes)-1 }
-	time.Sleep(observationTime)
-	var symptom error
+	startTime := time.Now()
+	waitUntil(network, "the new addresses are known, or observationTime has passed", func() bool {
+		return !slices.ContainsFunc(nodes, lacksNewAddress) || time.Since(startTime) > observationTime
+	})
 	if slices.ContainsFunc(nodes, lacksNewAddress) {
-		symptom = fmt.Errorf("after %v, the first node knows %d of %d new addresses", observationTime, nodes[0].countAddresses("/ip4/198.51.100.10"), len(nodes)-1)
+		t.Errorf("after %v, the first node knows %d of %d new addresses", observationTime, nodes[0].countAddresses("/ip4/198.51.100.10"), len(nodes)-1)
 	}
+	waitUntilServing(network, nodes, 0)
 
 	for index, router := range routers[1:] {
 		router.replacePublicIP(getPublicIP(nodes[1+index].index), getPublicIP(101+index))
 	}
 	waitUntil(network, "the new addresses are known once no member reaches the old ones", func() bool { return !slices.ContainsFunc(nodes, lacksNewAddress) })
-	knownbug.Expect(t, "old-address-confirmed-by-one-member", symptom)
 }

@@ -47,6 +47,8 @@ type connection struct {
 	isHidden atomic.Bool
 	// streamCount counts the open yamux streams.
 	streamCount atomic.Int32
+	// addressReplies is nil unless a frameAddressReply is expected, for which it has room.
+	addressReplies atomic.Pointer[chan frameHeader]
 
 	// remote.mutex protects the fields below.
 	queue  sendQueue

@@ -62,7 +62,9 @@ func (t *Transport) dial(r *remote, addresses []string) {
 			failed = r.removeCallsLocked((*call).isWaiting)
 		}
 		r.mutex.Unlock()
-		failCalls(failed, err)
+		if failCalls(failed, err); err != nil && t.nat != nil {
+			notify(t.nat.dialFailed)
+		}
 		return
 	}
 }

@@ -88,17 +88,22 @@ func (n *natTraversal) performDialBack(stream network.Stream) (result byte, err 
 
 // probeAddresses returns nil if a new connection to one of the public ones among addresses reaches key.
 func (t *Transport) probeAddresses(ctx context.Context, key identity.PublicKey, addresses []multiaddr.Multiaddr) error {
+	c, err := t.dialProbe(ctx, key, addresses)
+	if err == nil {
+		c.retire()
+	}
+	return err
+}
+
+// dialProbe returns a new connection to key at one of the public ones among addresses. The caller must retire it.
+func (t *Transport) dialProbe(ctx context.Context, key identity.PublicKey, addresses []multiaddr.Multiaddr) (*connection, error) {
 	var candidates []multiaddr.Multiaddr
 	for _, address := range addresses {
 		resolved, _ := madns.Resolve(ctx, address) // A name without addresses is a failure.
 		candidates = append(candidates, multiaddr.FilterAddrs(resolved, isPublicDirectAddress)...)
 	}
 	// A bulk connection leaves from a new port, and does not replace the main connection.
-	c, err := t.dialExtra(ctx, key, kindBulk, candidates)
-	if err == nil {
-		c.retire()
-	}
-	return err
+	return t.dialExtra(ctx, key, kindBulk, candidates)
 }
 
 // isPunched reports whether conn, which is direct, was dialed from a listening port.
@@ -142,8 +147,11 @@ func (n *natTraversal) shufflePublicConns() []network.Conn {
 }
 
 // drawTesters returns up to testerCount connected members that serve dial-backs.
-func (n *natTraversal) drawTesters() (testers []peer.ID) {
-	for _, conn := range n.shufflePublicConns() {
+func (n *natTraversal) drawTesters() []peer.ID { return n.selectTesters(n.shufflePublicConns()) }
+
+// selectTesters returns the first testerCount members among the peers of conns that serve dial-backs.
+func (n *natTraversal) selectTesters(conns []network.Conn) (testers []peer.ID) {
+	for _, conn := range conns {
 		id := conn.RemotePeer()
 		if len(testers) == testerCount || slices.Contains(testers, id) {
 			continue

@@ -46,6 +46,9 @@ const (
 	frameHandlerReturned
 	// frameDialRequest asks the receiver to dial the sender's advertised addresses.
 	frameDialRequest
+	// frameAddressRequest asks for a frameAddressReply, which has the IP address from which the requester is connected.
+	frameAddressRequest
+	frameAddressReply
 )
 
 // flagReportSlowHandler asks for frameHandlerRunning and frameHandlerReturned.
@@ -139,7 +142,7 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 	case frameContinuation, frameTunnel:
 		isValid = isValid && h.payloadSize > 0
 	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress, frameCheckpoint, frameAcknowledgement, frameHandlerRunning, frameHandlerReturned,
-		frameDialRequest:
+		frameDialRequest, frameAddressRequest, frameAddressReply:
 		isValid = isValid && h.payloadSize == 0
 	default:
 		isValid = false

@@ -48,6 +48,8 @@ type natTraversal struct {
 	memberDialBacks, outsiderDialBacks counter
 	// newHostObserved receives when a peer sees this node at a public IP address outside observedHosts.
 	newHostObserved chan struct{}
+	// dialFailed receives when the dial of a main connection has failed.
+	dialFailed chan struct{}
 	// hasPublicInbound is set once a peer has dialed this node directly from a public address.
 	hasPublicInbound atomic.Bool
 
@@ -59,6 +61,8 @@ type natTraversal struct {
 	state reachability
 	// observedHosts has the IP addresses from which the testers of the last round saw this node.
 	observedHosts []multiaddr.Multiaddr
+	// untestedHost, unless nil, is an IP address that runObservations has found since.
+	untestedHost multiaddr.Multiaddr
 	// stopRelays is nil unless the node looks for relays or holds reservations.
 	stopRelays context.CancelFunc
 	// unreachableSince is 0 unless the node is private and has no reservation.
@@ -71,7 +75,7 @@ func (t *Transport) addNATTraversal(bus event.Bus, upgrader libp2ptransport.Upgr
 		return errors.New("Config.NATTraversal requires Config.ListPeers")
 	}
 	n := &natTraversal{
-		transport: t, members: t.members, newHostObserved: make(chan struct{}, 1),
+		transport: t, members: t.members, newHostObserved: make(chan struct{}, 1), dialFailed: make(chan struct{}, 1),
 		memberDialBacks:   counter{unit: "dial-backs for members", limit: maxMemberDialBackCount},
 		outsiderDialBacks: counter{unit: "dial-backs for other keys", limit: maxOutsiderDialBackCount},
 		state:             reachability{reservations: map[identity.PublicKey][]multiaddr.Multiaddr{}},
@@ -206,7 +210,8 @@ func (n *natTraversal) runRounds() {
 		}
 		select {
 		case <-n.newHostObserved:
-			if state = n.getState(); state.isPublic() || state.isPrivate() {
+			// runObservations has its own rate limit.
+			if state = n.getState(); (state.isPublic() || state.isPrivate()) && !n.hasUntestedHost() {
 				roundAt = min(roundAt, lastRoundAt+maxRoundRetryInterval)
 			} else {
 				roundAt = min(roundAt, lastRoundAt+roundRetryInterval)
@@ -222,10 +227,16 @@ func (n *natTraversal) runRounds() {
 func (n *natTraversal) runRound(local []multiaddr.Multiaddr) bool {
 	testers, hosts := n.observeHosts(n.drawTesters())
 	if len(testers) == 0 {
+		testers, hosts = n.observeHosts(n.listRecentTesters())
+	}
+	if len(testers) == 0 {
 		n.requestDials()
 		return false
 	}
 	n.mutex.Lock()
+	if n.untestedHost != nil {
+		hosts, n.untestedHost = multiaddr.Unique(append(hosts, n.untestedHost)), nil
+	}
 	n.observedHosts = hosts
 	known := slices.Concat(local, n.state.confirmed, n.state.previous)
 	n.mutex.Unlock()

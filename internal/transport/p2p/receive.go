@@ -84,6 +84,10 @@ func (r *receiver) readFrame() error {
 		r.receiveHandlerReport(header)
 	case frameDialRequest:
 		r.receiveDialRequest()
+	case frameAddressRequest:
+		r.receiveAddressRequest()
+	case frameAddressReply:
+		r.receiveAddressReply(header)
 	case frameGoAway:
 		r.receiveGoAway()
 	case frameTunnel:

@@ -195,6 +195,9 @@ func (t *Transport) start() error {
 	if t.nat != nil {
 		go t.nat.runRounds()
 	}
+	if t.nat != nil && len(t.config.AdvertisedAddresses) == 0 {
+		go t.nat.runObservations()
+	}
 	if len(t.config.AdvertisedAddresses) == 0 && (t.nat != nil || slices.ContainsFunc(addresses, manet.IsIPUnspecified)) {
 		go t.reportAddresses()
 	}
