@@ -7,5 +7,3 @@ Now it first dials the member from a new port, unless its connection was dialed 
 
 **Only IPv6.** A confirmed IPv6 address replaced the relays, so members without IPv6 lost the node. This needs an IPv6 entry in `peers.listen`. Such a node now keeps two relays that have IPv4.
 `TestConfirmedIPv6AddressDoesNotReplaceRelays` tests the rule; it was not run on real processes. It costs two slots for each such node.
-
-**Left.** A node without any public address can still choose a relay that has only IPv6, because it may have no IPv4 itself.

@@ -26,3 +26,29 @@ func TestConfirmedIPv6AddressDoesNotReplaceRelays(t *testing.T) {
 	state.addRound(addresses{ipv6Address, newAddress})
 	expectState("both confirmed", addresses{ipv6Address, newAddress}, false)
 }
+
+func TestOneReservationIsKeptForARelayWithIPv4(t *testing.T) {
+	type addresses = []multiaddr.Multiaddr
+	ipv6Address := multiaddr.StringCast("/ip6/2001:db8::1/tcp/7420")
+	first, second, dualStack := identity.PublicKey{1}, identity.PublicKey{2}, identity.PublicKey{3}
+	publicAddresses := map[identity.PublicKey]addresses{first: {ipv6Address}, second: {ipv6Address}, dualStack: {ipv6Address, newAddress}}
+	allKeys := []identity.PublicKey{first, second, dualStack}
+	for name, test := range map[string]struct {
+		members         []identity.PublicKey
+		held, candidate identity.PublicKey
+		confirmed       addresses
+		isExpected      bool
+	}{
+		"first relay without IPv4":  {allKeys, dualStack, first, nil, true},
+		"its renewal":               {allKeys, first, first, nil, true},
+		"second relay without IPv4": {allKeys, first, second, nil, false},
+		"second relay with IPv4":    {allKeys, first, dualStack, nil, true},
+		"network without IPv4":      {allKeys[:2], first, second, nil, true},
+		"node with public IPv6":     {allKeys, dualStack, first, addresses{ipv6Address}, false},
+	} {
+		state := reachability{confirmed: test.confirmed, reservations: map[identity.PublicKey]addresses{test.held: nil}}
+		if state.mayUseRelay(test.candidate, memberSnapshot{publicKeys: test.members, publicAddresses: publicAddresses}) != test.isExpected {
+			t.Errorf("%s: mayUseRelay is %t", name, !test.isExpected)
+		}
+	}
+}

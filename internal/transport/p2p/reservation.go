@@ -51,14 +51,10 @@ func (n *natTraversal) keepReservation(ctx context.Context) {
 
 // drawRelayCandidates returns members with a public address: the relays that peers know from this node's addresses, then connected members,
 // then random ones. Each that is down, or has not yet found that it is private itself, costs a dial's timeout.
-// A node that is public by IPv6 gains nothing from a relay without IPv4.
 func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
 	snapshot, state := n.members.getSnapshot(), n.getState()
-	hasIPv4 := func(key identity.PublicKey) bool {
-		return slices.ContainsFunc(snapshot.publicAddresses[key], mayUseIPv4)
-	}
 	addCandidate := func(key identity.PublicKey, limit int) {
-		if len(candidates) < limit && len(snapshot.publicAddresses[key]) > 0 && (!state.isPublic() || hasIPv4(key)) && !slices.Contains(candidates, key) {
+		if len(candidates) < limit && len(snapshot.publicAddresses[key]) > 0 && state.mayUseRelay(key, snapshot) && !slices.Contains(candidates, key) {
 			candidates = append(candidates, key)
 		}
 	}
@@ -78,6 +74,22 @@ func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
 	return candidates
 }
 
+// mayUseRelay keeps a reservation for a relay that members without IPv6 can dial. A node that is public by IPv6 gains nothing from any other.
+func (r *reachability) mayUseRelay(key identity.PublicKey, snapshot memberSnapshot) bool {
+	lacksIPv4 := func(relay identity.PublicKey) bool {
+		return !slices.ContainsFunc(snapshot.publicAddresses[relay], mayUseIPv4)
+	}
+	if !lacksIPv4(key) {
+		return true
+	}
+	for other := range r.reservations {
+		if other != key && lacksIPv4(other) && slices.ContainsFunc(snapshot.publicKeys, func(member identity.PublicKey) bool { return !lacksIPv4(member) }) {
+			return false
+		}
+	}
+	return !r.isPublic()
+}
+
 // useRelay returns once the relay with key has no reservation for this node, and reports whether it has had one. It renews it once per interval.
 func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, interval time.Duration) (wasReserved bool) {
 	var isInUse bool
@@ -92,6 +104,10 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 	defer n.changeState(func(state *reachability) { delete(state.reservations, key) })
 	defer n.transport.setPinned(key, false)
 	for ; !n.transport.isSilentRelay(key); wasReserved = true {
+		// The other reservation and the relays' addresses may have changed since the draw.
+		if state := n.getState(); !state.mayUseRelay(key, n.members.getSnapshot()) {
+			break
+		}
 		c, addresses, err := n.reserve(ctx, key, wasReserved)
 		if err != nil {
 			n.transport.logger.Debug("no reservation at a relay", "relay", key, "error", err)
