@@ -37,3 +37,30 @@ func TestUndialableMemberIsNoRelay(t *testing.T) {
 	}
 	waitUntilAdvertised(network, home, 11, getPublicIP(2)+"/")
 }
+
+func TestFullRelaysServeAMemberWithoutAnotherRelay(t *testing.T) {
+	const slotCount = 32
+	network := newTopology(t)
+	for index := 1; index <= 2; index++ {
+		network.startNode(network.addPublicHost(index), nodeConfig{Index: index, NATTraversal: true})
+	}
+	host, router := network.addHome(11, symmetricNAT)
+	router.run("nft insert rule ip router input iifname wan meta l4proto tcp reject with tcp reset") // Dial-backs then fail at once.
+	startHome := func(index int) {
+		config := nodeConfig{Index: index, NATTraversal: true, ListenAddress: fmt.Sprintf("/ip4/0.0.0.0/tcp/%d", listenPort+index)}
+		network.startNode(host, config).expectSuccess(buildEcho(1, 16))
+	}
+	for index := 11; index < 11+slotCount; index++ {
+		startHome(index)
+	}
+	for index := 11; index < 11+slotCount; index++ {
+		waitUntil(t, "the home has both relays", func() bool {
+			return strings.Count(strings.Join(readMember(network.memberDirectory, index).Addresses, " "), "/p2p-circuit") == 2
+		})
+	}
+	startHome(11 + slotCount)
+	waitUntil(t, "the last home has a relay", func() bool {
+		return strings.Contains(strings.Join(readMember(network.memberDirectory, 11+slotCount).Addresses, " "), "/p2p-circuit")
+	})
+	network.startNode(network.addPublicHost(100), nodeConfig{Index: 100}).expectSuccess(buildEcho(11+slotCount, 16))
+}

@@ -49,6 +49,8 @@ const (
 	// frameAddressRequest asks for a frameAddressReply, which has the IP address from which the requester is connected.
 	frameAddressRequest
 	frameAddressReply
+	// frameNoOtherRelay precedes a request for a reservation that would be the sender's only one.
+	frameNoOtherRelay
 )
 
 // flagReportSlowHandler asks for frameHandlerRunning and frameHandlerReturned.
@@ -142,7 +144,7 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 	case frameContinuation, frameTunnel:
 		isValid = isValid && h.payloadSize > 0
 	case frameAbort, frameRefusal, framePing, framePong, frameGoAway, frameProgress, frameCheckpoint, frameAcknowledgement, frameHandlerRunning, frameHandlerReturned,
-		frameDialRequest, frameAddressRequest, frameAddressReply:
+		frameDialRequest, frameAddressRequest, frameAddressReply, frameNoOtherRelay:
 		isValid = isValid && h.payloadSize == 0
 	default:
 		isValid = false

@@ -88,6 +88,8 @@ func (r *receiver) readFrame() error {
 		r.receiveAddressRequest()
 	case frameAddressReply:
 		r.receiveAddressReply(header)
+	case frameNoOtherRelay:
+		r.remote.hasNoOtherRelay.Store(true)
 	case frameGoAway:
 		r.receiveGoAway()
 	case frameTunnel:

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,8 @@ type memberSnapshot struct {
 	// publicKeys are the other members that have publicAddresses of their own.
 	publicKeys      []identity.PublicKey
 	publicAddresses map[identity.PublicKey][]multiaddr.Multiaddr
+	// hasSeveralRelays has the members that advertise more than one relay.
+	hasSeveralRelays map[identity.PublicKey]bool
 }
 
 // memberCache limits how often requests of peers can cause a scan of the member table.
@@ -53,17 +56,37 @@ func (m *memberCache) getSnapshot() memberSnapshot {
 	defer m.mutex.Unlock()
 	// The list is empty until the node has loaded its table.
 	if now := readClock(); now >= m.expiresAt || len(m.snapshot.keys) == 0 {
-		m.snapshot = memberSnapshot{keys: map[identity.PublicKey]bool{}, publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{}}
+		m.snapshot = memberSnapshot{
+			keys: map[identity.PublicKey]bool{}, publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{}, hasSeveralRelays: map[identity.PublicKey]bool{},
+		}
 		m.expiresAt = now + memberCacheLifetime
 		for _, member := range m.listPeers() {
 			m.snapshot.keys[member.PublicKey] = true
 			addresses, _ := parseAddresses(member.Addresses)
+			if countRelays(addresses) > 1 {
+				m.snapshot.hasSeveralRelays[member.PublicKey] = true
+			}
 			if addresses = multiaddr.FilterAddrs(addresses, isPublicDirectAddress); member.PublicKey != m.localKey && len(addresses) > 0 {
 				m.snapshot.publicKeys, m.snapshot.publicAddresses[member.PublicKey] = append(m.snapshot.publicKeys, member.PublicKey), addresses
 			}
 		}
 	}
 	return m.snapshot
+}
+
+// countRelays counts the distinct relays in addresses. One without IPv4 counts only if all are such, because it cannot replace another.
+func countRelays(addresses []multiaddr.Multiaddr) int {
+	circuits := multiaddr.FilterAddrs(addresses, isRelayAddress)
+	if slices.ContainsFunc(circuits, mayUseIPv4) {
+		circuits = multiaddr.FilterAddrs(circuits, mayUseIPv4)
+	}
+	relays := map[string]bool{}
+	for _, circuit := range circuits {
+		if index := slices.IndexFunc(circuit, func(component multiaddr.Component) bool { return component.Code() == multiaddr.P_P2P }); index >= 0 {
+			relays[string(circuit[index].RawValue())] = true
+		}
+	}
+	return len(relays)
 }
 
 func (m *memberCache) isMember(key identity.PublicKey) bool { return m.getSnapshot().keys[key] }
@@ -84,6 +107,9 @@ func (f relayFilter) AllowReserve(id peer.ID, _ multiaddr.Multiaddr) bool {
 		return false
 	}
 	isGranted, freed := f.transport.nat.slots.claimSlot(key, readClock(), f.transport.IsConnected)
+	if r := f.transport.findRemote(key); r != nil && r.hasNoOtherRelay.Swap(false) && !isGranted {
+		isGranted, freed = f.transport.nat.slots.transferSlot(key, readClock(), f.transport.nat.members.getSnapshot().hasSeveralRelays)
+	}
 	for _, holder := range freed {
 		f.transport.setPinned(holder, false)
 	}

@@ -68,6 +68,8 @@ type remote struct {
 	isMember atomic.Bool
 	// isDialRequested is set while a frameDialRequest of the peer is served.
 	isDialRequested atomic.Bool
+	// hasNoOtherRelay is set from a frameNoOtherRelay to the peer's next request for a reservation.
+	hasNoOtherRelay atomic.Bool
 
 	// mutex protects the fields below and those of the connections. It is never held during I/O or a call's callback.
 	mutex sync.Mutex

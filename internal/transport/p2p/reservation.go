@@ -150,6 +150,10 @@ func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey, isRe
 			return nil, nil, err
 		}
 	}
+	state := n.getState()
+	if delete(state.reservations, key); len(state.listRelayAddresses()) == 0 {
+		c.sendSignal(frameHeader{frameType: frameNoOtherRelay})
+	}
 	if _, err := client.Reserve(ctx, n.host, peer.AddrInfo{ID: id}); err != nil {
 		return nil, nil, err
 	}
