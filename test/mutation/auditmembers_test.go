@@ -22,4 +22,7 @@ func init() {
 		{"a branch replaces another", byFork, []edit{{"prunelog/fetch.go", "!bytes.Equal(other, content)", "other == nil"}}},
 		{"a member lists no digest", detectByTest("logkeeper", "TestOwnListingHasTheDigestOfTheNewestFile"), []edit{{"logkeeper/service.go", "if len(files) > 0 {", "if false {"}}},
 	})
+	registerMutations("own log", []mutation{
+		{"a zeroed tail is no loss", detectByTest("prunelog", "TestZeroedTailOfTheOpenLogIsALoss"), []edit{{"prunelog/loss.go", " || l.lacksLastMarker(current)", ""}}},
+	})
 }
