@@ -1,7 +1,7 @@
 # `revoke` left 4 members if its gateway had been paused or was restarting
 
 - **Found by** a tester, a model that did not write the code, on real processes at 9f7c061.
-- **Symptom.** 3 of 10 founders had left, and the revocation of 3 more took effect. No upload was saved afterwards.
+- **Symptom.** 3 of 10 founders had left, and the revocation of 3 more took effect. No upload was saved afterwards. A second tester got the same through a gateway that was cut off and evicted.
 - **Cause.** A gateway that was paused during the leaves still listed the leavers as active, within its lease. And if the command could not get the table, it sent the revocations unchecked.
 - **Fix.** The command has the gateway exchange tables with its panel, or with the joiners if the panel is lost. Unless that and the import succeed, it only writes the network file.
   In 3 reruns of each case, 7 members stayed active.
