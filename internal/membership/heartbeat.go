@@ -60,8 +60,9 @@ type heartbeater struct {
 	// processID tells this process from another with the same key.
 	processID uint64
 	// signal starts the next round at once.
-	signal   sched.Signal
-	contacts contactHistory
+	signal      sched.Signal
+	contacts    contactHistory
+	lateReplies lateReplySet
 	// tableSources has the members whose tables a lost one includes.
 	tableSources []placement.Position
 	// nextExchangeAt is the earliest time at which a node with a lease acts on a differing table digest.
@@ -87,7 +88,7 @@ func (h *heartbeater) run() {
 		if !isQuiet {
 			silent = h.runFullRound()
 		}
-		monitor.update(silent)
+		monitor.update(h.lateReplies.removeFrom(silent))
 		s.expireLedger()
 		if standing, now := s.GetStanding(), s.runtime.Now(); standing.HasLease(now) {
 			if backoff.Reset(); !standing.HasSupport(now) { // The delay doubles with each round.
@@ -171,7 +172,12 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	s := h.service
 	round, timeout := s.beginLeaseRound(self, panel), computeRoundTimeout(s.network, isPartial, s.hasLease(), s.client.GetRetryDelay())
 	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
-	if fanout.Observe = h.observeReply; isPartial {
+	fanout.Observe = func(reply rpc.Reply) {
+		if h.observeReply(reply); reply.Elapsed > timeout {
+			h.lateReplies.addReply(reply)
+		}
+	}
+	if isPartial {
 		fanout.Quorum = len(targets) // One wake-up for all replies.
 	}
 	s.sendToAll(fanout, targets, wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{

@@ -40,6 +40,17 @@ func TestSlowRepliesCauseFewEvictionAttempts(t *testing.T) {
 	}
 }
 
+func TestCongestionDelaysAnEvictionAttempt(t *testing.T) {
+	const departureTimeout = 10 * time.Second
+	attempt := attemptTime{delayPermille: 500}
+	now := attempt.earliest.Add(departureTimeout)
+	for congestion, expected := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
+		if actual := attempt.isDue(now, departureTimeout, congestion); actual != expected {
+			t.Errorf("with a congestion of %v, isDue = %t, expected %t", congestion, actual, expected)
+		}
+	}
+}
+
 // Above maxSurveyedCount, no survey can replace the members that an activation affects.
 func TestEvictionAndJoinAboveTheSurveyLimit(t *testing.T) {
 	const memberCount = maxSurveyedCount + 10

@@ -43,6 +43,8 @@ type summaryBatcher struct {
 	call    func(*identity.Member, transport.Message) rpc.Reply
 	// getCongestion is rpc.Client.GetCongestion.
 	getCongestion func() time.Duration
+	// admitRequest blocks until the member may be sent a request. See requestWindow.
+	admitRequest func(*identity.Member) (release func())
 	// syncTable starts a comparison of the member tables.
 	syncTable  func(*identity.Member)
 	nextSyncAt atomic.Int64 // a sched.Instant
@@ -62,17 +64,23 @@ func (b *summaryBatcher) request(member *identity.Member, query wire.SummaryQuer
 	}
 }
 
+// requestImmediately is request for a client's read, which must not wait behind comparisons.
+func (b *summaryBatcher) requestImmediately(member *identity.Member, query wire.SummaryQuery, deliver func(summaryResult)) {
+	b.runtime.Go(func() { b.sendBatch(member, []pendingQuery{{query, deliver}}) })
+}
+
 // sendQueries runs for as long as pending has member.
 func (b *summaryBatcher) sendQueries(member *identity.Member) {
 	for {
 		sched.Sleep(b.runtime, min(summaryGatherDelay+b.getCongestion(), maxGatherDelay))
-		queries, replied := b.takeQueries(member), b.runtime.NewSignal()
-		if len(queries) == 0 {
+		if b.removeEmptyQueue(member) {
 			return
 		}
-		for batch := range slices.Chunk(queries, wire.MaxQueryCount) {
+		release, replied := b.admitRequest(member), b.runtime.NewSignal()
+		for batch := range slices.Chunk(b.takeQueries(member), wire.MaxQueryCount) {
 			b.runtime.Go(func() {
 				b.sendBatch(member, batch)
+				release()
 				replied.Notify()
 			})
 		}
@@ -80,14 +88,22 @@ func (b *summaryBatcher) sendQueries(member *identity.Member) {
 	}
 }
 
-// takeQueries empties the queue of member, or removes it if it is empty already.
+// removeEmptyQueue removes the queue of member if it is empty, and reports whether it was.
+func (b *summaryBatcher) removeEmptyQueue(member *identity.Member) (isEmpty bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isEmpty = len(b.pending[member]) == 0; isEmpty {
+		delete(b.pending, member)
+	}
+	return isEmpty
+}
+
+// takeQueries empties the queue of member.
 func (b *summaryBatcher) takeQueries(member *identity.Member) []pendingQuery {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	queries := b.pending[member]
-	if b.pending[member] = nil; len(queries) == 0 {
-		delete(b.pending, member)
-	}
+	b.pending[member] = nil
 	return queries
 }
 

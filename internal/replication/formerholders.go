@@ -16,7 +16,7 @@ func (r *readAttempt) listFormerHolders(asked []*identity.Member) (holders []*id
 	query := wire.SummaryQuery{Range: record.Span(r.key), Group: r.group.ComputeID()}
 	for index, position := range r.group {
 		if r.statuses[index] == wire.StatusNotHeld {
-			s.summaries.request(r.view.GetMember(position), query, results.Push)
+			s.summaries.requestImmediately(r.view.GetMember(position), query, results.Push)
 			pendingCount++
 		}
 	}

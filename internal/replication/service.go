@@ -140,8 +140,12 @@ func New(config Config) *Service {
 			return partSize
 		},
 	})
+	window := &requestWindow{runtime: config.Runtime, leaseDuration: config.Network.LeaseDuration()}
 	s.summaries = &summaryBatcher{
 		runtime: config.Runtime, call: s.callForComparison, getCongestion: config.Client.GetCongestion, pending: map[*identity.Member][]pendingQuery{},
+		admitRequest: func(member *identity.Member) func() {
+			return window.admitRequest(config.Client.GetIdleRoundTrip(member))
+		},
 		syncTable: func(member *identity.Member) { config.Membership.SyncTable(member) },
 	}
 	return s

@@ -39,6 +39,13 @@ func (r *idleRoundTrip) addSample(sample time.Duration, now sched.Instant) time.
 	return sample - idle
 }
 
+// GetIdleRoundTrip returns the round-trip time to peer without any queue, or zero if it has answered no ping or heartbeat.
+func (c *Client) GetIdleRoundTrip(peer *identity.Member) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getHealth(peer).idleRoundTrip.duration
+}
+
 // sampleQueueDelay takes the time to the reply of a request that needs no work. It limits each sample, so that a few slow peers
 // do not count as congestion. The caller holds the mutex.
 func (c *Client) sampleQueueDelay(health *peerHealth, sample time.Duration, now sched.Instant) {

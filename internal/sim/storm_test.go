@@ -1,20 +1,26 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
+// errBusyBeforePause is a failed set-up, as when the periodic checks of most members fall together.
+var errBusyBeforePause = errors.New("the processor was over two thirds busy before the pause")
+
 // pauseOnASharedProcessor pauses a fifth of a network on 32 rings for 3 departure timeouts, while each packet takes packetCost of one processor.
 // It returns an error unless every member votes within two scaled hours afterwards.
-func pauseOnASharedProcessor(t *testing.T, packetCost time.Duration) (symptom error) {
+func pauseOnASharedProcessor(t *testing.T, seed uint64, packetCost time.Duration) (symptom error) {
 	const memberCount = 32
-	result := runScript(1, Options{}, func(s *simulation) {
+	result := runScript(seed, Options{}, func(s *simulation) {
 		s.startRingNetwork(32, memberCount, time.Minute)
 		s.writeRandomRecords(50, 100)
 		s.sleep(s.networkFile.DepartureTimeout())
@@ -25,8 +31,11 @@ func pauseOnASharedProcessor(t *testing.T, packetCost time.Duration) (symptom er
 			}
 		}}}
 		countVoting := func() int { return len(s.selectMembers((*member).isVoting)) }
-		if s.sleep(s.networkFile.DepartureTimeout()); countVoting() < memberCount || processor.busyTime > s.networkFile.DepartureTimeout()*2/3 {
+		if s.sleep(s.networkFile.DepartureTimeout()); countVoting() < memberCount {
 			s.fail(checkScript, "before the pause, %d members vote and the processor was busy for %v", countVoting(), processor.busyTime)
+		} else if processor.busyTime > s.networkFile.DepartureTimeout()*2/3 {
+			symptom = errBusyBeforePause
+			return
 		}
 		var resumeFunctions []func()
 		for chunk := range slices.Chunk(s.members, 5) {
@@ -48,12 +57,43 @@ func pauseOnASharedProcessor(t *testing.T, packetCost time.Duration) (symptom er
 
 func TestOverloadEndsAfterAPause(t *testing.T) {
 	t.Parallel()
-	if err := pauseOnASharedProcessor(t, 700*time.Microsecond); err != nil {
-		t.Error(err)
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if err := pauseOnASharedProcessor(t, seed, 700*time.Microsecond); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
 func TestOverloadOfABusyProcessorEndsInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "K28", pauseOnASharedProcessor(t, 950*time.Microsecond))
+	var symptom error
+	for seed := uint64(1); seed <= 12 && symptom == nil; seed++ { // About half of the seeds recover in time.
+		if err := pauseOnASharedProcessor(t, seed, 950*time.Microsecond); !errors.Is(err, errBusyBeforePause) {
+			symptom = err
+		}
+	}
+	knownbug.Expect(t, "K28", symptom)
+}
+
+func TestLateRepliesDoNotMakeEveryRoundFull(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startRingNetwork(1, 17, time.Minute)
+		slow, sender, roundSizes := s.members[0].certificate.PublicKey, s.members[8].certificate.PublicKey, map[time.Duration]int{}
+		s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
+			if packet.Request != nil && packet.From == slow {
+				packet.Delay += s.networkFile.LeaseDuration() * 2 / 5
+			} else if packet.Request == nil && packet.From == sender && wire.Method(packet.Message.Kind) == wire.MethodHeartbeat {
+				roundSizes[packet.SentAt]++
+			}
+		}}}
+		s.sleep(s.networkFile.DepartureTimeout())
+		clear(roundSizes)
+		s.sleep(3 * s.networkFile.DepartureTimeout())
+		if sizes := slices.Sorted(maps.Values(roundSizes)); sizes[len(sizes)/3] == len(s.members)-1 {
+			s.fail(checkScript, "with one slow member, the rounds had %v heartbeats, expected a third of them to be partial", sizes)
+		}
+	})
 }

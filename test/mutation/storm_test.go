@@ -5,7 +5,20 @@ func init() {
 		{"pings and heartbeats ignore the congestion", detectByTest("sim", "TestOverloadEndsAfterAPause"), []edit{
 			{"rpc/queuedelay.go", "retryDelayFactor = 8", "retryDelayFactor = 0"},
 		}},
-		{"attempts to evict ignore the congestion", detectByTest("membership", "TestSlowRepliesCauseFewEvictionAttempts"), []edit{
+		{"requests for summaries have no window", detectByTest("sim", "TestOverloadEndsAfterAPause"), []edit{
+			{"replication/requestwindow.go", "minRequestCount = 4", "minRequestCount = 4096"},
+		}},
+		{"late replies widen the window", detectByTest("replication", "TestRequestWindow"), []edit{
+			{"replication/requestwindow.go", "isLate || len(w.waiting) == 0", "len(w.waiting) == 0"},
+		}},
+		{"a member that replies late is silent", detectByTest("sim", "TestLateRepliesDoNotMakeEveryRoundFull"), []edit{
+			{"membership/heartbeat.go", "h.lateReplies.removeFrom(silent)", "silent"},
+		}},
+		{"members that reply late cause prompt attempts to evict", detectByTest("membership", "TestSlowRepliesCauseFewEvictionAttempts"), []edit{
+			{"membership/heartbeat.go", "h.lateReplies.removeFrom(silent)", "silent"},
+			{"membership/eviction.go", "attemptWindowFactor = 256", "attemptWindowFactor = 0"},
+		}},
+		{"attempts to evict ignore the congestion", detectByTest("membership", "TestCongestionDelaysAnEvictionAttempt"), []edit{
 			{"membership/eviction.go", "attemptWindowFactor = 256", "attemptWindowFactor = 0"},
 		}},
 		{"health probes ignore the congestion", detectByTest("health", "TestCongestionLimitsFollowUpProbes"), []edit{
