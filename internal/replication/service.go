@@ -229,5 +229,9 @@ func (s *Service) GetStats() Stats {
 			stats.Alarms = append(stats.Alarms, s.alarms[kind])
 		}
 	}
+	// A revoked state without this alarm tells the operator to wipe the disk, and is published before runHandOver first sets it.
+	if _, hasStarted := s.alarms[alarmHandOver]; !hasStarted && s.Membership.GetStanding().Self.State == identity.StateRevoked {
+		stats.Alarms = append(stats.Alarms, handOverText)
+	}
 	return stats
 }

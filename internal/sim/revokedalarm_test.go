@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
 )
 
 func TestRevocationClearsTheOwnLossAlarm(t *testing.T) {
@@ -16,5 +18,17 @@ func TestRevocationClearsTheOwnLossAlarm(t *testing.T) {
 		f.sleep(settleDuration)
 		f.requireAlarm(revoked, "is handing its records over", true)
 		f.requireAlarm(revoked, "possible data loss", false)
+	})
+}
+
+func TestFirstRevokedStatusHasTheHandOverAlarm(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		var state identity.State
+		var hasHandedOver bool
+		f.callThrough(f.nearest[0], func(revoked *member, _ *trackedRecord) {
+			requireSuccess(revoked.run.node.ApplyRevocations([]identity.Member{identity.NewRevocation(f.authority, revoked.certificate)}))
+			state, hasHandedOver = revoked.run.node.GetStatus().State, revoked.hasHandedOver()
+		}, nil)
+		f.require(state == identity.StateRevoked && !hasHandedOver, "the state is %s with hasHandedOver = %t, expected %s with the alarm", state, hasHandedOver, identity.StateRevoked)
 	})
 }

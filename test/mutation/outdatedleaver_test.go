@@ -8,5 +8,8 @@ func init() {
 		{"a revoked node keeps its loss alarm", detectByTest("sim", "TestRevocationClearsTheOwnLossAlarm"), []edit{
 			{"replication/handover.go", "{alarmPossibleLoss, ", "{"},
 		}},
+		{"the hand-over alarm follows the revoked state", detectByTest("sim", "TestFirstRevokedStatusHasTheHandOverAlarm"), []edit{
+			{"replication/service.go", "stats.Alarms = append(stats.Alarms, handOverText)", ""},
+		}},
 	})
 }
