@@ -34,9 +34,10 @@ type attempt struct {
 	deadline sched.Instant
 	// resendDeadline, unless zero, permits sending the whole record to members that could not assemble it, and then replaces deadline.
 	resendDeadline sched.Instant
-	// queuedDeadline, unless zero, is the latest that deadline may become while the uplink is saturated. isQueued reports that it was at the last timeout.
-	queuedDeadline sched.Instant
-	isQueued       bool
+	// queuedDeadline, unless zero, is the latest that deadline may become while a quorum is storing the record, or the uplink is saturated.
+	// isQueued reports that it was at the last timeout. That does not apply if isScattered, because the parts have left the uplink.
+	queuedDeadline        sched.Instant
+	isQueued, isScattered bool
 	// turn is the zero value unless the attempt sends whole copies on the uplink.
 	turn uplinkTurn
 	// pending is nil unless the attempt is a small write of this node's client.

@@ -80,7 +80,7 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	if r.downloadParts(result, peers, width, deadline, link) {
 		return r.verifyDownload(result) || r.replaceWrongParts(result, peers, link)
 	}
-	if s.Runtime.Now() >= deadline && slices.ContainsFunc(result.sources, func(source *identity.Member) bool { return source != nil }) {
+	if s.Runtime.Now() >= deadline && slices.ContainsFunc(result.sources, func(source *identity.Member) bool { return source != nil }) || s.downlink.IsSaturated() {
 		r.isDownloadLate = true
 	}
 	return false

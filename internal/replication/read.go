@@ -123,7 +123,7 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 		}
 		if !retries.waitToRetry(&read.attempt) {
 			if read.isDownloadLate {
-				return nil, fmt.Errorf("read record %s: %w: the holders send its parts, but the download did not end within %v", key, api.ErrBusy, requestTimeout)
+				return nil, fmt.Errorf("read record %s: %w: a holder has it, but the download did not end in time", key, api.ErrBusy)
 			}
 			return nil, fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent (%s)",
 				key, s.classifyFailure(), read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
@@ -149,7 +149,7 @@ type readAttempt struct {
 	data  []byte
 	// refusal reports a lack of memory or of link capacity.
 	refusal error
-	// isDownloadLate reports that a download had received parts and was still running at the request's deadline, which shows no outage.
+	// isDownloadLate reports that a download had received parts and was still running at the request's deadline, or has failed on a full downlink. That shows no outage.
 	isDownloadLate bool
 	// isLastResort is set once members that are catching up are asked for the record.
 	isLastResort bool

@@ -88,9 +88,9 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline(), pending: pending}
 		if !needsScatter {
 			current.resendDeadline = deadline
-		}
-		if header.Scatter.Size == 0 {
 			current.queuedDeadline = deadline
+		}
+		if current.isScattered = header.Scatter.Size > 0; !current.isScattered {
 			current.turn = uplinkTurn{link: link, copyBytes: len(item.Data), startedAt: s.Runtime.Now()}
 		}
 		header.Group = current.group.ComputeID()
@@ -222,7 +222,7 @@ func (s *Service) extendQueuedAttempt(current *attempt, key record.Key) bool {
 	now := s.Runtime.Now()
 	isLate := current.queuedDeadline != 0 && now >= current.deadline
 	awaitsDisks := isLate && current.isAwaitingDisks(s.Membership.GetStanding().View, key)
-	if current.isQueued = isLate && (s.uplink.IsSaturated() || s.getQueueingAllowance() > 0); !current.isQueued && !awaitsDisks || now >= current.queuedDeadline {
+	if current.isQueued = isLate && !current.isScattered && (s.uplink.IsSaturated() || s.getQueueingAllowance() > 0); !current.isQueued && !awaitsDisks || now >= current.queuedDeadline {
 		return false
 	}
 	current.deadline = min(now.Add(firstAttemptTimeout), current.queuedDeadline)

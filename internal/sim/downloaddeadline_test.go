@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 func TestLargeReadErrorAtDeadline(t *testing.T) {
@@ -29,4 +33,34 @@ func TestLargeReadErrorAtDeadline(t *testing.T) {
 			f.require(errors.Is(err, test.expected), "the read returned error %v, expected %v", err, test.expected)
 		})
 	}
+}
+
+func TestLargeReadWithoutPartsOnAFullDownlinkIsBusy(t *testing.T) {
+	runGuardTest(t, "other reads fill the link", guardMemberCount, func(f *guardFixture) {
+		other, _, entry := f.prepareLargeReads()
+		var starved record.Record
+		for data := make([]byte, 256<<10); starved.Data == nil || slices.Contains(f.listNearest(starved.Key, f.members)[:groupSize], entry); {
+			f.operator.FillRandom(data)
+			starved = record.New(data)
+		}
+		_, err := f.measureWrite(entry, f.trackRecord(starved).Record)
+		f.require(err == nil, "the upload returned %v", err)
+		f.sleep(settleDuration)
+		f.limitDownlink(entry, 500_000)
+		f.addFilter(wire.MethodReadPart, func(packet *simnet.Packet, _, _ *member) {
+			packet.IsDropped = packet.Request == nil && bytes.Contains(packet.Message.Header, starved.Key[:])
+		})
+		isFinished := false
+		for range 4 {
+			entry.run.process.Go(func() {
+				for !isFinished {
+					_, _ = entry.run.node.ReadRecord(other.Key, api.AdmitAll)
+				}
+			})
+			f.sleep(time.Second) // So they do not all end at once.
+		}
+		f.measureCall(entry, func() { _, err = entry.run.node.ReadRecord(starved.Key, api.AdmitAll) })
+		isFinished = true
+		f.require(errors.Is(err, api.ErrBusy), "the read returned error %v, expected %v", err, api.ErrBusy)
+	})
 }

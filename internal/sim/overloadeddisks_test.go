@@ -137,3 +137,16 @@ func TestLargeWriteThatTimesOutOnOverloadedDisksIsBusy(t *testing.T) {
 			"WriteRecord returned %v, expected api.ErrBusy with %d members that are still storing", err, len(slow))
 	})
 }
+
+func TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt(t *testing.T) {
+	runGuardTest(t, "fsync of 5s", guardMemberCount, func(f *guardFixture) {
+		data := make([]byte, 256<<10)
+		f.operator.FillRandom(data)
+		item, requestCount := f.trackRecord(record.New(data)).Record, 0
+		f.delayStoreOperation(memfs.OperationSync, 5*time.Second)
+		f.dropRequests(wire.MethodWrite, func(_, _ *member) bool { requestCount++; return false })
+		elapsed, err := f.measureWrite(f.listNearest(item.Key, f.members)[groupSize], item)
+		f.require(err == nil && elapsed >= 5*time.Second && requestCount == groupSize,
+			"WriteRecord returned %v after %v and %d requests, expected success after at least 5s and %d", err, elapsed, requestCount, groupSize)
+	})
+}

@@ -21,6 +21,9 @@ func init() {
 		{"a member with a full queue counts as down", detectByTest("replication", "TestMemberWithAFullQueueIsResponsive"), []edit{
 			{"replication/write.go", "+a.countStatus(wire.StatusBusy)", ""},
 		}},
+		{"a large write is repeated behind its own copies", detectByTest("sim", "TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt"), []edit{
+			{"replication/write.go", "awaitsDisks := isLate &&", "awaitsDisks := isLate && !current.isScattered &&"},
+		}},
 		{"a request timeout discards the reported copy", detectByTest("replication", "TestReportedCopyCountsAfterItsRequestTimesOut"), []edit{
 			{"replication/write.go", "(status == 0 || status == wire.StatusNoReply) && (position == self", "status == 0 && (position == self"},
 		}},
