@@ -30,8 +30,9 @@ const (
 	responseHeaderTimeout = 45 * time.Second
 	// idleTimeout is below the gateway's, so that the client closes an idle connection first.
 	idleTimeout = 90 * time.Second
-	// transferTimeout bounds one attempt to send or receive a record. It exceeds the gateway's own limit.
+	// transferTimeout bounds one attempt, and restarts after each progressBytes of the response. It exceeds the gateway's own limits.
 	transferTimeout = 4 * time.Minute
+	progressBytes   = 256 << 10
 
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
@@ -178,10 +179,10 @@ func (c *Client) isBackpressure(err error, startedAt time.Time) bool {
 func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, err error) {
 	ctx, cancelStream := context.WithCancelCause(ctx)
 	defer cancelStream(nil)
+	var timer *time.Timer
 	if !call.isStream {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, transferTimeout)
-		defer cancel()
+		timer = time.AfterFunc(transferTimeout, func() { cancelStream(context.DeadlineExceeded) })
+		defer timer.Stop()
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, call.method, c.baseURL+call.path, bytes.NewReader(call.body))
 	if err != nil {
@@ -200,6 +201,8 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	}
 	if call.isStream {
 		response.Body = stallGuard{response.Body, c.stallTimeout, cancelStream}
+	} else {
+		response.Body = &progressReader{ReadCloser: response.Body, timer: timer}
 	}
 	defer func() {
 		// Only a connection whose response was read to the end is reused.

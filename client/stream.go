@@ -19,3 +19,19 @@ func (g stallGuard) Read(destination []byte) (int, error) {
 	defer timer.Stop()
 	return g.ReadCloser.Read(destination)
 }
+
+// progressReader is a response body that resets timer to transferTimeout after each progressBytes.
+type progressReader struct {
+	io.ReadCloser
+	timer     *time.Timer
+	byteCount int
+}
+
+func (r *progressReader) Read(destination []byte) (int, error) {
+	count, err := r.ReadCloser.Read(destination)
+	if r.byteCount += count; r.byteCount >= progressBytes {
+		r.byteCount = 0
+		r.timer.Reset(transferTimeout)
+	}
+	return count, err
+}
