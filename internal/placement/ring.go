@@ -98,15 +98,23 @@ func (r *Ring) addFormerHolders(holders []Holder) []Holder {
 	return members
 }
 
-// WithHolder returns a copy of r in which the member at position, with prefixes, is eligible for every key.
-func (r *Ring) WithHolder(position Position, prefixes RingPrefixes) *Ring {
+// listOtherHolders returns the holders apart from the one at position, in ascending order.
+func (r *Ring) listOtherHolders(position Position) []Holder {
 	holders := make([]Holder, 0, r.holderCount+1)
 	for slot, other := range r.index.positions {
 		if r.isHolder(uint32(slot)) && other != position {
 			holders = append(holders, Holder{Position: other, Prefixes: r.index.prefixes[slot], Reach: r.getReach(uint32(slot))})
 		}
 	}
-	added := Holder{Position: position, Prefixes: prefixes}
+	return holders
+}
+
+// WithoutHolder returns a copy of r in which the member at position is eligible for no key.
+func (r *Ring) WithoutHolder(position Position) *Ring { return r.Derive(r.listOtherHolders(position)) }
+
+// WithHolder returns a copy of r in which the member at position, with prefixes, is eligible for every key.
+func (r *Ring) WithHolder(position Position, prefixes RingPrefixes) *Ring {
+	holders, added := r.listOtherHolders(position), Holder{Position: position, Prefixes: prefixes}
 	index, _ := slices.BinarySearchFunc(holders, added, compareHolders)
 	return r.Derive(slices.Insert(holders, index, added))
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/qos"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sched"
@@ -64,9 +63,10 @@ func (s *Service) runMaintenance() {
 type catchUpProgress struct {
 	fetchingTime time.Duration
 	fetchedBytes int64
+	isPolling    atomic.Bool
 }
 
-// checkCatchUp steps back to joining if the node lacks more than it can fetch within the departure timeout,
+// checkCatchUp tries to step back to joining if the node lacks more than it can fetch within the departure timeout,
 // so that its groups get a seventh voter in the meantime. Small differences do not count: if those take that long, the network is overloaded,
 // and a step back would only add a copy of the node's range to its load.
 func (s *Service) checkCatchUp(progress *catchUpProgress) {
@@ -77,11 +77,12 @@ func (s *Service) checkCatchUp(progress *catchUpProgress) {
 		progress.fetchingTime += maintenanceInterval
 	}
 	progress.fetchedBytes = fetchedBytes
-	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.Ring.HasFullGroups(standing.Self.Position()) {
-		progress.fetchingTime = 0
-		if err := s.Membership.ApplyEvent(standing.Self, lifecycle.EventStepBack); err != nil {
-			s.Logger.Warn("cannot step back to joining", "error", err)
-		}
+	if progress.fetchingTime > s.Network.DepartureTimeout() && standing.Ring.HasFullGroups(standing.Self.Position()) && !progress.isPolling.Swap(true) {
+		progress.fetchingTime = s.Network.DepartureTimeout() / 2 // The next attempt follows after the other half.
+		s.Runtime.Go(func() {
+			s.tryStepBack(standing.View)
+			progress.isPolling.Store(false)
+		})
 	}
 }
 

@@ -169,6 +169,8 @@ func (s *Service) answerQuery(sender *identity.Member, query *wire.SummaryQuery)
 		answer.InheritedDelay = s.deadlines.exchangeDeadline(deferred, s.Runtime.Now(), delay, deadlineTimeoutCount*s.Network.DepartureTimeout(), isActive)
 	}
 	answer.IsJoinBlocked = s.isJoinBlocked(standing)
+	answer.MayVote = standing.MayVote(s.Runtime.Now(), query.Range)
+	answer.IsCaughtUp = standing.HasLease(s.Runtime.Now()) && !standing.Ledger.IsCatchingUp()
 	// Before its first lease, the node's table may lack former holders.
 	answer.Agrees = isSameGroup && standing.LeasedAt != 0 && !s.Membership.GetStanding().Ledger.IsDistrustedSince(standing.Ledger.GetEpoch())
 	if query.HasFoundDifference && answer.Agrees && report.Disk == voting.DiskComplete {

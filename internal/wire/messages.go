@@ -302,6 +302,10 @@ type SummaryAnswer struct {
 	InheritedDelay time.Duration
 	// IsJoinBlocked reports that the replier is joining, and can take nothing over. It is set only with a report.
 	IsJoinBlocked bool
+	// MayVote reports that the replier votes in the whole range. It is set only with a report.
+	MayVote bool
+	// IsCaughtUp reports that the replier has a lease and has finished its catch-up, so it votes at once in keys that it gains. It is set only with a report.
+	IsCaughtUp bool
 	// IsCorrupt reports that the range is one key, and that the replier's copy has had wrong bytes for a departure timeout. It is set only without a report.
 	IsCorrupt bool
 	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
+)
+
+// startSlowCopyNetwork stores 24 MB, and then limits each member's downlink to bytesPerSecond. The departure timeout is 4 s.
+func (s *simulation) startSlowCopyNetwork(memberCount, bytesPerSecond int) {
+	s.startRingNetwork(1, memberCount, 24*time.Second)
+	s.setCapacity(s.members, 1<<30)
+	s.checkConvergence()
+	s.writeRandomRecords(100, 240_000)
+	s.network.Conditions.Delay = 100 * time.Millisecond // Members decide before they hear of each other.
+	busyUntil := map[*member]time.Duration{}
+	s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
+		if size, receiver := len(packet.Message.Body), s.membersByKey[packet.To]; size > 0 {
+			busyUntil[receiver] = max(busyUntil[receiver], packet.SentAt) + time.Duration(size)*time.Second/time.Duration(bytesPerSecond)
+			packet.Delay += busyUntil[receiver] - packet.SentAt
+		}
+	}}}
+}
+
+// requireMaxJoiningCount waits until members vote, and checks the largest number of them that were joining at once.
+func (s *simulation) requireMaxJoiningCount(members []*member, expectedCount int) {
+	startedAt, maxCount := s.scheduler.Now(), 0
+	hasCaughtUp := s.waitUntil(5*time.Minute, 50*time.Millisecond, func() bool {
+		maxCount = max(maxCount, len(s.selectMembers(func(m *member) bool { return m.isServing() && m.run.node.GetStatus().State == identity.StateJoining })))
+		return maxCount > expectedCount || !slices.ContainsFunc(members, func(m *member) bool { return !m.isVoting() })
+	})
+	if elapsed := s.scheduler.Now() - startedAt; !hasCaughtUp || elapsed < 2*s.networkFile.DepartureTimeout() || maxCount != expectedCount {
+		s.fail(checkScript, "after %v, %d members were joining at once, expected a slow, finished catch-up with %d", elapsed, maxCount, expectedCount)
+	}
+}
+
+func TestRestartDuringALeaveCausesNoStepBack(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startSlowCopyNetwork(10, 150_000)
+		s.askToLeave(s.members[:1])
+		s.sleep(time.Second)
+		s.restartMembers(s.members)
+		s.requireMaxJoiningCount(s.members[1:], 0)
+	})
+}
+
+func TestConcurrentStepsBackKeepSevenActiveMembers(t *testing.T) {
+	for _, memberCount := range []int{8, 9} {
+		runPlan(t, fmt.Sprintf("%d members", memberCount), 1, func(s *simulation, memberCount int) {
+			s.startSlowCopyNetwork(memberCount, 800_000)
+			emptied := s.members[:memberCount-groupSize+1]
+			for _, m := range emptied {
+				s.wipeDisk(m)
+			}
+			s.restartAfter(0, emptied...)
+			s.requireMaxJoiningCount(s.members, memberCount-groupSize)
+		}, memberCount)
+	}
+}
+
+// After a restart, the successors of 3 leavers give no receipts in a cell until they have copied it.
+func TestKnownBugRestartOfThreeSuccessorsStopsWrites(t *testing.T) {
+	t.Parallel()
+	const writeCount = 20
+	var symptom error
+	result := runScript(1, Options{}, func(s *simulation) {
+		countFailedWrites := func() (count int) {
+			for range writeCount {
+				tracked := s.trackRecord(record.New(fmt.Append(nil, s.scheduler.Now())))
+				if s.callThrough(s.members[5], s.writeRecord, tracked); tracked.savedAt == 0 {
+					count++
+				}
+			}
+			return count
+		}
+		s.startRingNetwork(1, 10, time.Minute)
+		s.writeRandomRecords(50, 100)
+		s.dropPackets(func(packet *simnet.Packet, _, _ *member) bool { return getMethod(packet) == wire.MethodFetch })
+		s.askToLeave(s.members[:3])
+		s.sleep(2 * time.Second)
+		if count := countFailedWrites(); count > 0 {
+			s.fail(checkScript, "%d writes failed before the restart, expected 0", count)
+		}
+		s.restartMembers(s.members)
+		s.sleep(2 * s.networkFile.DepartureTimeout())
+		if count := countFailedWrites(); count > 0 {
+			symptom = fmt.Errorf("%d of %d writes failed while the successors were copying", count, writeCount)
+		}
+		s.round.filters = nil
+		s.checkConvergence()
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	knownbug.Expect(t, "t31-4", symptom)
+}

@@ -1,0 +1,10 @@
+# t31-4: a restart during a leave made most members step back at once
+
+- **Found by** a tester, a model that did not write the code, at 9f7c061.
+- **Symptom.** One departure timeout after a restart of all nodes during a leave or a repair, up to 7 of 9 members became `joining` together. Uploads got 503, and the leave was canceled.
+- **Cause.** A restart turns a successor's unfinished cells into a catch-up. Any long catch-up caused a step back, although that gave up the votes in all other cells, to successors that were catching up too. Each node counted the others towards the minimum of 7.
+- **Fix.** The node polls its groups and successors, and `voting.MayStepBack` requires a gain for the groups. Of nodes that may step back together, only those with a lower position count on the others.
+- **Tests.** `TestRestartDuringALeaveCausesNoStepBack`, `TestConcurrentStepsBackKeepSevenActiveMembers` and `TestMayStepBack`.
+- **Cost.** Two flags in each summary answer, and one poll per half departure timeout of a long catch-up. Where a node no longer steps back, its unfinished cells have one voter fewer until it has copied them.
+- **Not covered.** A leave or an eviction that begins during the poll is not ordered with the step back.
+- **Open.** Where 3 successors of a key restart, writes fail until one has copied its cell: `TestKnownBugRestartOfThreeSuccessorsStopsWrites`. Earlier receipts would end that, but P7 forbids a vote before the catch-up.

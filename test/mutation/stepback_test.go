@@ -1,0 +1,18 @@
+package mutation
+
+func init() {
+	registerMutations("stepback", []mutation{
+		{"step back that gives up most votes", detectByTest("sim", "TestRestartDuringALeaveCausesNoStepBack"), []edit{
+			{"voting/stepback.go", "gainedVoterBytes >= max(votingBytes, 1)", "gainedVoterBytes+votingBytes > 0"},
+		}},
+		{"concurrent steps back count each other", detectByTest("sim", "TestConcurrentStepsBackKeepSevenActiveMembers"), []edit{
+			{"voting/stepback.go", "!member.IsCaughtUp && member.Position.Compare(self) < 0", "false"},
+		}},
+		{"successor that is catching up counts as a voter", detectByTest("voting", "TestMayStepBack"), []edit{
+			{"voting/stepback.go", "member.IsSuccessor && member.IsCaughtUp", "member.IsSuccessor"},
+		}},
+		{"step back that costs a write quorum", detectByTest("voting", "TestMayStepBack"), []edit{
+			{"voting/stepback.go", "lostQuorumCount == 0 && ", ""},
+		}},
+	})
+}
