@@ -185,7 +185,9 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	confirmed := r.unconfirmed.Subtract(standing.Unconfirmed).Subtract(r.running)
 	due, r.unconfirmed = due.Add(confirmed.Intersect(incomplete)...).Subtract(r.running), r.unconfirmed.Subtract(confirmed)
 	r.running, r.previous = r.running.Add(due...), standing
-	for cell := range standing.Ring.SplitCells(due) {
+	// A departure merges cells. The votes in the part that the node has must not wait for the copy of the part that it has gained.
+	held := due.Intersect(standing.Ledger.ListInterruptedCompleteKeys())
+	for _, cell := range slices.AppendSeq(slices.Collect(standing.Ring.SplitCells(held)), standing.Ring.SplitCells(due.Subtract(held))) {
 		if standing.Unconfirmed.Overlaps(cell.Range) {
 			r.unconfirmed = r.unconfirmed.Add(cell.Range)
 		}

@@ -65,36 +65,49 @@ func TestConcurrentStepsBackKeepSevenActiveMembers(t *testing.T) {
 	}
 }
 
-// After a restart, the successors of 3 leavers give no receipts in a cell until they have copied it.
+// countFailedWritesAfterRestart restarts all members while the successors of leaverCount adjacent ones cannot fetch, and then makes 20 writes.
+func (s *simulation) countFailedWritesAfterRestart(memberCount, leaverCount int) int {
+	countFailedWrites := func() (count int) {
+		for range 20 {
+			tracked := s.trackRecord(record.New(fmt.Append(nil, s.scheduler.Now())))
+			if s.callThrough(s.members[5], s.writeRecord, tracked); tracked.savedAt == 0 {
+				count++
+			}
+		}
+		return count
+	}
+	s.startRingNetwork(1, memberCount, time.Minute)
+	s.writeRandomRecords(100, 100)
+	s.dropPackets(func(packet *simnet.Packet, _, _ *member) bool { return getMethod(packet) == wire.MethodFetch })
+	s.askToLeave(s.members[:leaverCount])
+	s.sleep(2 * time.Second)
+	if count := countFailedWrites(); count > 0 {
+		s.fail(checkScript, "%d writes failed before the restart, expected 0", count)
+	}
+	s.restartMembers(s.members)
+	s.sleep(2 * s.networkFile.DepartureTimeout())
+	failedCount := countFailedWrites()
+	s.round.filters = nil
+	s.checkConvergence()
+	return failedCount
+}
+
+// A leave merges cells, so one cell has both keys that a member has and keys that it must copy.
+func TestRestartedSuccessorsVoteInTheirEarlierKeys(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		if count := s.countFailedWritesAfterRestart(8, 1); count > 0 {
+			s.fail(checkScript, "%d writes failed after the restart, expected 0", count)
+		}
+	})
+}
+
 func TestKnownBugRestartOfThreeSuccessorsStopsWrites(t *testing.T) {
 	t.Parallel()
-	const writeCount = 20
 	var symptom error
 	result := runScript(1, Options{}, func(s *simulation) {
-		countFailedWrites := func() (count int) {
-			for range writeCount {
-				tracked := s.trackRecord(record.New(fmt.Append(nil, s.scheduler.Now())))
-				if s.callThrough(s.members[5], s.writeRecord, tracked); tracked.savedAt == 0 {
-					count++
-				}
-			}
-			return count
+		if count := s.countFailedWritesAfterRestart(10, 3); count > 0 {
+			symptom = fmt.Errorf("%d writes failed while the successors were copying", count)
 		}
-		s.startRingNetwork(1, 10, time.Minute)
-		s.writeRandomRecords(50, 100)
-		s.dropPackets(func(packet *simnet.Packet, _, _ *member) bool { return getMethod(packet) == wire.MethodFetch })
-		s.askToLeave(s.members[:3])
-		s.sleep(2 * time.Second)
-		if count := countFailedWrites(); count > 0 {
-			s.fail(checkScript, "%d writes failed before the restart, expected 0", count)
-		}
-		s.restartMembers(s.members)
-		s.sleep(2 * s.networkFile.DepartureTimeout())
-		if count := countFailedWrites(); count > 0 {
-			symptom = fmt.Errorf("%d of %d writes failed while the successors were copying", count, writeCount)
-		}
-		s.round.filters = nil
-		s.checkConvergence()
 	})
 	if result.Violation != nil {
 		t.Fatal(result.Violation)

@@ -54,6 +54,11 @@ func (l *Ledger) ListKeys(states ...State) record.RangeSet {
 	return l.spans.selectKeys(func(status keyStatus) bool { return slices.Contains(states, status.state) })
 }
 
+// ListInterruptedCompleteKeys returns the keys in StateCatchingUp that the node has completed earlier, and so need not copy as a whole.
+func (l *Ledger) ListInterruptedCompleteKeys() record.RangeSet {
+	return l.ListKeys(StateCatchingUp).Intersect(l.previouslyComplete)
+}
+
 // IsComplete reports whether the node may vote absent in all of its groups.
 func (l *Ledger) IsComplete() bool {
 	return !slices.ContainsFunc(l.spans, func(current span) bool { return current.state != StateOutside && current.state != StateComplete })

@@ -14,5 +14,8 @@ func init() {
 		{"step back that costs a write quorum", detectByTest("voting", "TestMayStepBack"), []edit{
 			{"voting/stepback.go", "lostQuorumCount == 0 && ", ""},
 		}},
+		{"held keys wait for the copy of gained ones", detectByTest("sim", "TestRestartedSuccessorsVoteInTheirEarlierKeys"), []edit{
+			{"replication/repair.go", "due.Intersect(standing.Ledger.ListInterruptedCompleteKeys())", "due"},
+		}},
 	})
 }
