@@ -17,6 +17,8 @@ const (
 	panelSlack = 3
 	// nearbyActiveCount is the number of active members around a key that may hold copies of it.
 	nearbyActiveCount = 2 * quorum.GroupSize
+	// distantActiveCount bounds the active members that a group without a history asks for surplus.
+	distantActiveCount = 64
 )
 
 // View is an immutable snapshot of the present members.
@@ -177,6 +179,25 @@ func (v *View) ListNearby(key record.Key, included []placement.Position) []*iden
 		}
 	}
 	return nearby
+}
+
+// ListDistant returns the present members that can ever have been in the group of key, nearest first, until distantActiveCount of them are active.
+// None of them is behind quorum.GroupSize founders that have always been active.
+func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
+	activeCount, founderCount := 0, 0
+	for position := range v.presentRing.WalkNearest(key) {
+		member := v.GetMember(position)
+		if members = append(members, member); member.State != identity.StateActive {
+			continue
+		}
+		if activeCount++; member.Incarnation == 0 && member.GetStateSequence() == 0 {
+			founderCount++
+		}
+		if activeCount == distantActiveCount || founderCount == quorum.GroupSize {
+			break
+		}
+	}
+	return members
 }
 
 // ListNearbyEvictions returns at most limit evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.

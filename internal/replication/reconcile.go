@@ -42,6 +42,9 @@ type cellSync struct {
 	asked []*identity.Member
 	// hasAskedNearby reports that asked includes every member near the cell.
 	hasAskedNearby bool
+	// distant is set with hasAskedNearby, to the further members that can have been in the group. hasAskedDistant reports that asked includes them.
+	distant         []*identity.Member
+	hasAskedDistant bool
 	// adoptable has the former holders that the possible holders have named. Other nearby members also name those that the group has resolved.
 	adoptable voting.HolderList
 	// denied has the keys that each member has listed, and that nobody has supplied.
@@ -108,7 +111,7 @@ func (s *Service) copyCell(cell placement.Cell) pieceEvent {
 	return pieceCopied
 }
 
-// run asks the group first, then the former holders, and then every nearby member, until the verdict is complete.
+// run asks the group first, then the former holders, every nearby member and the distant ones, until the verdict is complete.
 func (c *cellSync) run() voting.Outcome {
 	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group), c.mayPostpone)
 	if len(c.postponed) > 0 {
@@ -126,10 +129,34 @@ func (c *cellSync) run() voting.Outcome {
 			break
 		} else if len(members) == 0 {
 			members, c.hasAskedNearby = slices.Concat(c.standing.ListNearby(c.cell.Range.First, nil), c.standing.ListNearby(c.cell.Range.Last, nil)), true
+			c.distant = c.listDistant(members)
 		}
 		verdict = c.askMembers(members, nil)
 	}
+	if verdict.NeedsDistantSources && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
+		verdict = c.askDistantMembers()
+	}
 	return c.applyVerdict(verdict)
+}
+
+// listDistant returns the unasked members other than nearby that can have been in the group of the cell.
+func (c *cellSync) listDistant(nearby []*identity.Member) []*identity.Member {
+	candidates := slices.Concat(c.standing.ListDistant(c.cell.Range.First), c.standing.ListDistant(c.cell.Range.Last))
+	return c.listUnasked(slices.DeleteFunc(candidates, func(member *identity.Member) bool { return slices.Contains(nearby, member) }))
+}
+
+// askDistantMembers makes those with records in the cell adoptable, so that reads find what does not fit into this node.
+func (c *cellSync) askDistantMembers() voting.Verdict {
+	nearbyCount := len(c.answers)
+	c.hasAskedDistant = true
+	verdict := c.askMembers(c.distant, nil)
+	for _, result := range c.answers[nearbyCount:] {
+		if result.answer.Parts[0].Count > 0 {
+			tenure := voting.Tenure{Position: result.member.Position(), Incarnation: result.member.Incarnation}
+			c.adoptable = append(c.adoptable, voting.NamedHolder{Tenure: tenure, Keys: c.cell.Range})
+		}
+	}
+	return verdict
 }
 
 // isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.
@@ -269,6 +296,8 @@ func (c *cellSync) evaluate() voting.Verdict {
 		},
 		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked) && !hasUnreadableCopy,
+
+		HasUnaskedDistant: len(c.distant) > 0 && !c.hasAskedDistant,
 	}
 	return survey.Evaluate()
 }

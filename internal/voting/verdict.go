@@ -85,6 +85,8 @@ type Survey struct {
 	IsNearer func(key record.Key, a, b placement.Position) bool
 	// IsNearbyCovered reports that every present member near the cell is among Sources.
 	IsNearbyCovered bool
+	// HasUnaskedDistant reports that a present member beyond those can have been in the group.
+	HasUnaskedDistant bool
 }
 
 func (s *Survey) findSource(position placement.Position) *Source {
@@ -120,6 +122,8 @@ type Verdict struct {
 	Unreadable []placement.Position
 	// Evicted has the possible holders that cannot be asked until they return.
 	Evicted []Tenure
+	// NeedsDistantSources reports that only Survey.HasUnaskedDistant prevents OutcomeComplete.
+	NeedsDistantSources bool
 }
 
 // RulesOutFormerHolder reports whether every present possible holder has answered, and none names the member at position.
@@ -181,6 +185,10 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)
 		verdict.Unreadable = s.listUnreadableSources()
 		counts.isEveryDiskListed = len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0
+		// A displaced member keeps its surplus while the group is full, however far from the cell further joins put it.
+		if counts.isEveryDiskListed && s.HasUnaskedDistant && !s.hasCredibleHistory() {
+			counts.isEveryDiskListed, verdict.NeedsDistantSources = false, true
+		}
 	}
 	verdict.Outcome = counts.decide()
 	return verdict
