@@ -21,6 +21,8 @@ const (
 	summaryTimeout = 20 * time.Second
 	// stragglerDelay bounds the wait for members that respond to pings but send no summary, once the outcome does not depend on them.
 	stragglerDelay = 500 * time.Millisecond
+	// maxCellSplitCount bounds the divisions of a cell in one call of compareCell, because a source can make its history up.
+	maxCellSplitCount = 32
 )
 
 // cellSync is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
@@ -33,8 +35,11 @@ type cellSync struct {
 	// matchedView is the latest view in which cell was found to have its group.
 	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
-	isCopy  bool
-	fetcher *fetcher
+	isCopy bool
+	// maySplit lets run set parts, which the caller must compare instead of cell. It then applies no verdict.
+	maySplit bool
+	parts    []record.Range
+	fetcher  *fetcher
 	// ownReport is this node's report, and answers has those of the other sources.
 	ownReport voting.Report
 	answers   []sourceAnswer
@@ -81,8 +86,38 @@ func (s *Service) compareCell(cell placement.Cell) bool {
 		return false
 	}
 	defer s.comparisons.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
-	c := s.newCellSync(cell, transport.ClassRepair)
-	return c != nil && c.run() == voting.OutcomeComplete && !s.ListShortKeys().Overlaps(cell.Range)
+	isComplete, cellSplitCount := true, 0
+	for pending := []record.Range{cell.Range}; len(pending) > 0; pending = pending[1:] {
+		c := s.newCellSync(placement.Cell{Range: pending[0], Group: cell.Group}, transport.ClassRepair)
+		if c == nil {
+			return false
+		}
+		c.maySplit = cellSplitCount < maxCellSplitCount
+		if outcome := c.run(); c.parts != nil {
+			pending, cellSplitCount = append(pending, c.parts...), cellSplitCount+1
+		} else if outcome == voting.OutcomeFailed {
+			return false
+		} else if outcome != voting.OutcomeComplete {
+			isComplete = false
+		}
+	}
+	return isComplete && !s.ListShortKeys().Overlaps(cell.Range)
+}
+
+// splitUndecidedCell returns the ranges to compare in place of the cell if a history may account for the evicted holders of verdict there, or nil.
+func (c *cellSync) splitUndecidedCell(verdict voting.Verdict) []record.Range {
+	if !c.maySplit || verdict.Outcome != voting.OutcomeIncomplete || len(verdict.Evicted) == 0 {
+		return nil
+	}
+	// With verdict the node would adopt those holders for keys in which it has resolved them.
+	parts := c.ownReport.SplitByHistory(c.cell.Range)
+	// The histories of the other sources are worth no delay of a catch-up, and no repeated wait for a silent member.
+	if len(c.answers) == len(c.asked) && c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
+		for index := 0; parts == nil && index < len(c.answers); index++ {
+			parts = c.answers[index].answer.Report.SplitByHistory(c.cell.Range)
+		}
+	}
+	return parts
 }
 
 // copyCell fetches a cell that the node is about to take over, and returns pieceCopied, pieceFull or pieceFailed. Any number of calls may run at a time.
@@ -135,6 +170,9 @@ func (c *cellSync) run() voting.Outcome {
 	}
 	if verdict.NeedsDistantSources && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
 		verdict = c.askDistantMembers()
+	}
+	if c.parts = c.splitUndecidedCell(verdict); c.parts != nil {
+		return verdict.Outcome
 	}
 	return c.applyVerdict(verdict)
 }

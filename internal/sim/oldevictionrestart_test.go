@@ -40,12 +40,10 @@ func (f *guardFixture) restartDuringRefetch(shouldRestart bool) error {
 }
 
 func TestRestoreAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
-	runGuardTest(t, "no restart", groupSize+2, func(f *guardFixture) {
-		err := f.restartDuringRefetch(false)
-		f.require(err == nil, "%v", err)
-	})
-}
-
-func TestKnownBugRestartDuringARestoreAfterAnOldEviction(t *testing.T) {
-	runKnownBug(t, "restart-during-a-restore", groupSize+2, func(f *guardFixture) error { return f.restartDuringRefetch(true) })
+	for name, shouldRestart := range map[string]bool{"no restart": false, "restart of all": true} {
+		runGuardTest(t, name, groupSize+2, func(f *guardFixture) {
+			err := f.restartDuringRefetch(shouldRestart)
+			f.require(err == nil, "%v", err)
+		})
+	}
 }
