@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
@@ -25,5 +26,24 @@ func TestNewcomerThatCannotHoldItsShareEntersNoGroup(t *testing.T) {
 		f.require(hasAlarm && len(status.Responsibility) == 0, "%v has alarms %q and keys %v, expected that it is too small and has none", newcomer, status.Alarms, status.Responsibility)
 		f.setCapacity([]*member{newcomer}, defaultCapacityBytes)
 		f.checkConvergence()
+	})
+}
+
+func TestReturnerWithMostOfAnOversizedShareBecomesActive(t *testing.T) {
+	runGuardTest(t, "no standard capacity", guardMemberCount, func(f *guardFixture) {
+		returner := f.nearest[0]
+		f.setCapacity([]*member{returner}, fullCapacityBytes)
+		for range 400 {
+			data := make([]byte, 5000)
+			f.operator.FillRandom(data)
+			f.callThrough(f.nearest[1], f.writeRecord, f.trackRecord(record.New(data)))
+		}
+		storedBytes, shareBytes := returner.run.node.GetStatus().RecordBytes, f.nearest[1].run.node.GetStatus().RecordBytes
+		f.require(shareBytes > fullCapacityBytes && 2*storedBytes > shareBytes, "%v has %d bytes of about %d, expected most of a share above its capacity", returner, storedBytes, shareBytes)
+		f.evictMember(returner)
+		// Without jitter, every piece is measured before the first one is copied.
+		f.network.Conditions.Delay, f.network.Conditions.Jitter = 20*time.Millisecond, 0
+		f.startNode(returner)
+		f.require(f.waitUntil(f.networkFile.DepartureTimeout(), 100*time.Millisecond, returner.isVoting), "%v has not become active", returner)
 	})
 }
