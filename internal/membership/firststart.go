@@ -73,6 +73,10 @@ func (s *Service) saveFirstTable() {
 // recoverTable adds the table of peer, which is established, to a lost one, and reports whether that is recovered now.
 func (h *heartbeater) recoverTable(peer *identity.Member, isLeased bool) bool {
 	s, isSource := h.service, slices.Contains(h.tableSources, peer.Position())
+	// The sources suffice only because the panel has shrunk. Some may have departed, so the node copies the present ones again.
+	if isSource && !isLeased && lifecycle.IsTableRecovered(false, len(h.tableSources), len(s.GetStanding().findPanel(s.position, 1))) {
+		h.tableSources, isSource = nil, false
+	}
 	if isSource && !isLeased || !s.exchangeTables(peer) {
 		return false
 	}
