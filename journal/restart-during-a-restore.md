@@ -9,4 +9,5 @@
 - **Fix.** If evicted holders make a verdict incomplete, the node divides the cell where its own history ends, before it adopts any. Once it votes there and every asked member has answered, it also divides it where a source's history ends.
   Each part gets a comparison of its own. [The rules](../docs/protocol.md#when-a-comparison-is-complete) are unchanged, and already applied to parts of cells.
 - **Tests.** `TestRestoreAfterAnOldEvictionRaisesNoAlarm`, whose case with the restart failed before the fix and passes on 20 of 20 seeds, `TestSplitByHistoryKeepsEveryKey`, and two mutations. The run on real processes was not repeated.
+  The first division sufficed on those seeds. The second is for rule 3's count of 3 histories, and only `TestHistoryOfASourceSplitsACellAfterTheCatchUp` needs it.
 - **Cost.** While such a cell stays incomplete, each retry makes up to 32 divisions, and compares the parts one at a time.

@@ -4,6 +4,6 @@ func init() {
 	byRestart := detectByTest("sim", "TestRestoreAfterAnOldEvictionRaisesNoAlarm/restart of all")
 	registerMutations("voting", []mutation{
 		{"own history splits no cell", byRestart, []edit{{"replication/reconcile.go", "parts := c.ownReport.SplitByHistory(c.cell.Range)", "var parts []record.Range"}}},
-		{"history of a source splits no cell", byRestart, []edit{{"replication/reconcile.go", "parts == nil && index < len(c.answers)", "index < 0"}}},
+		{"history of a source splits no cell", detectByTest("replication", "TestHistoryOfASourceSplitsACellAfterTheCatchUp"), []edit{{"replication/reconcile.go", "parts == nil && index < len(c.answers)", "index < 0"}}},
 	})
 }

@@ -1,0 +1,32 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/membership"
+	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/voting"
+	"github.com/fenwick-commons/fenwick/internal/wire"
+)
+
+func TestHistoryOfASourceSplitsACellAfterTheCatchUp(t *testing.T) {
+	answer := wire.SummaryAnswer{Report: voting.Report{PartialHistory: record.RangeSet{record.Span(record.Key{3}, record.Key{4})}}}
+	c := cellSync{
+		standing: &membership.Standing{Ledger: voting.NewLedger()}, cell: placement.Cell{Range: record.FullRange},
+		maySplit: true, asked: make([]*identity.Member, 1), answers: []sourceAnswer{{answer: &answer}},
+	}
+	checkPartCount := func(moment string, expected int) {
+		if parts := c.splitUndecidedCell(voting.Verdict{Outcome: voting.OutcomeIncomplete, Evicted: make([]voting.Tenure, 1)}); len(parts) != expected {
+			t.Errorf("%s: splitUndecidedCell returned %d parts, expected %d", moment, len(parts), expected)
+		}
+	}
+	ledger := &c.standing.Ledger
+	ledger.SetResponsibility(record.RangeSet{record.FullRange}, nil, 0)
+	checkPartCount("during the catch-up", 0)
+	ledger.ApplyComparison(voting.Comparison{Keys: record.FullRange, Epoch: ledger.GetEpoch(), Outcome: voting.OutcomeIncomplete})
+	checkPartCount("after the catch-up", 3)
+	c.asked = make([]*identity.Member, 2)
+	checkPartCount("with a silent member", 0)
+}
