@@ -25,12 +25,12 @@ The CPU profile is flat: handshakes do not show, and merging records takes 4 to 
 | With all five, and other changes of that hour | 103, 122, 175 | 151, 207, 346 | 0 of 3 |
 
 One run without the last fix had 8 assumed evictions and evicted a running member, so that fix stays. Its gain on real processes is not shown.
-The simulated processor now recovers at up to 850 µs per packet. Before, it did at 600 and not at 700.
+With one seed, the simulated processor then recovered at up to 850 µs per packet, and before at 600. [Other seeds did not](k28-first-burst.md).
 
 ## Still open
 
 - **The first burst.** The evictions of the paused members fall within seconds, before any congestion is measured. About 130 leases lapse during the pause, as before, and each lapse needs a catch-up of every ring. The activations of the returners can cause a second wave.
-- **Full rounds of heartbeats.** Once a round trip exceeds a quarter of a lease, every round goes to 18 members instead of 7. Where idle heartbeats take half of the processor, that alone fills it. `TestOverloadOfABusyProcessorEndsInTime` is expected to fail for this reason.
+- **The total work.** [A window and fewer full rounds](k28-first-burst.md) keep the simulated network stable, but where idle heartbeats take much of the processor, the catch-ups need over 120 s. `TestOverloadOfABusyProcessorEndsInTime` is expected to fail.
 - **One filesystem for all nodes.** With two or three such networks on one ext4, hundreds of starved threads waited for its journal. Fsyncs took over 20 s, so nodes reported failed disks until that ended.
 
 ## What did not work
