@@ -229,29 +229,35 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K77: three unexplained results](k77-unexplained-results.md)
 - [K78: missed throughput targets (open)](k78-throughput.md)
 - [K79: the documents contradicted each other in 13 places](k79-contradictions.md)
+- [K28: the first burst of comparisons, and full rounds of heartbeats](k28-first-burst.md)
 - [Abandoned reservations filled every relay](abandoned-reservations.md)
 - [A hand-over spent its allowance on records that the network had](allowance-spent-on-redundant-records.md)
 - [An audit directory from 42cce5c failed permanently](audit-directory-without-markers.md)
-- [`fetch --all` could use the outdated table of a node that had just started](audit-through-a-starting-gateway.md)
+- [`fetch --all` exited 0 through a gateway with an outdated table](audit-through-a-starting-gateway.md)
 - [An older `store/` passed the generation check after a disk replacement or an upgrade](backup-of-a-replaced-store.md)
 - [A log that nobody read could stop a node](blocked-log.md)
 - [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
 - [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
 - [A circuit stalled behind other traffic in a router](circuit-behind-a-router-queue.md)
 - [The Go client waited for ever on a stalled stream](client-stream-timeout.md)
+- [The client's timeout ended downloads that were making progress](client-timeout-ends-slow-downloads.md)
 - [A listener stayed closed after a failed accept](closed-listener.md)
+- [A restart during a leave made most members step back at once](concurrent-steps-back.md)
 - [404 after a holder with a damaged copy had vouched for evicted ones](damaged-holder-vouches-for-evictions.md)
 - [The deadline of a deferred copy restarted when the successor was evicted](deferral-deadline-restarts.md)
 - [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
 - [Admission took disk latency for a full link](disk-latency-as-a-full-link.md)
 - [A displaced member was the fifth faulty holder](displaced-member-counts-as-faulty.md)
-- [Open: an emptied group forgets holders behind the 14 nearest members](emptied-group-forgets-distant-holders.md)
+- [Partly open: an emptied group forgot holders behind the 14 nearest members](emptied-group-forgets-distant-holders.md)
 - [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
 - [The audit passed although an evicted member could not read its log](evicted-failed-disk-audit.md)
+- [An export could not finish on a slow downlink](export-fails-on-a-slow-downlink.md)
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
+- [Open: founders with `first-start` answer 404 for the records of stopped members](first-start-forgets-later-members.md)
 - [Open: after the loss of every table, `first-start` waits for founders that have left](first-start-with-departed-founders.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
+- [`fetch` took a forked log of the same size for unchanged](fork-of-equal-size.md)
 - [The alarm "too full" outlasted the lack of space](full-alarm-after-a-split-cell.md)
 - [A full member's list of former holders grew until its summaries were rejected](full-member-names-too-many-holders.md)
 - [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
@@ -266,10 +272,12 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Hung disks in one group refused uploads to all groups](hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
+- [A joiner stayed blocked among members without NAT traversal](joiner-among-founders-without-nat-traversal.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
 - [A copy from an earlier leave hid that a node had archived an unfetched file](kept-copy-hides-an-archived-file.md)
 - [Kept copies of different logs were taken for one](kept-copy-identity.md)
 - [A kept copy with a zeroed tail passed the audit](kept-copy-zeroed-tail.md)
+- [Large uploads collapsed on slow disks](large-uploads-repeated-on-slow-disks.md)
 - [A large read that was still downloading at its deadline got 503](late-download-reported-as-outage.md)
 - [A leave was accepted on an old disk in state `leaving`](leave-accepted-on-an-old-leaving-disk.md)
 - [A leave on a replaced disk was undone](leave-from-an-outdated-record.md)
@@ -282,45 +290,61 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Lost gaps kept their segments for good](lost-gaps-keep-space.md)
 - [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
+- [Lost tables were not recovered after a revocation](lost-table-never-recounts.md)
 - [A keeper replaced a manifest by a smaller one](manifest-replaced-by-a-smaller-one.md)
+- [A restarted successor did not vote in the keys that it already had](merged-cells.md)
 - [A NAT test left a moved router's old address reachable](nat-test-old-address-reachable.md)
 - [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
-- [Open: one member keeps an old address confirmed](old-address-confirmed-by-one-member.md)
+- [One member kept an old address confirmed](old-address-confirmed-by-one-member.md)
 - [Old evictions raised a false loss alarm after replacements and joins](old-evictions-raise-a-false-alarm.md)
 - [An older `store/` beside a newer `membership/` dismissed an evicted holder](older-store-beside-a-newer-ledger.md)
+- [Home nodes chose two relays without IPv4](only-ipv6-relays.md)
 - [A transient open error kept the last block of a pruned record](open-error-kept-a-dead-block.md)
 - [An outage during `fetch --all` accused an honest node](outage-accuses-an-honest-node.md)
+- [A restart with an updated network file canceled a leave](outdated-table-cancels-a-leave.md)
 - [Open: members can vote in an outdated view](outdated-view.md)
-- [Uploads to overloaded disks got 503](overloaded-disks-reported-as-unavailable.md)
+- [Uploads to overloaded disks got 503, or a late 429](overloaded-disks-reported-as-unavailable.md)
+- [The audit passed although the end of a running member's log was zeroed](own-log-zeroed-tail.md)
 - [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
 - [The documented rclone command renamed and merged names with control pictures](rclone-encodes-names.md)
+- [rclone exited 0 with old bytes, or with an index in place of a directory](rclone-keeps-other-bytes.md)
 - [The documented rclone command left out names that differ only in Unicode normalization](rclone-omits-unicode-duplicates.md)
 - [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
 - [A read did not ask the former holders behind the nearby members](read-misses-distant-holders.md)
+- [Reads without a part got 503 on a full downlink](reads-without-parts-reported-as-unavailable.md)
 - [The redirect for an unclean path escaped it twice](redirect-escapes-path-twice.md)
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
-- [Open: a restart of all members during a restore raises `possible_loss` for an old eviction](restart-during-a-restore.md)
+- [A restart of all members during a restore raised `possible_loss` for an old eviction](restart-during-a-restore.md)
+- [A restore of large records collapsed on a slow downlink](restore-collapses-on-a-slow-downlink.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
+- [A late restore of `prune-log/` made kept logs expire early](restored-log-expires-kept-logs.md)
+- [A full returner stayed joining in a network without a standard capacity](returner-with-an-oversized-share.md)
 - [Open: returners whose eviction nobody can verify skip the join](returners-with-forgotten-signers.md)
 - [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
 - [`revoke` exited 0 when only a revoked member had confirmed it](revocation-confirmed-by-a-revoked-member.md)
+- [`revoke` omitted the earlier revocations of keys that had not joined](revocation-of-an-unlisted-key-not-sent.md)
 - [`revoke` counted joiners that could not become active](revoke-counts-blocked-joiners.md)
-- [Open: `revoke` counts a joiner whose filesystem is too small, until it is full](revoke-counts-joiner-with-small-filesystem.md)
+- [`revoke` replaced working members by joiners whose filesystems were too small](revoke-counts-joiner-with-small-filesystem.md)
 - [`revoke` counted joiners that no peer could connect to](revoke-counts-unreachable-joiners.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
+- [`revoke` left 4 members if its gateway had been paused or was restarting](revoke-through-an-outdated-gateway.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
 - [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)
 - [A revoked node handed over to groups that no longer existed](revoked-node-has-a-stale-view.md)
+- [A revoked node kept its `possible_loss` alarm](revoked-node-keeps-an-alarm.md)
 - [`prune-log fetch` passed the lost log of a revoked node](revoked-node-lost-log.md)
 - [Partly open: a revoked side is not notified if both sides have new addresses](revoked-side-has-new-addresses.md)
 - [A revoked side never learned of its revocation](revoked-side-is-never-told.md)
+- [The status showed `revoked` without the hand-over alarm](revoked-state-precedes-the-alarm.md)
+- [Second reservations left other homes without a relay](second-reservations-starve-homes.md)
 - [The Python verifier called a log invalid after one gateway error](second-verifier-retries.md)
 - [The second verifier called a log invalid under a wrong URL](second-verifier-wrong-url.md)
 - [A segment that was restored under a running node was unlinked](segment-restored-while-running.md)
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
+- [Uploads that waited for slow disks filled the gateway's budget](slow-disks-fill-the-upload-budget.md)
 - [Large reads got 429 on idle links while disks were slow or hung](slow-disks-refuse-large-reads.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)
 - [A full member skipped a small record that followed many large ones](small-record-after-large-ones.md)
@@ -339,6 +363,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A member with an unmounted disk served an empty log as complete](unmounted-log-audit.md)
 - [Two ways to advertise addresses that some members cannot dial](unreachable-relays.md)
 - [Rule 3 ignored unreadable data on a member that no ledger named](unreadable-data-of-an-unnamed-holder.md)
+- [A leaver dropped unreadable kept logs without an alarm](unreadable-kept-logs-dropped.md)
 - [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
 - [One unreadable log file kept the other files from auditors](unreadable-log-file-handover.md)
 - [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)

@@ -112,5 +112,5 @@ func TestKnownBugRestartOfThreeSuccessorsStopsWrites(t *testing.T) {
 	if result.Violation != nil {
 		t.Fatal(result.Violation)
 	}
-	knownbug.Expect(t, "t31-4", symptom)
+	knownbug.Expect(t, "restart-of-three-successors", symptom)
 }

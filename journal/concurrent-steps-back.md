@@ -1,4 +1,4 @@
-# t31-4: a restart during a leave made most members step back at once
+# A restart during a leave made most members step back at once
 
 - **Found by** a tester, a model that did not write the code, at 9f7c061.
 - **Symptom.** One departure timeout after a restart of all nodes during a leave or a repair, up to 7 of 9 members became `joining` together. Uploads got 503, and the leave was canceled.
