@@ -169,9 +169,12 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 			observeMissedWrite(reply)
 		}
 	}
-	for _, member := range view.GetMembers(current.group) {
+	sendRequest := func(member *identity.Member) {
 		pending.addRequest(member.Position(), member.Position() == view.Self.Position())
 		fanout.SendWithInterimReply(member, buildWrite(view, member, header, data))
+	}
+	for _, member := range view.GetMembers(current.group) {
+		sendRequest(member)
 	}
 	for _, joiner := range view.GetMembers(listJoiners(view, current.group, header.Key)) {
 		request := buildWrite(view, joiner, wire.Write{Key: header.Key, Mode: wire.WriteCopy, Scatter: header.Scatter}, data)
@@ -182,6 +185,10 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	for len(receipts) < quorum.Write {
 		reply, ok := s.receiveWriteReply(fanout, current, len(receipts))
 		if !ok && s.extendQueuedAttempt(current, header.Key) {
+			for _, member := range view.GetMembers(current.resetTransientFailures()) {
+				wholeReceivers = slices.DeleteFunc(wholeReceivers, func(other *identity.Member) bool { return other == member })
+				sendRequest(member)
+			}
 			continue
 		} else if !ok {
 			break
@@ -227,6 +234,22 @@ func (s *Service) extendQueuedAttempt(current *attempt, key record.Key) bool {
 	}
 	current.deadline = min(now.Add(firstAttemptTimeout), current.queuedDeadline)
 	return true
+}
+
+// resetTransientFailures clears the replies of the members that an extended attempt must ask again, because the disks that it awaits may hang, and returns them.
+// None has a receipt or a pending request, so no receipt counts twice. It returns none on a saturated uplink.
+func (a *attempt) resetTransientFailures() (failed []placement.Position) {
+	if a.isQueued {
+		return nil
+	}
+	transientStatuses := []wire.Status{wire.StatusNoReply, wire.StatusNotVoting, wire.StatusViewMismatch, wire.StatusUnknownPeer, wire.StatusBusy}
+	for index, position := range a.group {
+		if slices.Contains(transientStatuses, a.statuses[index]) {
+			a.statuses[index], failed = 0, append(failed, position)
+		}
+	}
+	a.slowMembers = slices.DeleteFunc(a.slowMembers, func(position placement.Position) bool { return slices.Contains(failed, position) })
+	return failed
 }
 
 // isAwaitingDisks reports whether key still has the attempt's group in view, and a quorum of it has stored the record or is storing it.

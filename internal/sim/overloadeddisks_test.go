@@ -10,6 +10,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
 	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
@@ -149,4 +150,29 @@ func TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt(t *testing.T) {
 		f.require(err == nil && elapsed >= 5*time.Second && requestCount == groupSize,
 			"WriteRecord returned %v after %v and %d requests, expected success after at least 5s and %d", err, elapsed, requestCount, groupSize)
 	})
+}
+
+func TestWriteWithHungDisksRetriesATransientFailure(t *testing.T) {
+	for _, size := range []int{100, 256 << 10} {
+		runGuardTest(t, fmt.Sprintf("%d bytes", size), guardMemberCount, func(f *guardFixture) {
+			data := make([]byte, size)
+			f.operator.FillRandom(data)
+			item, requestCounts := f.trackRecord(record.New(data)).Record, map[*member]int{}
+			nearest := f.listNearest(item.Key, f.members)
+			hung, restarted, entry := nearest[:2], nearest[2], nearest[groupSize]
+			f.blockStoreOperation(memfs.OperationSync, hung)
+			f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, sender, receiver *member) {
+				if packet.Request == nil {
+					requestCounts[receiver]++
+				} else if sender == restarted && requestCounts[sender] == 1 {
+					packet.Message = wire.StatusNotVoting.NewReply()
+				}
+			})
+			elapsed, err := f.measureWrite(entry, item)
+			f.require(err == nil && elapsed < 5*time.Second, "WriteRecord returned %v after %v, expected success within 5s", err, elapsed)
+			for _, m := range nearest[:groupSize] {
+				f.require((requestCounts[m] > 1) == (m == restarted), "a member got %d requests, expected a repetition = %t", requestCounts[m], m == restarted)
+			}
+		})
+	}
 }

@@ -24,6 +24,12 @@ func init() {
 		{"a large write is repeated behind its own copies", detectByTest("sim", "TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt"), []edit{
 			{"replication/write.go", "awaitsDisks := isLate &&", "awaitsDisks := isLate && !current.isScattered &&"},
 		}},
+		{"a write that awaits hung disks asks no member again", detectByTest("sim", "TestWriteWithHungDisksRetriesATransientFailure"), []edit{
+			{"replication/write.go", "view.GetMembers(current.resetTransientFailures())", "view.GetMembers(nil)"},
+		}},
+		{"an extended write counts a receipt twice", detectByTest("sim", "TestWriteWithHungDisksRetriesATransientFailure"), []edit{
+			{"replication/write.go", "transientStatuses := []wire.Status{", "transientStatuses := []wire.Status{wire.StatusOK, "},
+		}},
 		{"a request timeout discards the reported copy", detectByTest("replication", "TestReportedCopyCountsAfterItsRequestTimesOut"), []edit{
 			{"replication/write.go", "(status == 0 || status == wire.StatusNoReply) && (position == self", "status == 0 && (position == self"},
 		}},
