@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -75,6 +77,35 @@ func TestDocumentedRcloneCommandLeavesNoOtherBytes(t *testing.T) {
 	if copyVersion("draft", ":http:letters subdirectory") == nil {
 		if _, err := os.Stat(filepath.Join(workingDirectory, "subdirectory/a.txt")); err != nil {
 			t.Errorf("rclone succeeded for a directory without a final slash, but: %v", err)
+		}
+	}
+}
+
+func TestInterruptedRerunOfDocumentedRcloneCommandKeepsCompleteCopies(t *testing.T) {
+	command := string(regexp.MustCompile(`(?m)^rclone .*$`).Find(must(os.ReadFile("../../docs/archiving.md"))))
+	rclone, err := exec.LookPath("rclone")
+	if err != nil {
+		t.Skip("rclone is not installed")
+	}
+	node, workingDirectory, content := fakenode.New(), t.TempDir(), []byte("complete")
+	gateway, root := New(Config{Node: node}), importFiles(t, node, map[string][]byte{"a.txt": content})
+	for _, isInterrupted := range []bool{false, true, true} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !isInterrupted || !strings.HasSuffix(r.URL.Path, "/a.txt") {
+				gateway.ServeHTTP(w, r)
+				return
+			}
+			w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+			_, _ = w.Write(content[:1])
+		}))
+		line := strings.Replace(command, "$FENWICK_GATEWAY/ipfs/CID", server.URL+root, 1)
+		process := exec.CommandContext(t.Context(), rclone, strings.Fields(line)[1:]...)
+		process.Dir, process.Env = workingDirectory, []string{"HOME=" + workingDirectory}
+		output, err := process.CombinedOutput()
+		server.Close()
+		paths := must(filepath.Glob(filepath.Join(workingDirectory, "*", "a.txt")))
+		if (err != nil) != isInterrupted || len(paths) != 1 || !bytes.Equal(must(os.ReadFile(paths[0])), content) {
+			t.Fatalf("with isInterrupted = %t, rclone returned %v and left %v, expected one complete copy:\n%s", isInterrupted, err, paths, output)
 		}
 	}
 }
