@@ -5,4 +5,4 @@
 - **Fix.** At most one of a node's two relays may lack IPv4, unless no member has a public IPv4 address. Each renewal checks that again.
 - **Test.** `TestOneReservationIsKeptForARelayWithIPv4`. On processes, none of 20 such homes had only IPv6 relays, and all 240 writes succeeded (1 run).
 - **Cost.** A node that gets no slot on a relay with IPv4 has one relay instead of two.
-- **Limit.** Members without IPv6 cannot dial such a node, and it raises no alarm.
+- **Limit.** Members without IPv6 cannot dial such a node, so it [raises an alarm](only-an-ipv6-relay-raised-no-alarm.md).

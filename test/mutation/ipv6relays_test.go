@@ -5,5 +5,11 @@ func init() {
 		{"both relays may lack IPv4", detectByTest("transport/p2p", "TestOneReservationIsKeptForARelayWithIPv4"), []edit{
 			{"transport/p2p/reservation.go", "other != key && lacksIPv4(other)", "other != key && false"},
 		}},
+		{"a relay without IPv4 costs the priority for one with it", detectByTest("transport/p2p", "TestRelayWithoutIPv4DoesNotCostThePriorityForOneWithIt"), []edit{
+			{"transport/p2p/reservation.go", "needsIPv4 := slices.ContainsFunc(relayAddresses, mayUseIPv4)", "needsIPv4 := false"},
+		}},
+		{"a node with only an IPv6 relay raises no alarm", detectByTest("transport/p2p", "TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm"), []edit{
+			{"transport/p2p/nat.go", "n.ipv6OnlySince = readClock()", "n.ipv6OnlySince = 0"},
+		}},
 	})
 }

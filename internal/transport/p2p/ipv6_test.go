@@ -1,8 +1,11 @@
 package p2p
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -49,6 +52,57 @@ func TestOneReservationIsKeptForARelayWithIPv4(t *testing.T) {
 		state := reachability{confirmed: test.confirmed, reservations: map[identity.PublicKey]addresses{test.held: nil}}
 		if state.mayUseRelay(test.candidate, memberSnapshot{publicKeys: test.members, publicAddresses: publicAddresses}) != test.isExpected {
 			t.Errorf("%s: mayUseRelay is %t", name, !test.isExpected)
+		}
+	}
+}
+
+func TestRelayWithoutIPv4DoesNotCostThePriorityForOneWithIt(t *testing.T) {
+	type addresses = []multiaddr.Multiaddr
+	ipv6Address, asked, other := multiaddr.StringCast("/ip6/2001:db8::1/tcp/7420"), identity.PublicKey{1}, identity.PublicKey{2}
+	ipv6Circuit := ipv6Address.Encapsulate(relayedAddress[2:])
+	for name, test := range map[string]struct {
+		otherCircuits, askedAddresses addresses
+		isExpected                    bool
+	}{
+		"no other relay":            {nil, addresses{ipv6Address}, false},
+		"only the other lacks IPv4": {addresses{ipv6Circuit}, addresses{ipv6Address, newAddress}, false},
+		"both lack IPv4":            {addresses{ipv6Circuit}, addresses{ipv6Address}, true},
+		"both have IPv4":            {addresses{ipv6Circuit, relayedAddress}, addresses{newAddress}, true},
+	} {
+		state := reachability{reservations: map[identity.PublicKey]addresses{asked: {relayedAddress}, other: test.otherCircuits}}
+		if state.hasReplacementRelay(asked, test.askedAddresses) != test.isExpected {
+			t.Errorf("%s: hasReplacementRelay is %t", name, !test.isExpected)
+		}
+	}
+}
+
+// The test dials nothing.
+func TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm(t *testing.T) {
+	ipv6Address, relay := multiaddr.StringCast("/ip6/2001:db8::1/tcp/7420"), identity.PublicKey{1}
+	ipv6Circuit := ipv6Address.Encapsulate(relayedAddress[2:])
+	members := &memberCache{expiresAt: math.MaxInt64, snapshot: memberSnapshot{keys: map[identity.PublicKey]bool{relay: true}, publicKeys: []identity.PublicKey{relay}}}
+	n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}, state: reachability{failureCount: privateFailureCount}}
+	n.transport.nat = n
+	for _, step := range []struct {
+		name                   string
+		circuit, memberAddress multiaddr.Multiaddr
+		elapsed                time.Duration
+		expectedError          error
+	}{
+		{"in the grace period", ipv6Circuit, newAddress, 0, nil},
+		{"after the grace period", ipv6Circuit, newAddress, alarmGracePeriod, ErrNotReachable},
+		{"network without IPv4", ipv6Circuit, ipv6Address, alarmGracePeriod, nil},
+		{"relay with IPv4", relayedAddress, newAddress, alarmGracePeriod, nil},
+	} {
+		members.snapshot.publicAddresses = map[identity.PublicKey][]multiaddr.Multiaddr{relay: {step.memberAddress}}
+		n.changeState(func(state *reachability) {
+			state.reservations = map[identity.PublicKey][]multiaddr.Multiaddr{{2}: {step.circuit}}
+		})
+		if n.ipv6OnlySince != 0 {
+			n.ipv6OnlySince -= step.elapsed
+		}
+		if err := n.transport.GetReachabilityAlarm(); !errors.Is(err, step.expectedError) {
+			t.Errorf("%s: the alarm is %v, expected %v", step.name, err, step.expectedError)
 		}
 	}
 }

@@ -67,6 +67,8 @@ type natTraversal struct {
 	stopRelays context.CancelFunc
 	// unreachableSince is 0 unless the node is private and has no reservation.
 	unreachableSince instant
+	// ipv6OnlySince is 0 unless the node is private and has reservations, but none with IPv4.
+	ipv6OnlySince instant
 }
 
 // addNATTraversal registers the protocols of NAT traversal. It precedes the listeners, so that the first peer finds them all.
@@ -185,6 +187,11 @@ func (n *natTraversal) changeState(change func(*reachability)) {
 	} else if n.unreachableSince == 0 {
 		n.unreachableSince = readClock()
 	}
+	if circuits := n.state.listRelayAddresses(); !n.state.isPrivate() || len(circuits) == 0 || slices.ContainsFunc(circuits, mayUseIPv4) {
+		n.ipv6OnlySince = 0
+	} else if n.ipv6OnlySince == 0 {
+		n.ipv6OnlySince = readClock()
+	}
 	notify(n.transport.addressesChanged)
 }
 
@@ -286,14 +293,18 @@ func (n *natTraversal) hasOnlyPrivatePeers() bool {
 }
 
 // GetReachabilityAlarm is CheckReachable for a node whose dial-backs have failed, and that has had no relay for alarmGracePeriod.
-// Otherwise it returns nil.
+// It also reports one that has had only relays without IPv4 for as long, in a network with a public IPv4 address. Otherwise it returns nil.
 func (t *Transport) GetReachabilityAlarm() error {
 	if t.nat == nil {
 		return nil
 	}
 	t.nat.mutex.Lock()
-	since := t.nat.unreachableSince
+	since, ipv6OnlySince := t.nat.unreachableSince, t.nat.ipv6OnlySince
 	t.nat.mutex.Unlock()
+	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.getSnapshot().hasPublicIPv4() {
+		return fmt.Errorf("%w without IPv6: no member with IPv4 acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
+			ErrNotReachable, t.config.ListenAddresses)
+	}
 	if since == 0 || readClock()-since < alarmGracePeriod {
 		return nil
 	}

@@ -41,6 +41,10 @@ type memberSnapshot struct {
 	hasSeveralRelays map[identity.PublicKey]bool
 }
 
+func (s memberSnapshot) hasPublicIPv4() bool {
+	return slices.ContainsFunc(s.publicKeys, func(key identity.PublicKey) bool { return slices.ContainsFunc(s.publicAddresses[key], mayUseIPv4) })
+}
+
 // memberCache limits how often requests of peers can cause a scan of the member table.
 type memberCache struct {
 	listPeers func() []transport.Peer

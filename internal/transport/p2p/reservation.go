@@ -83,11 +83,22 @@ func (r *reachability) mayUseRelay(key identity.PublicKey, snapshot memberSnapsh
 		return true
 	}
 	for other := range r.reservations {
-		if other != key && lacksIPv4(other) && slices.ContainsFunc(snapshot.publicKeys, func(member identity.PublicKey) bool { return !lacksIPv4(member) }) {
+		if other != key && lacksIPv4(other) && snapshot.hasPublicIPv4() {
 			return false
 		}
 	}
 	return !r.isPublic()
+}
+
+// hasReplacementRelay reports whether another reservation can replace one at the relay with key and relayAddresses. As in countRelays, IPv6 does not replace IPv4.
+func (r *reachability) hasReplacementRelay(key identity.PublicKey, relayAddresses []multiaddr.Multiaddr) bool {
+	needsIPv4 := slices.ContainsFunc(relayAddresses, mayUseIPv4)
+	for other, circuits := range r.reservations {
+		if other != key && len(circuits) > 0 && (!needsIPv4 || slices.ContainsFunc(circuits, mayUseIPv4)) {
+			return true
+		}
+	}
+	return false
 }
 
 // useRelay returns once the relay with key has no reservation for this node, and reports whether it has had one. It renews it once per interval.
@@ -150,8 +161,7 @@ func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey, isRe
 			return nil, nil, err
 		}
 	}
-	state := n.getState()
-	if delete(state.reservations, key); len(state.listRelayAddresses()) == 0 {
+	if state := n.getState(); !state.hasReplacementRelay(key, relayAddresses) {
 		c.sendSignal(frameHeader{frameType: frameNoOtherRelay})
 	}
 	if _, err := client.Reserve(ctx, n.host, peer.AddrInfo{ID: id}); err != nil {
