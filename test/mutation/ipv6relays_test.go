@@ -11,5 +11,8 @@ func init() {
 		{"a node with only an IPv6 relay raises no alarm", detectByTest("transport/p2p", "TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm"), []edit{
 			{"transport/p2p/nat.go", "n.ipv6OnlySince = readClock()", "n.ipv6OnlySince = 0"},
 		}},
+		{"a requested dial ends at a filtered address", detectByTest("transport/p2p", "TestRequestedDialReachesAnAddressAfterFilteredOnes"), []edit{
+			{"transport/p2p/dialrequest.go", "if cancel(); err == nil {", "if cancel(); err == nil || err == context.DeadlineExceeded {"},
+		}},
 	})
 }

@@ -1,6 +1,10 @@
 package p2p
 
-import "context"
+import (
+	"context"
+
+	"github.com/multiformats/go-multiaddr"
+)
 
 // A member without NAT traversal accepts no streams, and so serves no dial-backs. It keeps using the connection that a joiner has dialed,
 // which tells the joiner nothing about its own reachability. So every node answers frameDialRequest with a dial of the sender's advertised addresses.
@@ -34,8 +38,20 @@ func (c *connection) receiveDialRequest() {
 			return
 		}
 		defer slot.Done()
-		ctx, cancel := context.WithTimeout(context.Background(), dialBackTimeout)
-		defer cancel()
-		_ = t.probeAddresses(ctx, c.remote.key, t.members.getSnapshot().publicAddresses[c.remote.key]) // The peer sees a success as an inbound connection.
+		// The peer sees a success as an inbound connection.
+		probeUntilSuccess(t.members.getSnapshot().publicAddresses[c.remote.key], func(ctx context.Context, address multiaddr.Multiaddr) error {
+			return t.probeAddresses(ctx, c.remote.key, []multiaddr.Multiaddr{address})
+		})
 	}()
+}
+
+// probeUntilSuccess gives each of addresses its own timeout, so that those that drop packets do not use up the time of later ones.
+func probeUntilSuccess(addresses []multiaddr.Multiaddr, probe func(context.Context, multiaddr.Multiaddr) error) {
+	for _, address := range addresses {
+		ctx, cancel := context.WithTimeout(context.Background(), dialBackTimeout)
+		err := probe(ctx, address)
+		if cancel(); err == nil {
+			return
+		}
+	}
 }
