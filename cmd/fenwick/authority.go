@@ -183,7 +183,7 @@ func newRevokeCommand() *cobra.Command {
 			"Repeating the command is harmless.",
 	}
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
-	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, as for a stolen key; writes can fail until then")
+	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
 		if err != nil {
@@ -194,16 +194,22 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		defer issuer.Close()
-		// A gateway that is down or wrong must not keep a revocation out of the network file.
 		syncErr := gateway.syncMembers(command.Context())
 		members, importErr := gateway.fetchMembers(command.Context())
 		if importErr == nil {
 			importErr = errors.Join(importMembers(command, issuer, members), syncErr)
 		}
+		// Any node that starts with the network file delivers its revocations, so they are checked before they are written.
+		if importErr != nil && !*isForced {
+			return fmt.Errorf("nothing was revoked, because the gateway has supplied no current member table; repeat the command, or pass --force to write the revocations to the network file unchecked: %w", importErr)
+		}
 		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
 		revocations, err := issuer.Revoke(arguments)
 		if err != nil {
+			if count := len(issuer.ListUndelivered()); count > 0 {
+				command.PrintErrf("The network file already has %d revocations that the gateway lacks. Any node that starts with it delivers them.\n", count)
+			}
 			return errors.Join(err, importErr)
 		}
 		for _, revocation := range revocations {

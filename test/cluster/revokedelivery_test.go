@@ -6,10 +6,13 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/datadir"
 	"github.com/fenwick-commons/fenwick/internal/devnet"
 )
 
@@ -54,6 +57,13 @@ func TestRevokeFailsAfterAFailedImport(t *testing.T) {
 	gatewayURL, err := url.Parse(nodes[0].Gateway)
 	requireNoError(t, err)
 	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(gatewayURL) }}
+	readNetworkFile := func() string {
+		content, err := os.ReadFile(filepath.Join(cluster.GetAuthorityDirectory(), datadir.NetworkFile))
+		requireNoError(t, err)
+		return string(content)
+	}
+	originalContent := readNetworkFile()
+	var serverURLs []string
 	for _, refusedPath := range []string{"/v1/members", "/v1/members/sync"} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			switch request.URL.Path {
@@ -66,8 +76,19 @@ func TestRevokeFailsAfterAFailedImport(t *testing.T) {
 			}
 		}))
 		t.Cleanup(server.Close)
-		requireFailure(t, "were not delivered", cluster.buildRevokeArguments(server.URL, nodes[1])...)
+		serverURLs = append(serverURLs, server.URL)
+		requireFailure(t, "nothing was revoked", cluster.buildRevokeArguments(server.URL, nodes[1])...)
+		if readNetworkFile() != originalContent {
+			t.Fatalf("revoke changed the network file although %s had failed", refusedPath)
+		}
 	}
+	for _, serverURL := range serverURLs {
+		requireFailure(t, "were not delivered", append(cluster.buildRevokeArguments(serverURL, nodes[1]), "--force")...)
+		if readNetworkFile() == originalContent {
+			t.Fatal("revoke --force did not change the network file")
+		}
+	}
+	requireFailure(t, "already has 1 revocations", cluster.buildRevokeArguments(nodes[0].Gateway, nodes[2])...)
 	runCommand(t, cluster.buildRevokeArguments(nodes[0].Gateway, nodes[1])...)
 	waitUntilRevoked(t, nodes[2], nodes[1])
 }
