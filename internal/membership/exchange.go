@@ -81,10 +81,16 @@ func (s *Service) SyncTableOnMismatch(reply rpc.Reply) sched.Signal {
 
 // exchangeTables reports whether peer has answered every request.
 func (s *Service) exchangeTables(peer *identity.Member) bool {
+	_, isComplete := s.exchangeRecords(peer)
+	return isComplete
+}
+
+// exchangeRecords is exchangeTables, and also returns the evictions from peer whose members are still present in the table.
+func (s *Service) exchangeRecords(peer *identity.Member) (disputed []*identity.Member, isComplete bool) {
 	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: s.getDigests()})
 	difference, _ := rpc.Decode[wire.CompareMembersReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
 	if difference == nil || len(difference.Buckets) > wire.BucketCount {
-		return false
+		return nil, false
 	}
 	unmatched := make(map[wire.Version]bool, len(difference.Versions))
 	for _, version := range difference.Versions {
@@ -110,14 +116,28 @@ func (s *Service) exchangeTables(peer *identity.Member) bool {
 			offered, requested = offered[len(page.Members):], requested[len(page.Requested):]
 			reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &page), controlTimeout))
 			if reply == nil {
-				return false
+				return nil, false
 			}
 			newer, _ := s.merge(reply.Members, originPulled, peer)
 			corrections = append(corrections, newer...)
+			for index := range reply.Members {
+				if member := &reply.Members[index]; s.isPendingEviction(member) {
+					disputed = replaceMember(disputed, member)
+				}
+			}
 		}
 		offered = corrections
 	}
-	return true
+	return disputed, true
+}
+
+// isPendingEviction reports whether member is an eviction that would supersede a present member of the table.
+func (s *Service) isPendingEviction(member *identity.Member) bool {
+	if len(member.Evictions) == 0 {
+		return false
+	}
+	known := s.FindMember(member.Position())
+	return known != nil && known.IsPresent() && identity.CompareMembers(member, known) > 0
 }
 
 // runEvictedProbes offers the table to the evicted members between this node and the next present one, so that each has one such node.

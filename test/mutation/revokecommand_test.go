@@ -15,7 +15,10 @@ func init() {
 			{"membership/panelsync.go", "current.Incarnation != self.Incarnation", "self == nil"},
 		}},
 		{"the gateway exchanges no table", detectByTest("sim", "TestSyncMembersFindsAMissedLeave"), []edit{
-			{"membership/panelsync.go", "s.exchangeTables(member)", "member != nil"},
+			{"membership/panelsync.go", "exchange(member)", "member != nil"},
+		}},
+		{"the gateway ignores disputed evictions", detectByTest("membership", "TestSyncMembersWaitsForDisputedEvictions"), []edit{
+			{"membership/exchange.go", "s.isPendingEviction(member)", "false"},
 		}},
 		{"earlier revocations are not sent", detectByTest("authority", "TestUndeliveredRevocationsAreListedAndChecked"), []edit{
 			{"authority/revoke.go", "member.State != identity.StateRevoked", "false"},
