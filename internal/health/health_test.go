@@ -51,6 +51,9 @@ func TestEvaluate(t *testing.T) {
 		{"critical [isolated]", func(o *Observation, _ *api.Status) { o.IsIsolated, o.UnwritableShare = true, 1 }},
 		{"critical [revoked]", func(_ *Observation, s *api.Status) { s.State = identity.StateRevoked }},
 		{"critical [disk_failed]", func(_ *Observation, s *api.Status) { s.Voting, s.Alarms = false, []string{"the disk has failed: EIO"} }},
+		{"critical [alarm]", func(_ *Observation, s *api.Status) {
+			s.Alarms = []string{"no member has accepted the prune log: member 0123456789ab: " + wire.StatusDiskFailed.String()}
+		}},
 		{"critical [possible_loss full]", func(o *Observation, s *api.Status) {
 			o.IsFull, s.Alarms = true, []string{"the disk is too full", "possible data loss"}
 		}},

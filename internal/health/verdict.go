@@ -82,7 +82,8 @@ var alarmKinds = []struct {
 	phrase string
 	api.Problem
 }{
-	{"disk has failed", api.Problem{Code: CodeDiskFailed, Health: api.HealthCritical,
+	// The article distinguishes the node's own alarm from one that quotes a member's wire.StatusDiskFailed.
+	{"the disk has failed", api.Problem{Code: CodeDiskFailed, Health: api.HealthCritical,
 		Advice: "Check the disk, its cable and its mount, then restart the node. Other nodes have copies of its records."}},
 	{"possible data loss", api.Problem{Code: CodePossibleLoss, Health: api.HealthCritical,
 		Advice: "Keep this node running, and tell the network's authority, who can ask the absent members to return with their disks."}},
