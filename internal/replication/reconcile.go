@@ -436,8 +436,10 @@ func (c *cellSync) isCredible(tenure voting.Tenure) bool {
 func describePossibleLoss(keys record.Range, evicted []voting.Tenure) string {
 	var positions []string
 	for _, tenure := range evicted {
-		positions = append(positions, tenure.Position.String())
+		if position := tenure.Position.String(); !slices.Contains(positions, position) { // evicted may have several incarnations of a member.
+			positions = append(positions, position)
+		}
 	}
 	return fmt.Sprintf("possible data loss: %d evicted members may have the only copies of records with keys from %s to %s; "+
-		"a read that finds no copy there is unavailable until these members return or are revoked: %s", len(evicted), keys.First, keys.Last, strings.Join(positions, ", "))
+		"a read that finds no copy there is unavailable until these members return or are revoked: %s", len(positions), keys.First, keys.Last, strings.Join(positions, ", "))
 }
