@@ -316,6 +316,8 @@ def main():
     parser.add_argument("--retry-timeout", type=float, default=120, metavar="SECONDS", help="for how long to retry one record (default: 120)")
     parser.add_argument("paths", nargs="+", type=pathlib.Path, metavar="PATH", help="a log file or a directory of them")
     arguments = parser.parse_args()
+    if arguments.gateway == "":
+        parser.error("--gateway is empty, expected a URL")
     try:
         network = json.loads(arguments.network.read_bytes())
         authority, ring_count = bytes.fromhex(network["authority"]), network.get("ring_count") or 1

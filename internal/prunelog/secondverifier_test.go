@@ -32,6 +32,7 @@ func TestSecondVerifierRetriesTransientFailures(t *testing.T) {
 		"other resource": {http.StatusNotFound, 2, nil, `{"code":"not_found","error":"the tree has no entry v1"}`},
 		"other page":     {http.StatusOK, 2, nil, "<!doctype html>"},
 		"retry timeout":  {http.StatusServiceUnavailable, 2, []string{"--retry-timeout", "0"}, ""},
+		"empty URL":      {http.StatusOK, 2, []string{"--gateway", ""}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var hasFailed atomic.Bool
