@@ -3,8 +3,8 @@
 - **Found by** a tester, a model that did not write the code, on real processes at 9f7c061.
 - **Symptom.** 3 of 10 founders had left, and the revocation of 3 more took effect. No upload was saved afterwards. A second tester got the same through a gateway that was cut off and evicted.
 - **Cause.** A gateway that was paused during the leaves still listed the leavers as active, within its lease. And if the command could not get the table, it sent the revocations unchecked.
-- **Fix.** The command has the gateway exchange tables with its panel, or with the joiners if the panel is lost. Unless that and the import succeed, it only writes the network file.
+- **Fix.** The command has the gateway exchange tables with its panel, or with the joiners if the panel is lost. Unless that and the import succeed, it sends nothing.
   In 3 reruns of each case, 7 members stayed active.
 - **Tests.** `TestSyncMembersFindsAMissedLeave` and `TestLastSurvivorSyncsWithAJoiner` in the simulator. `TestRevokeFailsAfterAFailedImport` required the unchecked delivery, and now forbids it.
 - **Cost.** The route `POST /v1/members/sync`, so the command delivers nothing through a gateway of an earlier release. A silent member of the panel adds 5 s.
-- **Limit.** Members that are cut off together can share an outdated table. They cannot be told from the survivors of a loss, whose revocations must succeed.
+- **Limit.** Members that are cut off together can share an outdated table. They cannot be told from the survivors of a loss, whose revocations must succeed. `TestKnownBugPartitionedMembersConfirmAnOutdatedTable` shows it.

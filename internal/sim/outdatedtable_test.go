@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -100,5 +101,61 @@ func TestLastSurvivorSyncsWithAJoiner(t *testing.T) {
 		err := errors.New("no result")
 		f.callThrough(survivor, func(entry *member, _ *trackedRecord) { err = entry.run.node.SyncMembers() }, nil)
 		f.require(err == nil, "SyncMembers returned %v, so the lost members cannot be revoked", err)
+	})
+}
+
+// The two members get the same messages as the survivors of a loss. See journal/revoke-through-an-outdated-gateway.md.
+func TestKnownBugPartitionedMembersConfirmAnOutdatedTable(t *testing.T) {
+	runKnownBug(t, "partitioned-members-confirm-an-outdated-table", guardMemberCount, func(f *guardFixture) error {
+		leaver, side := f.nearest[0], f.nearest[1:3]
+		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+			return slices.Contains(side, sender) != slices.Contains(side, receiver)
+		})
+		f.askToLeave([]*member{leaver})
+		f.require(f.waitUntil(time.Minute, 10*time.Millisecond, func() bool { return f.getKnownState(f.nearest[3], leaver) != identity.StateActive }),
+			"%v lacks the leave of %v", f.nearest[3], leaver)
+		err := errors.New("no result")
+		f.callThrough(side[0], func(entry *member, _ *trackedRecord) { err = entry.run.node.SyncMembers() }, nil)
+		f.require(f.getKnownState(side[0], leaver) == identity.StateActive, "%v knows of the leave, expected an outdated table", side[0])
+		if f.removeFilters(); errors.Is(err, api.ErrRefused) {
+			return nil
+		}
+		f.require(err == nil, "SyncMembers returned %v, expected nil or %v", err, api.ErrRefused)
+		return fmt.Errorf("SyncMembers succeeds on %v, which lists the leaver %v as active", side[0], leaver)
+	})
+}
+
+// prune-log fetch --all asks the present and evicted members of the gateway's table, and fails for those that a listing names.
+func TestKnownBugLogListingsOmitAnEvictedNewcomer(t *testing.T) {
+	runKnownBug(t, "log-listings-omit-an-evicted-newcomer", guardMemberCount, func(f *guardFixture) error {
+		gateway := f.impair(f.getFarthest())[0]
+		f.stopNode(gateway, false)
+		newcomer := f.admitAtKey()
+		f.startNode(newcomer)
+		f.require(f.waitUntil(f.networkFile.DepartureTimeout(), 10*time.Millisecond, newcomer.isVoting), "%v does not vote", newcomer)
+		f.stopNode(newcomer, false)
+		f.waitForEvictions(f.nearest[0], []*member{newcomer})
+		f.addFilter(wire.MethodCompareTombstones, func(packet *simnet.Packet, _, receiver *member) {
+			if receiver == gateway {
+				packet.Delay += time.Second
+			}
+		})
+		f.startNode(gateway)
+		f.require(f.waitUntil(time.Minute, 10*time.Millisecond, func() bool {
+			return gateway.isServing() && !strings.HasPrefix(gateway.run.node.GetStatus().NotVotingReason, api.ReasonNoLease)
+		}), "%v has no lease", gateway)
+		isRevealed, err := false, errors.New("no result")
+		f.callThrough(gateway, func(entry *member, _ *trackedRecord) {
+			var listing api.PruneLogListing
+			listing, err = entry.run.node.ListPruneLog(api.PruneLogAddress{Member: f.nearest[0].certificate.Position})
+			isRevealed = f.getKnownState(gateway, newcomer) != "" ||
+				slices.ContainsFunc(listing.UnknownMembers, func(id api.MemberID) bool { return id.Position == newcomer.certificate.Position })
+		}, nil)
+		f.require(err == nil, "ListPruneLog returned %v", err)
+		f.removeFilters()
+		if f.waitForEvictions(gateway, []*member{newcomer}); isRevealed {
+			return nil
+		}
+		return fmt.Errorf("%v has a lease, but neither its table nor the listing names the evicted %v", gateway, newcomer)
 	})
 }
