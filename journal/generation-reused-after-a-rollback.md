@@ -7,5 +7,6 @@
   The rule uses no clock, and no longer freezes the generation during a loss. The count is now the high half, so the ledger's maximum is the latest generation.
 - **Rejected.** A new ID only after a reported loss: a rollback of the whole data directory reports none. A count taken from the wall clock: that can be rolled back too.
 - **Tests.** `TestBackupFromBeforeARollbackIsALoss`, whose three cases failed before the fix, `TestMinGenerationSurvivesRestartsAndRewrites`, and two mutations.
+  On real processes, 4 of 4 runs then gave 503 with an alarm, against 404 in 4 of 4 before.
 - **Cost.** Up to 408 bytes in a rewritten log. A `membership/` that is restored alone and is over 16 starts old can count as a loss. So does, once, one that an unreleased build with the earlier layout saved.
 - **Limit.** Two starts draw the same ID with a probability of 2^-32.

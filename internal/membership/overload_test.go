@@ -9,8 +9,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
-// Replies that arrive after their round has ended make running members seem silent. The attempts to evict them must not outweigh the heartbeats.
-func TestSlowRepliesCauseFewEvictionAttempts(t *testing.T) {
+func TestSlowRepliesCauseFewEvictionAttempts(t *testing.T) { expectFewEvictionAttempts(t, false) }
+
+func TestLostRepliesCauseFewEvictionAttempts(t *testing.T) { expectFewEvictionAttempts(t, true) }
+
+// expectFewEvictionAttempts delays or drops the replies of some running members during a congestion. The attempts to evict them must not outweigh the heartbeats.
+func expectFewEvictionAttempts(t *testing.T, dropsReplies bool) {
 	const memberCount, slowCount, delay, slowDelay = 32, 8, 200 * time.Millisecond, 800 * time.Millisecond
 	n := startTestNetwork(t, memberCount)
 	n.scheduler.RunFor(n.file.DepartureTimeout())
@@ -24,6 +28,8 @@ func TestSlowRepliesCauseFewEvictionAttempts(t *testing.T) {
 		}
 		if packet.Request == nil {
 			requestCounts[wire.Method(packet.Message.Kind)]++
+		} else if dropsReplies && isSlow[packet.From] {
+			packet.IsDropped = true
 		}
 	}
 	n.scheduler.RunFor(6 * n.file.DepartureTimeout())
@@ -37,17 +43,6 @@ func TestSlowRepliesCauseFewEvictionAttempts(t *testing.T) {
 	n.scheduler.RunFor(3 * n.file.DepartureTimeout())
 	if state := n.getState(memberCount-1, slowCount); state != identity.StateDeparted {
 		t.Errorf("3 departure timeouts after its crash under congestion, member %d is %s, expected %s", slowCount, state, identity.StateDeparted)
-	}
-}
-
-func TestCongestionDelaysAnEvictionAttempt(t *testing.T) {
-	const departureTimeout = 10 * time.Second
-	attempt := attemptTime{delayPermille: 500}
-	now := attempt.earliest.Add(departureTimeout)
-	for congestion, expected := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
-		if actual := attempt.isDue(now, departureTimeout, congestion); actual != expected {
-			t.Errorf("with a congestion of %v, isDue = %t, expected %t", congestion, actual, expected)
-		}
 	}
 }
 

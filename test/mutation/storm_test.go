@@ -18,8 +18,8 @@ func init() {
 			{"membership/heartbeat.go", "h.lateReplies.removeFrom(silent)", "silent"},
 			{"membership/eviction.go", "attemptWindowFactor = 256", "attemptWindowFactor = 0"},
 		}},
-		{"attempts to evict ignore the congestion", detectByTest("membership", "TestCongestionDelaysAnEvictionAttempt"), []edit{
-			{"membership/eviction.go", "attemptWindowFactor = 256", "attemptWindowFactor = 0"},
+		{"attempts to evict ignore the congestion", detectByTest("membership", "TestLostRepliesCauseFewEvictionAttempts"), []edit{
+			{"membership/eviction.go", "at.isDue(now, timeout, congestion)", "at.isDue(now, timeout, 0*congestion)"},
 		}},
 		{"health probes ignore the congestion", detectByTest("health", "TestCongestionLimitsFollowUpProbes"), []edit{
 			{"health/neighbors.go", "(halvingCongestion+t.Congestion)", "halvingCongestion"},
