@@ -252,6 +252,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
 - [The audit passed although an evicted member could not read its log](evicted-failed-disk-audit.md)
 - [An export could not finish on a slow downlink](export-fails-on-a-slow-downlink.md)
+- [A write that waited for hung disks asked no member again](extended-write-asked-no-member-again.md)
+- [Two filtered addresses kept a joiner with an open port joining](filtered-addresses-block-a-join.md)
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
 - [Open: founders with `first-start` answer 404 for the records of stopped members](first-start-forgets-later-members.md)
 - [Open: after the loss of every table, `first-start` waits for founders that have left](first-start-with-departed-founders.md)
@@ -272,6 +274,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Hung disks in one group refused uploads to all groups](hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
+- [A home with an IPv6 relay had no priority for a slot with IPv4](ipv6-relay-forfeits-priority.md)
 - [A joiner stayed blocked among members without NAT traversal](joiner-among-founders-without-nat-traversal.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
 - [A copy from an earlier leave hid that a node had archived an unfetched file](kept-copy-hides-an-archived-file.md)
@@ -282,11 +285,14 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A leave was accepted on an old disk in state `leaving`](leave-accepted-on-an-old-leaving-disk.md)
 - [A leave on a replaced disk was undone](leave-from-an-outdated-record.md)
 - [A leaver departed with the records of a restored segment](leave-ignores-restored-segment.md)
+- [`leave` took another member's failed disk for the leaver's](leave-reports-a-failed-disk.md)
 - [`leave` exited 1 after a finished leave that kept a corrupt copy](leave-with-corrupt-copy-fails.md)
 - [A leaver with an irreparable copy departed with restored records](leaver-with-a-kept-segment.md)
 - [`fetch --all` passed without any deletion of a leaver](leaver-with-only-a-marker.md)
+- [Leaves just after joins raised `possible_loss` for repaired evictions](leaves-after-old-evictions.md)
 - [One liar hid a record on evicted members after the loss of their successors](liar-accounts-for-evictions.md)
 - [`store list` as root locked out the node's user](lock-owned-by-root.md)
+- [A `possible_loss` alarm named its members twice](loss-alarm-names-members-twice.md)
 - [Lost gaps kept their segments for good](lost-gaps-keep-space.md)
 - [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
@@ -298,6 +304,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [One member kept an old address confirmed](old-address-confirmed-by-one-member.md)
 - [Old evictions raised a false loss alarm after replacements and joins](old-evictions-raise-a-false-alarm.md)
 - [An older `store/` beside a newer `membership/` dismissed an evicted holder](older-store-beside-a-newer-ledger.md)
+- [A home with only an IPv6 relay raised no alarm](only-an-ipv6-relay-raised-no-alarm.md)
 - [Home nodes chose two relays without IPv4](only-ipv6-relays.md)
 - [A transient open error kept the last block of a pruned record](open-error-kept-a-dead-block.md)
 - [An outage during `fetch --all` accused an honest node](outage-accuses-an-honest-node.md)
@@ -310,10 +317,12 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The documented rclone command renamed and merged names with control pictures](rclone-encodes-names.md)
 - [rclone exited 0 with old bytes, or with an index in place of a directory](rclone-keeps-other-bytes.md)
 - [The documented rclone command left out names that differ only in Unicode normalization](rclone-omits-unicode-duplicates.md)
+- [An interrupted rerun of rclone deleted complete local files](rclone-rerun-deletes-copies.md)
 - [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
 - [A read did not ask the former holders behind the nearby members](read-misses-distant-holders.md)
 - [Reads without a part got 503 on a full downlink](reads-without-parts-reported-as-unavailable.md)
 - [The redirect for an unclean path escaped it twice](redirect-escapes-path-twice.md)
+- [Revocations that `revoke` had withheld and refused spread with the next newcomer](refused-revocation-spreads.md)
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
@@ -327,6 +336,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`revoke` exited 0 when only a revoked member had confirmed it](revocation-confirmed-by-a-revoked-member.md)
 - [`revoke` omitted the earlier revocations of keys that had not joined](revocation-of-an-unlisted-key-not-sent.md)
 - [`revoke` counted joiners that could not become active](revoke-counts-blocked-joiners.md)
+- [`revoke` counted evicted members through a gateway with a replaced disk](revoke-counts-evicted-members.md)
 - [`revoke` replaced working members by joiners whose filesystems were too small](revoke-counts-joiner-with-small-filesystem.md)
 - [`revoke` counted joiners that no peer could connect to](revoke-counts-unreachable-joiners.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
@@ -340,6 +350,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A revoked side never learned of its revocation](revoked-side-is-never-told.md)
 - [The status showed `revoked` without the hand-over alarm](revoked-state-precedes-the-alarm.md)
 - [Second reservations left other homes without a relay](second-reservations-starve-homes.md)
+- [`verify_prune_log.py --gateway ""` skipped the digests](second-verifier-empty-gateway.md)
 - [The Python verifier called a log invalid after one gateway error](second-verifier-retries.md)
 - [The second verifier called a log invalid under a wrong URL](second-verifier-wrong-url.md)
 - [A segment that was restored under a running node was unlinked](segment-restored-while-running.md)
@@ -352,6 +363,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A measured congestion outlasted its cause](stale-congestion.md)
 - [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
 - [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
+- [t34-4: leaves just after joins raise `possible_loss` for old evictions](t34-4-leaves-just-after-joins.md)
 - [A tied eviction dispute was never resolved](tied-eviction-dispute.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
 - [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
