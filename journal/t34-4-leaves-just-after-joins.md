@@ -1,7 +1,12 @@
-# t34-4: leaves just after joins raise `possible_loss` for old evictions
+# t34-4: leaves before the newcomers' first comparisons raise `possible_loss`
 
-- **Found by** a tester, a model that did not write the code, on real processes at 6979674 (5 of 11 runs; 42cce5c: 0 of 3). **Open.**
-- **Symptom.** After 6 repaired evictions, 3 members join, and 4 others leave as soon as those are active. The alarm stays, and some unwritten keys get 503. Saved records stay readable.
-- **Cause.** A newcomer names the old evictions as former holders in the keys that it has not copied. The leaves give it such keys, so rule 2 fails for each member that has not resolved them.
-  If no newcomer has compared the cell since its take-over, fewer than 3 members of the group have completed it. Rule 1 needs 3, and since cc5f92b so does rule 3, because [one source could lie](liar-accounts-for-evictions.md).
-- **Test.** `TestKnownBugLeavesJustAfterJoinsNearOldEvictions`, with the control `TestLeavesAfterComparedJoinsRaiseNoAlarm`.
+- **Found by** the model that examined [a tester's find](leaves-after-old-evictions.md), in the simulator, after the fix of that find. **Partly open.**
+- **Symptom.** After 6 repaired evictions, 3 members join, and 4 others leave. If the active newcomers' comparisons fail until 0.2 s into the leaves, the alarm stayed on 9 of 12 seeds, and otherwise on none.
+  The tester's script, which forces no such order, did not show it on real processes in 7 runs.
+- **Cause.** A newcomer names the old evictions as former holders in the keys that it has not copied. The leaves merged such keys with copied ones, so its copy resolved nothing, and it adopted those holders for the whole cell.
+  Fewer than 3 members of the group had then completed it. Rule 1 needs 3, and since cc5f92b so does rule 3, because [one source could lie](liar-accounts-for-evictions.md).
+- **Fix.** Before it adopts evicted holders, a newcomer divides the cell where its copies end. The rules are unchanged.
+- **Test.** `TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves`, and a mutation.
+- **Cost.** One more comparison for each part, within the same limit of 32 divisions.
+- **Open.** On 1 of the 12 seeds the alarm stays: `TestKnownBugLeavesJustAfterJoinsNearOldEvictions`. Displaced members that have entered the group again report `DiskUnverified`.
+  With the 4 leavers that makes at least 5 faulty holders, so the newcomer fails rule 2 although it has resolved the evictions. [Leavers cannot be trusted](k74-undecided-cells.md), and no change of a rule was tried.

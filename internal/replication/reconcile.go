@@ -111,6 +111,9 @@ func (c *cellSync) splitUndecidedCell(verdict voting.Verdict) []record.Range {
 	}
 	// With verdict the node would adopt those holders for keys in which it has resolved them.
 	parts := c.ownReport.SplitByHistory(c.cell.Range)
+	if parts == nil {
+		parts = c.standing.Ledger.SplitByCopies(c.cell.Range)
+	}
 	// The histories of the other sources are worth no delay of a catch-up, and no repeated wait for a silent member.
 	if len(c.answers) == len(c.asked) && c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
 		for index := 0; parts == nil && index < len(c.answers); index++ {

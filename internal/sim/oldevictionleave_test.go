@@ -13,8 +13,8 @@ import (
 )
 
 // leaveAfterJoins has 6 of 14 members evicted and repaired, 2 at a time. 4 departure timeouts later 3 newcomers join, and then 4 members leave.
-// With shouldDelayComparisons, no active newcomer gets a summary before the leaves have begun. It reports whether a possible-loss alarm stays.
-func (s *simulation) leaveAfterJoins(shouldDelayComparisons bool) bool {
+// No active newcomer gets a summary before the leaves have begun. It reports whether a possible-loss alarm stays.
+func (s *simulation) leaveAfterJoins() bool {
 	f := newGuardFixture(s, 14)
 	timeout, leavers := f.networkFile.DepartureTimeout(), f.nearest[10:]
 	for evicted := range slices.Chunk(f.nearest[:6], 2) {
@@ -25,7 +25,7 @@ func (s *simulation) leaveAfterJoins(shouldDelayComparisons bool) bool {
 	}
 	f.sleep(4 * timeout)
 	f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, _, receiver *member) {
-		if shouldDelayComparisons && packet.Request != nil && !slices.Contains(f.nearest, receiver) && f.getKnownState(receiver, receiver) == identity.StateActive {
+		if packet.Request != nil && !slices.Contains(f.nearest, receiver) && f.getKnownState(receiver, receiver) == identity.StateActive {
 			packet.Message = wire.StatusRefused.NewReply()
 		}
 	})
@@ -39,21 +39,21 @@ func (s *simulation) leaveAfterJoins(shouldDelayComparisons bool) bool {
 	return f.hasLossAlarm()
 }
 
-func TestLeavesAfterComparedJoinsRaiseNoAlarm(t *testing.T) {
+func TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves(t *testing.T) {
 	runSimpleScript(t, func(s *simulation) {
-		if s.leaveAfterJoins(false) {
+		if s.leaveAfterJoins() {
 			s.fail(checkScript, "a possible-loss alarm stays, expected none")
 		}
 	})
 }
 
-// The symptom depends on the newcomers' positions, so the test ends at the first seed that shows it.
+// The symptom depends on the newcomers' positions, so the test ends at the first seed that shows it, about one in twelve.
 func TestKnownBugLeavesJustAfterJoinsNearOldEvictions(t *testing.T) {
 	t.Parallel()
 	var symptom error
-	for seed := uint64(1); seed <= 40 && symptom == nil; seed++ {
+	for seed := uint64(9); seed <= 100 && symptom == nil; seed++ {
 		result := runScript(seed, Options{}, func(s *simulation) {
-			if s.leaveAfterJoins(true) {
+			if s.leaveAfterJoins() {
 				symptom = fmt.Errorf("with seed %d, a possible-loss alarm stays", seed)
 			}
 		})
