@@ -28,19 +28,20 @@ type StepBackMember struct {
 
 // MayStepBack reports whether the active node at self, whose range is cells, would help its groups by a step back to joining.
 // Each of its rings must keep quorum.GroupSize active members. More cells must gain a write quorum than lose one,
-// or else none may lose one, and the cells that gain a voter must have records, and at least as many bytes as those in which the node votes.
+// or else none may lose one, and the cells that gain a voter must include one without a write quorum, which may need several steps back,
+// or have records, and at least as many bytes as those in which the node votes.
 //
 // A member that is caught up cannot step back within a departure timeout. Any other may be doing so now, and counts only if its position is above self.
 // So of concurrent nodes, the one with the highest position has counted none of the others.
 func MayStepBack(self placement.Position, cells []StepBackCell) bool {
-	var gainedQuorumCount, lostQuorumCount int
+	var gainedQuorumCount, lostQuorumCount, neededVoterCount int
 	var gainedVoterBytes, votingBytes float64 // The sizes come from peers, so an integer sum could overflow.
 	activeByRing := map[int]map[placement.Position]bool{}
 	for _, cell := range cells {
 		if activeByRing[cell.RingIndex] == nil {
 			activeByRing[cell.RingIndex] = map[placement.Position]bool{}
 		}
-		var voterCount, remainingVoterCount int
+		var voterCount, remainingVoterCount, gainedVoterCount int
 		if cell.MayVote {
 			voterCount++
 			votingBytes += float64(cell.Bytes)
@@ -60,8 +61,12 @@ func MayStepBack(self placement.Position, cells []StepBackCell) bool {
 				remainingVoterCount++
 			}
 			if isNewVoter && !cell.MayVote {
+				gainedVoterCount++
 				gainedVoterBytes += float64(cell.Bytes)
 			}
+		}
+		if voterCount < quorum.Write {
+			neededVoterCount += gainedVoterCount
 		}
 		if voterCount < quorum.Write && remainingVoterCount >= quorum.Write {
 			gainedQuorumCount++
@@ -74,5 +79,5 @@ func MayStepBack(self placement.Position, cells []StepBackCell) bool {
 			return false
 		}
 	}
-	return gainedQuorumCount > lostQuorumCount || lostQuorumCount == 0 && gainedVoterBytes >= max(votingBytes, 1)
+	return gainedQuorumCount > lostQuorumCount || lostQuorumCount == 0 && (neededVoterCount > 0 || gainedVoterBytes >= max(votingBytes, 1))
 }

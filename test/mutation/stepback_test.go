@@ -14,6 +14,9 @@ func init() {
 		{"step back that costs a write quorum", detectByTest("voting", "TestMayStepBack"), []edit{
 			{"voting/stepback.go", "lostQuorumCount == 0 && ", ""},
 		}},
+		{"no step back if a quorum needs several", detectByTest("voting", "TestMayStepBack"), []edit{
+			{"voting/stepback.go", "neededVoterCount > 0", "neededVoterCount < 0"},
+		}},
 		{"held keys wait for the copy of gained ones", detectByTest("sim", "TestRestartedSuccessorsVoteInTheirEarlierKeys"), []edit{
 			{"replication/repair.go", "due.Intersect(standing.Ledger.ListInterruptedCompleteKeys())", "due"},
 		}},
