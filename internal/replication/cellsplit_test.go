@@ -30,3 +30,14 @@ func TestHistoryOfASourceSplitsACellAfterTheCatchUp(t *testing.T) {
 	c.asked = make([]*identity.Member, 2)
 	checkPartCount("with a silent member", 0)
 }
+
+func TestOwnHistorySplitsACellDuringTheCatchUp(t *testing.T) {
+	c := cellSync{
+		standing: &membership.Standing{Ledger: voting.NewLedger()}, cell: placement.Cell{Range: record.FullRange},
+		maySplit: true, ownReport: voting.Report{PartialHistory: record.RangeSet{record.Span(record.Key{3}, record.Key{4})}},
+	}
+	c.standing.Ledger.SetResponsibility(record.RangeSet{record.FullRange}, nil, 0)
+	if parts := c.splitUndecidedCell(voting.Verdict{Outcome: voting.OutcomeIncomplete, Evicted: make([]voting.Tenure, 1)}); len(parts) != 3 {
+		t.Errorf("splitUndecidedCell returned %d parts, expected 3", len(parts))
+	}
+}

@@ -1,9 +1,8 @@
 package mutation
 
 func init() {
-	byRestart := detectByTest("sim", "TestRestoreAfterAnOldEvictionRaisesNoAlarm/restart of all")
 	registerMutations("voting", []mutation{
-		{"own history splits no cell", byRestart, []edit{{"replication/reconcile.go", "parts := c.ownReport.SplitByHistory(c.cell.Range)", "var parts []record.Range"}}},
+		{"own history splits no cell", detectByTest("replication", "TestOwnHistorySplitsACellDuringTheCatchUp"), []edit{{"replication/reconcile.go", "parts := c.ownReport.SplitByHistory(c.cell.Range)", "var parts []record.Range"}}},
 		{"no history splits a cell after leaves", detectByTest("sim", "TestLeavesAfterOldEvictionsRaiseNoAlarm"), []edit{
 			{"replication/reconcile.go", "parts := c.ownReport.SplitByHistory(c.cell.Range)", "var parts []record.Range"},
 			{"replication/reconcile.go", "parts == nil && index < len(c.answers)", "index < 0"},
