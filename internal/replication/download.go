@@ -26,6 +26,8 @@ const (
 	minBalancedBacklog = time.Second
 	// minDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
 	minDownlinkBytes = 6 << 20
+	// Below minParallelDownlinkRate, in bytes per second, parallel connections only overflow the link's queue, and their parts are repeated.
+	minParallelDownlinkRate = 600_000
 	// admissionTimeout is the time within which a transfer must be expected to end. It leaves a margin to requestTimeout.
 	admissionTimeout = 18 * time.Second
 )
@@ -101,6 +103,9 @@ func (s *Service) sortByPendingParts(peers []*identity.Member) {
 func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, link *stripe.Reservation) bool {
 	s, layout := r.service, result.Layout
 	plan, hasOtherSize := s.planParts(r.view, layout.Size), map[*identity.Member]bool{}
+	if s.downlink.IsMeasuredBelow(minParallelDownlinkRate) {
+		plan.windowFactor, plan.extraConnectionCount = 1, 0
+	}
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline, Link: s.downlink, Congestion: &s.readCongestion,
 		Peers: peers, PartCount: layout.CountParts(), Width: width, SetSuspended: link.SetSuspended,

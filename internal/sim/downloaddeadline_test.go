@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -63,4 +64,23 @@ func TestLargeReadWithoutPartsOnAFullDownlinkIsBusy(t *testing.T) {
 		isFinished = true
 		f.require(errors.Is(err, api.ErrBusy), "the read returned error %v, expected %v", err, api.ErrBusy)
 	})
+}
+
+func TestReadsUseNoParallelConnectionsOnASlowDownlink(t *testing.T) {
+	for bytesPerSecond, expectsParallel := range map[time.Duration]bool{400_000: false, 2_000_000: true} {
+		runGuardTest(t, fmt.Sprintf("%d bytes per second", bytesPerSecond), guardMemberCount, func(f *guardFixture) {
+			f.tuning.Replication.PartBytes = 32 << 10 // As at a long round trip.
+			item, _, entry := f.prepareLargeReads()
+			f.limitDownlink(entry, bytesPerSecond)
+			isLastParallel := !expectsParallel
+			f.addFilter(wire.MethodReadPart, func(packet *simnet.Packet, sender, _ *member) {
+				if packet.Request == nil && sender == entry {
+					isLastParallel = packet.Message.ExtraConnectionCount > 0
+				}
+			})
+			f.countBurstReads(entry, slices.Repeat([]record.Record{item}, 16)) // The node measures its link while these wait.
+			f.require(f.countBurstReads(entry, []record.Record{item}) == 1, "the read after the burst got 429")
+			f.require(isLastParallel == expectsParallel, "the last part used parallel connections = %t, expected %t", isLastParallel, expectsParallel)
+		})
+	}
 }

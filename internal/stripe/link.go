@@ -134,6 +134,13 @@ func (q *LinkQueue) GetRate() int {
 	return int(q.bytesPerSecond)
 }
 
+// IsMeasuredBelow reports whether the link has been measured within measurementLifetime, and carries less than bytesPerSecond.
+func (q *LinkQueue) IsMeasuredBelow(bytesPerSecond int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.runtime.Now() < q.rateExpiresAt && int(q.bytesPerSecond) < bytesPerSecond
+}
+
 // GetBacklogDelay returns the time that the bytes in progress need while the link is backlogged, and otherwise zero.
 // Unlike a measured latency, it is known before the first reply of a burst.
 func (q *LinkQueue) GetBacklogDelay() time.Duration {
