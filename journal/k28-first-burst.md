@@ -4,7 +4,7 @@
 - **Cause.** After the evictions, all nodes sent their queries at once. The queue was 3.5 s long while the measured congestion was 8 ms, and every lease lapsed.
   Later, each reply that followed the end of its round counted as silence. So every round went to the whole panel, which took up to 87% of the processor and kept the replies late.
 - **Fix.** A window on the members with an unanswered query starts small, and grows only while replies wait for under 1/16 of a lease. A member with a late, healthy reply is not silent.
-- **Tests.** `TestOverloadEndsAfterAPause`, now on 4 seeds, `TestRequestWindow` and `TestLateRepliesDoNotMakeEveryRoundFull`. A mutation fails each.
+- **Tests.** `TestLateSummariesLimitTheUnansweredRequests`, `TestRequestWindow` and `TestLateRepliesDoNotMakeEveryRoundFull`; a mutation fails each. `TestOverloadEndsAfterAPause` now runs 4 seeds, which can all pass without the window.
 - **Cost.** With a lease of seconds, a comparison with hundreds of members takes a few more round trips. A read that asks for former holders no longer shares those requests.
 
 ## Measured

@@ -97,3 +97,25 @@ func TestLateRepliesDoNotMakeEveryRoundFull(t *testing.T) {
 		}
 	})
 }
+
+func TestLateSummariesLimitTheUnansweredRequests(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		const delay = 400 * time.Millisecond
+		s.startRingNetwork(32, 12, time.Minute)
+		sender := s.members[0].certificate.PublicKey
+		var sendTimes []time.Duration
+		s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
+			if packet.Request == nil && packet.From == sender && wire.Method(packet.Message.Kind) == wire.MethodSummarize {
+				sendTimes, packet.Delay = append(sendTimes, packet.SentAt), delay
+			}
+		}}}
+		if !s.waitUntil(time.Minute, time.Second, func() bool { return len(sendTimes) >= 8 }) {
+			s.fail(checkScript, "the periodic check sent only %d requests", len(sendTimes))
+		}
+		for index, sentAt := range sendTimes[4:] {
+			if sentAt-sendTimes[index] < delay {
+				s.fail(checkScript, "requests that take %v were sent at %v, expected at most 4 at a time", delay, sendTimes)
+			}
+		}
+	})
+}

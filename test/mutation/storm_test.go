@@ -5,7 +5,7 @@ func init() {
 		{"pings and heartbeats ignore the congestion", detectByTest("sim", "TestOverloadEndsAfterAPause"), []edit{
 			{"rpc/queuedelay.go", "retryDelayFactor = 8", "retryDelayFactor = 0"},
 		}},
-		{"requests for summaries have no window", detectByTest("sim", "TestOverloadEndsAfterAPause"), []edit{
+		{"requests for summaries have no window", detectByTest("sim", "TestLateSummariesLimitTheUnansweredRequests"), []edit{
 			{"replication/requestwindow.go", "minRequestCount = 4", "minRequestCount = 4096"},
 		}},
 		{"late replies widen the window", detectByTest("replication", "TestRequestWindow"), []edit{
