@@ -54,6 +54,7 @@ func TestEmptiedGroupFindsDistantHolders(t *testing.T) {
 			err := f.readThrough(f.members[1], lacking.Key)
 			f.require(err == nil, "the read of a saved record returned %v", err)
 			if unwritten := lacking.Key; capacityBytes == defaultCapacityBytes {
+				f.require(group[0].disk.keys[lacking.Key], "%v has space, but has not received %.8s", group[0], lacking.Key)
 				unwritten[len(unwritten)-1]++
 				err = f.readThrough(f.members[1], unwritten)
 				f.require(errors.Is(err, api.ErrNotFound), "the read of an unwritten key returned %v, expected %v", err, api.ErrNotFound)
