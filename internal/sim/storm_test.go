@@ -101,7 +101,7 @@ func TestLateRepliesDoNotMakeEveryRoundFull(t *testing.T) {
 func TestLateSummariesLimitTheUnansweredRequests(t *testing.T) {
 	runSimpleScript(t, func(s *simulation) {
 		const delay, maxCount = 400 * time.Millisecond, 6 // Earlier replies may have widened the window of 4.
-		s.startRingNetwork(32, 12, time.Minute)
+		s.startRingNetwork(32, 20, time.Minute)
 		sender := s.members[0].certificate.PublicKey
 		var sendTimes []time.Duration
 		s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
@@ -109,7 +109,7 @@ func TestLateSummariesLimitTheUnansweredRequests(t *testing.T) {
 				sendTimes, packet.Delay = append(sendTimes, packet.SentAt), delay
 			}
 		}}}
-		if !s.waitUntil(time.Minute, time.Second, func() bool { return len(sendTimes) > maxCount }) {
+		if !s.waitUntil(time.Minute, time.Second, func() bool { return len(sendTimes) > 2*maxCount }) {
 			s.fail(checkScript, "the periodic check sent only %d requests", len(sendTimes))
 		}
 		for index, sentAt := range sendTimes[maxCount:] {
