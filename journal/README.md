@@ -260,6 +260,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
 - [`fetch` took a forked log of the same size for unchanged](fork-of-equal-size.md)
+- [With 4 members of a group catching up, none stepped back](four-members-never-step-back.md)
 - [The alarm "too full" outlasted the lack of space](full-alarm-after-a-split-cell.md)
 - [A full member's list of former holders grew until its summaries were rejected](full-member-names-too-many-holders.md)
 - [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
@@ -274,6 +275,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Hung disks in one group refused uploads to all groups](hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
+- [A second interruption after an unresolved eviction stops writes until the repair ends](interrupted-repair-stops-writes.md)
 - [A home with an IPv6 relay had no priority for a slot with IPv4](ipv6-relay-forfeits-priority.md)
 - [A joiner stayed blocked among members without NAT traversal](joiner-among-founders-without-nat-traversal.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
@@ -290,6 +292,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A leaver with an irreparable copy departed with restored records](leaver-with-a-kept-segment.md)
 - [`fetch --all` passed without any deletion of a leaver](leaver-with-only-a-marker.md)
 - [Leaves just after joins raised `possible_loss` for repaired evictions](leaves-after-old-evictions.md)
+- [Leaves before the newcomers' first comparisons raise `possible_loss`](leaves-before-first-comparisons.md)
 - [One liar hid a record on evicted members after the loss of their successors](liar-accounts-for-evictions.md)
 - [`store list` as root locked out the node's user](lock-owned-by-root.md)
 - [A `possible_loss` alarm named its members twice](loss-alarm-names-members-twice.md)
@@ -312,6 +315,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Open: members can vote in an outdated view](outdated-view.md)
 - [Uploads to overloaded disks got 503, or a late 429](overloaded-disks-reported-as-unavailable.md)
 - [The audit passed although the end of a running member's log was zeroed](own-log-zeroed-tail.md)
+- [A restore failed on a slow downlink with a long round trip](parallel-connections-on-a-slow-downlink.md)
 - [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
 - [The documented rclone command renamed and merged names with control pictures](rclone-encodes-names.md)
@@ -363,7 +367,6 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A measured congestion outlasted its cause](stale-congestion.md)
 - [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
 - [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
-- [t34-4: leaves just after joins raise `possible_loss` for old evictions](t34-4-leaves-just-after-joins.md)
 - [A tied eviction dispute was never resolved](tied-eviction-dispute.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
 - [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)

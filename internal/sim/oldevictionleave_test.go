@@ -61,5 +61,5 @@ func TestKnownBugLeavesJustAfterJoinsNearOldEvictions(t *testing.T) {
 			t.Fatal(result.Violation)
 		}
 	}
-	knownbug.Expect(t, "t34-4", symptom)
+	knownbug.Expect(t, "leaves-before-first-comparisons", symptom)
 }

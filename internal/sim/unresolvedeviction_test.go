@@ -65,11 +65,11 @@ func TestUnresolvedEvictionStopsNoWrites(t *testing.T) {
 }
 
 func TestKnownBugRestartAfterAnUnresolvedEvictionStopsWrites(t *testing.T) {
-	runKnownBug(t, "t37-1", groupSize+1, func(f *guardFixture) error { return f.writeAfterInterruptedRepair(f.restartMembers) })
+	runKnownBug(t, "interrupted-repair-stops-writes", groupSize+1, func(f *guardFixture) error { return f.writeAfterInterruptedRepair(f.restartMembers) })
 }
 
 func TestKnownBugLeaseLapseAfterAnUnresolvedEvictionStopsWrites(t *testing.T) {
-	runKnownBug(t, "t37-1", groupSize+1, func(f *guardFixture) error {
+	runKnownBug(t, "interrupted-repair-stops-writes", groupSize+1, func(f *guardFixture) error {
 		return f.writeAfterInterruptedRepair(func([]*member) {
 			isDropping := true
 			f.dropRequests(wire.MethodHeartbeat, func(_, _ *member) bool { return isDropping })

@@ -1,4 +1,4 @@
-# t34-4: leaves before the newcomers' first comparisons raise `possible_loss`
+# Leaves before the newcomers' first comparisons raise `possible_loss`
 
 - **Found by** the model that examined [a tester's find](leaves-after-old-evictions.md), in the simulator, after the fix of that find. **Partly open.**
 - **Symptom.** After 6 repaired evictions, 3 members join, and 4 others leave. If the active newcomers' comparisons fail until 0.2 s into the leaves, the alarm stayed on 9 of 12 seeds, and otherwise on none.
