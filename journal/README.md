@@ -322,6 +322,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [rclone exited 0 with old bytes, or with an index in place of a directory](rclone-keeps-other-bytes.md)
 - [The documented rclone command left out names that differ only in Unicode normalization](rclone-omits-unicode-duplicates.md)
 - [An interrupted rerun of rclone deleted complete local files](rclone-rerun-deletes-copies.md)
+- [Open: a second rerun of rclone overwrites its backups](rclone-rerun-overwrites-backups.md)
 - [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
 - [A read did not ask the former holders behind the nearby members](read-misses-distant-holders.md)
 - [Reads without a part got 503 on a full downlink](reads-without-parts-reported-as-unavailable.md)
@@ -343,6 +344,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`revoke` counted evicted members through a gateway with a replaced disk](revoke-counts-evicted-members.md)
 - [`revoke` replaced working members by joiners whose filesystems were too small](revoke-counts-joiner-with-small-filesystem.md)
 - [`revoke` counted joiners that no peer could connect to](revoke-counts-unreachable-joiners.md)
+- [Open: `revoke` says "nothing was revoked" although an earlier command wrote the revocation](revoke-denies-a-written-revocation.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
 - [`revoke` left 4 members if its gateway had been paused or was restarting](revoke-through-an-outdated-gateway.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
