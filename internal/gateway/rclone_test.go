@@ -8,12 +8,30 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/gateway/fakenode"
 )
+
+// newRcloneProcess returns a shell that expands line and replaces itself by rclone. It skips the test if rclone is not installed.
+func newRcloneProcess(t *testing.T, workingDirectory, line string) *exec.Cmd {
+	if _, err := exec.LookPath("rclone"); err != nil {
+		t.Skip("rclone is not installed")
+	}
+	process := exec.CommandContext(t.Context(), "sh", "-c", "exec "+line)
+	process.Dir, process.Env = workingDirectory, []string{"HOME=" + workingDirectory, "PATH=" + os.Getenv("PATH")}
+	return process
+}
+
+// listLocalCopies returns the paths of the file name in the output directory and in each backup directory.
+func listLocalCopies(workingDirectory, name string) []string {
+	return append(must(filepath.Glob(filepath.Join(workingDirectory, "*", name))), must(filepath.Glob(filepath.Join(workingDirectory, "*", "*", name)))...)
+}
 
 func TestDocumentedRcloneCommandCopiesEveryName(t *testing.T) {
 	command := string(regexp.MustCompile(`(?m)^rclone .*$`).Find(must(os.ReadFile("../../docs/archiving.md"))))
@@ -21,10 +39,6 @@ func TestDocumentedRcloneCommandCopiesEveryName(t *testing.T) {
 		if !strings.Contains(command, " "+flag+" ") {
 			t.Errorf("the documented command is %q, expected %s in it", command, flag)
 		}
-	}
-	rclone, err := exec.LookPath("rclone")
-	if err != nil {
-		t.Skip("rclone is not installed")
 	}
 	files := map[string][]byte{}
 	for _, name := range []string{
@@ -39,9 +53,7 @@ func TestDocumentedRcloneCommandCopiesEveryName(t *testing.T) {
 	root := importFiles(t, node, files)
 	server := httptest.NewServer(New(Config{Node: node}))
 	defer server.Close()
-	arguments := strings.Fields(strings.Replace(command, "$FENWICK_GATEWAY/ipfs/CID", server.URL+root, 1))[1:]
-	process := exec.CommandContext(t.Context(), rclone, arguments...)
-	process.Dir, process.Env = workingDirectory, []string{"HOME=" + workingDirectory}
+	process := newRcloneProcess(t, workingDirectory, strings.Replace(command, "$FENWICK_GATEWAY/ipfs/CID", server.URL+root, 1))
 	if output, err := process.CombinedOutput(); err != nil {
 		t.Fatalf("rclone failed with %v:\n%s", err, output)
 	}
@@ -54,18 +66,13 @@ func TestDocumentedRcloneCommandCopiesEveryName(t *testing.T) {
 
 func TestDocumentedRcloneCommandLeavesNoOtherBytes(t *testing.T) {
 	command := string(regexp.MustCompile(`(?m)^rclone .*$`).Find(must(os.ReadFile("../../docs/archiving.md"))))
-	rclone, err := exec.LookPath("rclone")
-	if err != nil {
-		t.Skip("rclone is not installed")
-	}
 	node, workingDirectory := fakenode.New(), t.TempDir()
 	server := httptest.NewServer(New(Config{Node: node}))
 	defer server.Close()
 	copyVersion := func(content, operands string) error {
 		root := importFiles(t, node, map[string][]byte{"letters/a.txt": []byte(content)})
 		line := strings.NewReplacer("$FENWICK_GATEWAY/ipfs/CID", server.URL+root, ":http: copied", operands).Replace(command)
-		process := exec.CommandContext(t.Context(), rclone, strings.Fields(line)[1:]...)
-		process.Dir, process.Env = workingDirectory, []string{"HOME=" + workingDirectory}
+		process := newRcloneProcess(t, workingDirectory, line)
 		return process.Run()
 	}
 	for _, version := range []struct{ content, operands string }{{"draft", ":http: copied"}, {"corrected", ":http: copied"}, {"final", ":http:letters/ copied/letters"}} {
@@ -83,10 +90,6 @@ func TestDocumentedRcloneCommandLeavesNoOtherBytes(t *testing.T) {
 
 func TestInterruptedRerunOfDocumentedRcloneCommandKeepsCompleteCopies(t *testing.T) {
 	command := string(regexp.MustCompile(`(?m)^rclone .*$`).Find(must(os.ReadFile("../../docs/archiving.md"))))
-	rclone, err := exec.LookPath("rclone")
-	if err != nil {
-		t.Skip("rclone is not installed")
-	}
 	node, workingDirectory, content := fakenode.New(), t.TempDir(), []byte("complete")
 	gateway, root := New(Config{Node: node}), importFiles(t, node, map[string][]byte{"a.txt": content})
 	for _, isInterrupted := range []bool{false, true, true} {
@@ -99,13 +102,59 @@ func TestInterruptedRerunOfDocumentedRcloneCommandKeepsCompleteCopies(t *testing
 			_, _ = w.Write(content[:1])
 		}))
 		line := strings.Replace(command, "$FENWICK_GATEWAY/ipfs/CID", server.URL+root, 1)
-		process := exec.CommandContext(t.Context(), rclone, strings.Fields(line)[1:]...)
-		process.Dir, process.Env = workingDirectory, []string{"HOME=" + workingDirectory}
+		process := newRcloneProcess(t, workingDirectory, line)
 		output, err := process.CombinedOutput()
 		server.Close()
-		paths := must(filepath.Glob(filepath.Join(workingDirectory, "*", "a.txt")))
+		paths := listLocalCopies(workingDirectory, "a.txt")
 		if (err != nil) != isInterrupted || len(paths) != 1 || !bytes.Equal(must(os.ReadFile(paths[0])), content) {
 			t.Fatalf("with isInterrupted = %t, rclone returned %v and left %v, expected one complete copy:\n%s", isInterrupted, err, paths, output)
+		}
+	}
+}
+
+// A terminated rclone leaves a partial file, which the next run moves to its backup directory.
+func TestTerminatedRerunsOfDocumentedRcloneCommandKeepACompleteCopy(t *testing.T) {
+	command := string(regexp.MustCompile(`(?m)^rclone .*$`).Find(must(os.ReadFile("../../docs/archiving.md"))))
+	node, workingDirectory, content := fakenode.New(), t.TempDir(), []byte("complete")
+	gateway, root := New(Config{Node: node}), importFiles(t, node, map[string][]byte{"a.txt": content})
+	var sentByteCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if sentByteCount.Load() == 0 || !strings.HasSuffix(r.URL.Path, "/a.txt") {
+			gateway.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		_, _ = w.Write(content[:sentByteCount.Load()])
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	line := strings.Replace(command, "$FENWICK_GATEWAY/ipfs/CID", server.URL+root, 1)
+	if output, err := newRcloneProcess(t, workingDirectory, line).CombinedOutput(); err != nil {
+		t.Fatalf("rclone failed with %v:\n%s", err, output)
+	}
+	hasCopy := func(expected []byte) bool {
+		return slices.ContainsFunc(listLocalCopies(workingDirectory, "a.txt"), func(path string) bool {
+			actual, _ := os.ReadFile(path) // rclone may have moved the file.
+			return bytes.Equal(actual, expected)
+		})
+	}
+	for _, signal := range []os.Signal{os.Interrupt, os.Kill, os.Interrupt} {
+		partial, process := content[:sentByteCount.Add(1)], newRcloneProcess(t, workingDirectory, line)
+		process.Env = append(process.Env, "RCLONE_BUFFER_SIZE=0") // Otherwise rclone writes nothing before the buffer is full.
+		if err := process.Start(); err != nil {
+			t.Fatal(err)
+		}
+		for deadline := time.Now().Add(time.Minute); !hasCopy(partial); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("rclone has not written %q", partial)
+			}
+		}
+		if err := process.Process.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+		if err := process.Wait(); !hasCopy(content) {
+			t.Fatalf("rerun %d returned %v and left no complete copy", len(partial), err)
 		}
 	}
 }
