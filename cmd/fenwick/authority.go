@@ -201,7 +201,11 @@ func newRevokeCommand() *cobra.Command {
 		}
 		// Any node that starts with the network file delivers its revocations, so they are checked before they are written.
 		if importErr != nil && !*isForced {
-			return fmt.Errorf("nothing was revoked, because the gateway has supplied no current member table; repeat the command, or pass --force to write the revocations to the network file unchecked: %w", importErr)
+			outcome := "nothing was revoked"
+			if positions := issuer.ListRevokedTargets(arguments); len(positions) > 0 {
+				outcome = fmt.Sprintf("the network file already has %d revocations of these targets %v, and any node that starts with it delivers them; this command added and sent none", len(positions), positions)
+			}
+			return fmt.Errorf("%s, because the gateway has supplied no current member table; repeat the command, or pass --force to write the revocations to the network file unchecked: %w", outcome, importErr)
 		}
 		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })

@@ -180,6 +180,20 @@ func (a *Authority) ListUndelivered() (undelivered []identity.Member) {
 	return undelivered
 }
 
+// ListRevokedTargets returns the positions of the network file's revocations that match any of targets, which are as for Revoke.
+func (a *Authority) ListRevokedTargets(targets []string) (positions []placement.Position) {
+	isTarget := map[string]bool{}
+	for _, target := range targets {
+		isTarget[strings.ToLower(target)] = true
+	}
+	for _, revocation := range a.network.Revocations {
+		if isTarget[revocation.Position().String()] || isTarget[revocation.Certificate.PublicKey.String()] {
+			positions = append(positions, revocation.Position())
+		}
+	}
+	return positions
+}
+
 // saveRevocations adds revocations to the network file.
 func (a *Authority) saveRevocations(revocations []identity.Member) error {
 	if len(revocations) == 0 {

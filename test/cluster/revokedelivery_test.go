@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -62,6 +63,11 @@ func TestRevokeFailsAfterAFailedImport(t *testing.T) {
 		requireNoError(t, err)
 		return string(content)
 	}
+	readRevokedKey := func() string {
+		network, err := datadir.ReadNetwork(filepath.Join(cluster.GetAuthorityDirectory(), datadir.NetworkFile))
+		requireNoError(t, err)
+		return network.Revocations[0].Certificate.PublicKey.String()
+	}
 	originalContent := readNetworkFile()
 	var serverURLs []string
 	for _, refusedPath := range []string{"/v1/members", "/v1/members/sync"} {
@@ -86,6 +92,12 @@ func TestRevokeFailsAfterAFailedImport(t *testing.T) {
 		requireFailure(t, "were not delivered", append(cluster.buildRevokeArguments(serverURL, nodes[1]), "--force")...)
 		if readNetworkFile() == originalContent {
 			t.Fatal("revoke --force did not change the network file")
+		}
+		for _, target := range []string{nodes[1].Position.String(), strings.ToUpper(readRevokedKey())} {
+			_, stderr, err := executeCommand(t, append(cluster.buildRevokeArguments(serverURL), target)...)
+			if err == nil || !strings.Contains(stderr, "already has 1 revocations") || strings.Contains(stderr, "nothing was revoked") {
+				t.Fatalf("a repetition without --force returned %v and printed %q, expected a failure that names the written revocation", err, stderr)
+			}
 		}
 	}
 	requireFailure(t, "already has 1 revocations", cluster.buildRevokeArguments(nodes[0].Gateway, nodes[2])...)
