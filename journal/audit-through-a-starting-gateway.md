@@ -10,5 +10,4 @@
 - **Cost.** Two fields in peer protocol 5, 128 digests for each member asked, and at least one more request for the table. An audit through a node without a lease fails, even if its list is complete.
 - **Failed attempt.** The lease alone: in 3 of 24 restarts, the list at the first lease still lacked members.
 - **Rejected.** One exchange of tables since the start: it misses a short partition, and that peer may have restarted too.
-- **Limit.** Only present members are compared. A node that joined and was evicted while the gateway was away is asked once the gateway has its tombstone.
-  `TestKnownBugLogListingsOmitAnEvictedNewcomer` shows it. A node must not pull tombstones during a catch-up, so comparing them too would fail such audits until that has ended. This was not tried.
+- **Later fixes.** [Evicted members](audit-omits-an-evicted-newcomer.md) are compared too, and [a leaving gateway](audit-through-a-leaving-gateway.md) needs a lease.

@@ -151,7 +151,7 @@ func waitForGatewayLease(ctx context.Context, gateway *client.Client) error {
 	const timeout, pollInterval = 5 * time.Second, 100 * time.Millisecond
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
 		status, err := gateway.GetStatus(ctx)
-		if err != nil || !strings.HasPrefix(status.NotVotingReason, api.ReasonNoLease) {
+		if err != nil || !status.LacksLease && !strings.HasPrefix(status.NotVotingReason, api.ReasonNoLease) { // An earlier version reports only the reason.
 			return err
 		}
 		if time.Now().After(deadline) {
@@ -180,6 +180,9 @@ func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *clie
 	}
 	for _, position := range census.Unmarked {
 		command.PrintErrf("notice: node %s has departed and no member keeps its log; an earlier version fetched the copy, and did not record whether it is complete\n", position)
+	}
+	for _, position := range census.Unconfirmed {
+		command.PrintErrf("notice: node %s was not asked, because the gateway does not list it and too few members confirm its eviction\n", position)
 	}
 	if census.UnverifiableCount > 0 {
 		command.PrintErrf("notice: %d leavers handed over their logs with an earlier version, whose copies do not show whether they are complete\n", census.UnverifiableCount)

@@ -49,3 +49,20 @@ func TestFetchOfAllNodesNeedsALease(t *testing.T) {
 		})
 	}
 }
+
+func TestLeavingGatewayNeedsALease(t *testing.T) {
+	t.Parallel()
+	for _, lacksLease := range []bool{false, true} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(map[string]any{"not_voting_reason": "the node's state is leaving", "lacks_lease": lacksLease}) // The command reports a truncated reply.
+		}))
+		t.Cleanup(server.Close)
+		command := newPruneLogFetchCommand()
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		command.SetArgs([]string{"--all", "--gateway", server.URL, t.TempDir()})
+		if err := command.ExecuteContext(t.Context()); (err != nil) != lacksLease {
+			t.Errorf("fetch returned %v with lacksLease = %t", err, lacksLease)
+		}
+	}
+}

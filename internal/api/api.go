@@ -113,6 +113,8 @@ type Status struct {
 	Voting bool `json:"voting"`
 	// NotVotingReason is set whenever Voting is false.
 	NotVotingReason string `json:"not_voting_reason,omitempty"`
+	// LacksLease is true if the node holds no lease, even if NotVotingReason names another cause.
+	LacksLease bool `json:"lacks_lease,omitempty"`
 	// Synchronized is true if the node has reconciled every key that it is responsible for, apart from those whose repair is not due yet.
 	Synchronized      bool            `json:"synchronized"`
 	Responsibility    record.RangeSet `json:"responsibility"`

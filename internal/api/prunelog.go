@@ -17,7 +17,7 @@ type PruneLogListing struct {
 	ExpectedFiles []PruneLogFile `json:"expected_files,omitempty"`
 	// Incarnation, for a kept log, is that in which its pruner left. It is nil if the copy does not record it.
 	Incarnation *uint64 `json:"incarnation,omitempty"`
-	// UnknownMembers, for a member's own log, has the present members of its table that the gateway lacks even after an exchange of tables.
+	// UnknownMembers, for a member's own log, has the present and recently evicted members of its table that the gateway lacks even after an exchange of tables.
 	UnknownMembers []MemberID `json:"unknown_members,omitempty"`
 }
 
@@ -26,6 +26,7 @@ type MemberID struct {
 	_           struct{}           `cbor:",toarray"`
 	Position    placement.Position `json:"position"`
 	Incarnation uint64             `json:"incarnation"`
+	IsEvicted   bool               `json:"evicted,omitempty"`
 }
 
 // PruneLogFile is one file of a prune log. Size is in bytes.

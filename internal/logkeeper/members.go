@@ -1,6 +1,7 @@
 package logkeeper
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -9,11 +10,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 // An auditor takes the members from one gateway, whose table may be outdated. Each listing of a member's own log therefore
-// names the present members that the gateway lacks.
+// names the present and the recently evicted members that the gateway lacks.
 
 // tableSyncTimeout and requestTimeout add up to the limit of a call of api.Network.
 const tableSyncTimeout = 5 * time.Second
@@ -25,24 +27,48 @@ func computeMemberDigest(member *identity.Member) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-// computeBucketDigests returns wire.BucketCount digests of those of members that are present.
+// selectBucket returns false for a member whose log no audit requests. Evicted members share bucket 0, because nodes
+// may disagree for good on which evictions are recent, and a listing would then name the present members of every bucket.
+func selectBucket(member *identity.Member, digest uint64) (bucket uint64, isCompared bool) {
+	if member.IsPresent() {
+		return digest % wire.BucketCount, true
+	}
+	return 0, len(member.Evictions) > 0
+}
+
+// listAuditedMembers returns the present members, and the prunelog.MaxEvictedCount that were evicted last.
+func (s *Service) listAuditedMembers() []*identity.Member {
+	var present, evicted []*identity.Member
+	ages := map[*identity.Member]time.Duration{}
+	for _, member := range s.ListMembers() {
+		if member.IsPresent() {
+			present = append(present, member)
+		} else if len(member.Evictions) > 0 {
+			evicted, ages[member] = append(evicted, member), s.GetRecordAge(member.Position())
+		}
+	}
+	slices.SortStableFunc(evicted, func(a, b *identity.Member) int { return cmp.Compare(ages[a], ages[b]) })
+	return append(present, evicted[:min(len(evicted), prunelog.MaxEvictedCount)]...)
+}
+
+// computeBucketDigests returns wire.BucketCount digests of those of members that are present or evicted.
 func computeBucketDigests(members []*identity.Member) []uint64 {
 	digests := make([]uint64, wire.BucketCount)
 	for _, member := range members {
-		if member.IsPresent() {
-			digest := computeMemberDigest(member)
-			digests[digest%wire.BucketCount] ^= digest
+		digest := computeMemberDigest(member)
+		if bucket, isCompared := selectBucket(member, digest); isCompared {
+			digests[bucket] ^= digest
 		}
 	}
 	return digests
 }
 
-// listDifferingMembers returns the present members of each bucket whose digest differs from that in otherDigests.
+// listDifferingMembers returns the present and evicted members of each bucket whose digest differs from that in otherDigests.
 func listDifferingMembers(members []*identity.Member, otherDigests []uint64) (differing []api.MemberID) {
 	digests := computeBucketDigests(members)
 	for _, member := range members {
-		if bucket := computeMemberDigest(member) % wire.BucketCount; member.IsPresent() && digests[bucket] != otherDigests[bucket] {
-			differing = append(differing, api.MemberID{Position: member.Position(), Incarnation: member.Incarnation})
+		if bucket, isCompared := selectBucket(member, computeMemberDigest(member)); isCompared && digests[bucket] != otherDigests[bucket] {
+			differing = append(differing, api.MemberID{Position: member.Position(), Incarnation: member.Incarnation, IsEvicted: !member.IsPresent()})
 		}
 	}
 	return differing

@@ -54,7 +54,8 @@ type Config struct {
 	UnmonitoredFS vfs.FS
 	// FindMember returns the record, in any state, of the member at a position, or nil.
 	FindMember func(placement.Position) *identity.Member
-	// HasIncarnation, ListMembers and SyncTable are the methods of membership.Service.
+	// GetRecordAge, HasIncarnation, ListMembers and SyncTable are the methods of membership.Service.
+	GetRecordAge   func(placement.Position) time.Duration
 	HasIncarnation func(placement.Position, uint64) bool
 	ListMembers    func() []*identity.Member
 	SyncTable      func(*identity.Member) sched.Signal
@@ -211,7 +212,7 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 		return classifyError(err).NewReply()
 	}
 	if len(request.MemberDigests) > 0 {
-		listing.UnknownMembers = listDifferingMembers(s.ListMembers(), request.MemberDigests)
+		listing.UnknownMembers = listDifferingMembers(s.listAuditedMembers(), request.MemberDigests)
 	}
 	return wire.Encode(wire.StatusOK, &listing)
 }
@@ -226,11 +227,11 @@ func (s *Service) HandleRead(chunk *wire.LogChunk) transport.Message {
 	return reply
 }
 
-// ListPruneLog asks a member to list one of its logs. After a listing of its own log, each present member of its table is in this node's table or in UnknownMembers.
+// ListPruneLog asks a member to list one of its logs. After a listing of its own log, each present or recently evicted member of its table is in this node's table or in UnknownMembers.
 func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
 	request := &wire.ListLog{Log: address.Kept}
 	if address.Kept == nil {
-		request.MemberDigests = computeBucketDigests(s.ListMembers())
+		request.MemberDigests = computeBucketDigests(s.listAuditedMembers())
 	}
 	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, request), func() transport.Message { return s.HandleList(request) })
 	if err != nil {

@@ -19,6 +19,7 @@ func (n *Node) collectStatus() api.Status {
 		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
 	}
 	status.Deferred = standing.Ledger.ListDeferredKeys()
+	status.LacksLease = !standing.HasLease(n.runtime.Now())
 	status.Voting = status.NotVotingReason == ""
 	status.Synchronized = status.Voting && standing.IsConfirmed() && len(standing.Ledger.ListDueKeys(n.runtime.Now())) == 0
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 // ErrIncomplete reports that a leaver has handed over only a part of its log.
@@ -28,9 +29,9 @@ const memberConcurrency = 32
 // maxListingRoundCount ends the requests of FetchAll if the gateway's table grows during each round of them.
 const maxListingRoundCount = 8
 
-// FetchAll asks at most maxEvictedCount evicted members, because each one that has stopped can cost evictedTimeout.
+// FetchAll asks at most MaxEvictedCount evicted members, because each one that has stopped can cost evictedTimeout.
 const (
-	maxEvictedCount = 256
+	MaxEvictedCount = 256
 	evictedTimeout  = 10 * time.Second
 )
 
@@ -46,6 +47,8 @@ type Census struct {
 	UnverifiableCount int
 	// Unmarked has the departed nodes whose logs only an earlier version has fetched, and no member keeps. Those copies may be incomplete.
 	Unmarked []placement.Position
+	// Unconfirmed has the nodes that were not asked, because the gateway lacks them and too few members have their evictions.
+	Unconfirmed []placement.Position
 }
 
 // checkMissingCount returns ErrDiscarded if a log lacks deletions that its node has counted.
@@ -85,6 +88,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		return Census{}, err
 	}
 	copies, census := findCopies(members, report)
+	census.Unconfirmed = checkUnknownMembers(members, report)
 	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
 	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {
@@ -200,12 +204,12 @@ func isExcluded(member client.Member) bool {
 	return member.State == client.StateRevoked || member.EvictedSecondsAgo != nil
 }
 
-// selectRecentlyEvicted returns the maxEvictedCount members that were evicted last. One may still run, with a failed disk or too little space to return.
+// selectRecentlyEvicted returns the MaxEvictedCount members that were evicted last. One may still run, with a failed disk or too little space to return.
 func selectRecentlyEvicted(members []client.Member) map[placement.Position]bool {
 	evicted := slices.DeleteFunc(slices.Clone(members), func(member client.Member) bool { return member.EvictedSecondsAgo == nil })
 	slices.SortFunc(evicted, func(a, b client.Member) int { return cmp.Compare(*a.EvictedSecondsAgo, *b.EvictedSecondsAgo) })
 	selected := map[placement.Position]bool{}
-	for _, member := range evicted[:min(len(evicted), maxEvictedCount)] {
+	for _, member := range evicted[:min(len(evicted), MaxEvictedCount)] {
 		selected[member.Position] = true
 	}
 	return selected
@@ -254,17 +258,30 @@ func collectListings(ctx context.Context, gateway *client.Client, report func(er
 			listed[member.Position], member.isLate = member, round > 0
 		}
 	}
-	members := slices.SortedFunc(maps.Values(listed), func(a, b *listedMember) int { return a.Position.Compare(b.Position) })
-	isReported := map[placement.Position]bool{}
+	return slices.SortedFunc(maps.Values(listed), func(a, b *listedMember) int { return a.Position.Compare(b.Position) }), nil
+}
+
+// checkUnknownMembers reports each node that a listing names and members lacks. It instead returns the evicted ones that fewer than
+// quorum.Intersecting listings name: the gateway may never adopt such an eviction, as when the others forgot it under an earlier version.
+func checkUnknownMembers(members []*listedMember, report func(error)) (unconfirmed []placement.Position) {
+	listed := map[placement.Position]*listedMember{}
+	for _, member := range members {
+		listed[member.Position] = member
+	}
+	isReported, listingCounts := map[placement.Position]bool{}, map[placement.Position]int{}
 	for _, member := range members {
 		for _, id := range member.listing.UnknownMembers {
 			if !listed[id.Position].coversIncarnation(id.Incarnation) && !isReported[id.Position] {
+				if listingCounts[id.Position]++; id.IsEvicted && listingCounts[id.Position] < quorum.Intersecting {
+					continue
+				}
 				isReported[id.Position] = true
-				report(fmt.Errorf("node %s: the gateway does not list it as a member, but %.12s does; repeat the command, or use another gateway", id.Position, member.Position))
+				delete(listingCounts, id.Position)
+				report(fmt.Errorf("node %s: the gateway does not list it, but %.12s does; repeat the command once the gateway has caught up, or use another gateway", id.Position, member.Position))
 			}
 		}
 	}
-	return members, nil
+	return slices.SortedFunc(maps.Keys(listingCounts), placement.Position.Compare)
 }
 
 // requestListings asks each of members that is present or recently evicted which logs it has.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/quorum"
 )
 
 func TestFetchAllThroughAGatewayWithAnOutdatedTable(t *testing.T) {
@@ -55,5 +56,21 @@ func TestFetchAllThroughAGatewayWithAnOutdatedTable(t *testing.T) {
 				t.Errorf("FetchAll returned %+v and %v, and reported %v; expected %d members and the report %q", census, err, reported, testCase.expectedCount, testCase.expectedError)
 			}
 		})
+	}
+}
+
+func TestFetchAllReportsAnEvictionThatTheGatewayLacks(t *testing.T) {
+	unknown := []client.MemberID{{Position: placement.Position{2}, IsEvicted: true}}
+	var table []client.Member
+	for index := range byte(quorum.Intersecting + 1) {
+		table = append(table, client.Member{Position: placement.Position{1, index}, State: client.StateActive})
+		reply := must(json.Marshal(map[string]any{"members": table, "unknown_members": unknown}))
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { must(w.Write(reply)) }))
+		t.Cleanup(server.Close)
+		failureCount, expectedCount := 0, len(table)/quorum.Intersecting
+		census, err := must(OpenMirror(t.TempDir())).FetchAll(t.Context(), must(client.New(server.URL)), func(error) { failureCount++ })
+		if err != nil || failureCount != expectedCount || len(census.Unconfirmed) != 1-expectedCount {
+			t.Errorf("with %d listings, FetchAll returned %+v and %v after %d failures, expected %d failures and %d notices", len(table), census, err, failureCount, expectedCount, 1-expectedCount)
+		}
 	}
 }

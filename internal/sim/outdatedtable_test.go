@@ -126,8 +126,8 @@ func TestKnownBugPartitionedMembersConfirmAnOutdatedTable(t *testing.T) {
 }
 
 // prune-log fetch --all asks the present and evicted members of the gateway's table, and fails for those that a listing names.
-func TestKnownBugLogListingsOmitAnEvictedNewcomer(t *testing.T) {
-	runKnownBug(t, "log-listings-omit-an-evicted-newcomer", guardMemberCount, func(f *guardFixture) error {
+func TestLogListingRevealsAnEvictedNewcomer(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		gateway := f.impair(f.getFarthest())[0]
 		f.stopNode(gateway, false)
 		newcomer := f.admitAtKey()
@@ -153,9 +153,22 @@ func TestKnownBugLogListingsOmitAnEvictedNewcomer(t *testing.T) {
 		}, nil)
 		f.require(err == nil, "ListPruneLog returned %v", err)
 		f.removeFilters()
-		if f.waitForEvictions(gateway, []*member{newcomer}); isRevealed {
-			return nil
+		f.waitForEvictions(gateway, []*member{newcomer})
+		f.require(isRevealed, "%v has a lease, but neither its table nor the listing names the evicted %v", gateway, newcomer)
+	})
+}
+
+func TestLeaverReportsTheLackOfALease(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		gateway := f.nearest[0]
+		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool { return sender == gateway || receiver == gateway })
+		f.askToLeave([]*member{gateway})
+		for _, expected := range []bool{false, true} {
+			f.require(f.waitUntil(2*f.networkFile.LeaseDuration(), 100*time.Millisecond, func() bool {
+				status := gateway.run.node.GetStatus()
+				return status.State == identity.StateLeaving && status.LacksLease == expected
+			}), "%v is not leaving with LacksLease = %t", gateway, expected)
 		}
-		return fmt.Errorf("%v has a lease, but neither its table nor the listing names the evicted %v", gateway, newcomer)
+		f.removeFilters()
 	})
 }

@@ -53,7 +53,7 @@ type SurveyReply struct {
 type ListLog struct {
 	_   struct{} `cbor:",toarray"`
 	Log *api.KeptLog
-	// MemberDigests is empty, or has BucketCount digests of the sender's present members. The reply names the receiver's in each bucket that differs.
+	// MemberDigests is empty, or has BucketCount digests of the sender's present and recently evicted members. The reply names the receiver's in each bucket that differs.
 	MemberDigests []uint64
 }
 

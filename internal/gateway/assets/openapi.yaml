@@ -166,7 +166,7 @@ paths:
                   missing_count: {type: integer, description: Deletions that the member has counted and its log lacks.}
                   expected_files: {type: array, description: The files that the pruner of a kept log had when it left., items: *logFile}
                   incarnation: {type: integer, format: int64, description: The incarnation in which the pruner of a kept log left.}
-                  unknown_members: {type: array, description: Present members that this member has and the gateway lacks., items: {type: object, properties: {position: *hex, incarnation: *count}}}
+                  unknown_members: {type: array, description: Present and recently evicted members that this member has and the gateway lacks., items: {type: object, properties: {position: *hex, incarnation: *count, evicted: {type: boolean}}}}
         default: *error
   /v1/prune-log/{name}:
     get:
@@ -336,6 +336,7 @@ components:
         ring_positions: *ringPositions
         voting: {type: boolean}
         not_voting_reason: {type: string}
+        lacks_lease: {type: boolean}
         health: *health
         problems:
           type: array

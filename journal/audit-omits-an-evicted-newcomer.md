@@ -1,0 +1,10 @@
+# `fetch --all` exited 0 without asking an evicted newcomer
+
+- **Found by** a model that read [the earlier fix](audit-through-a-starting-gateway.md).
+- **Symptom.** A node joined and was evicted while the gateway was away. In the simulator, the gateway then had a lease, but neither its table nor a listing named that node.
+- **Cause.** Listings compared only present members, and a node pulls other tombstones only after its catch-up.
+- **Fix.** Listings also compare the 256 members that were evicted last. The command fails if 3 members name one that the gateway lacks.
+  With 1 or 2 it names the node in a notice: a panel needs 3 to confirm an old eviction, so one that the others forgot under an earlier release would fail every audit.
+- **Rejected.** Pulling the tombstone for the audit: during a catch-up that adds a former holder which nobody can resolve.
+- **Tests.** `TestLogListingRevealsAnEvictedNewcomer` in the simulator, `TestFetchAllReportsAnEvictionThatTheGatewayLacks`, `TestListDifferingMembers`, `TestListingComparesOnlyTheLatestEvictions`.
+- **Cost.** One field in peer protocol 5, and up to 256 more entries in a listing. An audit through a gateway that lacks such an eviction fails until the gateway has pulled it.
