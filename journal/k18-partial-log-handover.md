@@ -19,4 +19,4 @@ Fixed with it:
 **Tests.** `TestLeaverHandsOverItsLog`, `TestFetchAllReportsPartialCopyOfLeaversLog`, `TestOneSenderLeavesSpaceForOthers`, and the `handover` mutations.
 
 **Cost.** One more request and one block per copy, 4 times as many chunks, and peer protocol 5. One log may take 1.5% of a keeper's capacity instead of 2%.
-Copies that were made without a manifest still count as complete.
+Copies that were made without a manifest are [judged by their last file](truncated-log-without-a-manifest.md).

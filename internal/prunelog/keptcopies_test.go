@@ -174,3 +174,20 @@ func TestEvictedMemberWithFailedDiskIsReported(t *testing.T) {
 		t.Errorf("FetchAll returned %v and reported %d failures, expected 1", err, failureCount)
 	}
 }
+
+func TestTruncatedCopyWithoutManifestIsIncomplete(t *testing.T) {
+	log := newDraft().sign()
+	tornFiles, lastName := newKeptCopy(0, log).files, formatDraftName(uint32(len(log)-1))
+	tornFiles[lastName] = tornFiles[lastName][:headerEnd+entryOverhead]
+	for name, files := range map[string]map[string][]byte{"within an entry": tornFiles, "between files": newKeptCopy(0, log[:len(log)-1]).files} {
+		mirror := t.TempDir()
+		for range 2 {
+			if _, reported := fetchKeptCopies(t, mirror, &leftPruner, keptCopy{files: files}); !errors.Is(reported, ErrIncomplete) {
+				t.Errorf("%s: the fetch reported %v, expected %v", name, reported, ErrIncomplete)
+			}
+		}
+		if _, reported := fetchKeptCopies(t, mirror, &leftPruner, keptCopy{files: files}, keptCopy{files: newKeptCopy(0, log).files}); reported != nil {
+			t.Errorf("%s: the fetch reported %v, although another copy is complete", name, reported)
+		}
+	}
+}

@@ -294,6 +294,23 @@ func (l *networkLog) checkVersions(ctx context.Context) (err error) {
 	return errors.Join(err, missingErr)
 }
 
+// checkLastFile returns ErrIncomplete if the mirror's copy of lastLeave.lastName shows that a hand-over without a manifest stopped early.
+// The last file of a leaver has no torn tail, and no seal, because a node creates the next file with each seal.
+func (l *networkLog) checkLastFile() error {
+	id, isValid := parseFileName(l.lastLeave.lastName)
+	if !isValid {
+		return nil
+	}
+	content, err := newOSSource(l.mirror.findPath(l.node.marker.position, id)).readPrefix(maxFileSize)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", l.lastLeave.lastName, err)
+	}
+	if file, err := parseFile("", content); err == nil && (file.validSize < file.size || file.isSealed()) { // Verify reports an invalid header.
+		return fmt.Errorf("%w: the copy ends with %s, within an entry or with a seal; the rest may be only on the disk of the node", ErrIncomplete, l.lastLeave.lastName)
+	}
+	return nil
+}
+
 // isOutdated reports whether local, the mirror's file name, is shorter than a version that the fetch has not obtained.
 func (l *networkLog) isOutdated(name string, local []byte) bool {
 	return !l.isDownloaded[name] && int64(len(local)) < l.candidates[name][0].size

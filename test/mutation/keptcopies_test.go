@@ -2,6 +2,9 @@ package mutation
 
 func init() {
 	registerMutations("keptcopies", []mutation{
+		{"truncated copy without a manifest passes", detectByTest("prunelog", "TestTruncatedCopyWithoutManifestIsIncomplete"), []edit{
+			{"prunelog/fetchall.go", "err = remote.checkLastFile()", ""},
+		}},
 		{"copies share a directory", detectByTest("logkeeper", "TestForkedLogsAreStoredSeparatelyInOrderOfLeave"), []edit{
 			{"logkeeper/service.go", "if log.ID != (record.Key{}) {", "if false {"},
 		}},
