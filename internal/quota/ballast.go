@@ -18,7 +18,8 @@ var ballastNames = []string{"reserve", "reserve.1", "reserve.2", "reserve.3", "r
 type ballast struct {
 	fs        vfs.FS
 	partBytes int64
-	depleted  atomic.Bool
+	// depletionCount rises whenever a part may be missing. restoredCount is its value at the start of the last successful allocation.
+	depletionCount, restoredCount atomic.Int64
 	// userCount is the number of retries and restorations in progress. A restoration starts only at zero.
 	userCount atomic.Int32
 }
@@ -35,13 +36,13 @@ func computePartBytes(capacityBytes int64, canPunchHoles bool) int64 {
 func (b *ballast) getSizeBytes() int64 { return b.partBytes * int64(len(ballastNames)) }
 
 func (b *ballast) allocate() error {
-	b.depleted.Store(true)
+	depletionCount := b.depletionCount.Add(1)
 	for _, name := range ballastNames {
 		if err := b.allocatePart(name); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 			return fmt.Errorf("allocate reserve of %d bytes: %w", b.getSizeBytes(), WrapNoSpace(err))
 		}
 	}
-	b.depleted.Store(false)
+	b.restoredCount.Store(depletionCount)
 	return nil
 }
 
@@ -72,7 +73,7 @@ func (b *ballast) allocatePart(name string) error {
 
 // restore returns nil if the ballast is complete or can be completed.
 func (b *ballast) restore() error {
-	if !b.depleted.Load() {
+	if b.restoredCount.Load() == b.depletionCount.Load() {
 		return nil
 	}
 	if !b.userCount.CompareAndSwap(0, 1) {
@@ -86,8 +87,8 @@ func (b *ballast) restore() error {
 func (b *ballast) retry(write func() error, err error) error {
 	b.userCount.Add(1)
 	defer b.userCount.Add(-1)
-	defer b.depleted.Store(true) // A restoration that was already running may have cleared it.
-	b.depleted.Store(true)
+	defer b.depletionCount.Add(1) // A concurrent restoration may have passed the removed parts.
+	b.depletionCount.Add(1)
 	// One more step than parts covers such a restoration taking a part back.
 	for step := 0; step <= len(ballastNames) && vfs.IsNoSpace(err); step++ {
 		if removeErr := b.removePart(); removeErr != nil {

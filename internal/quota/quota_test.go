@@ -94,3 +94,30 @@ func TestBallastServesReserveWritesOnAFullFilesystem(t *testing.T) {
 		t.Errorf("after space was freed: error %v and %d bytes allocated, expected the ballast's %d", err, fs.GetAllocatedBytes(), ballastBytes)
 	}
 }
+
+func TestBallastThatIsUsedDuringItsRestorationIsRestoredAgain(t *testing.T) {
+	fs := memfs.New(1)
+	account := openAccount(t, fs, capacityBytes)
+	useOnePart := func() {
+		var result error = syscall.ENOSPC
+		if err := account.RetryWithReserve(func() (err error) { err, result = result, nil; return err }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	useOnePart()
+	useOnePart()
+	isInterrupted := false
+	fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+		if operation == memfs.OperationCreate && name == "reserve.7" && !isInterrupted {
+			isInterrupted = true
+			useOnePart()
+		}
+		return nil
+	})
+	if err := errors.Join(account.Reserve(quota.PriorityClient, 0), account.Reserve(quota.PriorityClient, 0)); err != nil || !isInterrupted {
+		t.Fatalf("Reserve = %v and isInterrupted = %t, expected nil and true", err, isInterrupted)
+	}
+	if fs.GetAllocatedBytes() != account.GetUsedBytes() {
+		t.Errorf("%d bytes are allocated, expected the account's %d", fs.GetAllocatedBytes(), account.GetUsedBytes())
+	}
+}
