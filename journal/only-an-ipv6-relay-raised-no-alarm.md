@@ -5,4 +5,4 @@
 - **Fix.** After 20 s with only relays that lack IPv4, a node raises `peers cannot connect to this node without IPv6`, unless no member has a public IPv4 address.
 - **Test.** `TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm`.
 - **Cost.** The alarm is also raised if every member has IPv6, which a node cannot tell.
-- **Limit.** Such a node still joins. One that is itself public by IPv6 raises no alarm without a relay.
+- **Limit.** Such a node still joins.

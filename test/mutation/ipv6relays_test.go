@@ -14,5 +14,8 @@ func init() {
 		{"a requested dial ends at a filtered address", detectByTest("transport/p2p", "TestRequestedDialReachesAnAddressAfterFilteredOnes"), []edit{
 			{"transport/p2p/dialrequest.go", "if cancel(); err == nil {", "if cancel(); err == nil || err == context.DeadlineExceeded {"},
 		}},
+		{"a node that is public only by IPv6 raises no alarm", detectByTest("transport/p2p", "TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm"), []edit{
+			{"transport/p2p/reachability.go", "(r.isIPv6Only() || r.isPrivate()", "(r.isPrivate()"},
+		}},
 	})
 }

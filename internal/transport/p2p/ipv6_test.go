@@ -106,3 +106,42 @@ func TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm(t *testing.T) {
 		}
 	}
 }
+
+// The test dials nothing.
+func TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm(t *testing.T) {
+	type addresses = []multiaddr.Multiaddr
+	ipv6Address, member := multiaddr.StringCast("/ip6/2001:db8::1/tcp/7420"), identity.PublicKey{1}
+	ipv6Only, dualStack := addresses{ipv6Address}, addresses{ipv6Address, newAddress}
+	for name, test := range map[string]struct {
+		confirmed, circuits, memberAddresses addresses
+		isConfigured                         bool
+		elapsed                              time.Duration
+		expectedError                        error
+	}{
+		"in the grace period":             {ipv6Only, nil, dualStack, false, 0, nil},
+		"after the grace period":          {ipv6Only, nil, dualStack, false, alarmGracePeriod, ErrNotReachable},
+		"network without IPv4":            {ipv6Only, nil, ipv6Only, false, alarmGracePeriod, nil},
+		"relay with IPv4":                 {ipv6Only, addresses{relayedAddress}, dualStack, false, alarmGracePeriod, nil},
+		"public by IPv4 too":              {dualStack, nil, dualStack, false, alarmGracePeriod, nil},
+		"configured addresses, one round": {ipv6Only, nil, dualStack, true, alarmGracePeriod, nil},
+		"configured addresses, later":     {ipv6Only, nil, dualStack, true, roundInterval + alarmGracePeriod, ErrNotReachable},
+	} {
+		members := &memberCache{expiresAt: math.MaxInt64, snapshot: memberSnapshot{
+			keys: map[identity.PublicKey]bool{member: true}, publicKeys: []identity.PublicKey{member}, publicAddresses: map[identity.PublicKey]addresses{member: test.memberAddresses},
+		}}
+		n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}}
+		if n.transport.nat = n; test.isConfigured {
+			n.transport.config.AdvertisedAddresses = []string{ipv6Address.String(), newAddress.String()}
+		}
+		n.changeState(func(state *reachability) {
+			state.addRound(test.confirmed)
+			state.reservations = map[identity.PublicKey]addresses{member: test.circuits}
+		})
+		if n.ipv6OnlySince != 0 {
+			n.ipv6OnlySince -= test.elapsed
+		}
+		if err := n.transport.GetReachabilityAlarm(); !errors.Is(err, test.expectedError) {
+			t.Errorf("%s: the alarm is %v, expected %v", name, err, test.expectedError)
+		}
+	}
+}

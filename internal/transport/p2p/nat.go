@@ -67,7 +67,7 @@ type natTraversal struct {
 	stopRelays context.CancelFunc
 	// unreachableSince is 0 unless the node is private and has no reservation.
 	unreachableSince instant
-	// ipv6OnlySince is 0 unless the node is private and has reservations, but none with IPv4.
+	// ipv6OnlySince is 0 unless the node is reachable only by IPv6, directly or through relays.
 	ipv6OnlySince instant
 }
 
@@ -187,7 +187,7 @@ func (n *natTraversal) changeState(change func(*reachability)) {
 	} else if n.unreachableSince == 0 {
 		n.unreachableSince = readClock()
 	}
-	if circuits := n.state.listRelayAddresses(); !n.state.isPrivate() || len(circuits) == 0 || slices.ContainsFunc(circuits, mayUseIPv4) {
+	if !n.state.isReachableOnlyByIPv6() {
 		n.ipv6OnlySince = 0
 	} else if n.ipv6OnlySince == 0 {
 		n.ipv6OnlySince = readClock()
@@ -293,7 +293,7 @@ func (n *natTraversal) hasOnlyPrivatePeers() bool {
 }
 
 // GetReachabilityAlarm is CheckReachable for a node whose dial-backs have failed, and that has had no relay for alarmGracePeriod.
-// It also reports one that has had only relays without IPv4 for as long, in a network with a public IPv4 address. Otherwise it returns nil.
+// It also reports one that has been reachable only by IPv6 for as long, in a network with a public IPv4 address. Otherwise it returns nil.
 func (t *Transport) GetReachabilityAlarm() error {
 	if t.nat == nil {
 		return nil
@@ -302,8 +302,15 @@ func (t *Transport) GetReachabilityAlarm() error {
 	since, ipv6OnlySince := t.nat.unreachableSince, t.nat.ipv6OnlySince
 	t.nat.mutex.Unlock()
 	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.getSnapshot().hasPublicIPv4() {
-		return fmt.Errorf("%w without IPv6: no member with IPv4 acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
-			ErrNotReachable, t.config.ListenAddresses)
+		if len(t.config.AdvertisedAddresses) == 0 {
+			return fmt.Errorf("%w without IPv6: no member with IPv4 acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
+				ErrNotReachable, t.config.ListenAddresses)
+		}
+		// Testers dial a newcomer only at the IP address that it connects from, so its first round may confirm only one family.
+		if readClock()-ipv6OnlySince >= roundInterval+alarmGracePeriod {
+			return fmt.Errorf("%w without IPv6: members have confirmed no IPv4 address among %v; advertise one and forward its TCP port, or remove peers.advertise to use relays",
+				ErrNotReachable, t.config.AdvertisedAddresses)
+		}
 	}
 	if since == 0 || readClock()-since < alarmGracePeriod {
 		return nil

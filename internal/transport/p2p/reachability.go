@@ -36,6 +36,12 @@ func (r *reachability) isIPv6Only() bool {
 	return r.isPublic() && !slices.ContainsFunc(r.confirmed, mayUseIPv4)
 }
 
+// isReachableOnlyByIPv6 reports a node that has a confirmed address, or is private and has a relay, but has neither with IPv4.
+func (r *reachability) isReachableOnlyByIPv6() bool {
+	circuits := r.listRelayAddresses()
+	return (r.isIPv6Only() || r.isPrivate() && len(circuits) > 0) && !slices.ContainsFunc(circuits, mayUseIPv4)
+}
+
 // needsRelays is also true from the start for a node that had relays, so that a restart does not wait for the failed rounds.
 func (r *reachability) needsRelays() bool {
 	return r.isPrivate() || r.isIPv6Only() || !r.isPublic() && slices.ContainsFunc(r.previous, isRelayAddress)

@@ -1,0 +1,8 @@
+# A node that was public only by IPv6 raised no alarm
+
+- **Found by** a model that read the code. Members without IPv6 cannot dial such a node while it has no relay, and its health was ok.
+- **Cause.** [The alarm](only-an-ipv6-relay-raised-no-alarm.md) applied only to nodes without any confirmed address.
+- **Fix.** It applies to every node that has neither a confirmed address nor a relay with IPv4. With `peers.advertise` it waits for a second round of dial-backs, because a newcomer's first may test only one address family.
+- **Test.** `TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm`.
+- **Cost.** A node that deliberately advertises only IPv6 is critical while any member has a public IPv4 address.
+- **Limit.** Such a node still joins.
