@@ -90,6 +90,8 @@ var alarmKinds = []struct {
 	{"too small for the node's certificate", api.Problem{Code: CodeSmallCapacity, Health: api.HealthWarning, Advice: "Until then a new node does not join, and an active one will be full long before the others."}},
 	{"has lost records", api.Problem{Code: CodeDamagedRecords, Health: api.HealthCritical,
 		Advice: "Keep the node running. Check the disk, and whether another program removes files from the data directory."}},
+	{"cannot save its member table", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,
+		Advice: "Free space on its disk, or restart the node if the error has another cause. The alarm clears with the next save."}},
 	{"another process", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "Look for a running copy of this data directory. The alarm clears once that has stopped."}},
 	{"peers cannot connect", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "The alarm clears within 2 minutes once peers can connect."}},
 	{"is handing its records over", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,

@@ -38,6 +38,8 @@ type stateStore struct {
 	changeCount, savedChangeCount atomic.Int64
 	// lastRemovalChangeCount is changeCount after the latest change that ended an incarnation.
 	lastRemovalChangeCount atomic.Int64
+	// saveError is nil unless the latest save has left the state unsaved.
+	saveError atomic.Pointer[error]
 
 	mutex                              sched.Mutex // protects the four fields below
 	tableFile, logFile, firstStartFile *stateFile
@@ -88,10 +90,10 @@ func (s *stateStore) noteRemoval() { s.lastRemovalChangeCount.Store(s.changeCoun
 // requestSave starts a save within minSaveInterval.
 func (s *stateStore) requestSave() { s.signal.Notify() }
 
-// run saves on request, and the changes of each period.
+// run saves on request, and once per period after a change or a failure.
 func (s *stateStore) run(period time.Duration) {
 	for {
-		if s.signal.Wait(sched.AddJitter(s.runtime, period)) || s.changeCount.Load() > s.savedChangeCount.Load() {
+		if s.signal.Wait(sched.AddJitter(s.runtime, period)) || s.changeCount.Load() > s.savedChangeCount.Load() || s.saveError.Load() != nil {
 			s.mutex.Lock()
 			err := s.saveState(s.logFile.size > max(minLogLimitBytes, s.tableFile.size/2))
 			if s.mutex.Unlock(); err != nil {
@@ -151,6 +153,7 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 	state := s.source.takeChanges(true)
 	state.Members, state.Generation = append(state.Members, unpublished...), drawID(s.runtime)
 	if err := s.tableFile.replaceState(state); err != nil {
+		s.saveError.Store(&err)
 		return errors.Join(err, archiveErr)
 	}
 	s.finishSave(state, changeCount)
@@ -163,12 +166,21 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 
 // finishSave follows the save of state, which has changeCount changes. The caller holds mutex.
 func (s *stateStore) finishSave(state savedState, changeCount int64) {
+	s.saveError.Store(nil)
 	if s.savedChangeCount.Store(changeCount); state.IsProvisional {
 		return
 	}
 	if err := s.firstStartFile.remove(); err != nil {
 		s.logger.Warn("cannot remove a file", "name", FirstStartFile, "error", err)
 	}
+}
+
+// GetSaveError returns why the latest save of the member table has failed, or nil. It never blocks.
+func (s *Service) GetSaveError() error {
+	if err := s.state.saveError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // drawID returns a random number other than zero.

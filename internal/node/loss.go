@@ -31,6 +31,8 @@ func (n *Node) reportLostFiles() {
 func (n *Node) listDiskAlarms() (alarms []string) {
 	if err := n.getDiskFailure(); err != nil {
 		alarms = append(alarms, fmt.Sprintf("the disk has failed: %v", err))
+	} else if err := n.membership.GetSaveError(); err != nil {
+		alarms = append(alarms, fmt.Sprintf("the node cannot save its member table, which can delay joins, evictions and repairs: %v", err))
 	}
 	if losses := n.store.ListLosses(); len(losses) > 0 && n.membership.GetStanding().Ledger.HasSuspectKeys() {
 		alarms = append(alarms, fmt.Sprintf("the store has lost records, and is fetching them again: %s (lost files: %d)", losses[0], len(losses)))
