@@ -32,7 +32,7 @@ type attempt struct {
 	group    placement.Group
 	statuses [quorum.GroupSize]wire.Status // parallel to group; zero without a reply
 	deadline sched.Instant
-	// resendDeadline, unless zero, permits sending the whole record to members that could not assemble it, and then replaces deadline.
+	// resendDeadline, unless zero, permits sending the whole record to members that could not assemble it, and replaces deadline until they have replied.
 	resendDeadline sched.Instant
 	// queuedDeadline, unless zero, is the latest that deadline may become while a quorum is storing the record, or the uplink is saturated.
 	// isQueued reports that it was at the last timeout. That does not apply if isScattered, because the parts have left the uplink.

@@ -181,6 +181,7 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 		s.Client.Send(joiner, transport.ClassWrite, request, requestTimeout, func(rpc.Reply) {})
 	}
 	var wholeReceivers []*identity.Member
+	pendingResendCount, retryDeadline := 0, current.deadline
 	receipts := make([]wire.Receipt, 0, quorum.Write)
 	for len(receipts) < quorum.Write {
 		reply, ok := s.receiveWriteReply(fanout, current, len(receipts))
@@ -199,9 +200,14 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 			continue
 		}
 		s.recordReply(current, reply)
-		if reply.GetStatus() == wire.StatusIncomplete && current.resendDeadline != 0 && !slices.Contains(wholeReceivers, reply.Peer) {
+		if slices.Contains(wholeReceivers, reply.Peer) {
+			if pendingResendCount--; pendingResendCount == 0 {
+				current.deadline = retryDeadline // The requests to other members may need a retry.
+			}
+		} else if reply.GetStatus() == wire.StatusIncomplete && current.resendDeadline != 0 {
 			// No relay can be relied on, so the member gets the whole record, and the time for it.
 			wholeReceivers, current.deadline = append(wholeReceivers, reply.Peer), current.resendDeadline
+			pendingResendCount++
 			pending.addRequest(reply.Peer.Position(), false)
 			fanout.Send(reply.Peer, buildWholeWrite(header, data))
 		}
