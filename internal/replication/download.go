@@ -82,6 +82,7 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	if r.downloadParts(result, peers, width, deadline, link) {
 		return r.verifyDownload(result) || r.replaceWrongParts(result, peers, link)
 	}
+	link.Release() // Its own missing bytes are no load on the link.
 	if s.Runtime.Now() >= deadline && slices.ContainsFunc(result.sources, func(source *identity.Member) bool { return source != nil }) || s.downlink.IsSaturated() {
 		r.isDownloadLate = true
 	}

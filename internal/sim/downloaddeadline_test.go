@@ -84,3 +84,30 @@ func TestReadsUseNoParallelConnectionsOnASlowDownlink(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeReadDoesNotSaturateTheDownlinkByItself(t *testing.T) {
+	runGuardTest(t, "one other read per second", guardMemberCount, func(f *guardFixture) {
+		other, _, entry := f.prepareLargeReads()
+		var unavailable record.Record
+		for data := make([]byte, 4<<20); unavailable.Data == nil || slices.Contains(f.listNearest(unavailable.Key, f.members)[:groupSize], entry); {
+			f.operator.FillRandom(data)
+			unavailable = record.New(data)
+		}
+		_, err := f.measureWrite(entry, f.trackRecord(unavailable).Record)
+		f.require(err == nil, "the upload returned %v", err)
+		f.sleep(settleDuration)
+		f.addFilter(wire.MethodReadPart, func(packet *simnet.Packet, _, _ *member) {
+			packet.IsDropped = packet.Request == nil && bytes.Contains(packet.Message.Header, unavailable.Key[:])
+		})
+		isFinished := false
+		entry.run.process.Go(func() {
+			for !isFinished {
+				_, _ = entry.run.node.ReadRecord(other.Key, api.AdmitAll)
+				f.sleep(time.Second)
+			}
+		})
+		f.measureCall(entry, func() { _, err = entry.run.node.ReadRecord(unavailable.Key, api.AdmitAll) })
+		isFinished = true
+		f.require(errors.Is(err, api.ErrUnavailable), "the read returned error %v, expected %v", err, api.ErrUnavailable)
+	})
+}

@@ -11,5 +11,8 @@ func init() {
 		{"reads use parallel connections on a slow downlink", detectByTest("sim", "TestReadsUseNoParallelConnectionsOnASlowDownlink"), []edit{
 			{"replication/download.go", "s.downlink.IsMeasuredBelow(minParallelDownlinkRate)", "false"},
 		}},
+		{"a failed read counts itself as load", detectByTest("sim", "TestLargeReadDoesNotSaturateTheDownlinkByItself"), []edit{
+			{"replication/download.go", "link.Release() // Its own", "// Its own"},
+		}},
 	})
 }
