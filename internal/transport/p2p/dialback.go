@@ -95,15 +95,15 @@ func (t *Transport) probeAddresses(ctx context.Context, key identity.PublicKey, 
 	return err
 }
 
-// dialProbe returns a new connection to key at one of the public ones among addresses. The caller must retire it.
-func (t *Transport) dialProbe(ctx context.Context, key identity.PublicKey, addresses []multiaddr.Multiaddr) (*connection, error) {
+// dialProbe returns a new connection to key at one of the public ones among addresses that pass filters. The caller must retire it.
+func (t *Transport) dialProbe(ctx context.Context, key identity.PublicKey, addresses []multiaddr.Multiaddr, filters ...func(multiaddr.Multiaddr) bool) (*connection, error) {
 	var candidates []multiaddr.Multiaddr
 	for _, address := range addresses {
 		resolved, _ := madns.Resolve(ctx, address) // A name without addresses is a failure.
 		candidates = append(candidates, multiaddr.FilterAddrs(resolved, isPublicDirectAddress)...)
 	}
 	// A bulk connection leaves from a new port, and does not replace the main connection.
-	return t.dialExtra(ctx, key, kindBulk, candidates)
+	return t.dialExtra(ctx, key, kindBulk, multiaddr.FilterAddrs(candidates, filters...))
 }
 
 // isPunched reports whether conn, which is direct, was dialed from a listening port.

@@ -240,6 +240,11 @@ func (n *natTraversal) runRound(local []multiaddr.Multiaddr) bool {
 		n.requestDials()
 		return false
 	}
+	if len(n.transport.config.AdvertisedAddresses) == 0 && !slices.ContainsFunc(hosts, mayUseIPv4) {
+		if host := n.observeIPv4Host(testers, testerCount); host != nil {
+			hosts = slices.Insert(hosts, 0, host)
+		}
+	}
 	n.mutex.Lock()
 	if n.untestedHost != nil {
 		hosts, n.untestedHost = multiaddr.Unique(append(hosts, n.untestedHost)), nil

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
+
+	"github.com/fenwick-commons/fenwick/internal/identity"
 )
 
 // A connection that is older than a router's new address can keep showing the old one. A node whose dials all fail gets no newer main connection,
@@ -24,13 +28,65 @@ func (n *natTraversal) runObservations() {
 		case <-n.ctx.Done():
 			return
 		}
-		host := n.observeOnNewConnection()
+		n.addUntestedHost(n.observeOnNewConnection(extractTesterKeys(n.listRecentTesters()), dialBackTimeout))
+	}
+}
+
+// runIPv4Observations polls the router's IPv4 address while needsIPv4Observation holds, until the transport is closed.
+func (n *natTraversal) runIPv4Observations() {
+	for len(n.transport.config.AdvertisedAddresses) == 0 && waitUnlessDone(n.ctx.Done(), maxRoundRetryInterval) {
 		n.mutex.Lock()
-		if isPublicDirectAddress(host) && !multiaddr.Contains(n.observedHosts, host) {
-			n.untestedHost = host
-			notify(n.newHostObserved)
-		}
+		hosts, confirmed := n.observedHosts, n.state.confirmed
 		n.mutex.Unlock()
+		if !needsIPv4Observation(hosts, confirmed, n.transport.listInterfaceAddresses()) {
+			continue
+		}
+		host := n.observeIPv4Host(nil, 1)
+		if host == nil {
+			host = n.observeIPv4Host(n.listRecentTesters(), testerCount)
+		}
+		n.addUntestedHost(host)
+	}
+}
+
+// needsIPv4Observation reports a node that has a router's IPv4 address among confirmed, and connections by IPv6, which a change of that address does not break.
+func needsIPv4Observation(observedHosts, confirmed, interfaceAddresses []multiaddr.Multiaddr) bool {
+	return slices.ContainsFunc(observedHosts, func(host multiaddr.Multiaddr) bool { return !mayUseIPv4(host) }) &&
+		slices.ContainsFunc(confirmed, func(address multiaddr.Multiaddr) bool {
+			return mayUseIPv4(address) && !multiaddr.Contains(interfaceAddresses, address)
+		})
+}
+
+// observeIPv4Host is observeOnNewConnection by IPv4. It asks up to memberCount members: testers first, and then random ones.
+func (n *natTraversal) observeIPv4Host(testers []peer.ID, memberCount int) multiaddr.Multiaddr {
+	snapshot, candidates := n.members.getSnapshot(), extractTesterKeys(testers)
+	for _, index := range rand.Perm(len(snapshot.publicKeys)) {
+		candidates = append(candidates, snapshot.publicKeys[index])
+	}
+	var keys []identity.PublicKey
+	for _, key := range candidates {
+		if len(keys) < memberCount && !slices.Contains(keys, key) && slices.ContainsFunc(snapshot.publicAddresses[key], mayUseIPv4) {
+			keys = append(keys, key)
+		}
+	}
+	return n.observeOnNewConnection(keys, observeTimeout, mayUseIPv4)
+}
+
+func extractTesterKeys(testers []peer.ID) []identity.PublicKey {
+	keys := make([]identity.PublicKey, len(testers))
+	for index, tester := range testers {
+		keys[index], _ = extractPublicKey(tester) // selectTesters has extracted it.
+	}
+	return keys
+}
+
+// addUntestedHost starts a round for host, unless it is nil or among observedHosts.
+func (n *natTraversal) addUntestedHost(host multiaddr.Multiaddr) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if host != nil && !multiaddr.Contains(n.observedHosts, host) {
+		n.untestedHost = host
+		notify(n.newHostObserved)
 	}
 }
 
@@ -40,16 +96,15 @@ func (n *natTraversal) hasUntestedHost() bool {
 	return n.untestedHost != nil
 }
 
-// observeOnNewConnection returns the IP address from which the first tester to answer sees a new connection of this node, or nil.
-func (n *natTraversal) observeOnNewConnection() multiaddr.Multiaddr {
-	ctx, cancel := context.WithTimeout(n.ctx, dialBackTimeout)
+// observeOnNewConnection returns the first public IP address from which one of keys sees a new connection of this node, or nil.
+// It dials only addresses that pass filters.
+func (n *natTraversal) observeOnNewConnection(keys []identity.PublicKey, timeout time.Duration, filters ...func(multiaddr.Multiaddr) bool) multiaddr.Multiaddr {
+	ctx, cancel := context.WithTimeout(n.ctx, timeout)
 	defer cancel()
-	testers := n.listRecentTesters()
-	hosts := make(chan multiaddr.Multiaddr, len(testers))
-	for _, tester := range testers {
+	hosts := make(chan multiaddr.Multiaddr, len(keys))
+	for _, key := range keys {
 		go func() {
-			key, _ := extractPublicKey(tester) // drawTesters has extracted it.
-			c, err := n.transport.dialProbe(ctx, key, n.members.getSnapshot().publicAddresses[key])
+			c, err := n.transport.dialProbe(ctx, key, n.members.getSnapshot().publicAddresses[key], filters...)
 			if err != nil {
 				hosts <- nil
 				return
@@ -58,8 +113,8 @@ func (n *natTraversal) observeOnNewConnection() multiaddr.Multiaddr {
 			hosts <- c.requestObservedHost(ctx)
 		}()
 	}
-	for range testers {
-		if host := <-hosts; host != nil {
+	for range keys {
+		if host := <-hosts; isPublicDirectAddress(host) {
 			return host
 		}
 	}

@@ -197,6 +197,7 @@ func (t *Transport) start() error {
 	}
 	if t.nat != nil && len(t.config.AdvertisedAddresses) == 0 {
 		go t.nat.runObservations()
+		go t.nat.runIPv4Observations()
 	}
 	if len(t.config.AdvertisedAddresses) == 0 && (t.nat != nil || slices.ContainsFunc(addresses, manet.IsIPUnspecified)) {
 		go t.reportAddresses()
