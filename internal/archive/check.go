@@ -26,7 +26,7 @@ const (
 	// verdictLow is a readable record with fewer proved copies than CheckOptions.MinCopies.
 	verdictLow     verdict = "low"
 	verdictMissing verdict = "missing"
-	// verdictUnknown is a record that the gateway could neither read nor show to be absent.
+	// verdictUnknown is a record that the gateway could neither read nor show to be absent, or whose verdict depends on unfinished challenges.
 	verdictUnknown verdict = "unknown"
 )
 
@@ -68,6 +68,9 @@ func classifyCheck(check client.CopyCheck, minCopies int) verdict {
 	case check.Error != "":
 		return verdictUnknown
 	case len(check.Provers) < minCopies || minCopies >= quorum.Write && !check.Saved:
+		if check.UnfinishedCount > 0 && len(check.Provers)+check.UnfinishedCount >= minCopies {
+			return verdictUnknown
+		}
 		return verdictLow
 	}
 	return verdictOK
@@ -97,6 +100,8 @@ func (r checkResult) print(progress *progress, asJSON bool) error {
 	}
 	if r.Error != "" {
 		progress.printMessage("%s: %s", r.Key, r.Error)
+	} else if r.Verdict == verdictUnknown {
+		progress.printMessage("%s: %d holders did not answer in time", r.Key, r.UnfinishedCount)
 	}
 	return progress.printResult(fmt.Sprintf("%-7s %d/%d  %s  %s", r.Verdict, r.CopyCount, client.GroupSize, r.Key, quoteUnprintable(r.Name)))
 }

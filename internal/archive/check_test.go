@@ -13,3 +13,12 @@ func TestFiveProversOfAnUnsavedRecordAreLow(t *testing.T) {
 		}
 	}
 }
+
+func TestVerdictThatDependsOnUnfinishedChallengesIsUnknown(t *testing.T) {
+	check := client.CopyCheck{Provers: make([]client.Position, 5), Saved: true, UnfinishedCount: 1}
+	for minCopies, expected := range map[int]verdict{5: verdictOK, 6: verdictUnknown, 7: verdictLow} {
+		if actual := classifyCheck(check, minCopies); actual != expected {
+			t.Errorf("with minCopies = %d, the verdict is %s, expected %s", minCopies, actual, expected)
+		}
+	}
+}

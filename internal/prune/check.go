@@ -165,8 +165,9 @@ func (c *copyCheck) challengeBatch(surveyed *survey, batch []record.Key, byteCou
 	r.setDigests(digests)
 	r.collectProofs()
 	isDisputed := len(r.listProofs()) < quorum.GroupSize && !r.isGroupCurrent() || slices.ContainsFunc(r.provers, func(p *prover) bool { return p.hasOtherView && p.state != stateReplied })
+	unfinishedCount := countProvers(r.provers, func(p *prover) bool { return p.isUnfinished && p.state != stateReplied })
 	for index, key := range batch {
-		result, receiptCount := api.CopyCheck{Key: key, Provers: []placement.Position{}}, 0
+		result, receiptCount := api.CopyCheck{Key: key, Provers: []placement.Position{}, UnfinishedCount: unfinishedCount}, 0
 		for _, received := range r.provers {
 			if !received.isVerified || !received.reply.Held.Get(index) {
 				continue
@@ -178,7 +179,7 @@ func (c *copyCheck) challengeBatch(surveyed *survey, batch []record.Key, byteCou
 		switch result.Saved = receiptCount >= quorum.Write; {
 		case isDisputed && !result.Saved:
 			result.Error = textViewMismatch
-		case r.hasUnfinishedWork && len(r.listProofs()) < quorum.Write:
+		case unfinishedCount > 0 && len(r.listProofs()) < quorum.Write:
 			result.Error = textTimeout
 		}
 		current := c.findRecord(key)

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/proof"
 	"github.com/fenwick-commons/fenwick/internal/quorum"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/rpc"
 	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/transport"
 	"github.com/fenwick-commons/fenwick/internal/wire"
@@ -66,5 +68,41 @@ func TestCheckDoesNotCountOtherViewsAsMissingCopies(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestCheckDoesNotCountTimeoutsAsMissingCopies(t *testing.T) {
+	for lateCount, expectedError := range []string{"", "", "", textTimeout} {
+		n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+		n.addCellSurplus(2)
+		for _, node := range n.nodes[:lateCount] {
+			node.intercept = func(request transport.Message) (transport.Message, bool) {
+				if wire.Method(request.Kind) == wire.MethodChallenge {
+					sched.Sleep(node.Runtime, 2*checkRoundTimeout)
+				}
+				return transport.Message{}, false
+			}
+		}
+		for _, check := range n.checkSurplus(func(int) time.Duration { return time.Millisecond }) {
+			if len(check.Provers) != quorum.GroupSize-lateCount || check.UnfinishedCount != lateCount || check.Error != expectedError {
+				t.Errorf("with %d late members, the check has %d provers, UnfinishedCount %d and error %q, expected %q", lateCount, len(check.Provers), check.UnfinishedCount, check.Error, expectedError)
+			}
+		}
+	}
+}
+
+// A challenge times out at the round's deadline, so the round may get that failure before it ends.
+func TestTimeoutOfAChallengeIsUnfinishedWork(t *testing.T) {
+	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	entry := n.nodes[quorum.GroupSize]
+	view := entry.Membership.GetStanding().View
+	r := entry.newRound(newSurvey(view, view.Ring.FindGroup(record.Key{})), proof.Nonce{}, []record.Key{{}}, 1, checkRoundTimeout)
+	for index, expected := range []bool{false, true} {
+		target := r.provers[index]
+		r.recordRefusal(target, rpc.Reply{Peer: target.member, Message: wire.StatusNoReply.NewReply()}, wire.StatusNoReply)
+		if target.isUnfinished != expected {
+			t.Errorf("isUnfinished = %t for a failure after %v, expected %t", target.isUnfinished, time.Duration(index)*checkRoundTimeout, expected)
+		}
+		n.scheduler.RunFor(checkRoundTimeout)
 	}
 }

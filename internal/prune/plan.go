@@ -39,6 +39,8 @@ type prover struct {
 	isStalled    bool
 	// hasOtherView reports that the member's latest refusal showed another member table.
 	hasOtherView bool
+	// isUnfinished reports that the member was busy or did not finish in time.
+	isUnfinished bool
 
 	state proverState
 	// attempt numbers the member's challenges. After failureCount refusals it may be challenged again at retryAt.

@@ -47,9 +47,7 @@ type round struct {
 	digests                             []proof.Digest
 	verifier                            *proof.Verifier
 	isLocalCopyDamaged, hasInvalidProof bool
-	// hasUnfinishedWork reports that a member was busy or did not finish in time.
-	hasUnfinishedWork bool
-	isUnsurveyed      bool
+	isUnsurveyed                        bool
 }
 
 // newRound prepares the challenge of keys, which must be ascending, have byteCount bytes, and belong to the group of surveyed.
@@ -102,7 +100,7 @@ func (r *round) withdrawChallenges() {
 	now := r.service.Runtime.Now()
 	for _, current := range r.provers {
 		isLate := current.state == stateChallenged && max(now, current.finishAt) >= r.deadline
-		if r.hasUnfinishedWork = r.hasUnfinishedWork || isLate; current.reason == "" && current.state != stateReplied && (isLate || current.isStalled) {
+		if current.isUnfinished = current.isUnfinished || isLate; current.reason == "" && current.state != stateReplied && (isLate || current.isStalled) {
 			current.reason = wire.StatusNoReply.String()
 		}
 		if current.state == stateChallenged && !current.hasInvalidProof { // After an invalid proof, the member must still find its bad copy.
@@ -197,7 +195,8 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 
 func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Status) {
 	target.state, target.reason, target.failureCount = stateFailed, status.String(), target.failureCount+1
-	r.hasUnfinishedWork = r.hasUnfinishedWork || status == wire.StatusBusy
+	hasTimedOut := status == wire.StatusNoReply && r.service.Runtime.Now() >= r.deadline
+	target.isUnfinished = target.isUnfinished || status == wire.StatusBusy || hasTimedOut
 	// A member with another view has probably not seen the latest change yet. The other members' work need not be repeated.
 	target.hasOtherView = r.service.Membership.SyncTableOnMismatch(message) != nil
 	isTransient := status == wire.StatusBusy || target.hasOtherView && r.isGroupCurrent()

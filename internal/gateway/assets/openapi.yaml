@@ -79,6 +79,7 @@ paths:
                         key: *hex
                         provers: {type: array, items: *hex}
                         saved: {type: boolean, description: The record is as safe as after a 201.}
+                        unfinished_count: {type: integer, description: Holders without a proof that were busy or answered too late.}
                         not_found: {type: boolean, description: The record is not stored.}
                         error: {type: string, description: The record could not be read.}
         default: *error
