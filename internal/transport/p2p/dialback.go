@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -25,10 +27,10 @@ import (
 const (
 	// observeProtocol has no request. Its reply is the requester's multiaddress as the server sees it.
 	observeProtocol protocol.ID = "/fenwick/observe"
-	// dialBackProtocol's request is a multiaddress. Its reply is one byte, dialBackFailure or dialBackSuccess. A refusal resets the stream.
+	// dialBackProtocol's request is a multiaddress. Its reply is one byte, dialBackFailure, dialBackSuccess or dialBackNoRoute. A refusal resets the stream.
 	dialBackProtocol protocol.ID = "/fenwick/dial-back"
 
-	dialBackFailure, dialBackSuccess = 0, 1
+	dialBackFailure, dialBackSuccess, dialBackNoRoute = 0, 1, 2
 
 	observeTimeout  = 3 * time.Second
 	dialBackTimeout = 8 * time.Second
@@ -81,9 +83,24 @@ func (n *natTraversal) performDialBack(stream network.Stream) (result byte, err 
 	ctx, cancel := context.WithTimeout(n.ctx, dialBackTimeout)
 	defer cancel()
 	if n.transport.probeAddresses(ctx, key, []multiaddr.Multiaddr{address}) != nil {
+		if lacksIPv4Route(address) {
+			return dialBackNoRoute, nil
+		}
 		return dialBackFailure, n.ctx.Err()
 	}
 	return dialBackSuccess, nil
+}
+
+// lacksIPv4Route reports whether address is IPv4 and this host has no route to it. Connecting a UDP socket sends no packet.
+func lacksIPv4Route(address multiaddr.Multiaddr) bool {
+	if address[0].Code() != multiaddr.P_IP4 {
+		return false
+	}
+	socket, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: address[0].RawValue(), Port: 1})
+	if err == nil {
+		_ = socket.Close()
+	}
+	return errors.Is(err, syscall.ENETUNREACH)
 }
 
 // probeAddresses returns nil if a new connection to one of the public ones among addresses reaches key.
@@ -199,6 +216,8 @@ func (n *natTraversal) collectVotes(testers []peer.ID, candidates []multiaddr.Mu
 					votes[index].successCount++
 				} else if slices.Equal(reply, []byte{dialBackFailure}) {
 					votes[index].failureCount++
+				} else if slices.Equal(reply, []byte{dialBackNoRoute}) {
+					votes[index].noRouteCount++
 				}
 			})
 		}

@@ -61,10 +61,12 @@ func TestEvaluateRound(t *testing.T) {
 		confirmedCount int
 		isConclusive   bool
 	}{
-		{"one tester suffices", []dialBackVotes{{1, 0}, {0, 0}}, 1, true},
-		{"a tie confirms", []dialBackVotes{{1, 1}, {0, 2}}, 1, true},
-		{"one wrong success is outvoted", []dialBackVotes{{1, 2}, {0, 3}}, 0, true},
-		{"a candidate without an answer", []dialBackVotes{{0, 1}, {0, 0}}, 0, false},
+		{"one tester suffices", []dialBackVotes{{1, 0, 0}, {0, 0, 0}}, 1, true},
+		{"a tie confirms", []dialBackVotes{{1, 1, 0}, {0, 2, 0}}, 1, true},
+		{"one wrong success is outvoted", []dialBackVotes{{1, 2, 0}, {0, 3, 0}}, 0, true},
+		{"testers without a route abstain", []dialBackVotes{{1, 0, 2}, {0, 1, 2}}, 1, true},
+		{"testers without a route have answered", []dialBackVotes{{0, 3, 0}, {0, 0, 3}}, 0, true},
+		{"a candidate without an answer", []dialBackVotes{{0, 1, 0}, {0, 0, 0}}, 0, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			confirmed, isConclusive := evaluateRound([]multiaddr.Multiaddr{oldAddress, newAddress}, testCase.votes)
@@ -72,6 +74,24 @@ func TestEvaluateRound(t *testing.T) {
 				t.Errorf("confirmed %v, isConclusive %t; expected %d addresses and %t", confirmed, isConclusive, testCase.confirmedCount, testCase.isConclusive)
 			}
 		})
+	}
+}
+
+func TestAddressThatNoTesterCanRouteStaysConfirmed(t *testing.T) {
+	state, noRoute := reachability{confirmed: []multiaddr.Multiaddr{oldAddress}}, dialBackVotes{noRouteCount: 3}
+	for name, test := range map[string]struct {
+		address, observed multiaddr.Multiaddr
+		votes             dialBackVotes
+		isExpected        bool
+	}{
+		"unchanged":       {oldAddress, oldAddress, noRoute, true},
+		"one failed dial": {oldAddress, oldAddress, dialBackVotes{failureCount: 1, noRouteCount: 2}, false},
+		"changed host":    {oldAddress, newAddress, noRoute, false},
+		"never confirmed": {newAddress, newAddress, noRoute, false},
+	} {
+		if state.keepsUntestedAddress(test.address, test.votes, []multiaddr.Multiaddr{test.observed[:1]}) != test.isExpected {
+			t.Errorf("%s: keepsUntestedAddress is %t", name, !test.isExpected)
+		}
 	}
 }
 
