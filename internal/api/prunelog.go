@@ -26,7 +26,8 @@ type MemberID struct {
 	_           struct{}           `cbor:",toarray"`
 	Position    placement.Position `json:"position"`
 	Incarnation uint64             `json:"incarnation"`
-	IsEvicted   bool               `json:"evicted,omitempty"`
+	// IsEvicted, in a reply of the gateway, also means that it can request the log of that member.
+	IsEvicted bool `json:"evicted,omitempty"`
 }
 
 // PruneLogFile is one file of a prune log. Size is in bytes.

@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/api"
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/sched"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
@@ -74,12 +76,75 @@ func listDifferingMembers(members []*identity.Member, otherDigests []uint64) (di
 	return differing
 }
 
-// syncUnknownMembers exchanges tables with source if this node lacks any of ids, and returns those that it still lacks.
+// syncUnknownMembers requests from source the records of ids that this node lacks, and returns the ids that its table still lacks.
+// Of those, IsEvicted marks the ones that findAuditedMember finds.
 func (s *Service) syncUnknownMembers(source placement.Position, ids []api.MemberID) []api.MemberID {
 	isKnown := func(id api.MemberID) bool { return s.HasIncarnation(id.Position, id.Incarnation) }
 	ids = slices.DeleteFunc(ids, isKnown)
 	if peer := s.FindMember(source); len(ids) > 0 && peer != nil {
-		s.SyncTable(peer).Wait(tableSyncTimeout)
+		deadline, fetched := s.Runtime.Now().Add(tableSyncTimeout), s.startEvictedFetch(peer, ids)
+		if slices.ContainsFunc(ids, func(id api.MemberID) bool { return !id.IsEvicted }) {
+			s.SyncTable(peer).Wait(tableSyncTimeout)
+		}
+		fetched.Wait(deadline.Sub(s.Runtime.Now()))
+	}
+	for index, id := range ids {
+		ids[index].IsEvicted = id.IsEvicted && s.evicted.hasIncarnation(id)
 	}
 	return slices.DeleteFunc(ids, isKnown)
+}
+
+// evictedCache has the records of evicted members that the table lacks, only to request their logs. The table may not take them during
+// a catch-up, which never ends on a full node. Each record has a valid certificate, which bounds their number.
+type evictedCache struct {
+	mutex   sync.Mutex
+	members map[placement.Position]*identity.Member
+}
+
+func (c *evictedCache) findMember(position placement.Position) *identity.Member {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.members[position]
+}
+
+func (c *evictedCache) hasIncarnation(id api.MemberID) bool {
+	member := c.findMember(id.Position)
+	return member != nil && member.Incarnation >= id.Incarnation
+}
+
+func (c *evictedCache) addMember(member *identity.Member) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if known := c.members[member.Position()]; known == nil || identity.CompareMembers(member, known) > 0 {
+		c.members[member.Position()] = member
+	}
+}
+
+// startEvictedFetch adds the records that peer has for the evicted ones of ids to the cache, and then notifies the returned signal.
+func (s *Service) startEvictedFetch(peer *identity.Member, ids []api.MemberID) sched.Signal {
+	var positions []placement.Position
+	for _, id := range ids {
+		if id.IsEvicted && !s.evicted.hasIncarnation(id) && len(positions) < prunelog.MaxEvictedCount {
+			positions = append(positions, id.Position)
+		}
+	}
+	done := s.Runtime.NewSignal()
+	s.Runtime.Go(func() {
+		defer done.Notify()
+		for _, member := range s.FetchRecords(peer, positions) {
+			if len(member.Evictions) > 0 && member.VerifyUpdate(s.Authority, nil) == nil {
+				s.evicted.addMember(&member)
+			}
+		}
+	})
+	return done
+}
+
+// findAuditedMember returns the table's record of position if it is present, and otherwise the later of that and the cached one, or nil.
+func (s *Service) findAuditedMember(position placement.Position) *identity.Member {
+	known := s.FindMember(position)
+	if cached := s.evicted.findMember(position); cached != nil && (known == nil || identity.CompareMembers(cached, known) > 0 && !known.IsPresent()) {
+		return cached
+	}
+	return known
 }

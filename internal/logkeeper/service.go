@@ -54,7 +54,9 @@ type Config struct {
 	UnmonitoredFS vfs.FS
 	// FindMember returns the record, in any state, of the member at a position, or nil.
 	FindMember func(placement.Position) *identity.Member
-	// GetRecordAge, HasIncarnation, ListMembers and SyncTable are the methods of membership.Service.
+	Authority  identity.PublicKey
+	// FetchRecords, GetRecordAge, HasIncarnation, ListMembers and SyncTable are the methods of membership.Service.
+	FetchRecords   func(*identity.Member, []placement.Position) []identity.Member
 	GetRecordAge   func(placement.Position) time.Duration
 	HasIncarnation func(placement.Position, uint64) bool
 	ListMembers    func() []*identity.Member
@@ -72,12 +74,14 @@ type Service struct {
 	HandOver  *HandOver
 	writeLock sched.Mutex // protects the changes under Directory
 	ages      ageCache
+	evicted   evictedCache
 }
 
 // Start returns a service, and starts the task that removes expired logs.
 func Start(config Config) *Service {
 	s := &Service{Config: config, writeLock: sched.NewMutex(config.Runtime)}
 	s.ages.finishScan(nil, config.Runtime.Now())
+	s.evicted.members = map[placement.Position]*identity.Member{}
 	s.HandOver = &HandOver{service: s, keptErrors: map[string]error{}, finished: map[string][]api.PruneLogFile{}, digests: map[api.PruneLogFile]record.Key{}, isIntact: map[api.KeptLog]bool{}}
 	config.Runtime.Go(func() {
 		for {
@@ -255,7 +259,7 @@ func (s *Service) ReadPruneLog(address api.PruneLogAddress, name string, offset 
 // callMember calls handleLocally for this node if it has left or is revoked, because its dispatcher then refuses its requests.
 func (s *Service) callMember(address api.PruneLogAddress, request transport.Message, handleLocally func() transport.Message) (transport.Message, error) {
 	var reply rpc.Reply
-	if member := s.FindMember(address.Member); member != nil && (member.IsPresent() || len(member.Evictions) > 0) {
+	if member := s.findAuditedMember(address.Member); member != nil && (member.IsPresent() || len(member.Evictions) > 0) {
 		reply = s.Client.Call(member, transport.ClassAudit, request, requestTimeout)
 	} else if address.Member == s.GetView().Self.Position() {
 		reply.Message = handleLocally()

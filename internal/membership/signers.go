@@ -40,18 +40,26 @@ func (s *Service) countSigners(evicted *identity.Member, keys signerKeys, report
 
 // fetchSignerKeys adds the keys of the valid certificates that peer has for positions.
 func (s *Service) fetchSignerKeys(peer *identity.Member, positions []placement.Position, keys signerKeys) {
-	request := wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Positions: positions})
-	known, _ := rpc.Decode[wire.CompareTombstonesReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
-	if known == nil || len(known.Versions) != len(positions) {
-		return
-	}
-	reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &wire.Gossip{Requested: known.Versions}), controlTimeout))
-	if reply == nil || len(reply.Members) > len(positions) {
-		return
-	}
-	for _, member := range reply.Members {
+	for _, member := range s.FetchRecords(peer, positions) {
 		if member.Certificate.Verify(s.network.Authority) == nil {
 			keys[member.Position()] = member.Certificate.PublicKey
 		}
 	}
+}
+
+// FetchRecords returns the records that peer has for positions, up to the first failed request. It neither verifies nor stores them.
+func (s *Service) FetchRecords(peer *identity.Member, positions []placement.Position) (members []identity.Member) {
+	for page := range slices.Chunk(positions, tombstonePageSize) {
+		request := wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Positions: page})
+		known, _ := rpc.Decode[wire.CompareTombstonesReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
+		if known == nil || len(known.Versions) != len(page) {
+			break
+		}
+		reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &wire.Gossip{Requested: known.Versions}), controlTimeout))
+		if reply == nil || len(reply.Members) > len(page) {
+			break
+		}
+		members = append(members, reply.Members...)
+	}
+	return members
 }

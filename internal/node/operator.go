@@ -30,7 +30,8 @@ func (n *Node) addOperatorServices(fs *diskhealth.Monitor) {
 		Runtime: n.runtime, FS: fs, UnmonitoredFS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger,
 		GetView:    func() *membership.View { return n.membership.GetStanding().View },
 		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
-		GetRecordAge: n.membership.GetRecordAge, Retention: retention, CapacityBytes: n.config.CapacityBytes,
+		Authority: n.config.Network.Authority, FetchRecords: n.membership.FetchRecords, GetRecordAge: n.membership.GetRecordAge,
+		Retention: retention, CapacityBytes: n.config.CapacityBytes,
 		CountMissingDeletions: func() (int64, error) {
 			_, err := n.log.CountLostDeletions()
 			return n.monitor.GetMissingDeletionCount(), err

@@ -251,6 +251,7 @@ func collectListings(ctx context.Context, gateway *client.Client, report func(er
 			return nil, err
 		}
 		added := slices.DeleteFunc(table, func(member client.Member) bool { return listed[member.Position].coversIncarnation(member.Incarnation) })
+		added = append(added, listConfirmedEvictions(listed, added)...)
 		if len(added) == 0 {
 			break
 		} else if round == maxListingRoundCount {
@@ -264,8 +265,30 @@ func collectListings(ctx context.Context, gateway *client.Client, report func(er
 	return slices.SortedFunc(maps.Values(listed), func(a, b *listedMember) int { return a.Position.Compare(b.Position) }), nil
 }
 
+// listConfirmedEvictions returns the nodes that listed and added lack, and that quorum.Intersecting listings name as evicted.
+func listConfirmedEvictions(listed map[placement.Position]*listedMember, added []client.Member) (evicted []client.Member) {
+	isAdded, listingCounts := map[placement.Position]bool{}, map[client.MemberID]int{}
+	for _, member := range added {
+		isAdded[member.Position] = true
+	}
+	for _, member := range listed {
+		isCounted := map[client.MemberID]bool{}
+		for _, id := range member.listing.UnknownMembers {
+			if !id.IsEvicted || isCounted[id] || isAdded[id.Position] || listed[id.Position].coversIncarnation(id.Incarnation) {
+				continue
+			}
+			isCounted[id] = true
+			if listingCounts[id]++; listingCounts[id] == quorum.Intersecting {
+				isAdded[id.Position] = true
+				evicted = append(evicted, client.Member{Position: id.Position, State: client.StateDeparted, Incarnation: id.Incarnation, EvictedSecondsAgo: new(int64)})
+			}
+		}
+	}
+	return evicted
+}
+
 // checkUnknownMembers reports each node that a listing names and members lacks. It instead returns the evicted ones that fewer than
-// quorum.Intersecting listings name: the gateway may never adopt such an eviction, as when the others forgot it under an earlier version.
+// quorum.Intersecting listings name: such an eviction may be false, or the others forgot it under an earlier version.
 func checkUnknownMembers(members []*listedMember, report func(error)) (unconfirmed []placement.Position) {
 	listed := map[placement.Position]*listedMember{}
 	for _, member := range members {

@@ -59,7 +59,7 @@ func TestFetchAllThroughAGatewayWithAnOutdatedTable(t *testing.T) {
 	}
 }
 
-func TestFetchAllReportsAnEvictionThatTheGatewayLacks(t *testing.T) {
+func TestFetchAllAsksAnEvictedNodeThatTheGatewayLacks(t *testing.T) {
 	unknown := []client.MemberID{{Position: placement.Position{2}, IsEvicted: true}}
 	var table []client.Member
 	for index := range byte(quorum.Intersecting + 1) {
@@ -69,8 +69,8 @@ func TestFetchAllReportsAnEvictionThatTheGatewayLacks(t *testing.T) {
 		t.Cleanup(server.Close)
 		failureCount, expectedCount := 0, len(table)/quorum.Intersecting
 		census, err := must(OpenMirror(t.TempDir())).FetchAll(t.Context(), must(client.New(server.URL)), func(error) { failureCount++ })
-		if err != nil || failureCount != expectedCount || len(census.Unconfirmed) != 1-expectedCount {
-			t.Errorf("with %d listings, FetchAll returned %+v and %v after %d failures, expected %d failures and %d notices", len(table), census, err, failureCount, expectedCount, 1-expectedCount)
+		if err != nil || failureCount > 0 || census.MemberCount != len(table)+expectedCount || len(census.Unconfirmed) != 1-expectedCount {
+			t.Errorf("with %d listings, FetchAll returned %+v and %v after %d failures, expected no failure, %d further members and %d notices", len(table), census, err, failureCount, expectedCount, 1-expectedCount)
 		}
 	}
 }

@@ -172,3 +172,33 @@ func TestLeaverReportsTheLackOfALease(t *testing.T) {
 		f.removeFilters()
 	})
 }
+
+// A full node never ends its catch-up, and so pulls no tombstone.
+func TestGatewayWithoutATombstoneAsksTheEvictedNode(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		gateway := f.impair(f.getFarthest())[0]
+		f.stopNode(gateway, false)
+		newcomer := f.admitAtKey()
+		f.startNode(newcomer)
+		f.require(f.waitUntil(f.networkFile.DepartureTimeout(), 10*time.Millisecond, newcomer.isVoting), "%v does not vote", newcomer)
+		f.stopNode(newcomer, false)
+		f.waitForEvictions(f.nearest[0], []*member{newcomer})
+		f.addFilter(wire.MethodCompareTombstones, func(packet *simnet.Packet, sender, _ *member) {
+			if request, err := wire.Decode[wire.CompareTombstones](packet.Message); packet.Request == nil && sender == gateway && err == nil && len(request.Positions) == 0 {
+				packet.Delay += time.Hour
+			}
+		})
+		f.startNode(gateway)
+		f.require(f.waitUntil(time.Minute, 10*time.Millisecond, func() bool { return gateway.isServing() && !gateway.run.node.GetStatus().LacksLease }), "%v has no lease", gateway)
+		var listing api.PruneLogListing
+		var listErr, evictedErr error
+		f.callThrough(gateway, func(entry *member, _ *trackedRecord) {
+			listing, listErr = entry.run.node.ListPruneLog(api.PruneLogAddress{Member: f.nearest[0].certificate.Position})
+			_, evictedErr = entry.run.node.ListPruneLog(api.PruneLogAddress{Member: newcomer.certificate.Position})
+		}, nil)
+		f.require(f.getKnownState(gateway, newcomer) == "", "%v lists %v, expected an outdated table", gateway, newcomer)
+		f.require(listErr == nil && len(listing.UnknownMembers) == 1 && listing.UnknownMembers[0].IsEvicted, "ListPruneLog returned %v and %v, expected the evicted %v", listing.UnknownMembers, listErr, newcomer)
+		f.require(strings.HasSuffix(fmt.Sprint(evictedErr), wire.StatusNoReply.String()), "ListPruneLog returned %v, expected an unanswered request to %v", evictedErr, newcomer)
+		f.removeFilters()
+	})
+}

@@ -7,9 +7,12 @@ func init() {
 		{"the table is taken once", byFetch, []edit{{"prunelog/fetchall.go", "if len(added) == 0 {", "if round > 0 {"}}},
 		{"unknown members are ignored", byFetch, []edit{{"prunelog/fetchall.go", "!listed[id.Position].coversIncarnation(id.Incarnation)", "false"}}},
 		{"a tombstone covers a return", byFetch, []edit{{"prunelog/fetchall.go", "l.Incarnation >= incarnation", "true"}}},
-		{"a listing compares no evictions", detectByTest("sim", "TestLogListingRevealsAnEvictedNewcomer"), []edit{{"logkeeper/members.go", "return 0, len(member.Evictions) > 0", "return 0, false"}}},
-		{"unknown evictions are only notices", detectByTest("prunelog", "TestFetchAllReportsAnEvictionThatTheGatewayLacks"), []edit{
-			{"prunelog/fetchall.go", "< quorum.Intersecting", "<= quorum.Intersecting"},
+		{"a listing compares no evictions", detectByTest("sim", "TestGatewayWithoutATombstoneAsksTheEvictedNode"), []edit{{"logkeeper/members.go", "return 0, len(member.Evictions) > 0", "return 0, false"}}},
+		{"unlisted evicted nodes are not asked", detectByTest("prunelog", "TestFetchAllAsksAnEvictedNodeThatTheGatewayLacks"), []edit{
+			{"prunelog/fetchall.go", "== quorum.Intersecting", "> quorum.Intersecting"},
+		}},
+		{"the gateway calls only members of its table", detectByTest("sim", "TestGatewayWithoutATombstoneAsksTheEvictedNode"), []edit{
+			{"logkeeper/members.go", "return cached", "return known"},
 		}},
 		{"a leaver reports a lease", detectByTest("sim", "TestLeaverReportsTheLackOfALease"), []edit{
 			{"node/status.go", "status.LacksLease = ", "status.LacksLease = status.State != identity.StateLeaving && "},
