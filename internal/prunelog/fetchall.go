@@ -184,7 +184,7 @@ func (m *Mirror) fetchNode(ctx context.Context, remote *networkLog) (next marker
 		err = m.fetchFiles(ctx, next.position, remote)
 		err = errors.Join(err, remote.listErr, remote.checkVersions(ctx))
 	}
-	if err == nil && node.hasLeft && !remote.lastLeave.hasIncarnation {
+	if err == nil && !node.hasOwnCopy() && !remote.lastLeave.hasIncarnation {
 		err = remote.checkLastFile()
 	}
 	switch {

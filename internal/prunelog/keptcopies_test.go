@@ -191,3 +191,19 @@ func TestTruncatedCopyWithoutManifestIsIncomplete(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationDoesNotHideATruncatedCopy(t *testing.T) {
+	log, revoked := newDraft().sign(), client.Member{State: client.StateRevoked}
+	truncated, earlierLeave := keptCopy{files: newKeptCopy(0, log[:1]).files}, keptCopy{files: newKeptCopy(0, signedLog{log[0], log[1][:1+2]}).files}
+	if _, reported := fetchKeptCopies(t, t.TempDir(), &revoked, truncated); !errors.Is(reported, ErrIncomplete) {
+		t.Errorf("the fetch reported %v, expected %v", reported, ErrIncomplete)
+	}
+	for _, kept := range []keptCopy{truncated, earlierLeave} {
+		mirror := t.TempDir()
+		for _, next := range []keptCopy{newKeptCopy(0, log[:2]), kept} {
+			if _, reported := fetchKeptCopies(t, mirror, &revoked, next); reported != nil {
+				t.Errorf("the fetch reported %v, although the mirror has later entries than the copy", reported)
+			}
+		}
+	}
+}

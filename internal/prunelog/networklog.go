@@ -305,6 +305,10 @@ func (l *networkLog) checkLastFile() error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", l.lastLeave.lastName, err)
 	}
+	candidates, successorPath := l.candidates[l.lastLeave.lastName], l.mirror.earlierPaths[l.node.marker.position][fileID{id.chain, id.index + 1}]
+	if successorPath != "" || len(candidates) == 0 || int64(len(content)) > candidates[0].size {
+		return nil // The mirror has later entries from the node itself.
+	}
 	if file, err := parseFile("", content); err == nil && (file.validSize < file.size || file.isSealed()) { // Verify reports an invalid header.
 		return fmt.Errorf("%w: the copy ends with %s, within an entry or with a seal; the rest may be only on the disk of the node", ErrIncomplete, l.lastLeave.lastName)
 	}
