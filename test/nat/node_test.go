@@ -78,6 +78,8 @@ type nodeConfig struct {
 	// MemberDirectory is the member table: one file for each node, which a node with IsUnlisted does not write.
 	MemberDirectory string
 	IsUnlisted      bool
+	// AdvertisedAddresses is peers.advertise.
+	AdvertisedAddresses []string
 }
 
 type operation string
@@ -155,7 +157,7 @@ func runNode(encodedConfig string) error {
 	}
 	node, err := p2p.New(p2p.Config{
 		Key: deriveKey(config.Index), ListenAddresses: []string{config.ListenAddress}, NATTraversal: config.NATTraversal,
-		ListPeers: config.listMembers, OnAddressesChanged: config.publishAddresses,
+		ListPeers: config.listMembers, OnAddressesChanged: config.publishAddresses, AdvertisedAddresses: config.AdvertisedAddresses,
 	})
 	if err != nil {
 		return err
