@@ -186,7 +186,8 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	due, r.unconfirmed = due.Add(confirmed.Intersect(incomplete)...).Subtract(r.running), r.unconfirmed.Subtract(confirmed)
 	r.running, r.previous = r.running.Add(due...), standing
 	// A departure merges cells. The votes in the part that the node has must not wait for the copy of the part that it has gained.
-	held := due.Intersect(standing.Ledger.ListInterruptedCompleteKeys())
+	// Incomplete keys vote now, but would wait after a lapse of the lease, which does not stop a running comparison.
+	held := due.Intersect(standing.Ledger.ListInterruptedCompleteKeys().Add(incomplete...))
 	for _, cell := range slices.AppendSeq(slices.Collect(standing.Ring.SplitCells(held)), standing.Ring.SplitCells(due.Subtract(held))) {
 		if standing.Unconfirmed.Overlaps(cell.Range) {
 			r.unconfirmed = r.unconfirmed.Add(cell.Range)

@@ -64,18 +64,32 @@ func TestUnresolvedEvictionStopsNoWrites(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestartAfterAnUnresolvedEvictionStopsWrites(t *testing.T) {
-	runKnownBug(t, "interrupted-repair-stops-writes", groupSize+1, func(f *guardFixture) error { return f.writeAfterInterruptedRepair(f.restartMembers) })
+func TestRestartAfterAnUnresolvedEvictionStopsNoWrites(t *testing.T) {
+	for _, restartCount := range []int{1, 2} {
+		runGuardTest(t, fmt.Sprintf("%d restarts", restartCount), groupSize+1, func(f *guardFixture) {
+			err := f.writeAfterInterruptedRepair(func(members []*member) {
+				if restartCount == 2 { // The first run saves its ledger without having compared any key.
+					isDropping := true
+					f.dropRequests(wire.MethodSummarize, func(_, _ *member) bool { return isDropping })
+					f.restartAndSettle(members...)
+					isDropping = false
+				}
+				f.restartMembers(members)
+			})
+			f.require(err == nil, "%v", err)
+		})
+	}
 }
 
-func TestKnownBugLeaseLapseAfterAnUnresolvedEvictionStopsWrites(t *testing.T) {
-	runKnownBug(t, "interrupted-repair-stops-writes", groupSize+1, func(f *guardFixture) error {
-		return f.writeAfterInterruptedRepair(func([]*member) {
+func TestLeaseLapseAfterAnUnresolvedEvictionStopsNoWrites(t *testing.T) {
+	runGuardTest(t, "script", groupSize+1, func(f *guardFixture) {
+		err := f.writeAfterInterruptedRepair(func([]*member) {
 			isDropping := true
 			f.dropRequests(wire.MethodHeartbeat, func(_, _ *member) bool { return isDropping })
 			f.sleep(f.networkFile.LeaseDuration())
 			isDropping = false
 			f.sleep(f.networkFile.DepartureTimeout())
 		})
+		f.require(err == nil, "%v", err)
 	})
 }

@@ -27,6 +27,8 @@ type Ledger struct {
 	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
 	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
 	previouslyComplete record.RangeSet
+	// historyHint is the keys that Export omitted from previouslyComplete in an earlier run. It only divides comparisons: no vote or report depends on it.
+	historyHint record.RangeSet
 	// storeGeneration is the highest Comparison.StoreGeneration. An older store may lack records for which previouslyComplete vouches.
 	storeGeneration uint64
 	// laterEvictions has the evictions that the node has learned of while a previously complete key was not complete.
@@ -56,7 +58,7 @@ func (l *Ledger) ListKeys(states ...State) record.RangeSet {
 
 // ListInterruptedCompleteKeys returns the keys in StateCatchingUp that the node has completed earlier, and so need not copy as a whole.
 func (l *Ledger) ListInterruptedCompleteKeys() record.RangeSet {
-	return l.ListKeys(StateCatchingUp).Intersect(l.previouslyComplete)
+	return l.ListKeys(StateCatchingUp).Intersect(l.previouslyComplete.Add(l.historyHint...))
 }
 
 // IsComplete reports whether the node may vote absent in all of its groups.
@@ -82,6 +84,7 @@ func (l *Ledger) SetResponsibility(responsibility, deferrable record.RangeSet, r
 	l.dropEntrants(previous.Subtract(responsibility), l.epoch)
 	l.incompleteExits = l.incompleteExits.Add(previous.Subtract(l.previouslyComplete)...).Subtract(responsibility)
 	l.previouslyComplete = l.previouslyComplete.Intersect(responsibility)
+	l.historyHint = l.historyHint.Intersect(responsibility)
 	l.applyEvent(gained, EventEnter)
 	l.deferKeys(gained.Intersect(deferrable), repairAt)
 	if l.isCatchingUp {
@@ -125,6 +128,7 @@ func (l *Ledger) HasSuspectKeys() bool {
 func (l *Ledger) LoseRecords(keys record.RangeSet) {
 	l.DistrustDisk(keys)
 	l.previouslyComplete = l.previouslyComplete.Subtract(keys)
+	l.historyHint = l.historyHint.Subtract(keys)
 	l.copies.keys = l.copies.keys.Subtract(keys)
 	if keys.Covers(record.FullRange) {
 		l.storeGeneration = 0

@@ -13,6 +13,7 @@ type Saved struct {
 	FormerHolders      []SavedHolder   `cbor:"2,keyasint,omitempty"`
 	Deferrals          []SavedDeferral `cbor:"3,keyasint,omitempty"`
 	StoreGeneration    uint64          `cbor:"4,keyasint,omitempty"`
+	HistoryHint        record.RangeSet `cbor:"5,keyasint,omitempty"`
 }
 
 // SavedHolder is a FormerHolder.
@@ -42,6 +43,7 @@ func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
 		saved.PreviouslyComplete = l.ListKeys(StateComplete)
 	}
 	saved.PreviouslyComplete = saved.PreviouslyComplete.Subtract(l.overflow.keys)
+	saved.HistoryHint = l.previouslyComplete.Add(l.historyHint...).Subtract(saved.PreviouslyComplete)
 	for _, holder := range l.formerHolders {
 		if keys := holder.Keys.Intersect(retained); len(keys) > 0 {
 			saved.FormerHolders = append(saved.FormerHolders, SavedHolder{Tenure: holder.Tenure, Keys: keys})
@@ -57,7 +59,7 @@ func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
 
 // RestoreLedger returns the ledger of a node that may have voted in an earlier run. No deadline is more than maxDelay away, whatever the wall clock says.
 func RestoreLedger(saved Saved, responsibility record.RangeSet, clock Clock, maxDelay time.Duration) Ledger {
-	l := Ledger{spans: newSpanList(), previouslyComplete: saved.PreviouslyComplete, storeGeneration: saved.StoreGeneration}
+	l := Ledger{spans: newSpanList(), previouslyComplete: saved.PreviouslyComplete, historyHint: saved.HistoryHint, storeGeneration: saved.StoreGeneration}
 	l.SetResponsibility(responsibility, nil, 0)
 	for _, deferral := range saved.Deferrals {
 		delay := min(max(time.Unix(deferral.RepairAtUnix, 0).Sub(clock.WallTime), 0), maxDelay)

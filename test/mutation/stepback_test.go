@@ -18,7 +18,16 @@ func init() {
 			{"voting/stepback.go", "neededVoterCount > 0", "neededVoterCount < 0"},
 		}},
 		{"held keys wait for the copy of gained ones", detectByTest("sim", "TestRestartedSuccessorsVoteInTheirEarlierKeys"), []edit{
-			{"replication/repair.go", "due.Intersect(standing.Ledger.ListInterruptedCompleteKeys())", "due"},
+			{"replication/repair.go", "due.Intersect(standing.Ledger.ListInterruptedCompleteKeys().Add(incomplete...))", "due"},
+		}},
+		{"incomplete keys are compared with gained ones", detectByTest("sim", "TestLeaseLapseAfterAnUnresolvedEvictionStopsNoWrites"), []edit{
+			{"replication/repair.go", "ListInterruptedCompleteKeys().Add(incomplete...)", "ListInterruptedCompleteKeys()"},
+		}},
+		{"restart drops the history hint", detectByTest("sim", "TestRestartAfterAnUnresolvedEvictionStopsNoWrites"), []edit{
+			{"voting/saved.go", " historyHint: saved.HistoryHint,", ""},
+		}},
+		{"history hint counts as history", detectByTest("voting", "TestHistoryHintResolvesNoEviction"), []edit{
+			{"voting/saved.go", "saved.PreviouslyComplete, historyHint:", "saved.PreviouslyComplete.Add(saved.HistoryHint...), historyHint:"},
 		}},
 	})
 }
