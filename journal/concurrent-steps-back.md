@@ -6,7 +6,7 @@
 - **Fix.** The node polls its groups and successors, and `voting.MayStepBack` requires a gain for the groups. Of nodes that may step back together, only those with a lower position count on the others.
 - **Tests.** `TestRestartDuringALeaveCausesNoStepBack`, `TestConcurrentStepsBackKeepSevenActiveMembers` and `TestMayStepBack`.
 - **Cost.** Two flags in each summary answer, and one poll per half departure timeout of a long catch-up. Where a node no longer steps back, its unfinished cells have one voter fewer until it has copied them.
-- **Not covered.** A leave or an eviction that begins during the poll is not ordered with the step back.
+- **Not covered.** A leave or an eviction that begins during the poll is [not ordered with the step back](step-back-races-with-departures.md).
 - **Open.** Where 3 successors of a key restart, writes fail until one has copied its cell: `TestKnownBugRestartOfThreeSuccessorsStopsWrites`. Earlier receipts would end that, but P7 forbids a vote before the catch-up.
 
-**Another trigger of the open case.** A tester restored 4 of 12 members from snapshots, let them step back, and restarted all nodes during the copy. Uploads to that cell failed in 4 of 4 runs, and about 40% of the others in the 2 runs with 3 or 4 steps back.
+**Another trigger of the open case.** A tester restored 4 of 12 members from snapshots, let them step back, and restarted all nodes during the copy. Uploads to that cell failed in 4 of 4 runs. [Further steps back](steps-back-after-the-quorum.md) extended that to other cells.

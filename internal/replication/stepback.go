@@ -59,6 +59,7 @@ func (s *Service) pollStepBackCells(view *membership.View) (cells []voting.StepB
 			cell.Bytes = max(cell.Bytes, answer.Parts[0].Bytes)
 			cell.Members = append(cell.Members, voting.StepBackMember{
 				Position: peer.Position(), IsSuccessor: result.isSuccessor, IsCaughtUp: answer.IsCaughtUp, MayVote: answer.MayVote,
+				HasHistory: answer.Report.HasHistory,
 			})
 		}
 	}

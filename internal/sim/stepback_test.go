@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/record"
 	"github.com/fenwick-commons/fenwick/internal/sim/simnet"
+	"github.com/fenwick-commons/fenwick/internal/vfs/memfs"
 	"github.com/fenwick-commons/fenwick/internal/wire"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
@@ -63,6 +64,47 @@ func TestConcurrentStepsBackKeepSevenActiveMembers(t *testing.T) {
 			s.requireMaxJoiningCount(s.members, memberCount-groupSize)
 		}, memberCount)
 	}
+}
+
+// 4 restored members lack most of their bytes, all in one cell. 2 steps back restore its quorum, and a third would give other cells 3 successors.
+func TestStepsBackEndOnceTheQuorumIsRestored(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startSlowCopyNetwork(12, 150_000)
+		group, restored, gateway, slowFilters := s.members[:groupSize], s.members[:4], s.members[11], s.round.filters
+		requireWrites := func(phase string, count, size int, isInCell bool) {
+			for count > 0 {
+				data := make([]byte, size)
+				s.operator.FillRandom(data)
+				item := record.New(data)
+				if isInCell == slices.ContainsFunc(s.listNearest(item.Key, s.members)[:groupSize], func(m *member) bool { return !slices.Contains(group, m) }) {
+					continue
+				}
+				tracked := s.trackRecord(item)
+				if s.callThrough(gateway, s.writeRecord, tracked); tracked.savedAt == 0 {
+					s.fail(checkScript, "a write with isInCell = %t failed %s", isInCell, phase)
+				}
+				count--
+			}
+		}
+		s.round.filters = nil
+		s.sleep(s.networkFile.LeaseDuration())
+		var snapshots []*memfs.FS
+		for _, m := range restored {
+			snapshots = append(snapshots, m.disk.fs.CloneDurable())
+		}
+		requireWrites("before the restore", 55, 240_000, true)
+		s.round.filters = slowFilters
+		for index, m := range restored {
+			s.restoreSnapshot(m, snapshots[index])
+			s.startNode(m)
+		}
+		s.sleep(4 * s.networkFile.DepartureTimeout())
+		requireWrites("after the steps back", 5, 100, true)
+		s.dropPackets(func(packet *simnet.Packet, _, _ *member) bool { return getMethod(packet) == wire.MethodFetch })
+		s.restartMembers(s.members)
+		s.sleep(2 * s.networkFile.DepartureTimeout())
+		requireWrites("after the restart", 20, 100, false)
+	})
 }
 
 // countFailedWritesAfterRestart restarts all members while the successors of leaverCount adjacent ones cannot fetch, and then makes 20 writes.

@@ -8,14 +8,14 @@ import (
 )
 
 // newStepBackCell has a member at position 2i+1 for each letter of states, of which the last is the successor:
-// v is caught up, j is also joining, p is catching up but has compared the cell, c has not, and - is silent.
+// v is caught up, j is also joining, f is also fetching the cell, p is catching up but has compared the cell, c has not, and - is silent.
 func newStepBackCell(ringIndex int, bytes int64, mayVote bool, states string) StepBackCell {
 	cell := StepBackCell{RingIndex: ringIndex, Bytes: bytes, MayVote: mayVote}
 	for index, state := range states {
 		if isSuccessor := index == len(states)-1; state != '-' {
 			cell.Members = append(cell.Members, StepBackMember{
 				Position: placement.Position{byte(2*index + 1)}, IsActive: state != 'j', IsSuccessor: isSuccessor,
-				IsCaughtUp: strings.ContainsRune("vj", state), MayVote: state != 'c' && !isSuccessor,
+				IsCaughtUp: strings.ContainsRune("vjf", state), MayVote: state != 'c' && !isSuccessor, HasHistory: state != 'f' && !isSuccessor,
 			})
 		}
 	}
@@ -34,6 +34,12 @@ func TestMayStepBack(t *testing.T) {
 		expected bool
 	}{
 		{"most bytes gain a voter", highest, []StepBackCell{newLackingCell(2, "vvvvvvv"), newVotingCell(1, "vvvvvvv")}, true},
+		{"a gain of bytes leaves 5 replicas", highest, []StepBackCell{newLackingCell(2, "vvvvvvv"), newVotingCell(1, "fvvvvvv")}, true},
+		{"a gain of bytes leaves 4 replicas", highest, []StepBackCell{newLackingCell(2, "vvvvvvv"), newVotingCell(1, "ffvvvvv")}, false},
+		{"a member that is catching up is no replica", lowest, []StepBackCell{newLackingCell(2, "vvvvvvv"), newVotingCell(1, "cfvvvvv")}, false},
+		{"only a cell that the node lacks has 4 replicas", highest, []StepBackCell{newLackingCell(2, "ffvvvvv"), newVotingCell(1, "vvvvvvv")}, true},
+		{"a gain of a quorum leaves 4 replicas", lowest, []StepBackCell{newLackingCell(2, "c-ffvvv"), newVotingCell(1, "ffvvvvv")}, true},
+		{"a gain of a fourth voter leaves 4 replicas", lowest, []StepBackCell{newLackingCell(2, "cccffvv"), newVotingCell(1, "ffvvvvv")}, true},
 		{"the node votes in most bytes", lowest, []StepBackCell{newLackingCell(1, "vvvvvvv"), newVotingCell(2, "vvvvvvv")}, false},
 		{"the successor is catching up", lowest, []StepBackCell{newLackingCell(1, "vvvvvvc")}, false},
 		{"a cell gains a quorum", lowest, []StepBackCell{newLackingCell(1, "ccvvvvv"), newVotingCell(2, "vvvvvvv")}, true},

@@ -17,6 +17,9 @@ func init() {
 		{"no step back if a quorum needs several", detectByTest("voting", "TestMayStepBack"), []edit{
 			{"voting/stepback.go", "neededVoterCount > 0", "neededVoterCount < 0"},
 		}},
+		{"steps back continue after the quorum is restored", detectByTest("sim", "TestStepsBackEndOnceTheQuorumIsRestored"), []edit{
+			{"voting/stepback.go", "underreplicatedCount == 0", "underreplicatedCount >= 0"},
+		}},
 		{"held keys wait for the copy of gained ones", detectByTest("sim", "TestRestartedSuccessorsVoteInTheirEarlierKeys"), []edit{
 			{"replication/repair.go", "due.Intersect(standing.Ledger.ListInterruptedCompleteKeys().Add(incomplete...))", "due"},
 		}},
