@@ -200,11 +200,6 @@ func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
 	return members
 }
 
-// IsReturning reports whether the node is evicted, or has raised its incarnation and is not active.
-func (v *View) IsReturning() bool {
-	return slices.ContainsFunc(v.evicted, func(member *identity.Member) bool { return member.Position() == v.Self.Position() })
-}
-
 // ListNearbyEvictions returns at most limit evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
 func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.NearbyEvictions) {
 	if len(v.evicted) == 0 {

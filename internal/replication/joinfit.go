@@ -27,14 +27,17 @@ func (p *joinPlan) estimateShareBytes() int64 {
 
 // checkFit reports whether the join may go on. In a network that states no standard capacity, a node whose measured share exceeds
 // its capacity enters no group: it could never become active, and would refuse every write in the groups that it had entered.
-// A returner for which mayJoinFull holds is exempt.
+// A node for which mayJoinFull holds is exempt, whatever has made it join again.
 func (j *join) checkFit(self *identity.Member, now sched.Instant) bool {
 	s := j.service
-	if s.Network.StandardCapacityBytes > 0 || j.hasCheckedFit || len(self.Reach) > 0 || j.view == nil || len(j.measuring) > 0 {
+	if s.Network.StandardCapacityBytes > 0 || j.hasCheckedFit || len(self.Reach) > 0 || j.view == nil {
 		return j.restartAt == 0
 	}
+	if len(j.measuring) > 0 { // A finished piece would be missing from the estimate, and a step would skip the check.
+		return false
+	}
 	text := ""
-	if shareBytes := j.plan.estimateShareBytes(); shareBytes > s.CapacityBytes && (!j.view.IsReturning() || !j.mayJoinFull()) {
+	if shareBytes := j.plan.estimateShareBytes(); shareBytes > s.CapacityBytes && !j.mayJoinFull() {
 		text = fmt.Sprintf(`capacity of %s is too small for the node's certificate, whose share of the archive is %s: raise the capacity, or have a new key admitted with "fenwick admit --capacity"`,
 			humanize.Bytes(uint64(s.CapacityBytes)), humanize.Bytes(uint64(shareBytes)))
 		j.restartAt = now.Add(s.Network.LeaseDuration()) // Further newcomers make the share smaller.
