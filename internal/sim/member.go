@@ -31,6 +31,8 @@ type member struct {
 	extraBootstrap []transport.Peer
 	// hasNoBootstrap leaves those three out.
 	hasNoBootstrap bool
+	// shouldRejoin is node.Config.ShouldRejoin.
+	shouldRejoin bool
 	// checkReachable is the node.Environment.CheckReachable of the next start.
 	checkReachable func() error
 	// run is nil while the node is stopped.
@@ -161,7 +163,7 @@ func (s *simulation) startNode(m *member) {
 	s.attachDisk(m)
 	config := node.Config{
 		Network: s.networkFile, Key: m.key, Certificate: m.certificate, Addresses: []string{m.address},
-		CapacityBytes: m.capacityBytes, Logger: s.newLogger(m), Tuning: s.tuning, Bootstrap: slices.Clone(m.extraBootstrap),
+		CapacityBytes: m.capacityBytes, Logger: s.newLogger(m), Tuning: s.tuning, Bootstrap: slices.Clone(m.extraBootstrap), ShouldRejoin: m.shouldRejoin,
 	}
 	for _, peer := range s.drawAdjacent(s.selectMembers((*member).isStaying), 3) {
 		if peer != m && !m.hasNoBootstrap {

@@ -47,3 +47,32 @@ func TestRestoreAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
 		})
 	}
 }
+
+// restartAroundLaterEviction evicts and repairs a destroyed member. All others then restart, one of them so late that it is evicted.
+// With shouldRestartAgain, the rest restart once more before it returns.
+func (f *guardFixture) restartAroundLaterEviction(shouldRestartAgain bool) error {
+	timeout, destroyed, late, others := f.networkFile.DepartureTimeout(), f.nearest[0], f.nearest[1], f.nearest[2:]
+	f.destroyMember(destroyed)
+	f.sleep(5 * timeout)
+	f.require(!f.hasLossAlarm(), "the eviction of %v alone raised a possible-loss alarm", destroyed)
+	f.stopNode(late, false)
+	f.restartAndSettle(others...)
+	f.waitForEvictions(others[0], []*member{late})
+	if f.sleep(timeout); shouldRestartAgain {
+		f.restartAndSettle(others...)
+	}
+	f.startNode(late)
+	f.sleep(3 * timeout)
+	return f.describeUndecidedRead(destroyed)
+}
+
+func TestRestartBeforeALaterEvictionRaisesNoLastingAlarm(t *testing.T) {
+	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
+		err := f.restartAroundLaterEviction(false)
+		f.require(err == nil, "%v", err)
+	})
+}
+
+func TestKnownBugRestartDropsTheHistoryOfARepairedEviction(t *testing.T) {
+	runKnownBug(t, "restart-drops-the-history-of-a-repaired-eviction", groupSize+3, func(f *guardFixture) error { return f.restartAroundLaterEviction(true) })
+}
