@@ -44,3 +44,5 @@ It had truncated its membership log of 884,736 bytes without an fsync. The fault
 
 A journaling filesystem reuses blocks only after their release is committed, so no real disk reaches that state. Where a power loss exceeds the simulated size, the size now grows by the restored blocks.
 No check and no node code changed, but the fault is milder in that case, and the seed counts as a failure at 1c66dc2.
+
+At 2442449, seed 772000128 on 32 rings fails `convergence`. A dishonest member answers "busy" to the hand-over of a log, and no other accepts it. The leaver retries for the documented hour, which exceeds the limit of the check, and departs 6 s after that limit.

@@ -5,5 +5,5 @@
 - **Cause.** `first-start` declares that the network file is the current view, and that file names only the founders.
 - **Why no rule can tell.** A founder that has lost its table need have no trace of a later member, or of a write to one. The same disks result from a network that never had either, where 404 is right.
 - **Workaround.** Start the founders last, as [operating.md](../docs/operating.md#stop-restart-leave) now says. The order alone does not suffice: another tester got 404 for 3 to 7 s in 4 of 4 runs, with founders that started together 240 ms away from the running holders.
-  So each founder must list the others before the next one starts. A delay of the first lease would only narrow that race.
+  So each founder must list the others before the next one starts, which gave no 404 in one run. A delay of the first lease would only narrow that race.
 - **Tests.** `TestKnownBugFirstStartForgetsStoppedHolders` and `TestKnownBugFirstStartForgetsRunningHolders` are expected to fail.
