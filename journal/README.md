@@ -233,10 +233,14 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Abandoned reservations filled every relay](abandoned-reservations.md)
 - [A hand-over spent its allowance on records that the network had](allowance-spent-on-redundant-records.md)
 - [An audit directory from 42cce5c failed permanently](audit-directory-without-markers.md)
+- [`fetch --all` exited 0 without asking an evicted newcomer](audit-omits-an-evicted-newcomer.md)
+- [`fetch --all` skipped its lease check on a leaving gateway](audit-through-a-leaving-gateway.md)
 - [`fetch --all` exited 0 through a gateway with an outdated table](audit-through-a-starting-gateway.md)
 - [An older `store/` passed the generation check after a disk replacement or an upgrade](backup-of-a-replaced-store.md)
+- [Parts of the ballast stayed missing after a full disk](ballast-not-restored-after-a-race.md)
 - [A log that nobody read could stop a node](blocked-log.md)
 - [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
+- [`check` called records with 7 copies `low` on a slow link](check-counts-timeouts-as-missing-copies.md)
 - [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
 - [A circuit stalled behind other traffic in a router](circuit-behind-a-router-queue.md)
 - [The Go client waited for ever on a stalled stream](client-stream-timeout.md)
@@ -248,20 +252,25 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
 - [Admission took disk latency for a full link](disk-latency-as-a-full-link.md)
 - [A displaced member was the fifth faulty holder](displaced-member-counts-as-faulty.md)
+- [A dual-stack member never learned its router's new IPv4 address](dual-stack-missed-a-new-ipv4-address.md)
 - [Partly open: an emptied group forgot holders behind the 14 nearest members](emptied-group-forgets-distant-holders.md)
 - [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
 - [The audit passed although an evicted member could not read its log](evicted-failed-disk-audit.md)
 - [An export could not finish on a slow downlink](export-fails-on-a-slow-downlink.md)
 - [A write that waited for hung disks asked no member again](extended-write-asked-no-member-again.md)
+- [A failed large read counted itself as load](failed-read-counted-itself-as-load.md)
 - [Two filtered addresses kept a joiner with an open port joining](filtered-addresses-block-a-join.md)
 - [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
 - [Open: founders with `first-start` answer 404 for the records of stopped members](first-start-forgets-later-members.md)
+- [The steps of the `first-start` recovery undid revocations](first-start-forgets-revocations.md)
+- [After the `first-start` recovery, a member that had rejoined leaves again](first-start-repeats-a-leave.md)
 - [Open: after the loss of every table, `first-start` waits for founders that have left](first-start-with-departed-founders.md)
 - [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
 - [`fetch` took a forked log of the same size for unchanged](fork-of-equal-size.md)
 - [With 4 members of a group catching up, none stepped back](four-members-never-step-back.md)
 - [The alarm "too full" outlasted the lack of space](full-alarm-after-a-split-cell.md)
+- [A full member stayed joining after its leave was canceled](full-canceled-leaver-stays-joining.md)
 - [A full member's list of former holders grew until its summaries were rejected](full-member-names-too-many-holders.md)
 - [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
 - [Full newcomers forgot the holders that they had displaced](full-newcomers-forget-holders.md)
@@ -272,10 +281,11 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A hole punch at a forwarded port blocked all direct dials to that member](hole-punch-at-a-forwarded-port.md)
 - [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
 - [Punched holes counted as copies](holes-counted-as-copies.md)
+- [Homes keep relays that accept no new connections (open)](homes-keep-undialable-relays.md)
 - [Hung disks in one group refused uploads to all groups](hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
-- [A second interruption after an unresolved eviction stops writes until the repair ends](interrupted-repair-stops-writes.md)
+- [A second interruption after an unresolved eviction stopped writes until the repair ended](interrupted-repair-stops-writes.md)
 - [A home with an IPv6 relay had no priority for a slot with IPv4](ipv6-relay-forfeits-priority.md)
 - [A joiner stayed blocked among members without NAT traversal](joiner-among-founders-without-nat-traversal.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
@@ -317,12 +327,13 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The audit passed although the end of a running member's log was zeroed](own-log-zeroed-tail.md)
 - [A restore failed on a slow downlink with a long round trip](parallel-connections-on-a-slow-downlink.md)
 - [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
+- [A node that was public only by IPv6 raised no alarm](public-only-by-ipv6-raised-no-alarm.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
 - [The documented rclone command renamed and merged names with control pictures](rclone-encodes-names.md)
 - [rclone exited 0 with old bytes, or with an index in place of a directory](rclone-keeps-other-bytes.md)
 - [The documented rclone command left out names that differ only in Unicode normalization](rclone-omits-unicode-duplicates.md)
 - [An interrupted rerun of rclone deleted complete local files](rclone-rerun-deletes-copies.md)
-- [Open: a second rerun of rclone overwrites its backups](rclone-rerun-overwrites-backups.md)
+- [A second rerun of rclone overwrote its backups](rclone-rerun-overwrites-backups.md)
 - [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
 - [A read did not ask the former holders behind the nearby members](read-misses-distant-holders.md)
 - [Reads without a part got 503 on a full downlink](reads-without-parts-reported-as-unavailable.md)
@@ -331,6 +342,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
+- [Restarts around a later eviction raise an alarm for a repaired one](restart-drops-the-history-of-a-repaired-eviction.md)
 - [A restart of all members during a restore raised `possible_loss` for an old eviction](restart-during-a-restore.md)
 - [A restore of large records collapsed on a slow downlink](restore-collapses-on-a-slow-downlink.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
@@ -344,7 +356,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`revoke` counted evicted members through a gateway with a replaced disk](revoke-counts-evicted-members.md)
 - [`revoke` replaced working members by joiners whose filesystems were too small](revoke-counts-joiner-with-small-filesystem.md)
 - [`revoke` counted joiners that no peer could connect to](revoke-counts-unreachable-joiners.md)
-- [Open: `revoke` says "nothing was revoked" although an earlier command wrote the revocation](revoke-denies-a-written-revocation.md)
+- [`revoke` said "nothing was revoked" although an earlier command had written the revocation](revoke-denies-a-written-revocation.md)
 - [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
 - [`revoke` left 4 members if its gateway had been paused or was restarting](revoke-through-an-outdated-gateway.md)
 - [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
@@ -363,14 +375,21 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
 - [Uploads that waited for slow disks filled the gateway's budget](slow-disks-fill-the-upload-budget.md)
 - [Large reads got 429 on idle links while disks were slow or hung](slow-disks-refuse-large-reads.md)
+- [A slow relay between members fails large uploads (open)](slow-relay-fails-large-uploads.md)
 - [Four small faults of the clients and their documents](small-client-errors.md)
+- [A newcomer that was far too small entered groups](small-newcomer-enters-groups.md)
 - [A full member skipped a small record that followed many large ones](small-record-after-large-ones.md)
 - [A full member skipped small records that would fit](small-records-skipped.md)
+- [Small uploads overload a slow relay (open)](small-uploads-overload-a-slow-relay.md)
 - [A measured congestion outlasted its cause](stale-congestion.md)
+- [A leave or an eviction can race with a step back](step-back-races-with-departures.md)
+- [Restored members kept stepping back after the quorum was restored](steps-back-after-the-quorum.md)
 - [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
 - [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
+- [Members without IPv4 outvoted a working IPv4 address](testers-without-ipv4-outvote-an-address.md)
 - [A tied eviction dispute was never resolved](tied-eviction-dispute.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
+- [Truncated logs that 42cce5c kept for others passed the audit](truncated-log-without-a-manifest.md)
 - [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
 - [A segment that was truncated in a record's trailing zeros counted as put back](truncated-zeros-count-as-restored.md)
 - [A leaver exited although no member had its departure](unannounced-departure.md)
@@ -384,6 +403,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
 - [One unreadable log file kept the other files from auditors](unreadable-log-file-handover.md)
 - [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)
+- [A member that could not save its table reported that it was ok](unsaved-member-table-raised-no-alarm.md)
 - [A member missed both the join and the revocation of a newcomer](unseen-revoked-newcomer.md)
 - [The upgrade on a full btrfs never started](upgrade-on-full-btrfs.md)
 - [`voting` was true on a node that gave no absent vote](voting-without-support.md)
+- [A large write was not retried after a member had needed the whole record](whole-copy-prevented-a-retry.md)

@@ -14,13 +14,52 @@ import (
 
 // resetMemberTables stops members, removes their member tables, and gives them a first-start file.
 func (f *guardFixture) resetMemberTables(members []*member) {
+	f.removeMemberTables(members)
+	f.createFirstStartFiles(members)
+}
+
+func (f *guardFixture) removeMemberTables(members []*member) {
 	for _, m := range members {
 		f.stopNode(m, false)
 		for _, name := range listFiles(m.disk.fs, "membership") {
 			requireSuccess(m.disk.fs.Remove(name))
 		}
+	}
+}
+
+func (f *guardFixture) createFirstStartFiles(members []*member) {
+	for _, m := range members {
+		f.stopNode(m, false)
 		requireSuccess(membership.CreateFirstStartFile(m.disk.fs, m.key.Public()))
 	}
+}
+
+// The recovery in docs/operating.md relies on this.
+func TestFirstStartKeepsTheMembersOfALostTable(t *testing.T) {
+	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
+		founders := slices.Clone(f.members)
+		f.joinAtOffsets(0, groupSize, defaultCapacityBytes)
+		saved := f.saveDenseRecords()[0]
+		f.removeMemberTables(f.members)
+		for _, m := range f.members {
+			f.startNode(m)
+		}
+		for _, founder := range founders {
+			f.require(f.waitUntil(time.Minute, time.Second, func() bool {
+				return founder.isServing() && len(founder.run.node.ListMembers()) == len(f.members)
+			}), "%v does not list every member", founder)
+		}
+		f.sleep(settleDuration)
+		f.createFirstStartFiles(f.members)
+		for _, m := range founders {
+			f.startNode(m)
+		}
+		f.sleep(settleDuration)
+		err := f.readThrough(founders[0], saved.Key)
+		f.require(errors.Is(err, api.ErrUnavailable), "with its holders stopped, the read of a saved record returned %v", err)
+		f.startAndWaitForVotes(f.members)
+		f.require(f.readThrough(founders[0], saved.Key) == nil, "%.8s is unreadable after the recovery", saved.Key)
+	})
 }
 
 // See journal/first-start-forgets-later-members.md.
