@@ -5,6 +5,6 @@
 - **Cause.** Those copies have no [manifest](k18-partial-log-handover.md), and any prefix of a log is valid.
 - **Fix.** `fetch --all` fails if such a copy of a leaver's log ends with a torn tail or a seal. 42cce5c stopped only after a chunk of 512 KiB or after a file, and a complete log ends with neither.
   This also applies after a revocation of the leaver, which a tester found the first fix to miss.
-- **Limit.** A chunk that ends exactly between two entries looks complete, so the notice stays.
+- **Limit.** A chunk that ends exactly between two entries looks complete, so the notice stays. No fix exists, because the files equal those of a shorter log: `TestKnownBugCopyTruncatedBetweenEntriesPasses` is expected to fail.
 - **Tests.** `TestTruncatedCopyWithoutManifestIsIncomplete`, `TestRevocationDoesNotHideATruncatedCopy`.
 - **Cost.** Audits of a network with such a copy exit 1, as for any partial copy.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // keptCopy is the result of one leave of testPruner. The download of a file with failingName fails.
@@ -206,4 +207,19 @@ func TestRevocationDoesNotHideATruncatedCopy(t *testing.T) {
 			}
 		}
 	}
+}
+
+// See journal/truncated-log-without-a-manifest.md.
+func TestKnownBugCopyTruncatedBetweenEntriesPasses(t *testing.T) {
+	log, mirror := newDraft().sign(), t.TempDir()
+	truncated := keptCopy{files: newKeptCopy(0, signedLog{log[0], log[1][:1+2]}).files}
+	_, reported := fetchKeptCopies(t, mirror, &leftPruner, truncated)
+	if reported != nil && !errors.Is(reported, ErrIncomplete) {
+		t.Fatalf("the fetch reported %v, expected nil or %v", reported, ErrIncomplete)
+	}
+	var symptom error
+	if reported == nil {
+		symptom = errors.New("the fetch accepted a copy without a manifest that lacks the last entries")
+	}
+	knownbug.Expect(t, "truncated-log-without-a-manifest", symptom)
 }
