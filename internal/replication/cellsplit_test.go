@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
@@ -39,5 +40,16 @@ func TestOwnHistorySplitsACellDuringTheCatchUp(t *testing.T) {
 	c.standing.Ledger.SetResponsibility(record.RangeSet{record.FullRange}, nil, 0)
 	if parts := c.splitUndecidedCell(voting.Verdict{Outcome: voting.OutcomeIncomplete, Evicted: make([]voting.Tenure, 1)}); len(parts) != 3 {
 		t.Errorf("splitUndecidedCell returned %d parts, expected 3", len(parts))
+	}
+}
+
+func TestCopiesOfAJoinSplitACellDuringTheCatchUp(t *testing.T) {
+	c := cellSync{standing: &membership.Standing{Ledger: voting.NewLedger()}, cell: placement.Cell{Range: record.FullRange}, maySplit: true}
+	ledger, copied := &c.standing.Ledger, record.Span(record.Key{3}, record.Key{4})
+	ledger.ApplyComparison(voting.Comparison{Keys: copied, Epoch: ledger.GetEpoch(), Outcome: voting.OutcomeComplete})
+	ledger.SetResponsibility(record.RangeSet{record.FullRange}, nil, 0)
+	parts := c.splitUndecidedCell(voting.Verdict{Outcome: voting.OutcomeIncomplete, Evicted: make([]voting.Tenure, 1)})
+	if len(parts) != 3 || !slices.Contains(parts, copied) {
+		t.Errorf("splitUndecidedCell returned %v, expected 3 parts that include %v", parts, copied)
 	}
 }
