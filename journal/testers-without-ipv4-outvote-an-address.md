@@ -2,6 +2,7 @@
 
 - **Found by** a tester, a model that did not write the code, at 2442449. Among 5 members with only IPv6, 2 relays withdrew their forwarded IPv4 addresses for whole rounds, in 3 of 3 runs.
 - **Cause.** A member without a route reported a failed dial-back.
-- **Fix.** It gives a third answer, which abstains. If all abstain, an address stays confirmed while the node is still seen at it. A refusal would not do: the round would have no result, and a private node would never look for a relay.
-- **Test.** `TestTestersWithoutIPv4DoNotRejectAnIPv4Address`, `TestAddressThatNoTesterCanRouteStaysConfirmed`. On processes, the relays never both withdrew their addresses in 380 s (1 run).
-- **Cost.** A port that is no longer forwarded stays advertised until a round asks a member with IPv4.
+- **Fix.** It gives a third answer, which abstains. A refusal would not do: the round would have no result, and a private node would never look for a relay.
+- **Test.** `TestTestersWithoutIPv4DoNotRejectAnIPv4Address`.
+- **Open.** A round in which all 3 testers abstain still rejects the address: `TestKnownBugRoundOfAbstentionsRejectsAnAddress`.
+- **Failed attempt.** ccd8835 counted such a round as a success while the node was still seen at the address. Another tester found that nodes which had lost their port forwarding then took no relay for 10 minutes (3 of 3 runs), and that it missed nodes with `peers.advertise`. That part is undone.

@@ -257,18 +257,12 @@ func (n *natTraversal) runRound(local []multiaddr.Multiaddr) bool {
 		addresses, _ = parseAddresses(configured)
 	}
 	candidates := selectCandidates(addresses)
-	votes, state := n.collectVotes(testers, candidates), n.getState()
-	for index, candidate := range candidates {
-		if state.keepsUntestedAddress(candidate, votes[index], hosts) {
-			votes[index].successCount++
-		}
-	}
-	confirmed, isConclusive := evaluateRound(candidates, votes)
+	confirmed, isConclusive := evaluateRound(candidates, n.collectVotes(testers, candidates))
 	if !isConclusive {
 		return len(candidates) == 0
 	}
 	n.changeState(func(state *reachability) { state.addRound(confirmed) })
-	state = n.getState()
+	state := n.getState()
 	return len(confirmed) > 0 || state.isPrivate()
 }
 

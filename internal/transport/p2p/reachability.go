@@ -80,11 +80,6 @@ func (r *reachability) updateAdvertised() {
 // dialBackVotes counts the answers for one address. A tester without a route has answered, but not against the address.
 type dialBackVotes struct{ successCount, failureCount, noRouteCount int }
 
-// keepsUntestedAddress reports whether address stays confirmed: every answer in votes lacked a route, and its host is still among observedHosts.
-func (r *reachability) keepsUntestedAddress(address multiaddr.Multiaddr, votes dialBackVotes, observedHosts []multiaddr.Multiaddr) bool {
-	return votes.noRouteCount > 0 && votes.successCount+votes.failureCount == 0 && multiaddr.Contains(r.confirmed, address) && multiaddr.Contains(observedHosts, address[:1])
-}
-
 // evaluateRound returns the candidates that at least half of their answers confirm. A round that confirms none is conclusive
 // only if every candidate has an answer.
 func evaluateRound(candidates []multiaddr.Multiaddr, votes []dialBackVotes) (confirmed []multiaddr.Multiaddr, isConclusive bool) {

@@ -1,12 +1,15 @@
 package p2p
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // These tests dial nothing. libp2p counts 192.0.0.64/26, which is reserved, as public.
@@ -77,22 +80,17 @@ func TestEvaluateRound(t *testing.T) {
 	}
 }
 
-func TestAddressThatNoTesterCanRouteStaysConfirmed(t *testing.T) {
-	state, noRoute := reachability{confirmed: []multiaddr.Multiaddr{oldAddress}}, dialBackVotes{noRouteCount: 3}
-	for name, test := range map[string]struct {
-		address, observed multiaddr.Multiaddr
-		votes             dialBackVotes
-		isExpected        bool
-	}{
-		"unchanged":       {oldAddress, oldAddress, noRoute, true},
-		"one failed dial": {oldAddress, oldAddress, dialBackVotes{failureCount: 1, noRouteCount: 2}, false},
-		"changed host":    {oldAddress, newAddress, noRoute, false},
-		"never confirmed": {newAddress, newAddress, noRoute, false},
-	} {
-		if state.keepsUntestedAddress(test.address, test.votes, []multiaddr.Multiaddr{test.observed[:1]}) != test.isExpected {
-			t.Errorf("%s: keepsUntestedAddress is %t", name, !test.isExpected)
-		}
+// See journal/testers-without-ipv4-outvote-an-address.md.
+func TestKnownBugRoundOfAbstentionsRejectsAnAddress(t *testing.T) {
+	candidates := []multiaddr.Multiaddr{oldAddress}
+	if confirmed, _ := evaluateRound(candidates, []dialBackVotes{{successCount: 1, noRouteCount: 2}}); len(confirmed) == 0 {
+		t.Fatal("2 abstentions outvoted a successful dial-back")
 	}
+	var symptom error
+	if confirmed, isConclusive := evaluateRound(candidates, []dialBackVotes{{noRouteCount: 3}}); isConclusive && len(confirmed) == 0 {
+		symptom = errors.New("a round rejected an address that no tester could dial")
+	}
+	knownbug.Expect(t, "testers-without-ipv4-outvote-an-address", symptom)
 }
 
 func TestDialBackTargetsAreLimited(t *testing.T) {
