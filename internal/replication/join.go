@@ -27,6 +27,8 @@ type pieceEvent uint8
 
 const (
 	pieceMeasured pieceEvent = iota
+	// pieceUnanswered is pieceMeasured with a size that no member has reported.
+	pieceUnanswered
 	pieceCopied
 	pieceFailed
 	// pieceFull has every record for which the node has space.
@@ -70,6 +72,8 @@ type join struct {
 	// restartAt, unless zero, is when a node that is too small for its share measures that again.
 	restartAt     sched.Instant
 	hasCheckedFit bool
+	// hasUnansweredPiece makes the measured share a lower bound.
+	hasUnansweredPiece bool
 }
 
 // runJoin takes over the node's range step by step whenever the node is joining.
@@ -191,8 +195,9 @@ func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
 			s.Runtime.Go(func() {
 				measured, local := piece{keys: cell.Range, order: order}, wire.Summary{}
 				local.Count, local.Bytes = s.Store.CountRange(cell.Range)
-				measured.setSize(s.measureCell(view, cell), local)
-				j.reportResult(measured, pieceMeasured)
+				remote, event := s.measureCell(view, cell)
+				measured.setSize(remote, local)
+				j.reportResult(measured, event)
 			})
 		}
 	}
@@ -220,7 +225,8 @@ func (j *join) collectResults(now sched.Instant) {
 			result.event = pieceFailed
 		}
 		switch keys := result.piece.keys; result.event {
-		case pieceMeasured:
+		case pieceMeasured, pieceUnanswered:
+			j.hasUnansweredPiece = j.hasUnansweredPiece || result.event == pieceUnanswered
 			if !j.measured.Covers(keys) {
 				j.measured, j.measuredBytes = j.measured.Add(keys), j.measuredBytes+result.piece.bytes
 			}
@@ -263,8 +269,8 @@ func (j *join) publishStep(self *identity.Member) {
 	j.stale = j.stale.Intersect(reach)
 }
 
-// measureCell returns the count and size of the records in cell on the first member to answer, or zero.
-func (s *Service) measureCell(view *membership.View, cell placement.Cell) wire.Summary {
+// measureCell returns the count and size of the records in cell on the first member to answer, or zero and pieceUnanswered.
+func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.Summary, pieceEvent) {
 	members, _ := s.rankMembers(view.GetMembers(cell.Group))
 	members = members[:min(len(members), quorum.Intersecting)]
 	results, query := sched.NewQueue[summaryResult](s.Runtime), wire.SummaryQuery{Range: cell.Range}
@@ -274,7 +280,7 @@ func (s *Service) measureCell(view *membership.View, cell placement.Cell) wire.S
 	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount; receivedCount++ {
 		result, _ := results.Pop(sched.Forever)
 		if result.answer != nil && !result.answer.IsDeferred {
-			return wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)}
+			return wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)}, pieceMeasured
 		}
 		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.
 		if result.reply.GetStatus() == wire.StatusUnknownPeer && resendCount < 2*quorum.Intersecting {
@@ -286,5 +292,5 @@ func (s *Service) measureCell(view *membership.View, cell placement.Cell) wire.S
 			})
 		}
 	}
-	return wire.Summary{}
+	return wire.Summary{}, pieceUnanswered
 }

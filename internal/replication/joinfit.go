@@ -37,9 +37,14 @@ func (j *join) checkFit(self *identity.Member, now sched.Instant) bool {
 		return false
 	}
 	text := ""
+	if j.hasUnansweredPiece { // A lower bound cannot show that the share has become small enough.
+		text = s.getAlarm(alarmTooSmall)
+	}
 	if shareBytes := j.plan.estimateShareBytes(); shareBytes > s.CapacityBytes && !j.mayJoinFull() {
 		text = fmt.Sprintf(`capacity of %s is too small for the node's certificate, whose share of the archive is %s: raise the capacity, or have a new key admitted with "fenwick admit --capacity"`,
 			humanize.Bytes(uint64(s.CapacityBytes)), humanize.Bytes(uint64(shareBytes)))
+	}
+	if text != "" {
 		j.restartAt = now.Add(s.Network.LeaseDuration()) // Further newcomers make the share smaller.
 	}
 	s.setAlarm(alarmTooSmall, text)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/identity"
 	"github.com/fenwick-commons/fenwick/internal/placement"
 	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/wire"
 )
 
 func TestNewcomerThatCannotHoldItsShareEntersNoGroup(t *testing.T) {
@@ -69,19 +71,83 @@ func TestFullMembersBecomeActiveAfterCanceledLeaves(t *testing.T) {
 	})
 }
 
+func (s *simulation) admitSmallNewcomer() *member {
+	newcomer := s.admitMember(placement.Position{0x31})
+	newcomer.capacityBytes = 256 << 10
+	return newcomer
+}
+
+// startSmallNewcomer returns once the newcomer has had time for several measurements.
+func (s *simulation) startSmallNewcomer() *member {
+	newcomer := s.admitSmallNewcomer()
+	s.startNode(newcomer)
+	s.sleep(10 * s.networkFile.LeaseDuration())
+	return newcomer
+}
+
+// checkTooSmall returns an error unless m reports too small a capacity, and has no range or record.
+func (m *member) checkTooSmall() error {
+	status := m.run.node.GetStatus()
+	hasAlarm := slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "too small for the node's certificate") })
+	if !hasAlarm || len(status.Responsibility) > 0 || status.RecordCount > 0 {
+		return fmt.Errorf("%v has alarms %q, %d ranges and %d records, expected that it is too small and has none", m, status.Alarms, len(status.Responsibility), status.RecordCount)
+	}
+	return nil
+}
+
 func TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured(t *testing.T) {
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(4, guardMemberCount, time.Minute)
 		s.writeRandomRecords(200, 5000)
 		s.network.Conditions.Jitter = 200 * time.Millisecond // Some pieces are measured long before the others.
-		newcomer := s.admitMember(placement.Position{0x31})
-		newcomer.capacityBytes = 256 << 10
-		s.startNode(newcomer)
-		s.sleep(10 * s.networkFile.LeaseDuration())
-		status := newcomer.run.node.GetStatus()
-		hasAlarm := slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "too small for the node's certificate") })
-		if !hasAlarm || len(status.Responsibility) > 0 || status.RecordCount > 0 {
-			s.fail(checkScript, "%v has alarms %q, %d ranges and %d records, expected that it is too small and has none", newcomer, status.Alarms, len(status.Responsibility), status.RecordCount)
+		if err := s.startSmallNewcomer().checkTooSmall(); err != nil {
+			s.fail(checkScript, "%v", err)
 		}
 	})
+}
+
+func TestUnansweredMeasurementAdmitsNoSmallNewcomer(t *testing.T) {
+	runGuardTest(t, "no standard capacity", groupSize+1, func(f *guardFixture) {
+		f.writeRandomRecords(200, 5000)
+		newcomer := f.startSmallNewcomer()
+		err := newcomer.checkTooSmall()
+		f.require(err == nil, "before the outage, %v", err)
+		f.limitResponders(wire.MethodSummarize, newcomer)
+		f.sleep(time.Minute)
+		f.removeFilters()
+		f.sleep(time.Minute)
+		err = newcomer.checkTooSmall()
+		f.require(err == nil, "after the outage, %v", err)
+	})
+}
+
+// See journal/small-newcomer-enters-groups.md.
+func TestKnownBugUnansweredFirstMeasurementAdmitsASmallNewcomer(t *testing.T) {
+	runKnownBug(t, "small-newcomer-enters-groups", groupSize+1, func(f *guardFixture) error {
+		f.writeRandomRecords(200, 5000)
+		newcomer := f.admitSmallNewcomer()
+		f.limitResponders(wire.MethodSummarize, newcomer)
+		f.startNode(newcomer)
+		f.sleep(time.Minute)
+		f.removeFilters()
+		f.sleep(time.Minute)
+		return describeEnteredGroups(newcomer)
+	})
+}
+
+// See journal/small-newcomer-enters-groups.md.
+func TestKnownBugEmptyMedianPieceAdmitsASmallNewcomer(t *testing.T) {
+	runKnownBug(t, "small-newcomer-enters-groups", groupSize, func(f *guardFixture) error {
+		f.writeRandomRecords(2, 400<<10)
+		return describeEnteredGroups(f.startSmallNewcomer())
+	})
+}
+
+// describeEnteredGroups returns an error if m is in some groups and has run out of space.
+func describeEnteredGroups(m *member) error {
+	status := m.run.node.GetStatus()
+	if len(status.Responsibility) > 0 && slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "full") }) {
+		return m.checkTooSmall()
+	}
+	return nil
 }
