@@ -223,3 +223,32 @@ func TestKnownBugCopyTruncatedBetweenEntriesPasses(t *testing.T) {
 	}
 	knownbug.Expect(t, "truncated-log-without-a-manifest", symptom)
 }
+
+// See journal/truncated-copy-of-a-second-leave.md.
+func TestKnownBugTruncatedCopyOfASecondLeavePasses(t *testing.T) {
+	log := newDraft().sign()
+	earlier, truncated := newKeptCopy(0, signedLog{log[0], log[1][:1+2]}), keptCopy{files: newKeptCopy(0, log[:1]).files}
+	for name, testCase := range map[string]struct {
+		pruner         client.Member
+		mirrored, kept []keptCopy
+	}{
+		"longer mirror of a revoked node": {pruner: client.Member{State: client.StateRevoked}, mirrored: []keptCopy{earlier}},
+		"longer copy of the first leave":  {pruner: client.Member{State: client.StateDeparted, Incarnation: 2}, kept: []keptCopy{{files: earlier.files}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if _, reported := fetchKeptCopies(t, t.TempDir(), &testCase.pruner, truncated); !errors.Is(reported, ErrIncomplete) {
+				t.Fatalf("the fetch of only the truncated copy reported %v, expected %v", reported, ErrIncomplete)
+			}
+			mirror := t.TempDir()
+			for _, kept := range testCase.mirrored {
+				_, reported := fetchKeptCopies(t, mirror, &testCase.pruner, kept)
+				requireNoError(t, reported)
+			}
+			var symptom error
+			if _, reported := fetchKeptCopies(t, mirror, &testCase.pruner, append(testCase.kept, truncated)...); reported == nil {
+				symptom = errors.New("the fetch reported no failure, although neither the mirror nor a member has the log's last file")
+			}
+			knownbug.Expect(t, "truncated-second-leave", symptom)
+		})
+	}
+}
