@@ -74,3 +74,16 @@ func TestFetchAllAsksAnEvictedNodeThatTheGatewayLacks(t *testing.T) {
 		}
 	}
 }
+
+// No incarnation has quorum.Intersecting listings, so the node is not asked.
+func TestEvictionsWithDifferentIncarnationsAreReported(t *testing.T) {
+	var members []*listedMember
+	for index := range byte(quorum.Intersecting + 1) {
+		unknown := []client.MemberID{{Position: placement.Position{2}, Incarnation: uint64(index), IsEvicted: true}}
+		members = append(members, &listedMember{Member: client.Member{Position: placement.Position{1, index}}, listing: client.PruneLogListing{UnknownMembers: unknown}})
+		failureCount, expectedCount := 0, len(members)/quorum.Intersecting
+		if unconfirmed := checkUnknownMembers(members, func(error) { failureCount++ }); failureCount != expectedCount || len(unconfirmed) != 1-expectedCount {
+			t.Errorf("%d listings gave %d failures and %d notices, expected %d and %d", len(members), failureCount, len(unconfirmed), expectedCount, 1-expectedCount)
+		}
+	}
+}

@@ -11,6 +11,9 @@ func init() {
 		{"unlisted evicted nodes are not asked", detectByTest("prunelog", "TestFetchAllAsksAnEvictedNodeThatTheGatewayLacks"), []edit{
 			{"prunelog/fetchall.go", "== quorum.Intersecting", "> quorum.Intersecting"},
 		}},
+		{"unknown evictions are only notices", detectByTest("prunelog", "TestEvictionsWithDifferentIncarnationsAreReported"), []edit{
+			{"prunelog/fetchall.go", "< quorum.Intersecting", "<= quorum.Intersecting"},
+		}},
 		{"the gateway calls only members of its table", detectByTest("sim", "TestGatewayWithoutATombstoneAsksTheEvictedNode"), []edit{
 			{"logkeeper/members.go", "return cached", "return known"},
 		}},
