@@ -165,7 +165,10 @@ func (c *copyCheck) challengeBatch(surveyed *survey, batch []record.Key, byteCou
 	r.setDigests(digests)
 	r.collectProofs()
 	isDisputed := len(r.listProofs()) < quorum.GroupSize && !r.isGroupCurrent() || slices.ContainsFunc(r.provers, func(p *prover) bool { return p.hasOtherView && p.state != stateReplied })
-	unfinishedCount := countProvers(r.provers, func(p *prover) bool { return p.isUnfinished && p.state != stateReplied })
+	unfinishedCount := countProvers(r.provers, func(p *prover) bool {
+		// A round neither challenges nor awaits a stalled member, which ends as a spare.
+		return p.isUnfinished && p.state != stateReplied || p.state == stateSpare && !c.service.Client.IsDown(p.member)
+	})
 	for index, key := range batch {
 		result, receiptCount := api.CopyCheck{Key: key, Provers: []placement.Position{}, UnfinishedCount: unfinishedCount}, 0
 		for _, received := range r.provers {

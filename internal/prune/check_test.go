@@ -106,3 +106,41 @@ func TestTimeoutOfAChallengeIsUnfinishedWork(t *testing.T) {
 		n.scheduler.RunFor(checkRoundTimeout)
 	}
 }
+
+func (n *testNetwork) expectCheckCounts(phase string, proverCount, unfinishedCount int) {
+	n.Helper()
+	for _, check := range n.checkSurplus(func(int) time.Duration { return time.Millisecond }) {
+		if len(check.Provers) != proverCount || check.UnfinishedCount != unfinishedCount || (check.Error == "") != (unfinishedCount == 0) {
+			n.Errorf("%s: the check has %d provers, UnfinishedCount %d and error %q, expected %d and %d", phase, len(check.Provers), check.UnfinishedCount, check.Error, proverCount, unfinishedCount)
+		}
+	}
+}
+
+func TestCheckDoesNotCountStalledHoldersAsMissingCopies(t *testing.T) {
+	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	n.addCellSurplus(1)
+	for range 2 { // The timeouts of the first spike must not count in the second.
+		n.links.Conditions.Delay = 2200 * time.Millisecond
+		for range 3 {
+			n.expectCheckCounts("during a latency spike", 0, quorum.GroupSize)
+		}
+		n.links.Conditions.Delay = roundTrip / 2
+		n.scheduler.RunFor(2 * rpc.DownTimeout)
+		n.expectCheckCounts("after a latency spike", quorum.GroupSize, 0)
+	}
+}
+
+func TestCheckCountsDownHoldersAsMissingCopies(t *testing.T) {
+	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	n.addCellSurplus(1)
+	for _, node := range n.nodes[:3] {
+		node.process.Crash()
+	}
+	for range 2 { // The holders are stalled in the second check.
+		n.expectCheckCounts("after 3 crashes", 4, 0)
+	}
+	n.nodes[3].process.Pause()
+	n.expectCheckCounts("at the start of a pause", 3, 1)
+	n.scheduler.RunFor(rpc.DownTimeout)
+	n.expectCheckCounts("after a pause of rpc.DownTimeout", 3, 0)
+}

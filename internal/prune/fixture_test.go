@@ -117,6 +117,7 @@ func (n *testNode) handleRequest(senderKey identity.PublicKey, _ transport.Class
 type testNetwork struct {
 	*testing.T
 	scheduler *simsched.Scheduler
+	links     *simnet.Network
 	random    *rand.Rand
 	nodes     []*testNode
 	// surplus has the pruner of each record that addSurplus has stored.
@@ -131,6 +132,7 @@ func startNetworkWithRoundTrip(t *testing.T, seed uint64, nodeCount, ringCount i
 	n := &testNetwork{T: t, scheduler: simsched.New(seed), random: rand.New(rand.NewPCG(seed, 0)), surplus: map[record.Key]*testNode{}}
 	t.Cleanup(n.scheduler.Close)
 	authority, links := identity.DeriveKey(identity.Seed{1}), simnet.New(n.scheduler)
+	n.links = links
 	links.Conditions = simnet.Conditions{Delay: roundTrip / 2, Jitter: 2 * time.Millisecond}
 	network := &identity.Network{Authority: authority.Public(), Hour: identity.Duration(time.Hour), RingCount: ringCount}
 	prefixes := placement.SpreadPrefixes(nodeCount, ringCount)

@@ -70,6 +70,8 @@ type peerHealth struct {
 	isProbing                    bool
 	// failedAt is when a request last ended without a reply.
 	failedAt sched.Instant
+	// downAt is when IsDown becomes true unless the peer replies, or zero if no request has failed since its last reply.
+	downAt sched.Instant
 	// stallEndedAt is when the peer last replied after a stall.
 	stallEndedAt sched.Instant
 	// roundTrip is smoothed over control and read requests.
@@ -218,6 +220,11 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 			c.observeFailure(now)
 			if health.lastReplyAt < sentAt {
 				health.unansweredSince = 1 // The earliest instant, so that the peer is stalled at once.
+				if !errors.Is(err, transport.ErrTimeout) {
+					health.downAt = now
+				} else if health.downAt == 0 {
+					health.downAt = now.Add(DownTimeout)
+				}
 			}
 		}
 		c.mutex.Unlock()
@@ -252,7 +259,7 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	if health.isOverdue(now) {
 		health.stallEndedAt = now
 	}
-	health.lastReplyAt, health.waitingSince, health.unansweredSince = now, 0, 0
+	health.lastReplyAt, health.waitingSince, health.unansweredSince, health.downAt = now, 0, 0, 0
 }
 
 // sampleRoundTrip limits each sample, so that one reply from a resumed peer does not inflate the estimates.

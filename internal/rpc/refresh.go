@@ -12,6 +12,8 @@ const (
 	// staleFailureAge exceeds the timeout of a ping, so a peer that is in use and stays down is never refreshed.
 	staleFailureAge = 3 * time.Second
 	refreshTimeout  = 2 * time.Second
+	// DownTimeout is how long after its first timeout a peer without a reply may still be slow and not down.
+	DownTimeout = 30 * time.Second
 )
 
 // RefreshStalled pings those of peers that count as stalled without a recent failure, and waits for the results.
@@ -30,4 +32,12 @@ func (c *Client) RefreshStalled(peers []*identity.Member) {
 	for fanout.CountPending() > 0 {
 		fanout.Receive(refreshTimeout)
 	}
+}
+
+// IsDown reports whether, since its last reply, peer was unreachable or a request timed out at least DownTimeout ago. It sends nothing.
+func (c *Client) IsDown(peer *identity.Member) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	health := c.peers[peer.Certificate.PublicKey]
+	return health != nil && health.downAt != 0 && c.runtime.Now() >= health.downAt
 }
