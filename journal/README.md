@@ -240,6 +240,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Parts of the ballast stayed missing after a full disk](ballast-not-restored-after-a-race.md)
 - [A log that nobody read could stop a node](blocked-log.md)
 - [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
+- [`check` called records with 7 copies `low` during a latency spike](check-counts-stalled-holders-as-missing-copies.md)
 - [`check` called records with 7 copies `low` on a slow link](check-counts-timeouts-as-missing-copies.md)
 - [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
 - [A circuit stalled behind other traffic in a router](circuit-behind-a-router-queue.md)
@@ -326,6 +327,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Uploads to overloaded disks got 503, or a late 429](overloaded-disks-reported-as-unavailable.md)
 - [The audit passed although the end of a running member's log was zeroed](own-log-zeroed-tail.md)
 - [A restore failed on a slow downlink with a long round trip](parallel-connections-on-a-slow-downlink.md)
+- [A healed partition raises an alarm for a repaired eviction](partition-after-a-repaired-eviction.md)
 - [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
 - [A node that was public only by IPv6 raised no alarm](public-only-by-ipv6-raised-no-alarm.md)
 - [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
@@ -342,8 +344,11 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
 - [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](relayed-leases.md)
+- [A restart during a slow repair stops some writes for a minute on 32 rings (open)](repair-delays-catch-up-on-many-rings.md)
+- [A repair under a low upload limit sends several times its size (open)](repair-repeats-under-a-low-upload-limit.md)
 - [Restarts around a later eviction raise an alarm for a repaired one](restart-drops-the-history-of-a-repaired-eviction.md)
 - [A restart of all members during a restore raised `possible_loss` for an old eviction](restart-during-a-restore.md)
+- [A restart with empty stores raises an alarm for a repaired eviction](restart-of-empty-stores.md)
 - [A restore of large records collapsed on a slow downlink](restore-collapses-on-a-slow-downlink.md)
 - [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
 - [A late restore of `prune-log/` made kept logs expire early](restored-log-expires-kept-logs.md)
@@ -389,6 +394,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Members without IPv4 outvoted a working IPv4 address](testers-without-ipv4-outvote-an-address.md)
 - [A tied eviction dispute was never resolved](tied-eviction-dispute.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
+- [A truncated copy of a second leave under 42cce5c passes the audit (open)](truncated-copy-of-a-second-leave.md)
 - [Truncated logs that 42cce5c kept for others passed the audit](truncated-log-without-a-manifest.md)
 - [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
 - [A segment that was truncated in a record's trailing zeros counted as put back](truncated-zeros-count-as-restored.md)
@@ -406,5 +412,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A member that could not save its table reported that it was ok](unsaved-member-table-raised-no-alarm.md)
 - [A member missed both the join and the revocation of a newcomer](unseen-revoked-newcomer.md)
 - [The upgrade on a full btrfs never started](upgrade-on-full-btrfs.md)
+- [An upgrade from the first release raises an alarm for a recent, repaired eviction](upgrade-soon-after-an-eviction.md)
+- [An upgrade raises an alarm for an eviction from before the newcomers' joins](upgraded-newcomers-lack-a-tombstone.md)
 - [`voting` was true on a node that gave no absent vote](voting-without-support.md)
 - [A large write was not retried after a member had needed the whole record](whole-copy-prevented-a-retry.md)
