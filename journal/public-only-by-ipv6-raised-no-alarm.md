@@ -6,3 +6,4 @@
 - **Test.** `TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm`.
 - **Cost.** A node that deliberately advertises only IPv6 is critical while any member has a public IPv4 address.
 - **Limit.** Such a node still joins.
+- **Regression.** The alarm took a `/dns/` name for IPv4. A tester stopped such a member in a network without IPv4, and all others became critical (2 of 2 runs). Only `/ip4/` and `/dns4/` count now, which a case of the test checks. A network whose only IPv4 addresses are behind `/dns/` names gets no alarm.

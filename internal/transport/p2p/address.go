@@ -103,6 +103,11 @@ func mayUseIPv4(address multiaddr.Multiaddr) bool {
 	return address[0].Code() != multiaddr.P_IP6 && address[0].Code() != multiaddr.P_DNS6
 }
 
+// usesIPv4 is false for a /dns/ name, which may have only IPv6 addresses.
+func usesIPv4(address multiaddr.Multiaddr) bool {
+	return address[0].Code() == multiaddr.P_IP4 || address[0].Code() == multiaddr.P_DNS4
+}
+
 // extractRelayKey returns the key of the relay through which address leads.
 func extractRelayKey(address multiaddr.Multiaddr) (key identity.PublicKey, isRelayed bool) {
 	relayAddress, circuit := multiaddr.SplitFunc(address, func(component multiaddr.Component) bool { return component.Code() == multiaddr.P_CIRCUIT })

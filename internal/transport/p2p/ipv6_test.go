@@ -122,6 +122,7 @@ func TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm(t *testing.T) {
 		"after the grace period":          {ipv6Only, nil, dualStack, false, alarmGracePeriod, ErrNotReachable},
 		"network without IPv4":            {ipv6Only, nil, ipv6Only, false, alarmGracePeriod, nil},
 		"relay with IPv4":                 {ipv6Only, addresses{relayedAddress}, dualStack, false, alarmGracePeriod, nil},
+		"name of either family":           {ipv6Only, nil, addresses{multiaddr.StringCast("/dns/example.org/tcp/7420")}, false, alarmGracePeriod, nil},
 		"public by IPv4 too":              {dualStack, nil, dualStack, false, alarmGracePeriod, nil},
 		"configured addresses, one round": {ipv6Only, nil, dualStack, true, alarmGracePeriod, nil},
 		"configured addresses, later":     {ipv6Only, nil, dualStack, true, roundInterval + alarmGracePeriod, ErrNotReachable},

@@ -306,7 +306,7 @@ func (t *Transport) GetReachabilityAlarm() error {
 	t.nat.mutex.Lock()
 	since, ipv6OnlySince := t.nat.unreachableSince, t.nat.ipv6OnlySince
 	t.nat.mutex.Unlock()
-	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.getSnapshot().hasPublicIPv4() {
+	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.getSnapshot().hasPublicAddress(usesIPv4) {
 		if len(t.config.AdvertisedAddresses) == 0 {
 			return fmt.Errorf("%w without IPv6: no member with IPv4 acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 				ErrNotReachable, t.config.ListenAddresses)

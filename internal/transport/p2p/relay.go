@@ -41,8 +41,8 @@ type memberSnapshot struct {
 	hasSeveralRelays map[identity.PublicKey]bool
 }
 
-func (s memberSnapshot) hasPublicIPv4() bool {
-	return slices.ContainsFunc(s.publicKeys, func(key identity.PublicKey) bool { return slices.ContainsFunc(s.publicAddresses[key], mayUseIPv4) })
+func (s memberSnapshot) hasPublicAddress(isMatch func(multiaddr.Multiaddr) bool) bool {
+	return slices.ContainsFunc(s.publicKeys, func(key identity.PublicKey) bool { return slices.ContainsFunc(s.publicAddresses[key], isMatch) })
 }
 
 // memberCache limits how often requests of peers can cause a scan of the member table.

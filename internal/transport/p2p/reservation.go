@@ -83,7 +83,7 @@ func (r *reachability) mayUseRelay(key identity.PublicKey, snapshot memberSnapsh
 		return true
 	}
 	for other := range r.reservations {
-		if other != key && lacksIPv4(other) && snapshot.hasPublicIPv4() {
+		if other != key && lacksIPv4(other) && snapshot.hasPublicAddress(mayUseIPv4) {
 			return false
 		}
 	}
