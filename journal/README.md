@@ -288,6 +288,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
 - [A second interruption after an unresolved eviction stopped writes until the repair ended](interrupted-repair-stops-writes.md)
 - [A home with an IPv6 relay had no priority for a slot with IPv4](ipv6-relay-forfeits-priority.md)
+- [A holder that is cut off from the others fails large uploads on a slow uplink (open)](isolated-holder-fails-large-uploads.md)
 - [A joiner stayed blocked among members without NAT traversal](joiner-among-founders-without-nat-traversal.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
 - [A copy from an earlier leave hid that a node had archived an unfetched file](kept-copy-hides-an-archived-file.md)

@@ -46,3 +46,6 @@ A journaling filesystem reuses blocks only after their release is committed, so 
 No check and no node code changed, but the fault is milder in that case, and the seed counts as a failure at 1c66dc2.
 
 At 2442449, seed 772000128 on 32 rings fails `convergence`. A dishonest member answers "busy" to the hand-over of a log, and no other accepts it. The leaver retries for the documented hour, which exceeds the limit of the check, and departs 6 s after that limit.
+
+At 6d52067, seed 9400702 on 32 rings fails `convergence`. 2 newcomers are destroyed while all 8 founders leave. The second eviction takes 106 s, and then raises `possible_loss`, after the time at which the simulated authority revokes.
+Both are known issues: a loss just after many joins, and leavers beside a destroyed member. No record was lost. At 2442449 that seed draws other faults, and passes. No check was changed.

@@ -62,3 +62,19 @@ func TestKnownBugSlowRelayBetweenMembersFailsALargeUpload(t *testing.T) {
 		return err
 	})
 }
+
+// See journal/isolated-holder-fails-large-uploads.md.
+func TestKnownBugIsolatedHolderFailsALargeUploadOnASlowUplink(t *testing.T) {
+	runKnownBug(t, "isolated-holder-fails-large-uploads", guardMemberCount, func(f *guardFixture) error {
+		entry, isolated := f.getFarthest(), f.nearest[0]
+		f.limitRelay(180_000, func(sender, _ *member) bool { return sender == entry })
+		f.requireUpload(f.createLargeRecord())
+		f.round.filters = append(f.round.filters, &packetFilter{func(packet *simnet.Packet) {
+			sender, receiver := f.membersByKey[packet.From], f.membersByKey[packet.To]
+			packet.IsDropped = sender != entry && receiver != entry && (sender == isolated || receiver == isolated)
+		}})
+		_, err := f.measureWrite(entry, f.createLargeRecord().Record)
+		f.require(err == nil || errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrBusy), "WriteRecord returned %v, expected api.ErrUnavailable or api.ErrBusy", err)
+		return err
+	})
+}
