@@ -10,6 +10,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // The test dials nothing.
@@ -145,4 +146,37 @@ func TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm(t *testing.T) {
 			t.Errorf("%s: the alarm is %v, expected %v", name, err, test.expectedError)
 		}
 	}
+}
+
+// getAlarmBesideName returns the alarm of a node whose only peer advertises a /dns/ name with an IPv4 address. It dials nothing.
+func getAlarmBesideName(confirmed, circuits []multiaddr.Multiaddr) error {
+	member := identity.PublicKey{1}
+	members := &memberCache{expiresAt: math.MaxInt64, snapshot: memberSnapshot{
+		keys: map[identity.PublicKey]bool{member: true}, publicKeys: []identity.PublicKey{member},
+		publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{member: {multiaddr.StringCast("/dns/localhost/tcp/7420")}},
+	}}
+	n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}}
+	n.transport.nat = n
+	n.changeState(func(state *reachability) {
+		state.addRound(confirmed)
+		state.addRound(confirmed)
+		state.reservations = map[identity.PublicKey][]multiaddr.Multiaddr{member: circuits}
+	})
+	if n.ipv6OnlySince != 0 {
+		n.ipv6OnlySince -= alarmGracePeriod
+	}
+	return n.transport.GetReachabilityAlarm()
+}
+
+// See journal/public-only-by-ipv6-raised-no-alarm.md.
+func TestKnownBugIPv4BehindANameRaisesNoIPv6Alarm(t *testing.T) {
+	ipv6Only := []multiaddr.Multiaddr{multiaddr.StringCast("/ip6/2001:db8::1/tcp/7420")}
+	if err := getAlarmBesideName(nil, ipv6Only); !errors.Is(err, ErrNotReachable) {
+		t.Fatalf("the alarm of a private node with only an IPv6 relay is %v, expected %v", err, ErrNotReachable)
+	}
+	var symptom error
+	if getAlarmBesideName(ipv6Only, nil) == nil {
+		symptom = errors.New("a node that is public only by IPv6 has no alarm")
+	}
+	knownbug.Expect(t, "public-only-by-ipv6-raised-no-alarm", symptom)
 }
