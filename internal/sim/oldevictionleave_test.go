@@ -40,11 +40,13 @@ func (s *simulation) leaveAfterJoins() bool {
 }
 
 func TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves(t *testing.T) {
-	runSimpleScript(t, func(s *simulation) {
-		if s.leaveAfterJoins() {
-			s.fail(checkScript, "a possible-loss alarm stays, expected none")
-		}
-	})
+	for seed := uint64(1); seed <= 8; seed += *scriptSeedCount {
+		runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
+			if s.leaveAfterJoins() {
+				s.fail(checkScript, "a possible-loss alarm stays, expected none")
+			}
+		}, struct{}{})
+	}
 }
 
 // The symptom depends on the newcomers' positions, so the test ends at the first seed that shows it, about one in twelve.
