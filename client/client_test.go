@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/gateway"
-	"github.com/fenwick-commons/fenwick/internal/gateway/fakenode"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/server/gateway"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
 )
 
 func must[Value any](value Value, err error) Value {

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
 // Causes of a failed call, for errors.Is.

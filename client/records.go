@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/gateway/schema"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
 // Put stores data as one record, and returns once WriteQuorum members have it on disk. Repeating it is harmless.

@@ -5,415 +5,415 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 ## Proofs and pruning
 
-- [Proofs and the prune log](proofs.md)
-- [Pruning at the limit of hard disks](prune-pipeline.md)
-- [Size of an audit, and how many members it challenges](audit-batches.md)
-- [Hashing 16 records at a time](batch-hashing.md)
-- [Controls: the three known failures](controls.md)
+- [Proofs and the prune log](decisions/proofs.md)
+- [Pruning at the limit of hard disks](decisions/prune-pipeline.md)
+- [Size of an audit, and how many members it challenges](decisions/audit-batches.md)
+- [Hashing 16 records at a time](decisions/batch-hashing.md)
+- [Controls: the three known failures](decisions/controls.md)
 
 ## Placement and hand-off
 
-- [Placement](placement.md)
-- [Many rings per node](rings.md)
-- [Starting a whole network on many rings](ring-catch-up.md)
-- [Comparing 224 cells](comparison-batches.md)
-- [Gradual take-over against activation at one instant, on capped disks](take-over.md)
-- [Taking hundreds of cells over at once](fast-return.md)
-- [A join does not wait for stalled members](stalled-members.md)
-- [Deferred repair](deferred-repair.md)
-- [Bulk transfer over lossy home links](bulk-transfer.md)
-- [The small-record join wave with 32 rings](small-record-wave.md)
-- [Small audits, and the burst at a take-over](small-audits.md)
-- [The join wave on home links and hard-disk operation rates](home-links.md)
+- [Placement](decisions/placement.md)
+- [Many rings per node](decisions/rings.md)
+- [Starting a whole network on many rings](decisions/ring-catch-up.md)
+- [Comparing 224 cells](decisions/comparison-batches.md)
+- [Gradual take-over against activation at one instant, on capped disks](decisions/take-over.md)
+- [Taking hundreds of cells over at once](decisions/fast-return.md)
+- [A join does not wait for stalled members](decisions/stalled-members.md)
+- [Deferred repair](decisions/deferred-repair.md)
+- [Bulk transfer over lossy home links](decisions/bulk-transfer.md)
+- [The small-record join wave with 32 rings](decisions/small-record-wave.md)
+- [Small audits, and the burst at a take-over](decisions/small-audits.md)
+- [The join wave on home links and hard-disk operation rates](decisions/home-links.md)
 
 ## Membership
 
-- [Membership](membership.md)
-- [Gossip with 32 rings](gossip.md)
-- [A table of 40,000 members](member-table.md)
-- [A log in place of rewrites of the member table](member-log.md)
-- [Leases while half of a network is unreachable](lease-quorum.md)
-- [An eviction needs witnesses](eviction-witnesses.md)
-- [Recovering the authority's ledger](authority-recovery.md)
+- [Membership](decisions/membership.md)
+- [Gossip with 32 rings](decisions/gossip.md)
+- [A table of 40,000 members](decisions/member-table.md)
+- [A log in place of rewrites of the member table](decisions/member-log.md)
+- [Leases while half of a network is unreachable](decisions/lease-quorum.md)
+- [An eviction needs witnesses](decisions/eviction-witnesses.md)
+- [Recovering the authority's ledger](decisions/authority-recovery.md)
 
 ## Voting, and wrong "not found" answers
 
-- [Voting rules per cell](voting-rules.md)
-- [Evictions that no ledger remembers](forgotten-evictions.md)
-- [A leave or eviction that a power loss undoes](durable-exits.md)
-- [Which faulty holders can have been one write quorum](faulty-holders.md)
-- [A partition during a take-over](take-over-cut.md)
-- [The list of absent holders is saved](absent-holders.md)
-- [A wrong "not found" after joins during a partition](join-confirmation.md)
-- [A comparison before the confirmation of a take-over](unconfirmed-comparison.md)
-- [Recognizing a restored snapshot](progress-mark.md)
-- [Four or more lost disks at one key](lost-disks.md)
-- [Losses that a restart reported falsely](false-losses.md)
-- [When the possible-loss alarm is raised](loss-alarm.md)
+- [Voting rules per cell](decisions/voting-rules.md)
+- [Evictions that no ledger remembers](decisions/forgotten-evictions.md)
+- [A leave or eviction that a power loss undoes](decisions/durable-exits.md)
+- [Which faulty holders can have been one write quorum](decisions/faulty-holders.md)
+- [A partition during a take-over](decisions/take-over-cut.md)
+- [The list of absent holders is saved](decisions/absent-holders.md)
+- [A wrong "not found" after joins during a partition](decisions/join-confirmation.md)
+- [A comparison before the confirmation of a take-over](decisions/unconfirmed-comparison.md)
+- [Recognizing a restored snapshot](decisions/progress-mark.md)
+- [Four or more lost disks at one key](decisions/lost-disks.md)
+- [Losses that a restart reported falsely](decisions/false-losses.md)
+- [When the possible-loss alarm is raised](decisions/loss-alarm.md)
 
 ## Storage
 
-- [Segment format, index and recovery](storage-format.md)
-- [Segment layout: key order freed by range, against arrival order with compaction](storage-layout.md)
-- [Sequential reads for records of every size](sequential-layout.md)
-- [Space and failures during a sort](sort-accounting.md)
-- [Sorts during a return](sorts-during-returns.md)
-- [The kernel's readahead](readahead.md)
-- [Who reads what in a join](join-reads.md)
-- [Compaction during a join, without holes](join-without-holes.md)
-- [The disk's part in a join wave](disk-operations.md)
-- [Freeing space on real filesystems, whatever has run out](filesystems.md)
-- [Checking what a vote assumes about the disk](disk-checks.md)
+- [Segment format, index and recovery](decisions/storage-format.md)
+- [Segment layout: key order freed by range, against arrival order with compaction](decisions/storage-layout.md)
+- [Sequential reads for records of every size](decisions/sequential-layout.md)
+- [Space and failures during a sort](decisions/sort-accounting.md)
+- [Sorts during a return](decisions/sorts-during-returns.md)
+- [The kernel's readahead](decisions/readahead.md)
+- [Who reads what in a join](decisions/join-reads.md)
+- [Compaction during a join, without holes](decisions/join-without-holes.md)
+- [The disk's part in a join wave](decisions/disk-operations.md)
+- [Freeing space on real filesystems, whatever has run out](decisions/filesystems.md)
+- [Checking what a vote assumes about the disk](decisions/disk-checks.md)
 
 ## Requests and transport
 
-- [Transport](transport.md)
-- [Write path: fan-out or forwarding](write-path.md)
-- [Large records on home links](large-records.md)
-- [Large records when every uplink is full](saturated-uplinks.md)
-- [Large reads among 80 machines](read-connections.md)
-- [Parallel connections for reads and uploads](parallel-connections.md)
-- [Requests during a join wave](hand-off-yield.md)
-- [Bounding the allocation of a message](message-allocation.md)
-- [Connections with a wrong wall clock](wall-clock.md)
+- [Transport](decisions/transport.md)
+- [Write path: fan-out or forwarding](decisions/write-path.md)
+- [Large records on home links](decisions/large-records.md)
+- [Large records when every uplink is full](decisions/saturated-uplinks.md)
+- [Large reads among 80 machines](decisions/read-connections.md)
+- [Parallel connections for reads and uploads](decisions/parallel-connections.md)
+- [Requests during a join wave](decisions/hand-off-yield.md)
+- [Bounding the allocation of a message](decisions/message-allocation.md)
+- [Connections with a wrong wall clock](decisions/wall-clock.md)
 
 ## Scheduling and CPU
 
-- [A fixed against an adaptive rate for background work](background-rate.md)
-- [Background jobs wait for a short run queue](run-queue-limit.md)
-- [Hand-off gets no priority over audits](hand-off-priority.md)
-- [Less work in a join wave](join-wave-cpu.md)
-- [Thread wake-ups per foreground request](wake-ups.md)
-- [Back to the plain Go runtime](plain-runtime.md)
-- [The CPU cost of small reads and uploads](request-cost.md)
-- [Garbage collector settings](daemon-memory.md)
+- [A fixed against an adaptive rate for background work](decisions/background-rate.md)
+- [Background jobs wait for a short run queue](decisions/run-queue-limit.md)
+- [Hand-off gets no priority over audits](decisions/hand-off-priority.md)
+- [Less work in a join wave](decisions/join-wave-cpu.md)
+- [Thread wake-ups per foreground request](decisions/wake-ups.md)
+- [Back to the plain Go runtime](decisions/plain-runtime.md)
+- [The CPU cost of small reads and uploads](decisions/request-cost.md)
+- [Garbage collector settings](decisions/daemon-memory.md)
 
 ## Large networks
 
-- [Idle cost: partial heartbeat rounds and slower timers](idle-heartbeats.md)
-- [Idle cost: connections and the scrub](idle-memory.md)
-- [Idle cost: skipped comparisons and rounds of 6](idle-events.md)
-- [The collapse at 1,000 nodes](overload-collapse.md)
-- [Churn without enough CPU](congestion.md)
-- [Open: an overload of 1,000 nodes that sustains itself](wide-overload.md)
-- [Read latency under churn](churn-read-latency.md)
-- [Uploads that fail under churn](failed-uploads.md)
-- [Runs of the churn benchmark before the first release](churn-runs.md)
-- [15,000 uploads a second on 1,000 nodes](peak.md)
-- [Finding lost hints without asking every neighbour](periodic-check.md)
-- [1,000 nodes with 370 neighbours each](many-neighbors.md)
-- [Where an upload's CPU time goes among many nodes](upload-cost.md)
-- [The capacity model, and the 30-minute promise on hard disks](capacity.md)
-- [Rings and deferred repair in the capacity model](model-rings.md)
-- [Making the capacity model follow the daemon](model-fidelity.md)
-- [Which surplus is late under churn](late-surplus.md)
-- [Churn among 200 emulated home machines](emulated-churn.md)
+- [Idle cost: partial heartbeat rounds and slower timers](decisions/idle-heartbeats.md)
+- [Idle cost: connections and the scrub](decisions/idle-memory.md)
+- [Idle cost: skipped comparisons and rounds of 6](decisions/idle-events.md)
+- [The collapse at 1,000 nodes](decisions/overload-collapse.md)
+- [Churn without enough CPU](decisions/congestion.md)
+- [Open: an overload of 1,000 nodes that sustains itself](decisions/wide-overload.md)
+- [Read latency under churn](decisions/churn-read-latency.md)
+- [Uploads that fail under churn](decisions/failed-uploads.md)
+- [Runs of the churn benchmark before the first release](decisions/churn-runs.md)
+- [15,000 uploads a second on 1,000 nodes](decisions/peak.md)
+- [Finding lost hints without asking every neighbour](decisions/periodic-check.md)
+- [1,000 nodes with 370 neighbours each](decisions/many-neighbors.md)
+- [Where an upload's CPU time goes among many nodes](decisions/upload-cost.md)
+- [The capacity model, and the 30-minute promise on hard disks](decisions/capacity.md)
+- [Rings and deferred repair in the capacity model](decisions/model-rings.md)
+- [Making the capacity model follow the daemon](decisions/model-fidelity.md)
+- [Which surplus is late under churn](decisions/late-surplus.md)
+- [Churn among 200 emulated home machines](decisions/emulated-churn.md)
 
 ## Commands and operation
 
-- [Gateway, client and the archivist's commands](gateway.md)
-- [What the archive commands may leave out, rename or call saved](archive-commands.md)
-- [One health verdict, and the status of the whole archive](health.md)
-- [Devnet: ports, process identity and partitions](devnet.md)
+- [Gateway, client and the archivist's commands](decisions/gateway.md)
+- [What the archive commands may leave out, rename or call saved](decisions/archive-commands.md)
+- [One health verdict, and the status of the whole archive](decisions/health.md)
+- [Devnet: ports, process identity and partitions](decisions/devnet.md)
 
 ## Benchmarks
 
-- [The baseline](baseline.md)
-- [Results of the first release](first-release-results.md)
-- [Measuring returns and joins of full-size records](full-size-runs.md)
-- [Pruning, uploads and reads against the first release](release-comparison.md)
-- [The load generator and the benchmark harness](load-generator.md)
+- [The baseline](decisions/baseline.md)
+- [Results of the first release](decisions/first-release-results.md)
+- [Measuring returns and joins of full-size records](decisions/full-size-runs.md)
+- [Pruning, uploads and reads against the first release](decisions/release-comparison.md)
+- [The load generator and the benchmark harness](decisions/load-generator.md)
 
 ## Tests and checks
 
-- [Simulator](simulator.md)
-- [The CPU cost of a simulator seed](simulator-speed.md)
-- [100,000 seeds on each ring count](seed-campaigns.md)
-- [Two checks that blamed a node for a fault](unavoidable-results.md)
-- [Fresh seeds between two large campaigns](background-seeds.md)
-- [A page cache and failing devices in the simulator](simulated-devices.md)
-- [A direct test and a mutation for each guard](guard-tests.md)
-- [Fault tests on real processes](fault-tests.md)
-- [Allowances that were added after a failure](allowances.md)
-- [Power loss on real machines](power-loss.md)
-- [Independent checks of the promises before the first release](promise-checks.md)
-- [An independent check of the rewritten safety rules](independent-check.md)
-- [An independent check of the promises at 1c66dc2](promise-check-1c66dc2.md)
-- [Whether changed fault tests stayed as strict](changed-tests.md)
-- [Reviews of changed code, and the tests that cover it](code-reviews.md)
-- [Using the product from its docs alone](usage-checks.md)
+- [Simulator](decisions/simulator.md)
+- [The CPU cost of a simulator seed](decisions/simulator-speed.md)
+- [100,000 seeds on each ring count](decisions/seed-campaigns.md)
+- [Two checks that blamed a node for a fault](decisions/unavoidable-results.md)
+- [Fresh seeds between two large campaigns](decisions/background-seeds.md)
+- [A page cache and failing devices in the simulator](decisions/simulated-devices.md)
+- [A direct test and a mutation for each guard](decisions/guard-tests.md)
+- [Fault tests on real processes](decisions/fault-tests.md)
+- [Allowances that were added after a failure](decisions/allowances.md)
+- [Power loss on real machines](decisions/power-loss.md)
+- [Independent checks of the promises before the first release](decisions/promise-checks.md)
+- [An independent check of the rewritten safety rules](decisions/independent-check.md)
+- [An independent check of the promises at 1c66dc2](decisions/promise-check-1c66dc2.md)
+- [Whether changed fault tests stayed as strict](decisions/changed-tests.md)
+- [Reviews of changed code, and the tests that cover it](decisions/code-reviews.md)
+- [Using the product from its docs alone](decisions/usage-checks.md)
 
 ## Bugs
 
 One entry for each bug. A number such as K12 identifies a bug that was known at 42cce5c.
 
-- [K1: a founder's new address outranked its eviction](k1-founder-address-outranks-eviction.md)
-- [K2: a new address from a backup outranked a leave](k2-backup-address-outranks-leave.md)
-- [K3: founders with damaged tables started a network of their own](k3-damaged-tables-start-a-network.md)
-- [K4: founders with replaced disks started a network of their own](k4-emptied-founders-start-a-network.md)
-- [K5: an old table brought departed members back](k5-old-table-revives-members.md)
-- [K6: an evicted holder was forgotten](k6-forgotten-evicted-holder.md)
-- [K7: an evicted member did not find the network](k7-returner-cannot-find-network.md)
-- [K8: records saved by the revoked side of a partition were lost](k8-revoked-side-loses-writes.md)
-- [K9: one revocation let the other side of a partition evict lease holders](k9-revocation-splits-network.md)
-- [K10: full members counted as copies of records that they had refused](k10-full-members-as-copies.md)
-- [K11: one key with two positions gave two receipts](k11-one-key-two-positions.md)
-- [K12: proofs came from the page cache](k12-proofs-from-page-cache.md)
-- [K13: a leaver departed with an unreadable last copy](k13-leaver-with-unreadable-data.md)
-- [K14: damage in a segment's last 10 s passed as a torn write](k14-torn-tail-hides-loss.md)
-- [K15: rclone exited 0 with files missing](k15-rclone-omits-files.md)
-- [K16: `export "CID/name "` returned the sibling `name`](k16-trailing-space.md)
-- [K17: `check` reported healthy records as `low 0/7` during a join or leave](k17-check-during-a-change-of-view.md)
-- [K18: a partial copy of a leaver's log passed as complete](k18-partial-log-handover.md)
-- [K19: the allocation test of `Decode` failed now and then](k19-allocation-test.md)
-- [K20: a network behind forwarded ports did not recover from a restart](k20-forwarded-ports-restart.md)
-- [K21: large reads made a relay drop healthy members](k21-relay-windows.md)
-- [K22: one paused relay failed writes on nodes that had a second one](k22-paused-relay.md)
-- [K23: a node whose interface came up late was never reachable](k23-late-interface.md)
-- [K24: the last public member never relayed again after a restart](k24-last-relay-restart.md)
-- [K25: pairs stayed disconnected for up to 50 s after an outage](k25-dials-from-the-listening-port.md)
-- [K26: small reads collapsed on a full downlink](k26-small-read-collapse.md)
-- [K27: a default `put` of small files collapsed on a home uplink](k27-small-upload-collapse.md)
-- [K28, the transport's part: expired requests were still handled](k28-expired-requests.md)
-- [K28: an overload sustained itself (partly fixed)](k28-overload-sustains-itself.md)
-- [K29: one full and one distant member blocked pruning](k29-distant-member-blocks-pruning.md)
-- [K30: one unreachable peer made pruning wait for a deferred repair](k30-deferred-member-gets-no-push.md)
-- [K31: a repair went on after the node had lost the cell](k31-repair-outlives-cell.md)
-- [K32: a full member that was evicted once stayed joining](k32-full-returner-stays-joining.md)
-- [K33: a node with a failed disk returned after each eviction](k33-failed-disk-returns.md)
-- [K34: a member that could not be dialed kept newcomers joining](k34-undialable-member-blocks-joins.md)
-- [K35: the founders' stable addresses were never dialed again](k35-founder-addresses-forgotten.md)
-- [K36: without NAT traversal, a new IP address was never published](k36-changed-interface-address.md)
-- [K37: a revocation left a ring under 7, and 2 survivors never recovered](k37-revocation-below-group-size.md)
-- [K38: two concurrent evictions split the votes for good](k38-split-eviction-votes.md)
-- [K39: a restarted successor refused receipts for the rest of its deferral](k39-suspended-cell-writes.md)
-- [K40: an eviction cancelled an accepted leave](k40-eviction-undoes-leave.md)
-- [K41: a stop at the end of a leave made the node rejoin](k41-stop-undoes-finished-leave.md)
-- [K42: a damaged copy blocked a leave, or the pruning of a full node](k42-damaged-copy-blocks-pruning.md)
-- [K43: a node with a dead disk downloaded its records without end](k43-failed-disk-download-loop.md)
-- [K44: a node with a failed disk logged deletions that it did not perform](k44-failed-disk-logs-deletions.md)
-- [K45: a full member fetched the key lists of its range without end](k45-full-member-lists-keys.md)
-- [K46: a repair under an upload limit transferred 3.5 times its size](k46-repeats-under-upload-limit.md)
-- [K47: one segment that did not open stopped the start](k47-segment-that-does-not-open.md)
-- [K48: a flipped bit on btrfs disabled a node, or gave a lasting loss](k48-read-errors-on-btrfs.md)
-- [K49: one slow holder made large reads take 1 to 4 s](k49-slow-holder.md)
-- [K50: a gateway kept the rate of a link that had become slower](k50-stale-link-rate.md)
-- [K51: reads stalled for 3.7 s after a packet outage had ended](k51-retransmission-backoff.md)
-- [K52: memory grew without bound behind a slow disk](k52-slow-disk-memory.md)
-- [K53: requests without a token took gigabytes](k53-decoded-memory.md)
-- [K54: a node died when the reader of its log exited](k54-closed-log-pipe.md)
-- [K55: anyone could add a forged eviction to a departed member's record](k55-forged-eviction.md)
-- [K56: stalled small downloads blocked reads, and steady ones were closed](k56-stalled-downloads.md)
-- [K57: `check` called healthy records `unknown` on a home downlink](k57-check-on-a-slow-downlink.md)
-- [K58: another client's reads cut a running download off](k58-download-cut-short.md)
-- [K59: interrupted commands left truncated files under their final names](k59-truncated-output.md)
-- [K60: the audit accused a node that left, rejoined and was evicted](k60-outdated-kept-copy.md)
-- [K61: `fetch --all` missed a lost log, and reported an intact one](k61-missing-deletions.md)
-- [K62: one damaged kept copy failed a leaver's log](k62-damaged-kept-copy.md)
-- [K63: a 412 was cacheable for a year, and a 416 was not JSON](k63-cached-errors.md)
-- [K64: `export` printed a stored name's escape sequences](k64-escape-sequences.md)
-- [K65: on XFS the directory exceeded its capacity](k65-xfs-exceeds-capacity.md)
-- [K66: a damaged tombstone reported lost records](k66-damaged-tombstone.md)
-- [K67: false rates, false live copies and too few blocked cells in the status](k67-false-rate-and-live-copies.md)
-- [K67: false statements of `status`, `leave` and the dashboard](k67-operator-commands.md)
-- [K68: a benchmark reported a record with no live copy](k68-no-live-copy.md)
-- [K69: one lying successor caused a 404 for a saved record](k69-lying-successor.md)
-- [K70: any 3 members could make a node believe any eviction](k70-three-members-forge-evictions.md)
-- [K71: leases lapsed on a saturated link](k71-heartbeats-on-a-full-link.md)
-- [K72: churn on 1,000 nodes, and on few cores (open)](k72-wide-churn.md)
-- [K73: late pruning and late convergence](k73-late-pruning.md)
-- [K74: missing keys get 503 until a revocation](k74-undecided-cells.md)
-- [K75: exemptions of the simulator were wider than their arguments](k75-exemptions.md)
-- [K76, the transport's part: one host could use up a node's sockets and buffers](k76-outsiders-and-limits.md)
-- [K76: behind a proxy without a token, anyone could write](k76-proxy-without-token.md)
-- [K77: three unexplained results](k77-unexplained-results.md)
-- [K78: missed throughput targets (open)](k78-throughput.md)
-- [K79: the documents contradicted each other in 13 places](k79-contradictions.md)
-- [K28: the first burst of comparisons, and full rounds of heartbeats](k28-first-burst.md)
-- [Abandoned reservations filled every relay](abandoned-reservations.md)
-- [A hand-over spent its allowance on records that the network had](allowance-spent-on-redundant-records.md)
-- [An audit directory from 42cce5c failed permanently](audit-directory-without-markers.md)
-- [`fetch --all` exited 0 without asking an evicted newcomer](audit-omits-an-evicted-newcomer.md)
-- [`fetch --all` skipped its lease check on a leaving gateway](audit-through-a-leaving-gateway.md)
-- [`fetch --all` exited 0 through a gateway with an outdated table](audit-through-a-starting-gateway.md)
-- [An older `store/` passed the generation check after a disk replacement or an upgrade](backup-of-a-replaced-store.md)
-- [Parts of the ballast stayed missing after a full disk](ballast-not-restored-after-a-race.md)
-- [A log that nobody read could stop a node](blocked-log.md)
-- [`check` said `low` for a record with 7 copies, long after an outage](check-after-outage.md)
-- [`check` called records with 7 copies `low` during a latency spike](check-counts-stalled-holders-as-missing-copies.md)
-- [`check` called records with 7 copies `low` on a slow link](check-counts-timeouts-as-missing-copies.md)
-- [`check` called healthy records `unknown` beside undecidable keys](check-starved-by-undecidable-keys.md)
-- [A circuit stalled behind other traffic in a router](circuit-behind-a-router-queue.md)
-- [The Go client waited for ever on a stalled stream](client-stream-timeout.md)
-- [The client's timeout ended downloads that were making progress](client-timeout-ends-slow-downloads.md)
-- [A listener stayed closed after a failed accept](closed-listener.md)
-- [A restart during a leave made most members step back at once](concurrent-steps-back.md)
-- [404 after a holder with a damaged copy had vouched for evicted ones](damaged-holder-vouches-for-evictions.md)
-- [The deadline of a deferred copy restarted when the successor was evicted](deferral-deadline-restarts.md)
-- [A deferred member never repaired a missed write whose hint was lost](deferred-cell-misses-writes.md)
-- [Admission took disk latency for a full link](disk-latency-as-a-full-link.md)
-- [A displaced member was the fifth faulty holder](displaced-member-counts-as-faulty.md)
-- [A dual-stack member never learned its router's new IPv4 address](dual-stack-missed-a-new-ipv4-address.md)
-- [Partly open: an emptied group forgot holders behind the 14 nearest members](emptied-group-forgets-distant-holders.md)
-- [`Range: bytes=-0` got an invalid 206](empty-suffix-range.md)
-- [The audit passed although an evicted member could not read its log](evicted-failed-disk-audit.md)
-- [An export could not finish on a slow downlink](export-fails-on-a-slow-downlink.md)
-- [A write that waited for hung disks asked no member again](extended-write-asked-no-member-again.md)
-- [A failed large read counted itself as load](failed-read-counted-itself-as-load.md)
-- [Two filtered addresses kept a joiner with an open port joining](filtered-addresses-block-a-join.md)
-- [A finished leave with corrupt copies was shown as a failure](finished-leave-shown-as-critical.md)
-- [Open: founders with `first-start` answer 404 for the records of stopped members](first-start-forgets-later-members.md)
-- [The steps of the `first-start` recovery undid revocations](first-start-forgets-revocations.md)
-- [After the `first-start` recovery, a member that had rejoined leaves again](first-start-repeats-a-leave.md)
-- [Open: after the loss of every table, `first-start` waits for founders that have left](first-start-with-departed-founders.md)
-- [`admit --position` put a small node on one ring too many](fixed-position-adds-ring.md)
-- [Open: a dishonest member that keeps changing its state stops pruning in its groups](flapping-member-stops-pruning.md)
-- [`fetch` took a forked log of the same size for unchanged](fork-of-equal-size.md)
-- [With 4 members of a group catching up, none stepped back](four-members-never-step-back.md)
-- [The alarm "too full" outlasted the lack of space](full-alarm-after-a-split-cell.md)
-- [A full member stayed joining after its leave was canceled](full-canceled-leaver-stays-joining.md)
-- [A full member's list of former holders grew until its summaries were rejected](full-member-names-too-many-holders.md)
-- [A full member caused a false possible-loss alarm](full-member-reports-old-entrants.md)
-- [Full newcomers forgot the holders that they had displaced](full-newcomers-forget-holders.md)
-- [A gateway waited for its own hung disk](gateway-with-hung-disk.md)
-- [A backup from before a rollback passed the generation check](generation-reused-after-a-rollback.md)
-- [A revoked node cleared its alarm beside a lost or restored store file](hand-over-ignores-lost-and-restored-files.md)
-- [A revoked node's alarm cleared while it had unreadable data](hand-over-with-unreadable-data.md)
-- [A hole punch at a forwarded port blocked all direct dials to that member](hole-punch-at-a-forwarded-port.md)
-- [Home nodes stayed on their relays after one failed hole punch](hole-punch-not-repeated.md)
-- [Punched holes counted as copies](holes-counted-as-copies.md)
-- [Homes keep relays that accept no new connections (open)](homes-keep-undialable-relays.md)
-- [Hung disks in one group refused uploads to all groups](hung-disks-block-other-groups.md)
-- [Open: hung disks in one group make a gateway refuse uploads to others](hung-group-refuses-other-uploads.md)
-- [An incomplete copy of a segment became a tombstone](incomplete-copy-tombstoned.md)
-- [A second interruption after an unresolved eviction stopped writes until the repair ended](interrupted-repair-stops-writes.md)
-- [A home with an IPv6 relay had no priority for a slot with IPv4](ipv6-relay-forfeits-priority.md)
-- [A holder that is cut off from the others fails large uploads on a slow uplink (open)](isolated-holder-fails-large-uploads.md)
-- [A joiner stayed blocked among members without NAT traversal](joiner-among-founders-without-nat-traversal.md)
-- [A joiner completed the absent quorum of 4 evicted lease holders](joiner-on-a-stale-side.md)
-- [A copy from an earlier leave hid that a node had archived an unfetched file](kept-copy-hides-an-archived-file.md)
-- [Kept copies of different logs were taken for one](kept-copy-identity.md)
-- [A kept copy with a zeroed tail passed the audit](kept-copy-zeroed-tail.md)
-- [Large uploads collapsed on slow disks](large-uploads-repeated-on-slow-disks.md)
-- [A large read that was still downloading at its deadline got 503](late-download-reported-as-outage.md)
-- [A leave was accepted on an old disk in state `leaving`](leave-accepted-on-an-old-leaving-disk.md)
-- [A leave on a replaced disk was undone](leave-from-an-outdated-record.md)
-- [A leaver departed with the records of a restored segment](leave-ignores-restored-segment.md)
-- [`leave` took another member's failed disk for the leaver's](leave-reports-a-failed-disk.md)
-- [`leave` exited 1 after a finished leave that kept a corrupt copy](leave-with-corrupt-copy-fails.md)
-- [A leaver with an irreparable copy departed with restored records](leaver-with-a-kept-segment.md)
-- [`fetch --all` passed without any deletion of a leaver](leaver-with-only-a-marker.md)
-- [Leaves just after joins raised `possible_loss` for repaired evictions](leaves-after-old-evictions.md)
-- [Leaves before the newcomers' first comparisons raise `possible_loss`](leaves-before-first-comparisons.md)
-- [One liar hid a record on evicted members after the loss of their successors](liar-accounts-for-evictions.md)
-- [`store list` as root locked out the node's user](lock-owned-by-root.md)
-- [A `possible_loss` alarm named its members twice](loss-alarm-names-members-twice.md)
-- [Lost gaps kept their segments for good](lost-gaps-keep-space.md)
-- [`fetch --all` passed although a leaver's log had vanished](lost-kept-log.md)
-- [A loss of just under a third can need a revocation (open)](lost-members-stay-active.md)
-- [Lost tables were not recovered after a revocation](lost-table-never-recounts.md)
-- [A keeper replaced a manifest by a smaller one](manifest-replaced-by-a-smaller-one.md)
-- [A restarted successor did not vote in the keys that it already had](merged-cells.md)
-- [A NAT test left a moved router's old address reachable](nat-test-old-address-reachable.md)
-- [Newcomers evicted lease holders behind a partition](newcomers-evict-lease-holders.md)
-- [One member kept an old address confirmed](old-address-confirmed-by-one-member.md)
-- [Old evictions raised a false loss alarm after replacements and joins](old-evictions-raise-a-false-alarm.md)
-- [An older `store/` beside a newer `membership/` dismissed an evicted holder](older-store-beside-a-newer-ledger.md)
-- [A home with only an IPv6 relay raised no alarm](only-an-ipv6-relay-raised-no-alarm.md)
-- [Home nodes chose two relays without IPv4](only-ipv6-relays.md)
-- [A transient open error kept the last block of a pruned record](open-error-kept-a-dead-block.md)
-- [An outage during `fetch --all` accused an honest node](outage-accuses-an-honest-node.md)
-- [A restart with an updated network file canceled a leave](outdated-table-cancels-a-leave.md)
-- [Open: members can vote in an outdated view](outdated-view.md)
-- [Uploads to overloaded disks got 503, or a late 429](overloaded-disks-reported-as-unavailable.md)
-- [The audit passed although the end of a running member's log was zeroed](own-log-zeroed-tail.md)
-- [A restore failed on a slow downlink with a long round trip](parallel-connections-on-a-slow-downlink.md)
-- [A healed partition raises an alarm for a repaired eviction](partition-after-a-repaired-eviction.md)
-- [A killed node forgot its peers' new addresses](peer-address-lost-in-a-crash.md)
-- [A node that was public only by IPv6 raised no alarm](public-only-by-ipv6-raised-no-alarm.md)
-- [`put` stopped at its first 408, 413, 429 or 500](put-stops-at-first-failure.md)
-- [The documented rclone command renamed and merged names with control pictures](rclone-encodes-names.md)
-- [rclone exited 0 with old bytes, or with an index in place of a directory](rclone-keeps-other-bytes.md)
-- [The documented rclone command left out names that differ only in Unicode normalization](rclone-omits-unicode-duplicates.md)
-- [An interrupted rerun of rclone deleted complete local files](rclone-rerun-deletes-copies.md)
-- [A second rerun of rclone overwrote its backups](rclone-rerun-overwrites-backups.md)
-- [The documented rclone command exited 0 with empty files](rclone-writes-empty-files.md)
-- [A read did not ask the former holders behind the nearby members](read-misses-distant-holders.md)
-- [Reads without a part got 503 on a full downlink](reads-without-parts-reported-as-unavailable.md)
-- [The redirect for an unclean path escaped it twice](redirect-escapes-path-twice.md)
-- [Revocations that `revoke` had withheld and refused spread with the next newcomer](refused-revocation-spreads.md)
-- [Refused uploads were replicated into the space for repairs](refused-uploads-use-repair-space.md)
-- [The audit accused a rejoined member that had archived its oldest log file](rejoiner-archives-log.md)
-- [Reads over full links took the leases of relayed nodes](relayed-leases.md)
-- [A restart during a slow repair stops some writes for a minute on 32 rings (open)](repair-delays-catch-up-on-many-rings.md)
-- [A repair under a low upload limit sends several times its size (open)](repair-repeats-under-a-low-upload-limit.md)
-- [Restarts around a later eviction raise an alarm for a repaired one](restart-drops-the-history-of-a-repaired-eviction.md)
-- [A restart of all members during a restore raised `possible_loss` for an old eviction](restart-during-a-restore.md)
-- [A restart with empty stores raises an alarm for a repaired eviction](restart-of-empty-stores.md)
-- [A restore of large records collapsed on a slow downlink](restore-collapses-on-a-slow-downlink.md)
-- [`restore` gave up on files before its first read had finished](restore-gives-up-before-first-reply.md)
-- [A late restore of `prune-log/` made kept logs expire early](restored-log-expires-kept-logs.md)
-- [A full returner stayed joining in a network without a standard capacity](returner-with-an-oversized-share.md)
-- [Open: returners whose eviction nobody can verify skip the join](returners-with-forgotten-signers.md)
-- [Revocations and joins just after failures blocked evictions](revocation-and-joins-block-evictions.md)
-- [`revoke` exited 0 when only a revoked member had confirmed it](revocation-confirmed-by-a-revoked-member.md)
-- [`revoke` omitted the earlier revocations of keys that had not joined](revocation-of-an-unlisted-key-not-sent.md)
-- [`revoke` counted joiners that could not become active](revoke-counts-blocked-joiners.md)
-- [`revoke` counted evicted members through a gateway with a replaced disk](revoke-counts-evicted-members.md)
-- [`revoke` replaced working members by joiners whose filesystems were too small](revoke-counts-joiner-with-small-filesystem.md)
-- [`revoke` counted joiners that no peer could connect to](revoke-counts-unreachable-joiners.md)
-- [`revoke` said "nothing was revoked" although an earlier command had written the revocation](revoke-denies-a-written-revocation.md)
-- [`revoke` through the revoked node succeeded and reached nobody](revoke-succeeds-without-effect.md)
-- [`revoke` left 4 members if its gateway had been paused or was restarting](revoke-through-an-outdated-gateway.md)
-- [A revoked key voted under its first certificate](revoked-key-at-another-position.md)
-- [A revoked key could store 1/32 of each member's capacity at every start (partly open)](revoked-key-stores-records.md)
-- [A revoked node handed over to groups that no longer existed](revoked-node-has-a-stale-view.md)
-- [A revoked node kept its `possible_loss` alarm](revoked-node-keeps-an-alarm.md)
-- [`prune-log fetch` passed the lost log of a revoked node](revoked-node-lost-log.md)
-- [Partly open: a revoked side is not notified if both sides have new addresses](revoked-side-has-new-addresses.md)
-- [A revoked side never learned of its revocation](revoked-side-is-never-told.md)
-- [The status showed `revoked` without the hand-over alarm](revoked-state-precedes-the-alarm.md)
-- [Second reservations left other homes without a relay](second-reservations-starve-homes.md)
-- [`verify_prune_log.py --gateway ""` skipped the digests](second-verifier-empty-gateway.md)
-- [The Python verifier called a log invalid after one gateway error](second-verifier-retries.md)
-- [The second verifier called a log invalid under a wrong URL](second-verifier-wrong-url.md)
-- [A segment that was restored under a running node was unlinked](segment-restored-while-running.md)
-- [`show` dropped the deletions that only the auditor still had](show-forked-log.md)
-- [Uploads that waited for slow disks filled the gateway's budget](slow-disks-fill-the-upload-budget.md)
-- [Large reads got 429 on idle links while disks were slow or hung](slow-disks-refuse-large-reads.md)
-- [A slow relay between members fails large uploads (open)](slow-relay-fails-large-uploads.md)
-- [Four small faults of the clients and their documents](small-client-errors.md)
-- [A newcomer that was far too small entered groups](small-newcomer-enters-groups.md)
-- [A full member skipped a small record that followed many large ones](small-record-after-large-ones.md)
-- [A full member skipped small records that would fit](small-records-skipped.md)
-- [Small uploads overload a slow relay (open)](small-uploads-overload-a-slow-relay.md)
-- [A measured congestion outlasted its cause](stale-congestion.md)
-- [A leave or an eviction can race with a step back](step-back-races-with-departures.md)
-- [Restored members kept stepping back after the quorum was restored](steps-back-after-the-quorum.md)
-- [A member could publish its certificate without the ring prefixes](stripped-ring-prefixes.md)
-- [A newcomer that could never join cost other records their seventh copy](stuck-newcomer-costs-a-copy.md)
-- [Members without IPv4 outvoted a working IPv4 address](testers-without-ipv4-outvote-an-address.md)
-- [A tied eviction dispute was never resolved](tied-eviction-dispute.md)
-- [Too many or too long `peers.advertise` entries made the node's record invalid](too-many-advertised-addresses.md)
-- [A truncated copy of a second leave under 42cce5c passes the audit (open)](truncated-copy-of-a-second-leave.md)
-- [Truncated logs that 42cce5c kept for others passed the audit](truncated-log-without-a-manifest.md)
-- [Recovery forgot what a truncated file lacked](truncated-tail-forgotten.md)
-- [A segment that was truncated in a record's trailing zeros counted as put back](truncated-zeros-count-as-restored.md)
-- [A leaver exited although no member had its departure](unannounced-departure.md)
-- [A restored segment without a catalog entry was unlinked](uncataloged-segment-restored-while-running.md)
-- [404 for a saved record after its unfetchable key was forgotten](unfetchable-key-forgotten.md)
-- [The audit ignored a lost log once the gateway no longer listed its leaver](unlisted-leaver.md)
-- [A member with an unmounted disk served an empty log as complete](unmounted-log-audit.md)
-- [Two ways to advertise addresses that some members cannot dial](unreachable-relays.md)
-- [Rule 3 ignored unreadable data on a member that no ledger named](unreadable-data-of-an-unnamed-holder.md)
-- [A leaver dropped unreadable kept logs without an alarm](unreadable-kept-logs-dropped.md)
-- [404 for a saved record whose last copy gave read errors](unreadable-last-copy.md)
-- [One unreadable log file kept the other files from auditors](unreadable-log-file-handover.md)
-- [A damaged copy that could not be replaced counted as a live copy](unreplaced-copy-counts.md)
-- [A member that could not save its table reported that it was ok](unsaved-member-table-raised-no-alarm.md)
-- [A member missed both the join and the revocation of a newcomer](unseen-revoked-newcomer.md)
-- [The upgrade on a full btrfs never started](upgrade-on-full-btrfs.md)
-- [An upgrade from the first release raises an alarm for a recent, repaired eviction](upgrade-soon-after-an-eviction.md)
-- [An upgrade raises an alarm for an eviction from before the newcomers' joins](upgraded-newcomers-lack-a-tombstone.md)
-- [`voting` was true on a node that gave no absent vote](voting-without-support.md)
-- [A large write was not retried after a member had needed the whole record](whole-copy-prevented-a-retry.md)
+- [K1: a founder's new address outranked its eviction](bugs/k1-founder-address-outranks-eviction.md)
+- [K2: a new address from a backup outranked a leave](bugs/k2-backup-address-outranks-leave.md)
+- [K3: founders with damaged tables started a network of their own](bugs/k3-damaged-tables-start-a-network.md)
+- [K4: founders with replaced disks started a network of their own](bugs/k4-emptied-founders-start-a-network.md)
+- [K5: an old table brought departed members back](bugs/k5-old-table-revives-members.md)
+- [K6: an evicted holder was forgotten](bugs/k6-forgotten-evicted-holder.md)
+- [K7: an evicted member did not find the network](bugs/k7-returner-cannot-find-network.md)
+- [K8: records saved by the revoked side of a partition were lost](bugs/k8-revoked-side-loses-writes.md)
+- [K9: one revocation let the other side of a partition evict lease holders](bugs/k9-revocation-splits-network.md)
+- [K10: full members counted as copies of records that they had refused](bugs/k10-full-members-as-copies.md)
+- [K11: one key with two positions gave two receipts](bugs/k11-one-key-two-positions.md)
+- [K12: proofs came from the page cache](bugs/k12-proofs-from-page-cache.md)
+- [K13: a leaver departed with an unreadable last copy](bugs/k13-leaver-with-unreadable-data.md)
+- [K14: damage in a segment's last 10 s passed as a torn write](bugs/k14-torn-tail-hides-loss.md)
+- [K15: rclone exited 0 with files missing](bugs/k15-rclone-omits-files.md)
+- [K16: `export "CID/name "` returned the sibling `name`](bugs/k16-trailing-space.md)
+- [K17: `check` reported healthy records as `low 0/7` during a join or leave](bugs/k17-check-during-a-change-of-view.md)
+- [K18: a partial copy of a leaver's log passed as complete](bugs/k18-partial-log-handover.md)
+- [K19: the allocation test of `Decode` failed now and then](bugs/k19-allocation-test.md)
+- [K20: a network behind forwarded ports did not recover from a restart](bugs/k20-forwarded-ports-restart.md)
+- [K21: large reads made a relay drop healthy members](bugs/k21-relay-windows.md)
+- [K22: one paused relay failed writes on nodes that had a second one](bugs/k22-paused-relay.md)
+- [K23: a node whose interface came up late was never reachable](bugs/k23-late-interface.md)
+- [K24: the last public member never relayed again after a restart](bugs/k24-last-relay-restart.md)
+- [K25: pairs stayed disconnected for up to 50 s after an outage](bugs/k25-dials-from-the-listening-port.md)
+- [K26: small reads collapsed on a full downlink](bugs/k26-small-read-collapse.md)
+- [K27: a default `put` of small files collapsed on a home uplink](bugs/k27-small-upload-collapse.md)
+- [K28, the transport's part: expired requests were still handled](bugs/k28-expired-requests.md)
+- [K28: an overload sustained itself (partly fixed)](bugs/k28-overload-sustains-itself.md)
+- [K29: one full and one distant member blocked pruning](bugs/k29-distant-member-blocks-pruning.md)
+- [K30: one unreachable peer made pruning wait for a deferred repair](bugs/k30-deferred-member-gets-no-push.md)
+- [K31: a repair went on after the node had lost the cell](bugs/k31-repair-outlives-cell.md)
+- [K32: a full member that was evicted once stayed joining](bugs/k32-full-returner-stays-joining.md)
+- [K33: a node with a failed disk returned after each eviction](bugs/k33-failed-disk-returns.md)
+- [K34: a member that could not be dialed kept newcomers joining](bugs/k34-undialable-member-blocks-joins.md)
+- [K35: the founders' stable addresses were never dialed again](bugs/k35-founder-addresses-forgotten.md)
+- [K36: without NAT traversal, a new IP address was never published](bugs/k36-changed-interface-address.md)
+- [K37: a revocation left a ring under 7, and 2 survivors never recovered](bugs/k37-revocation-below-group-size.md)
+- [K38: two concurrent evictions split the votes for good](bugs/k38-split-eviction-votes.md)
+- [K39: a restarted successor refused receipts for the rest of its deferral](bugs/k39-suspended-cell-writes.md)
+- [K40: an eviction cancelled an accepted leave](bugs/k40-eviction-undoes-leave.md)
+- [K41: a stop at the end of a leave made the node rejoin](bugs/k41-stop-undoes-finished-leave.md)
+- [K42: a damaged copy blocked a leave, or the pruning of a full node](bugs/k42-damaged-copy-blocks-pruning.md)
+- [K43: a node with a dead disk downloaded its records without end](bugs/k43-failed-disk-download-loop.md)
+- [K44: a node with a failed disk logged deletions that it did not perform](bugs/k44-failed-disk-logs-deletions.md)
+- [K45: a full member fetched the key lists of its range without end](bugs/k45-full-member-lists-keys.md)
+- [K46: a repair under an upload limit transferred 3.5 times its size](bugs/k46-repeats-under-upload-limit.md)
+- [K47: one segment that did not open stopped the start](bugs/k47-segment-that-does-not-open.md)
+- [K48: a flipped bit on btrfs disabled a node, or gave a lasting loss](bugs/k48-read-errors-on-btrfs.md)
+- [K49: one slow holder made large reads take 1 to 4 s](bugs/k49-slow-holder.md)
+- [K50: a gateway kept the rate of a link that had become slower](bugs/k50-stale-link-rate.md)
+- [K51: reads stalled for 3.7 s after a packet outage had ended](bugs/k51-retransmission-backoff.md)
+- [K52: memory grew without bound behind a slow disk](bugs/k52-slow-disk-memory.md)
+- [K53: requests without a token took gigabytes](bugs/k53-decoded-memory.md)
+- [K54: a node died when the reader of its log exited](bugs/k54-closed-log-pipe.md)
+- [K55: anyone could add a forged eviction to a departed member's record](bugs/k55-forged-eviction.md)
+- [K56: stalled small downloads blocked reads, and steady ones were closed](bugs/k56-stalled-downloads.md)
+- [K57: `check` called healthy records `unknown` on a home downlink](bugs/k57-check-on-a-slow-downlink.md)
+- [K58: another client's reads cut a running download off](bugs/k58-download-cut-short.md)
+- [K59: interrupted commands left truncated files under their final names](bugs/k59-truncated-output.md)
+- [K60: the audit accused a node that left, rejoined and was evicted](bugs/k60-outdated-kept-copy.md)
+- [K61: `fetch --all` missed a lost log, and reported an intact one](bugs/k61-missing-deletions.md)
+- [K62: one damaged kept copy failed a leaver's log](bugs/k62-damaged-kept-copy.md)
+- [K63: a 412 was cacheable for a year, and a 416 was not JSON](bugs/k63-cached-errors.md)
+- [K64: `export` printed a stored name's escape sequences](bugs/k64-escape-sequences.md)
+- [K65: on XFS the directory exceeded its capacity](bugs/k65-xfs-exceeds-capacity.md)
+- [K66: a damaged tombstone reported lost records](bugs/k66-damaged-tombstone.md)
+- [K67: false rates, false live copies and too few blocked cells in the status](bugs/k67-false-rate-and-live-copies.md)
+- [K67: false statements of `status`, `leave` and the dashboard](bugs/k67-operator-commands.md)
+- [K68: a benchmark reported a record with no live copy](bugs/k68-no-live-copy.md)
+- [K69: one lying successor caused a 404 for a saved record](bugs/k69-lying-successor.md)
+- [K70: any 3 members could make a node believe any eviction](bugs/k70-three-members-forge-evictions.md)
+- [K71: leases lapsed on a saturated link](bugs/k71-heartbeats-on-a-full-link.md)
+- [K72: churn on 1,000 nodes, and on few cores (open)](bugs/k72-wide-churn.md)
+- [K73: late pruning and late convergence](bugs/k73-late-pruning.md)
+- [K74: missing keys get 503 until a revocation](bugs/k74-undecided-cells.md)
+- [K75: exemptions of the simulator were wider than their arguments](bugs/k75-exemptions.md)
+- [K76, the transport's part: one host could use up a node's sockets and buffers](bugs/k76-outsiders-and-limits.md)
+- [K76: behind a proxy without a token, anyone could write](bugs/k76-proxy-without-token.md)
+- [K77: three unexplained results](bugs/k77-unexplained-results.md)
+- [K78: missed throughput targets (open)](bugs/k78-throughput.md)
+- [K79: the documents contradicted each other in 13 places](bugs/k79-contradictions.md)
+- [K28: the first burst of comparisons, and full rounds of heartbeats](bugs/k28-first-burst.md)
+- [Abandoned reservations filled every relay](bugs/abandoned-reservations.md)
+- [A hand-over spent its allowance on records that the network had](bugs/allowance-spent-on-redundant-records.md)
+- [An audit directory from 42cce5c failed permanently](bugs/audit-directory-without-markers.md)
+- [`fetch --all` exited 0 without asking an evicted newcomer](bugs/audit-omits-an-evicted-newcomer.md)
+- [`fetch --all` skipped its lease check on a leaving gateway](bugs/audit-through-a-leaving-gateway.md)
+- [`fetch --all` exited 0 through a gateway with an outdated table](bugs/audit-through-a-starting-gateway.md)
+- [An older `store/` passed the generation check after a disk replacement or an upgrade](bugs/backup-of-a-replaced-store.md)
+- [Parts of the ballast stayed missing after a full disk](bugs/ballast-not-restored-after-a-race.md)
+- [A log that nobody read could stop a node](bugs/blocked-log.md)
+- [`check` said `low` for a record with 7 copies, long after an outage](bugs/check-after-outage.md)
+- [`check` called records with 7 copies `low` during a latency spike](bugs/check-counts-stalled-holders-as-missing-copies.md)
+- [`check` called records with 7 copies `low` on a slow link](bugs/check-counts-timeouts-as-missing-copies.md)
+- [`check` called healthy records `unknown` beside undecidable keys](bugs/check-starved-by-undecidable-keys.md)
+- [A circuit stalled behind other traffic in a router](bugs/circuit-behind-a-router-queue.md)
+- [The Go client waited for ever on a stalled stream](bugs/client-stream-timeout.md)
+- [The client's timeout ended downloads that were making progress](bugs/client-timeout-ends-slow-downloads.md)
+- [A listener stayed closed after a failed accept](bugs/closed-listener.md)
+- [A restart during a leave made most members step back at once](bugs/concurrent-steps-back.md)
+- [404 after a holder with a damaged copy had vouched for evicted ones](bugs/damaged-holder-vouches-for-evictions.md)
+- [The deadline of a deferred copy restarted when the successor was evicted](bugs/deferral-deadline-restarts.md)
+- [A deferred member never repaired a missed write whose hint was lost](bugs/deferred-cell-misses-writes.md)
+- [Admission took disk latency for a full link](bugs/disk-latency-as-a-full-link.md)
+- [A displaced member was the fifth faulty holder](bugs/displaced-member-counts-as-faulty.md)
+- [A dual-stack member never learned its router's new IPv4 address](bugs/dual-stack-missed-a-new-ipv4-address.md)
+- [Partly open: an emptied group forgot holders behind the 14 nearest members](bugs/emptied-group-forgets-distant-holders.md)
+- [`Range: bytes=-0` got an invalid 206](bugs/empty-suffix-range.md)
+- [The audit passed although an evicted member could not read its log](bugs/evicted-failed-disk-audit.md)
+- [An export could not finish on a slow downlink](bugs/export-fails-on-a-slow-downlink.md)
+- [A write that waited for hung disks asked no member again](bugs/extended-write-asked-no-member-again.md)
+- [A failed large read counted itself as load](bugs/failed-read-counted-itself-as-load.md)
+- [Two filtered addresses kept a joiner with an open port joining](bugs/filtered-addresses-block-a-join.md)
+- [A finished leave with corrupt copies was shown as a failure](bugs/finished-leave-shown-as-critical.md)
+- [Open: founders with `first-start` answer 404 for the records of stopped members](bugs/first-start-forgets-later-members.md)
+- [The steps of the `first-start` recovery undid revocations](bugs/first-start-forgets-revocations.md)
+- [After the `first-start` recovery, a member that had rejoined leaves again](bugs/first-start-repeats-a-leave.md)
+- [Open: after the loss of every table, `first-start` waits for founders that have left](bugs/first-start-with-departed-founders.md)
+- [`admit --position` put a small node on one ring too many](bugs/fixed-position-adds-ring.md)
+- [Open: a dishonest member that keeps changing its state stops pruning in its groups](bugs/flapping-member-stops-pruning.md)
+- [`fetch` took a forked log of the same size for unchanged](bugs/fork-of-equal-size.md)
+- [With 4 members of a group catching up, none stepped back](bugs/four-members-never-step-back.md)
+- [The alarm "too full" outlasted the lack of space](bugs/full-alarm-after-a-split-cell.md)
+- [A full member stayed joining after its leave was canceled](bugs/full-canceled-leaver-stays-joining.md)
+- [A full member's list of former holders grew until its summaries were rejected](bugs/full-member-names-too-many-holders.md)
+- [A full member caused a false possible-loss alarm](bugs/full-member-reports-old-entrants.md)
+- [Full newcomers forgot the holders that they had displaced](bugs/full-newcomers-forget-holders.md)
+- [A gateway waited for its own hung disk](bugs/gateway-with-hung-disk.md)
+- [A backup from before a rollback passed the generation check](bugs/generation-reused-after-a-rollback.md)
+- [A revoked node cleared its alarm beside a lost or restored store file](bugs/hand-over-ignores-lost-and-restored-files.md)
+- [A revoked node's alarm cleared while it had unreadable data](bugs/hand-over-with-unreadable-data.md)
+- [A hole punch at a forwarded port blocked all direct dials to that member](bugs/hole-punch-at-a-forwarded-port.md)
+- [Home nodes stayed on their relays after one failed hole punch](bugs/hole-punch-not-repeated.md)
+- [Punched holes counted as copies](bugs/holes-counted-as-copies.md)
+- [Homes keep relays that accept no new connections (open)](bugs/homes-keep-undialable-relays.md)
+- [Hung disks in one group refused uploads to all groups](bugs/hung-disks-block-other-groups.md)
+- [Open: hung disks in one group make a gateway refuse uploads to others](bugs/hung-group-refuses-other-uploads.md)
+- [An incomplete copy of a segment became a tombstone](bugs/incomplete-copy-tombstoned.md)
+- [A second interruption after an unresolved eviction stopped writes until the repair ended](bugs/interrupted-repair-stops-writes.md)
+- [A home with an IPv6 relay had no priority for a slot with IPv4](bugs/ipv6-relay-forfeits-priority.md)
+- [A holder that is cut off from the others fails large uploads on a slow uplink (open)](bugs/isolated-holder-fails-large-uploads.md)
+- [A joiner stayed blocked among members without NAT traversal](bugs/joiner-among-founders-without-nat-traversal.md)
+- [A joiner completed the absent quorum of 4 evicted lease holders](bugs/joiner-on-a-stale-side.md)
+- [A copy from an earlier leave hid that a node had archived an unfetched file](bugs/kept-copy-hides-an-archived-file.md)
+- [Kept copies of different logs were taken for one](bugs/kept-copy-identity.md)
+- [A kept copy with a zeroed tail passed the audit](bugs/kept-copy-zeroed-tail.md)
+- [Large uploads collapsed on slow disks](bugs/large-uploads-repeated-on-slow-disks.md)
+- [A large read that was still downloading at its deadline got 503](bugs/late-download-reported-as-outage.md)
+- [A leave was accepted on an old disk in state `leaving`](bugs/leave-accepted-on-an-old-leaving-disk.md)
+- [A leave on a replaced disk was undone](bugs/leave-from-an-outdated-record.md)
+- [A leaver departed with the records of a restored segment](bugs/leave-ignores-restored-segment.md)
+- [`leave` took another member's failed disk for the leaver's](bugs/leave-reports-a-failed-disk.md)
+- [`leave` exited 1 after a finished leave that kept a corrupt copy](bugs/leave-with-corrupt-copy-fails.md)
+- [A leaver with an irreparable copy departed with restored records](bugs/leaver-with-a-kept-segment.md)
+- [`fetch --all` passed without any deletion of a leaver](bugs/leaver-with-only-a-marker.md)
+- [Leaves just after joins raised `possible_loss` for repaired evictions](bugs/leaves-after-old-evictions.md)
+- [Leaves before the newcomers' first comparisons raise `possible_loss`](bugs/leaves-before-first-comparisons.md)
+- [One liar hid a record on evicted members after the loss of their successors](bugs/liar-accounts-for-evictions.md)
+- [`store list` as root locked out the node's user](bugs/lock-owned-by-root.md)
+- [A `possible_loss` alarm named its members twice](bugs/loss-alarm-names-members-twice.md)
+- [Lost gaps kept their segments for good](bugs/lost-gaps-keep-space.md)
+- [`fetch --all` passed although a leaver's log had vanished](bugs/lost-kept-log.md)
+- [A loss of just under a third can need a revocation (open)](bugs/lost-members-stay-active.md)
+- [Lost tables were not recovered after a revocation](bugs/lost-table-never-recounts.md)
+- [A keeper replaced a manifest by a smaller one](bugs/manifest-replaced-by-a-smaller-one.md)
+- [A restarted successor did not vote in the keys that it already had](bugs/merged-cells.md)
+- [A NAT test left a moved router's old address reachable](bugs/nat-test-old-address-reachable.md)
+- [Newcomers evicted lease holders behind a partition](bugs/newcomers-evict-lease-holders.md)
+- [One member kept an old address confirmed](bugs/old-address-confirmed-by-one-member.md)
+- [Old evictions raised a false loss alarm after replacements and joins](bugs/old-evictions-raise-a-false-alarm.md)
+- [An older `store/` beside a newer `membership/` dismissed an evicted holder](bugs/older-store-beside-a-newer-ledger.md)
+- [A home with only an IPv6 relay raised no alarm](bugs/only-an-ipv6-relay-raised-no-alarm.md)
+- [Home nodes chose two relays without IPv4](bugs/only-ipv6-relays.md)
+- [A transient open error kept the last block of a pruned record](bugs/open-error-kept-a-dead-block.md)
+- [An outage during `fetch --all` accused an honest node](bugs/outage-accuses-an-honest-node.md)
+- [A restart with an updated network file canceled a leave](bugs/outdated-table-cancels-a-leave.md)
+- [Open: members can vote in an outdated view](bugs/outdated-view.md)
+- [Uploads to overloaded disks got 503, or a late 429](bugs/overloaded-disks-reported-as-unavailable.md)
+- [The audit passed although the end of a running member's log was zeroed](bugs/own-log-zeroed-tail.md)
+- [A restore failed on a slow downlink with a long round trip](bugs/parallel-connections-on-a-slow-downlink.md)
+- [A healed partition raises an alarm for a repaired eviction](bugs/partition-after-a-repaired-eviction.md)
+- [A killed node forgot its peers' new addresses](bugs/peer-address-lost-in-a-crash.md)
+- [A node that was public only by IPv6 raised no alarm](bugs/public-only-by-ipv6-raised-no-alarm.md)
+- [`put` stopped at its first 408, 413, 429 or 500](bugs/put-stops-at-first-failure.md)
+- [The documented rclone command renamed and merged names with control pictures](bugs/rclone-encodes-names.md)
+- [rclone exited 0 with old bytes, or with an index in place of a directory](bugs/rclone-keeps-other-bytes.md)
+- [The documented rclone command left out names that differ only in Unicode normalization](bugs/rclone-omits-unicode-duplicates.md)
+- [An interrupted rerun of rclone deleted complete local files](bugs/rclone-rerun-deletes-copies.md)
+- [A second rerun of rclone overwrote its backups](bugs/rclone-rerun-overwrites-backups.md)
+- [The documented rclone command exited 0 with empty files](bugs/rclone-writes-empty-files.md)
+- [A read did not ask the former holders behind the nearby members](bugs/read-misses-distant-holders.md)
+- [Reads without a part got 503 on a full downlink](bugs/reads-without-parts-reported-as-unavailable.md)
+- [The redirect for an unclean path escaped it twice](bugs/redirect-escapes-path-twice.md)
+- [Revocations that `revoke` had withheld and refused spread with the next newcomer](bugs/refused-revocation-spreads.md)
+- [Refused uploads were replicated into the space for repairs](bugs/refused-uploads-use-repair-space.md)
+- [The audit accused a rejoined member that had archived its oldest log file](bugs/rejoiner-archives-log.md)
+- [Reads over full links took the leases of relayed nodes](bugs/relayed-leases.md)
+- [A restart during a slow repair stops some writes for a minute on 32 rings (open)](bugs/repair-delays-catch-up-on-many-rings.md)
+- [A repair under a low upload limit sends several times its size (open)](bugs/repair-repeats-under-a-low-upload-limit.md)
+- [Restarts around a later eviction raise an alarm for a repaired one](bugs/restart-drops-the-history-of-a-repaired-eviction.md)
+- [A restart of all members during a restore raised `possible_loss` for an old eviction](bugs/restart-during-a-restore.md)
+- [A restart with empty stores raises an alarm for a repaired eviction](bugs/restart-of-empty-stores.md)
+- [A restore of large records collapsed on a slow downlink](bugs/restore-collapses-on-a-slow-downlink.md)
+- [`restore` gave up on files before its first read had finished](bugs/restore-gives-up-before-first-reply.md)
+- [A late restore of `prune-log/` made kept logs expire early](bugs/restored-log-expires-kept-logs.md)
+- [A full returner stayed joining in a network without a standard capacity](bugs/returner-with-an-oversized-share.md)
+- [Open: returners whose eviction nobody can verify skip the join](bugs/returners-with-forgotten-signers.md)
+- [Revocations and joins just after failures blocked evictions](bugs/revocation-and-joins-block-evictions.md)
+- [`revoke` exited 0 when only a revoked member had confirmed it](bugs/revocation-confirmed-by-a-revoked-member.md)
+- [`revoke` omitted the earlier revocations of keys that had not joined](bugs/revocation-of-an-unlisted-key-not-sent.md)
+- [`revoke` counted joiners that could not become active](bugs/revoke-counts-blocked-joiners.md)
+- [`revoke` counted evicted members through a gateway with a replaced disk](bugs/revoke-counts-evicted-members.md)
+- [`revoke` replaced working members by joiners whose filesystems were too small](bugs/revoke-counts-joiner-with-small-filesystem.md)
+- [`revoke` counted joiners that no peer could connect to](bugs/revoke-counts-unreachable-joiners.md)
+- [`revoke` said "nothing was revoked" although an earlier command had written the revocation](bugs/revoke-denies-a-written-revocation.md)
+- [`revoke` through the revoked node succeeded and reached nobody](bugs/revoke-succeeds-without-effect.md)
+- [`revoke` left 4 members if its gateway had been paused or was restarting](bugs/revoke-through-an-outdated-gateway.md)
+- [A revoked key voted under its first certificate](bugs/revoked-key-at-another-position.md)
+- [A revoked key could store 1/32 of each member's capacity at every start (partly open)](bugs/revoked-key-stores-records.md)
+- [A revoked node handed over to groups that no longer existed](bugs/revoked-node-has-a-stale-view.md)
+- [A revoked node kept its `possible_loss` alarm](bugs/revoked-node-keeps-an-alarm.md)
+- [`prune-log fetch` passed the lost log of a revoked node](bugs/revoked-node-lost-log.md)
+- [Partly open: a revoked side is not notified if both sides have new addresses](bugs/revoked-side-has-new-addresses.md)
+- [A revoked side never learned of its revocation](bugs/revoked-side-is-never-told.md)
+- [The status showed `revoked` without the hand-over alarm](bugs/revoked-state-precedes-the-alarm.md)
+- [Second reservations left other homes without a relay](bugs/second-reservations-starve-homes.md)
+- [`verify_prune_log.py --gateway ""` skipped the digests](bugs/second-verifier-empty-gateway.md)
+- [The Python verifier called a log invalid after one gateway error](bugs/second-verifier-retries.md)
+- [The second verifier called a log invalid under a wrong URL](bugs/second-verifier-wrong-url.md)
+- [A segment that was restored under a running node was unlinked](bugs/segment-restored-while-running.md)
+- [`show` dropped the deletions that only the auditor still had](bugs/show-forked-log.md)
+- [Uploads that waited for slow disks filled the gateway's budget](bugs/slow-disks-fill-the-upload-budget.md)
+- [Large reads got 429 on idle links while disks were slow or hung](bugs/slow-disks-refuse-large-reads.md)
+- [A slow relay between members fails large uploads (open)](bugs/slow-relay-fails-large-uploads.md)
+- [Four small faults of the clients and their documents](bugs/small-client-errors.md)
+- [A newcomer that was far too small entered groups](bugs/small-newcomer-enters-groups.md)
+- [A full member skipped a small record that followed many large ones](bugs/small-record-after-large-ones.md)
+- [A full member skipped small records that would fit](bugs/small-records-skipped.md)
+- [Small uploads overload a slow relay (open)](bugs/small-uploads-overload-a-slow-relay.md)
+- [A measured congestion outlasted its cause](bugs/stale-congestion.md)
+- [A leave or an eviction can race with a step back](bugs/step-back-races-with-departures.md)
+- [Restored members kept stepping back after the quorum was restored](bugs/steps-back-after-the-quorum.md)
+- [A member could publish its certificate without the ring prefixes](bugs/stripped-ring-prefixes.md)
+- [A newcomer that could never join cost other records their seventh copy](bugs/stuck-newcomer-costs-a-copy.md)
+- [Members without IPv4 outvoted a working IPv4 address](bugs/testers-without-ipv4-outvote-an-address.md)
+- [A tied eviction dispute was never resolved](bugs/tied-eviction-dispute.md)
+- [Too many or too long `peers.advertise` entries made the node's record invalid](bugs/too-many-advertised-addresses.md)
+- [A truncated copy of a second leave under 42cce5c passes the audit (open)](bugs/truncated-copy-of-a-second-leave.md)
+- [Truncated logs that 42cce5c kept for others passed the audit](bugs/truncated-log-without-a-manifest.md)
+- [Recovery forgot what a truncated file lacked](bugs/truncated-tail-forgotten.md)
+- [A segment that was truncated in a record's trailing zeros counted as put back](bugs/truncated-zeros-count-as-restored.md)
+- [A leaver exited although no member had its departure](bugs/unannounced-departure.md)
+- [A restored segment without a catalog entry was unlinked](bugs/uncataloged-segment-restored-while-running.md)
+- [404 for a saved record after its unfetchable key was forgotten](bugs/unfetchable-key-forgotten.md)
+- [The audit ignored a lost log once the gateway no longer listed its leaver](bugs/unlisted-leaver.md)
+- [A member with an unmounted disk served an empty log as complete](bugs/unmounted-log-audit.md)
+- [Two ways to advertise addresses that some members cannot dial](bugs/unreachable-relays.md)
+- [Rule 3 ignored unreadable data on a member that no ledger named](bugs/unreadable-data-of-an-unnamed-holder.md)
+- [A leaver dropped unreadable kept logs without an alarm](bugs/unreadable-kept-logs-dropped.md)
+- [404 for a saved record whose last copy gave read errors](bugs/unreadable-last-copy.md)
+- [One unreadable log file kept the other files from auditors](bugs/unreadable-log-file-handover.md)
+- [A damaged copy that could not be replaced counted as a live copy](bugs/unreplaced-copy-counts.md)
+- [A member that could not save its table reported that it was ok](bugs/unsaved-member-table-raised-no-alarm.md)
+- [A member missed both the join and the revocation of a newcomer](bugs/unseen-revoked-newcomer.md)
+- [The upgrade on a full btrfs never started](bugs/upgrade-on-full-btrfs.md)
+- [An upgrade from the first release raises an alarm for a recent, repaired eviction](bugs/upgrade-soon-after-an-eviction.md)
+- [An upgrade raises an alarm for an eviction from before the newcomers' joins](bugs/upgraded-newcomers-lack-a-tombstone.md)
+- [`voting` was true on a node that gave no absent vote](bugs/voting-without-support.md)
+- [A large write was not retried after a member had needed the whole record](bugs/whole-copy-prevented-a-retry.md)

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/checker"
+	"github.com/fenwick-commons/fenwick/internal/testing/checker"
 )
 
 var errViolated = errors.New("the check failed")

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/archive"
+	"github.com/fenwick-commons/fenwick/internal/cli/archive"
 )
 
 func init() {

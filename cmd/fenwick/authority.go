@@ -13,13 +13,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/authority"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/placement"
-	"github.com/fenwick-commons/fenwick/internal/textfile"
-	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/cli/authority"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func init() {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/fenwick-commons/fenwick/internal/bench"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/emulation"
+	"github.com/fenwick-commons/fenwick/internal/lab/bench"
+	"github.com/fenwick-commons/fenwick/internal/lab/emulation"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }

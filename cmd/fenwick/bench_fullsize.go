@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/fenwick-commons/fenwick/internal/bench"
+	"github.com/fenwick-commons/fenwick/internal/lab/bench"
 )
 
 func addFullSizeFlags(flags *pflag.FlagSet, setup *bench.FullSize, baselineDuration time.Duration) {

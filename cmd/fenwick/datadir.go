@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/record"
-	"github.com/fenwick-commons/fenwick/internal/store"
-	"github.com/fenwick-commons/fenwick/internal/vfs"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/storage/store"
 )
 
 func init() { commandConstructors = append(commandConstructors, newInitCommand, newStoreCommand) }

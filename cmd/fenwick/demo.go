@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/demo"
+	"github.com/fenwick-commons/fenwick/internal/lab/demo"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDemoCommand) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func init() { commandConstructors = append(commandConstructors, newDevnetCommand) }

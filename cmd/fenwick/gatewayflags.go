@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/operator"
+	"github.com/fenwick-commons/fenwick/internal/cli/operator"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 // gatewayFlags are the flags of every command that calls a gateway.

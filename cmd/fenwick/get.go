@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/outputfile"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
 func init() { commandConstructors = append(commandConstructors, newGetCommand) }

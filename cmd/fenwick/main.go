@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/printable"
+	"github.com/fenwick-commons/fenwick/internal/platform/printable"
 )
 
 // commandConstructors lists the top-level commands. Each command's file appends to it in init.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/daemon"
+	"github.com/fenwick-commons/fenwick/internal/server/daemon"
 )
 
 func init() { commandConstructors = append(commandConstructors, newNodeCommand) }

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/prunelog"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 const pruneLogPathHelp = "Each PATH is a node's prune-log directory, a directory of fetched or archived log files, or one file.\nThe node may be running."

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 )
 
 // startGatewayWithoutLease reports no lease in the first statusCount replies to a status request. The result is set if its members are listed until then.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fenwick-commons/fenwick/internal/capacity"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/lab/capacity"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func init() { commandConstructors = append(commandConstructors, newSimCommand) }

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/operator"
+	"github.com/fenwick-commons/fenwick/internal/cli/operator"
 )
 
 func init() { commandConstructors = append(commandConstructors, newStatusCommand, newLeaveCommand) }

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/bench/load"
+	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
 )
 
 // configFormat has 7 replicas and an fsync of each block. Garage's index is not synced, which favors Garage.

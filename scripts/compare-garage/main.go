@@ -17,9 +17,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/fenwick-commons/fenwick/internal/bench"
-	"github.com/fenwick-commons/fenwick/internal/bench/load"
-	"github.com/fenwick-commons/fenwick/internal/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/lab/bench"
+	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/bench/load"
-	"github.com/fenwick-commons/fenwick/internal/placement"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
 )
 
 const (

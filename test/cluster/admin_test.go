@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func TestOnlyTheOwnerMakesANodeLeave(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/devnet"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 func TestAuditorFetchesEveryLogThroughOneGateway(t *testing.T) {

@@ -17,13 +17,13 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/record"
-	"github.com/fenwick-commons/fenwick/internal/textfile"
-	"github.com/fenwick-commons/fenwick/internal/transport"
-	"github.com/fenwick-commons/fenwick/internal/transport/p2p"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {

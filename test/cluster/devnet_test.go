@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 func TestPartitionLastsAcrossRestartUntilHeal(t *testing.T) {

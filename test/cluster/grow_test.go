@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 func TestGrowthMovesEveryFileToItsNearestNodes(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 // waitForOutput runs fenwick until its standard output contains every part of expected.

@@ -21,9 +21,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fenwick-commons/fenwick/client"
-	_ "github.com/fenwick-commons/fenwick/internal/daemon" // A change to the node's code must invalidate cached test results.
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	_ "github.com/fenwick-commons/fenwick/internal/server/daemon" // A change to the node's code must invalidate cached test results.
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/health"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
 
 func TestAuditReportsLogThatRunningNodeOrLeaverHasLost(t *testing.T) {

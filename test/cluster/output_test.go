@@ -12,11 +12,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/gateway"
-	"github.com/fenwick-commons/fenwick/internal/gateway/fakenode"
-	"github.com/fenwick-commons/fenwick/internal/outputfile"
-	"github.com/fenwick-commons/fenwick/internal/record"
-	"github.com/fenwick-commons/fenwick/internal/tree"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
+	"github.com/fenwick-commons/fenwick/internal/server/gateway"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
 )
 
 // startFakeGateway returns the URL of a gateway of node.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 // requireUnavailable requires that a write of item through node gets 503 with Retry-After within 30 seconds.

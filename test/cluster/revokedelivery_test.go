@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/datadir"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func (c *testCluster) buildRevokeArguments(gatewayURL string, targets ...devnet.Node) []string {

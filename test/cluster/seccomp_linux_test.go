@@ -22,8 +22,8 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 // expandSystemCalls replaces systemd's group names by their system calls.

@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/record"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 // archiveLockPort is below the ports of a devnet.

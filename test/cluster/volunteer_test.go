@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/devnet"
-	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/textfile"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 )
 
 func TestVolunteerJoinsAndIsRevoked(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fenwick-commons/fenwick/internal/checker"
+	"github.com/fenwick-commons/fenwick/internal/testing/checker"
 )
 
 var (

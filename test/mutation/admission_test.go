@@ -2,17 +2,17 @@ package mutation
 
 func init() {
 	registerMutations("admission", []mutation{
-		{"position without the public key", detectByTest("authority", "TestOldBackupIssuesDistinctPositions"), []edit{
-			{"authority/admit.go", "copy(position[balancedPrefixSize:], applicant.PublicKey[:])", ""},
+		{"position without the public key", detectByTest("cli/authority", "TestOldBackupIssuesDistinctPositions"), []edit{
+			{"cli/authority/admit.go", "copy(position[balancedPrefixSize:], applicant.PublicKey[:])", ""},
 		}},
-		{"revocation restored without its signature", detectByTest("authority", "TestLedgerIsRebuiltFromMembers"), []edit{
-			{"authority/ledger.go", "revocation.Signature == member.RevocationSignature", "true"},
+		{"revocation restored without its signature", detectByTest("cli/authority", "TestLedgerIsRebuiltFromMembers"), []edit{
+			{"cli/authority/ledger.go", "revocation.Signature == member.RevocationSignature", "true"},
 		}},
-		{"no verification of ring prefixes", detectByTest("identity", "TestSignaturesCoverRingPrefixes"), []edit{
-			{"identity/certificate.go", "c != c.WithoutRings() &&", "false &&"},
+		{"no verification of ring prefixes", detectByTest("core/identity", "TestSignaturesCoverRingPrefixes"), []edit{
+			{"core/identity/certificate.go", "c != c.WithoutRings() &&", "false &&"},
 		}},
-		{"logged group of another ring", detectByTest("prunelog", "TestVerifiersCheckRings/member of another ring"), []edit{
-			{"prunelog/rings.go", "index < quorum.GroupSize &&", "false &&"},
+		{"logged group of another ring", detectByTest("storage/prunelog", "TestVerifiersCheckRings/member of another ring"), []edit{
+			{"storage/prunelog/rings.go", "index < quorum.GroupSize &&", "false &&"},
 		}},
 	})
 }

@@ -2,17 +2,17 @@ package mutation
 
 func init() {
 	registerMutations("revocation", []mutation{
-		{"a node with a lease dials no bootstrap peer", detectByTest("sim", "TestRevokedSideWithLeasesDialsItsBootstrapPeer/newcomer"), []edit{
-			{"membership/exchange.go", "s.probeBootstrapPeers()", ""},
+		{"a node with a lease dials no bootstrap peer", detectByTest("testing/sim", "TestRevokedSideWithLeasesDialsItsBootstrapPeer/newcomer"), []edit{
+			{"protocol/membership/exchange.go", "s.probeBootstrapPeers()", ""},
 		}},
-		{"a revoked node keeps its contact to itself", detectByTest("sim", "TestRevokedSideWithLeasesDialsItsBootstrapPeer/evicted founder"), []edit{
-			{"membership/handoverview.go", "s.notifyRevokedPeers(members[sourceIndex])", ""},
+		{"a revoked node keeps its contact to itself", detectByTest("testing/sim", "TestRevokedSideWithLeasesDialsItsBootstrapPeer/evicted founder"), []edit{
+			{"protocol/membership/handoverview.go", "s.notifyRevokedPeers(members[sourceIndex])", ""},
 		}},
-		{"a new address waits for the periodic save", detectByTest("membership", "TestNewAddressOfAPeerSurvivesAPowerLoss"), []edit{
-			{"membership/merge.go", "!slices.Equal(previous.Addresses, member.Addresses)", "false"},
+		{"a new address waits for the periodic save", detectByTest("protocol/membership", "TestNewAddressOfAPeerSurvivesAPowerLoss"), []edit{
+			{"protocol/membership/merge.go", "!slices.Equal(previous.Addresses, member.Addresses)", "false"},
 		}},
-		{"an undecided eviction is outvoted", detectByTest("membership", "TestReturnersAssumeEvictionsWithForgottenSigners"), []edit{
-			{"lease/holder.go", "!hasLease && h.isDisputeOverdue(round)", "false"},
+		{"an undecided eviction is outvoted", detectByTest("protocol/membership", "TestReturnersAssumeEvictionsWithForgottenSigners"), []edit{
+			{"rules/lease/holder.go", "!hasLease && h.isDisputeOverdue(round)", "false"},
 		}},
 	})
 }

@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("clean stop", []mutation{
-		{"catalog is not flushed", detectByTest("sim", "TestCleanStopCatalogsTheLastUpload"), []edit{
-			{"node/node.go", "_ = n.store.FlushCatalog()", ""},
+		{"catalog is not flushed", detectByTest("testing/sim", "TestCleanStopCatalogsTheLastUpload"), []edit{
+			{"server/node/node.go", "_ = n.store.FlushCatalog()", ""},
 		}},
 	})
 }

@@ -2,23 +2,23 @@ package mutation
 
 func init() {
 	registerMutations("confirmation", []mutation{
-		{"receipt with 3 unaware members", detectByTest("sim", "TestNewcomerGivesNoReceiptUntilConfirmed"), []edit{
-			{"membership/confirmation.go", "if len(unaware) > ", "if len(unaware)-1 > "},
+		{"receipt with 3 unaware members", detectByTest("testing/sim", "TestNewcomerGivesNoReceiptUntilConfirmed"), []edit{
+			{"protocol/membership/confirmation.go", "if len(unaware) > ", "if len(unaware)-1 > "},
 		}},
-		{"restart confirms a take-over", detectByTest("sim", "TestNewcomerGivesNoReceiptUntilConfirmed"), []edit{
-			{"membership/service.go", " Unconfirmed: saved.Unconfirmed,", ""},
+		{"restart confirms a take-over", detectByTest("testing/sim", "TestNewcomerGivesNoReceiptUntilConfirmed"), []edit{
+			{"protocol/membership/service.go", " Unconfirmed: saved.Unconfirmed,", ""},
 		}},
-		{"confirmation is not saved", detectByTest("sim", "TestConfirmationIsDurable"), []edit{
-			{"membership/gossip.go", "s.state.saveChanges()", "error(nil)"},
+		{"confirmation is not saved", detectByTest("testing/sim", "TestConfirmationIsDurable"), []edit{
+			{"protocol/membership/gossip.go", "s.state.saveChanges()", "error(nil)"},
 		}},
-		{"grant before the confirmation", detectByTest("sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"membership/lease.go", " && !standing.IsActivationUnconfirmed", ""},
+		{"grant before the confirmation", detectByTest("testing/sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
+			{"protocol/membership/lease.go", " && !standing.IsActivationUnconfirmed", ""},
 		}},
-		{"eviction vote before the confirmation", detectByTest("sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"membership/eviction.go", "standing.IsActivationUnconfirmed || ", ""},
+		{"eviction vote before the confirmation", detectByTest("testing/sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
+			{"protocol/membership/eviction.go", "standing.IsActivationUnconfirmed || ", ""},
 		}},
-		{"eviction vote just after the confirmation", detectByTest("sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"membership/eviction.go", " || now < s.confirmation.abstainingUntil", ""},
+		{"eviction vote just after the confirmation", detectByTest("testing/sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
+			{"protocol/membership/eviction.go", " || now < s.confirmation.abstainingUntil", ""},
 		}},
 	})
 }

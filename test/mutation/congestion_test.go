@@ -2,14 +2,14 @@ package mutation
 
 func init() {
 	registerMutations("congestion", []mutation{
-		{"fast replies end no congestion", detectByTest("rpc", "TestCongestionEndsWithItsCause/fast writes"), []edit{
-			{"rpc/queuedelay.go", "c.queueDelay = min(c.queueDelay, toleratedQueueDelay)", ""},
+		{"fast replies end no congestion", detectByTest("peer/rpc", "TestCongestionEndsWithItsCause/fast writes"), []edit{
+			{"peer/rpc/queuedelay.go", "c.queueDelay = min(c.queueDelay, toleratedQueueDelay)", ""},
 		}},
-		{"a partition ends no congestion", detectByTest("rpc", "TestCongestionEndsWithItsCause/partition"), []edit{
-			{"rpc/client.go", "c.observeFailure(now)", ""},
+		{"a partition ends no congestion", detectByTest("peer/rpc", "TestCongestionEndsWithItsCause/partition"), []edit{
+			{"peer/rpc/client.go", "c.observeFailure(now)", ""},
 		}},
-		{"a congested read requests first parts", detectByTest("sim", "TestCongestedReadRequestsNoFirstParts"), []edit{
-			{"replication/earlyparts.go", "s.Client.GetCongestion() > 0", "false"},
+		{"a congested read requests first parts", detectByTest("testing/sim", "TestCongestedReadRequestsNoFirstParts"), []edit{
+			{"protocol/replication/earlyparts.go", "s.Client.GetCongestion() > 0", "false"},
 		}},
 	})
 }

@@ -9,20 +9,20 @@ import (
 
 var controlDirectory = flag.String("control-dir", "", "absolute path of the directory into which TestControls builds fenwick-NAME for each control")
 
-// controls each bring back a known failure, to show that a benchmark can see it. See journal/controls.md.
+// controls each bring back a known failure, to show that a benchmark can see it. See journal/decisions/controls.md.
 var controls = map[string][]edit{
 	// One audit runs at a time, and waits up to 30 s for every member.
 	"serial-audits": {
-		{"prune/scheduler.go", "s.runningCount < maxAuditCount", "s.runningCount < 1"},
-		{"prune/survey.go", "s.Client.GetHealth(member).IsStalled", "false"},
-		{"prune/service.go", "s.Network.ProofLifetime() * 7 / 8", "30 * time.Second"},
-		{"prune/audit.go", "r.collectProofs()", "r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize\nr.collectProofs()"},
+		{"protocol/prune/scheduler.go", "s.runningCount < maxAuditCount", "s.runningCount < 1"},
+		{"protocol/prune/survey.go", "s.Client.GetHealth(member).IsStalled", "false"},
+		{"protocol/prune/service.go", "s.Network.ProofLifetime() * 7 / 8", "30 * time.Second"},
+		{"protocol/prune/audit.go", "r.collectProofs()", "r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize\nr.collectProofs()"},
 	},
 	// Every attempt starts at the lowest key.
 	"fixed-order": {
-		{"prune/scheduler.go", "candidates, timeout := s.cells,", "candidates, timeout := s.cells[:min(len(s.cells), 1)],"},
-		{"prune/scheduler.go", "state.remainder[0].First =", "_ ="},
-		{"prune/scheduler.go", "s.service.failedAuditCount.Add(1)", "s.service.failedAuditCount.Add(1)\nstate.remainder = nil"},
+		{"protocol/prune/scheduler.go", "candidates, timeout := s.cells,", "candidates, timeout := s.cells[:min(len(s.cells), 1)],"},
+		{"protocol/prune/scheduler.go", "state.remainder[0].First =", "_ ="},
+		{"protocol/prune/scheduler.go", "s.service.failedAuditCount.Add(1)", "s.service.failedAuditCount.Add(1)\nstate.remainder = nil"},
 	},
 }
 
@@ -35,7 +35,7 @@ func TestControls(t *testing.T) {
 			case *controlDirectory != "":
 				arguments = append(arguments, "-o", filepath.Join(*controlDirectory, "fenwick-"+name), "./cmd/fenwick")
 			case *shouldMutate:
-				arguments = append(arguments, "./internal/prune")
+				arguments = append(arguments, "./internal/protocol/prune")
 			default:
 				return
 			}

@@ -2,23 +2,23 @@ package mutation
 
 func init() {
 	registerMutations("deadline", []mutation{
-		{"a deferred member adopts no deadline", detectByTest("sim", "TestSuccessorOfASuccessorKeepsTheDeadline"), []edit{
-			{"replication/deferral.go", "s.Membership.ShortenDeferral(deferred.cell.Range, delay)", ""},
+		{"a deferred member adopts no deadline", detectByTest("testing/sim", "TestSuccessorOfASuccessorKeepsTheDeadline"), []edit{
+			{"protocol/replication/deferral.go", "s.Membership.ShortenDeferral(deferred.cell.Range, delay)", ""},
 		}},
-		{"a second eviction restarts the deadline", detectByTest("replication", "TestOnlyAnInactiveMemberPassesItsDeadlineOn"), []edit{
-			{"replication/deadlines.go", "repairAt = min(repairAt, known.repairAt)", "_ = known"},
+		{"a second eviction restarts the deadline", detectByTest("protocol/replication", "TestOnlyAnInactiveMemberPassesItsDeadlineOn"), []edit{
+			{"protocol/replication/deadlines.go", "repairAt = min(repairAt, known.repairAt)", "_ = known"},
 		}},
-		{"a finished repair passes its deadline on", detectByTest("sim", "TestFinishedRepairPassesNoDeadlineOn"), []edit{
-			{"replication/deadlines.go", " && !isActive(other.position)", ""},
+		{"a finished repair passes its deadline on", detectByTest("testing/sim", "TestFinishedRepairPassesNoDeadlineOn"), []edit{
+			{"protocol/replication/deadlines.go", " && !isActive(other.position)", ""},
 		}},
-		{"a deferred cell ignores a growing deficit", detectByTest("sim", "TestDeferredMemberFindsAWriteWithoutAHint"), []edit{
-			{"voting/deferral.go", "case p.HasMissedWrite:", "case false:"},
+		{"a deferred cell ignores a growing deficit", detectByTest("testing/sim", "TestDeferredMemberFindsAWriteWithoutAHint"), []edit{
+			{"rules/voting/deferral.go", "case p.HasMissedWrite:", "case false:"},
 		}},
-		{"a blocked newcomer is due", detectByTest("sim", "TestBlockedNewcomerJustifiesNoDeferral"), []edit{
-			{"replication/summary.go", "answer.IsJoinBlocked = s.isJoinBlocked(standing)", ""},
+		{"a blocked newcomer is due", detectByTest("testing/sim", "TestBlockedNewcomerJustifiesNoDeferral"), []edit{
+			{"protocol/replication/summary.go", "answer.IsJoinBlocked = s.isJoinBlocked(standing)", ""},
 		}},
-		{"refused uploads are fetched as repairs", detectByTest("sim", "TestRefusedUploadsStayOutOfTheRepairSpace"), []edit{
-			{"replication/refused.go", "return size > 0 &&", "return false &&"},
+		{"refused uploads are fetched as repairs", detectByTest("testing/sim", "TestRefusedUploadsStayOutOfTheRepairSpace"), []edit{
+			{"protocol/replication/refused.go", "return size > 0 &&", "return false &&"},
 		}},
 	})
 }

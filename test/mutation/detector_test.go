@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/sim"
+	"github.com/fenwick-commons/fenwick/internal/testing/sim"
 )
 
 // maxProcessorCount limits GOMAXPROCS of each detector, because as many detectors run at once as there are processors.
@@ -47,7 +47,7 @@ func detectByCheck(check sim.Check, forcedFaults ...string) detector {
 	for _, name := range forcedFaults {
 		flags = append(flags, "-sim.fault", name)
 	}
-	return detector{"sim", "TestSeeds", flags, regexp.MustCompile(`seed \d+: check ` + string(check) + ` failed.*`)}
+	return detector{"testing/sim", "TestSeeds", flags, regexp.MustCompile(`seed \d+: check ` + string(check) + ` failed.*`)}
 }
 
 func (d detector) checkTestExists() error {
@@ -87,8 +87,8 @@ func TestDetectorRequiresTestFailure(t *testing.T) {
 		t.Skip("-mutate is not set")
 	}
 	for replacement, expected := range map[string]error{"const sectorSize = undefined": errBuildFailed, "const sectorSize = 1 << 9": errSurvived} {
-		overlayPath := writeOverlay(t, []edit{{"vfs/memfs/file.go", "const sectorSize = 512", replacement}})
-		if _, err := detectByTest("vfs/memfs", "TestCrashDropsOnlyUnsyncedChanges").detectFailure(t.Context(), overlayPath); !errors.Is(err, expected) {
+		overlayPath := writeOverlay(t, []edit{{"testing/memfs/file.go", "const sectorSize = 512", replacement}})
+		if _, err := detectByTest("testing/memfs", "TestCrashDropsOnlyUnsyncedChanges").detectFailure(t.Context(), overlayPath); !errors.Is(err, expected) {
 			t.Errorf("detectFailure with %q = %v, expected %v", replacement, err, expected)
 		}
 	}

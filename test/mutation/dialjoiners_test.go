@@ -2,11 +2,11 @@ package mutation
 
 func init() {
 	registerMutations("dialjoiners", []mutation{
-		{"no member dials a waiting joiner", detectByTest("membership", "TestUndialableMembersDialAWaitingJoiner"), []edit{
-			{"membership/service.go", "s.runtime.Go(s.runJoinerDials)", ""},
+		{"no member dials a waiting joiner", detectByTest("protocol/membership", "TestUndialableMembersDialAWaitingJoiner"), []edit{
+			{"protocol/membership/service.go", "s.runtime.Go(s.runJoinerDials)", ""},
 		}},
-		{"a displaced member does not dial the joiner", detectByTest("membership", "TestEveryAffectedMemberListsTheJoiner"), []edit{
-			{"membership/dialjoiners.go", "activeCount <= quorum.PanelSize;", "activeCount < 0;"},
+		{"a displaced member does not dial the joiner", detectByTest("protocol/membership", "TestEveryAffectedMemberListsTheJoiner"), []edit{
+			{"protocol/membership/dialjoiners.go", "activeCount <= quorum.PanelSize;", "activeCount < 0;"},
 		}},
 	})
 }

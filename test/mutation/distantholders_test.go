@@ -1,10 +1,10 @@
 package mutation
 
 func init() {
-	withSpace := detectByTest("sim", "TestEmptiedGroupFindsDistantHolders/with space")
+	withSpace := detectByTest("testing/sim", "TestEmptiedGroupFindsDistantHolders/with space")
 	registerMutations("voting", []mutation{
-		{"rule 3 needs no distant source", detectByTest("voting", "TestGroupWithoutHistoryNeedsDistantSources"), []edit{{"voting/verdict.go", "&& s.HasUnaskedDistant &&", "&& false &&"}}},
-		{"distant members end at any 7 active ones", withSpace, []edit{{"membership/view.go", "member.Incarnation == 0 && member.GetStateSequence() == 0", "true"}}},
-		{"full node adopts no distant holder", detectByTest("sim", "TestEmptiedGroupFindsDistantHolders/without space"), []edit{{"replication/reconcile.go", "result.answer.Parts[0].Count > 0", "false"}}},
+		{"rule 3 needs no distant source", detectByTest("rules/voting", "TestGroupWithoutHistoryNeedsDistantSources"), []edit{{"rules/voting/verdict.go", "&& s.HasUnaskedDistant &&", "&& false &&"}}},
+		{"distant members end at any 7 active ones", withSpace, []edit{{"protocol/membership/view.go", "member.Incarnation == 0 && member.GetStateSequence() == 0", "true"}}},
+		{"full node adopts no distant holder", detectByTest("testing/sim", "TestEmptiedGroupFindsDistantHolders/without space"), []edit{{"protocol/replication/reconcile.go", "result.answer.Parts[0].Count > 0", "false"}}},
 	})
 }

@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("downloaddeadline", []mutation{
-		{"a late download is reported as an outage", detectByTest("sim", "TestLargeReadErrorAtDeadline/slow link"), []edit{
-			{"replication/download.go", "r.isDownloadLate = true", "r.isDownloadLate = false"},
+		{"a late download is reported as an outage", detectByTest("testing/sim", "TestLargeReadErrorAtDeadline/slow link"), []edit{
+			{"protocol/replication/download.go", "r.isDownloadLate = true", "r.isDownloadLate = false"},
 		}},
 	})
 }

@@ -2,11 +2,11 @@ package mutation
 
 func init() {
 	registerMutations("repairspace", []mutation{
-		{"a key list ends with the first record that does not fit", detectByTest("sim", "TestFullMemberFetchesSmallRecordAfterManyLargeOnes"), []edit{
-			{"replication/fetch.go", " && !f.service.hasSpaceFor(1)", ""},
+		{"a key list ends with the first record that does not fit", detectByTest("testing/sim", "TestFullMemberFetchesSmallRecordAfterManyLargeOnes"), []edit{
+			{"protocol/replication/fetch.go", " && !f.service.hasSpaceFor(1)", ""},
 		}},
-		{"the complete part of a split cell has no retry", detectByTest("sim", "TestFullCellIsComparedAgainAfterASplit"), []edit{
-			{"replication/repair.go", "len(complete) > 0 {", "len(complete) < 0 {"},
+		{"the complete part of a split cell has no retry", detectByTest("testing/sim", "TestFullCellIsComparedAgainAfterASplit"), []edit{
+			{"protocol/replication/repair.go", "len(complete) > 0 {", "len(complete) < 0 {"},
 		}},
 	})
 }

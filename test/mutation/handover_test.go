@@ -2,17 +2,17 @@ package mutation
 
 func init() {
 	registerMutations("handover", []mutation{
-		{"failed transfer is not retried", detectByTest("sim", "TestLeaverHandsOverItsLog/after an outage"), []edit{
-			{"logkeeper/handover.go", "if result.shouldRetry(mayRetry) {", "if false {"},
+		{"failed transfer is not retried", detectByTest("testing/sim", "TestLeaverHandsOverItsLog/after an outage"), []edit{
+			{"server/logkeeper/handover.go", "if result.shouldRetry(mayRetry) {", "if false {"},
 		}},
-		{"departure without a manifest", detectByTest("sim", "TestLeaverHandsOverItsLog/after refusals"), []edit{
-			{"logkeeper/handover.go", "isFinished || announced.copyCount > 0", "announced.copyCount >= 0"},
+		{"departure without a manifest", detectByTest("testing/sim", "TestLeaverHandsOverItsLog/after refusals"), []edit{
+			{"server/logkeeper/handover.go", "isFinished || announced.copyCount > 0", "announced.copyCount >= 0"},
 		}},
-		{"partial copy passes", detectByTest("prunelog", "TestFetchAllReportsPartialCopyOfLeaversLog"), []edit{
-			{"prunelog/networklog.go", "missingErr == nil && !isFound[file] &&", "false && !isFound[file] &&"},
+		{"partial copy passes", detectByTest("storage/prunelog", "TestFetchAllReportsPartialCopyOfLeaversLog"), []edit{
+			{"storage/prunelog/networklog.go", "missingErr == nil && !isFound[file] &&", "false && !isFound[file] &&"},
 		}},
-		{"one sender fills the allowance", detectByTest("logkeeper", "TestOneSenderLeavesSpaceForOthers"), []edit{
-			{"logkeeper/allowance.go", " - shareBytes/freeShareDivisor", ""},
+		{"one sender fills the allowance", detectByTest("server/logkeeper", "TestOneSenderLeavesSpaceForOthers"), []edit{
+			{"server/logkeeper/allowance.go", " - shareBytes/freeShareDivisor", ""},
 		}},
 	})
 }

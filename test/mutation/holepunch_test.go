@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("hole punch", []mutation{
-		{"no backoff", detectByTest("transport/p2p", "TestFailedHolePunchBacksOff"), []edit{
-			{"transport/p2p/holepunch.go", "index = min(index+1, len(delays)-1)", "index = 0"},
+		{"no backoff", detectByTest("peer/p2p", "TestFailedHolePunchBacksOff"), []edit{
+			{"peer/p2p/holepunch.go", "index = min(index+1, len(delays)-1)", "index = 0"},
 		}},
 	})
 }

@@ -2,20 +2,20 @@ package mutation
 
 func init() {
 	registerMutations("ipv6relays", []mutation{
-		{"both relays may lack IPv4", detectByTest("transport/p2p", "TestOneReservationIsKeptForARelayWithIPv4"), []edit{
-			{"transport/p2p/reservation.go", "other != key && lacksIPv4(other)", "other != key && false"},
+		{"both relays may lack IPv4", detectByTest("peer/p2p", "TestOneReservationIsKeptForARelayWithIPv4"), []edit{
+			{"peer/p2p/reservation.go", "other != key && lacksIPv4(other)", "other != key && false"},
 		}},
-		{"a relay without IPv4 costs the priority for one with it", detectByTest("transport/p2p", "TestRelayWithoutIPv4DoesNotCostThePriorityForOneWithIt"), []edit{
-			{"transport/p2p/reservation.go", "needsIPv4 := slices.ContainsFunc(relayAddresses, mayUseIPv4)", "needsIPv4 := false"},
+		{"a relay without IPv4 costs the priority for one with it", detectByTest("peer/p2p", "TestRelayWithoutIPv4DoesNotCostThePriorityForOneWithIt"), []edit{
+			{"peer/p2p/reservation.go", "needsIPv4 := slices.ContainsFunc(relayAddresses, mayUseIPv4)", "needsIPv4 := false"},
 		}},
-		{"a node with only an IPv6 relay raises no alarm", detectByTest("transport/p2p", "TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm"), []edit{
-			{"transport/p2p/nat.go", "n.ipv6OnlySince = readClock()", "n.ipv6OnlySince = 0"},
+		{"a node with only an IPv6 relay raises no alarm", detectByTest("peer/p2p", "TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm"), []edit{
+			{"peer/p2p/nat.go", "n.ipv6OnlySince = readClock()", "n.ipv6OnlySince = 0"},
 		}},
-		{"a requested dial ends at a filtered address", detectByTest("transport/p2p", "TestRequestedDialReachesAnAddressAfterFilteredOnes"), []edit{
-			{"transport/p2p/dialrequest.go", "if cancel(); err == nil {", "if cancel(); err == nil || err == context.DeadlineExceeded {"},
+		{"a requested dial ends at a filtered address", detectByTest("peer/p2p", "TestRequestedDialReachesAnAddressAfterFilteredOnes"), []edit{
+			{"peer/p2p/dialrequest.go", "if cancel(); err == nil {", "if cancel(); err == nil || err == context.DeadlineExceeded {"},
 		}},
-		{"a node that is public only by IPv6 raises no alarm", detectByTest("transport/p2p", "TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm"), []edit{
-			{"transport/p2p/reachability.go", "(r.isIPv6Only() || r.isPrivate()", "(r.isPrivate()"},
+		{"a node that is public only by IPv6 raises no alarm", detectByTest("peer/p2p", "TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm"), []edit{
+			{"peer/p2p/reachability.go", "(r.isIPv6Only() || r.isPrivate()", "(r.isPrivate()"},
 		}},
 	})
 }

@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("joiner survey", []mutation{
-		{"a missing address is not reported", detectByTest("sim", "TestSurveyReportsAJoinerWithoutAnAddress"), []edit{
-			{"node/operator.go", "n.replication.IsWaitingForAddress()", "false"},
+		{"a missing address is not reported", detectByTest("testing/sim", "TestSurveyReportsAJoinerWithoutAnAddress"), []edit{
+			{"server/node/operator.go", "n.replication.IsWaitingForAddress()", "false"},
 		}},
 	})
 }

@@ -3,9 +3,9 @@ package mutation
 func init() {
 	const uncatalogedTest = "TestUncatalogedSegmentThatIsCompletedWhileOpenKeepsItsRecords"
 	registerMutations("lost gaps", []mutation{
-		{"uncataloged tail is not scanned", detectByTest("store", uncatalogedTest), []edit{{"store/salvage.go", "lost.add(tail...)", "lost.add(tail[:0]...)"}}},
-		{"hole covers an uncataloged tail", detectByTest("store", uncatalogedTest), []edit{{"store/reclaim.go", "target.mayBeTruncated && ", "false && "}}},
-		{"leaver ignores a completed segment", detectByTest("sim", "TestLeaverHandsOverARestoredSegment/truncated"), []edit{{"node/leave.go", "n.store.CheckRestoredData() == nil", "true"}}},
-		{"leaver ignores an unknown segment", detectByTest("sim", "TestLeaverHandsOverARestoredSegment/missing"), []edit{{"store/salvage.go", "s.hasUnknownSegment.Load() || ", ""}}},
+		{"uncataloged tail is not scanned", detectByTest("storage/store", uncatalogedTest), []edit{{"storage/store/salvage.go", "lost.add(tail...)", "lost.add(tail[:0]...)"}}},
+		{"hole covers an uncataloged tail", detectByTest("storage/store", uncatalogedTest), []edit{{"storage/store/reclaim.go", "target.mayBeTruncated && ", "false && "}}},
+		{"leaver ignores a completed segment", detectByTest("testing/sim", "TestLeaverHandsOverARestoredSegment/truncated"), []edit{{"server/node/leave.go", "n.store.CheckRestoredData() == nil", "true"}}},
+		{"leaver ignores an unknown segment", detectByTest("testing/sim", "TestLeaverHandsOverARestoredSegment/missing"), []edit{{"storage/store/salvage.go", "s.hasUnknownSegment.Load() || ", ""}}},
 	})
 }

@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("lying source", []mutation{
-		{"2 liars account for an eviction", detectByTest("sim", "TestLiarsAccountForNoForgottenEviction"), []edit{
-			{"voting/forgotten.go", "count >= quorum.Intersecting", "count >= quorum.MaxMissing"},
+		{"2 liars account for an eviction", detectByTest("testing/sim", "TestLiarsAccountForNoForgottenEviction"), []edit{
+			{"rules/voting/forgotten.go", "count >= quorum.Intersecting", "count >= quorum.MaxMissing"},
 		}},
 	})
 }

@@ -2,14 +2,14 @@ package mutation
 
 func init() {
 	registerMutations("departing node", []mutation{
-		{"an outdated table cancels a leave", detectByTest("sim", "TestOutdatedTableCancelsNoLeave"), []edit{
-			{"node/leave.go", "!n.membership.SyncWithPanel()", "false"},
+		{"an outdated table cancels a leave", detectByTest("testing/sim", "TestOutdatedTableCancelsNoLeave"), []edit{
+			{"server/node/leave.go", "!n.membership.SyncWithPanel()", "false"},
 		}},
-		{"a revoked node keeps its loss alarm", detectByTest("sim", "TestRevocationClearsTheOwnLossAlarm"), []edit{
-			{"replication/handover.go", "{alarmPossibleLoss, ", "{"},
+		{"a revoked node keeps its loss alarm", detectByTest("testing/sim", "TestRevocationClearsTheOwnLossAlarm"), []edit{
+			{"protocol/replication/handover.go", "{alarmPossibleLoss, ", "{"},
 		}},
-		{"the hand-over alarm follows the revoked state", detectByTest("sim", "TestFirstRevokedStatusHasTheHandOverAlarm"), []edit{
-			{"replication/service.go", "stats.Alarms = append(stats.Alarms, handOverText)", ""},
+		{"the hand-over alarm follows the revoked state", detectByTest("testing/sim", "TestFirstRevokedStatusHasTheHandOverAlarm"), []edit{
+			{"protocol/replication/service.go", "stats.Alarms = append(stats.Alarms, handOverText)", ""},
 		}},
 	})
 }

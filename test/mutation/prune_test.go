@@ -1,15 +1,15 @@
 package mutation
 
-import "github.com/fenwick-commons/fenwick/internal/sim"
+import "github.com/fenwick-commons/fenwick/internal/testing/sim"
 
 func init() {
 	registerMutations("prune", []mutation{
 		{"proof quorum 5", detectByCheck(sim.CheckProofQuorum), []edit{
-			{"quorum/quorum.go", "Proof = 6", "Proof = 5"},
+			{"core/quorum/quorum.go", "Proof = 6", "Proof = 5"},
 		}},
 		// A digest of the bytes cannot be computed from the index, so the pruner is mutated to accept a digest of the key.
 		{"proofs answered from the index", detectByCheck(sim.CheckPossession, "damaged records"), []edit{
-			{"prune/prover.go", "if !isFinished {", `
+			{"protocol/prune/prover.go", "if !isFinished {", `
 			held, digests = proof.NewBitmap(len(request.Keys)), make([]proof.Digest, len(request.Keys))
 			for index, key := range request.Keys {
 				if count, _ := s.Store.CountRange(record.Span(key)); count > 0 {
@@ -18,54 +18,54 @@ func init() {
 				}
 			}
 			if !isFinished {`},
-			{"prune/prover.go", "digests[index] = digest\n", "_, digests[index] = digest, proof.NewDigester(job.nonce).Compute(keys[index][:])\n"},
+			{"protocol/prune/prover.go", "digests[index] = digest\n", "_, digests[index] = digest, proof.NewDigester(job.nonce).Compute(keys[index][:])\n"},
 		}},
 		{"no exclusion rule", detectByCheck(sim.CheckExclusion, "flapping member"), []edit{
-			{"prune/guard.go", "entry.canceled.Set(index)", "_ = index"},
+			{"protocol/prune/guard.go", "entry.canceled.Set(index)", "_ = index"},
 		}},
 		{"no proof expiry", detectByCheck(sim.CheckProofAge, "pruner frozen after its proofs"), []edit{
-			{"prune/commit.go", "c.age >= c.proofLifetime", "false"},
+			{"protocol/prune/commit.go", "c.age >= c.proofLifetime", "false"},
 		}},
 		{"deletion before the log", detectByCheck(sim.CheckLoggedFirst), []edit{
-			{"prune/commit.go", "err := reservation.AppendIntent(intent); err != nil", "err := error(nil); err != nil"},
-			{"prune/commit.go", "err := reservation.AppendOutcome(", `if removal != nil {
+			{"protocol/prune/commit.go", "err := reservation.AppendIntent(intent); err != nil", "err := error(nil); err != nil"},
+			{"protocol/prune/commit.go", "err := reservation.AppendOutcome(", `if removal != nil {
 				_ = removal.Commit()
 			}
 			_ = reservation.AppendIntent(intent)
 			err := reservation.AppendOutcome(`},
 		}},
 		{"pruning switched off", detectByCheck(sim.CheckConvergence), []edit{
-			{"node/node.go", "n.prune.Start()", ""},
+			{"server/node/node.go", "n.prune.Start()", ""},
 		}},
-		{"no group recheck at deletion", detectByTest("sim", "TestAuditIsCheckedAtDeletion/group changes"), []edit{
-			{"prune/commit.go", "!c.isSameGroup ||", ""},
+		{"no group recheck at deletion", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/group changes"), []edit{
+			{"protocol/prune/commit.go", "!c.isSameGroup ||", ""},
 		}},
-		{"deletion of retained keys", detectByTest("sim", "TestAuditIsCheckedAtDeletion/pruner retains the key"), []edit{
-			{"prune/commit.go", "c.isRetained ||", ""},
+		{"deletion of retained keys", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner retains the key"), []edit{
+			{"protocol/prune/commit.go", "c.isRetained ||", ""},
 		}},
-		{"proof cancels no audit", detectByTest("sim", "TestAuditIsCheckedAtDeletion/pruner gives a proof"), []edit{
-			{"prune/prover.go", "s.Guard.CancelAudits(keys...)", ""},
+		{"proof cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a proof"), []edit{
+			{"protocol/prune/prover.go", "s.Guard.CancelAudits(keys...)", ""},
 		}},
-		{"receipt cancels no audit", detectByTest("sim", "TestAuditIsCheckedAtDeletion/pruner gives a receipt"), []edit{
-			{"replication/write.go", "s.CancelAudits(header.Key)", ""},
+		{"receipt cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a receipt"), []edit{
+			{"protocol/replication/write.go", "s.CancelAudits(header.Key)", ""},
 		}},
-		{"no verification of proofs", detectByTest("sim", "TestDeletionNeedsSixValidProofs/invalid signature"), []edit{
-			{"prune/round.go", "member.Certificate.PublicKey) == nil", "member.Certificate.PublicKey) == nil || true"},
+		{"no verification of proofs", detectByTest("testing/sim", "TestDeletionNeedsSixValidProofs/invalid signature"), []edit{
+			{"protocol/prune/round.go", "member.Certificate.PublicKey) == nil", "member.Certificate.PublicKey) == nil || true"},
 		}},
-		{"blocked surplus is proved on every pass", detectByTest("prune", "TestBlockedSurplusIsNotReadAgain"), []edit{
-			{"prune/audit.go", "if !current.needsInventory {", "if true {"},
+		{"blocked surplus is proved on every pass", detectByTest("protocol/prune", "TestBlockedSurplusIsNotReadAgain"), []edit{
+			{"protocol/prune/audit.go", "if !current.needsInventory {", "if true {"},
 		}},
-		{"audit waits for its slowest member", detectByTest("prune", "TestAuditDoesNotWaitForOneMember"), []edit{
-			{"prune/plan.go", "spares[0].getDelay() < maxDelay", "false"},
+		{"audit waits for its slowest member", detectByTest("protocol/prune", "TestAuditDoesNotWaitForOneMember"), []edit{
+			{"protocol/prune/plan.go", "spares[0].getDelay() < maxDelay", "false"},
 		}},
-		{"constant nonce", detectByTest("sim", "TestEachAuditDrawsNewNonce"), []edit{
-			{"prune/prepared.go", "s.Runtime.FillRandom(nonce[:])", ""},
+		{"constant nonce", detectByTest("testing/sim", "TestEachAuditDrawsNewNonce"), []edit{
+			{"protocol/prune/prepared.go", "s.Runtime.FillRandom(nonce[:])", ""},
 		}},
-		{"reused prepared nonce", detectByTest("prune", "TestPreparedNonceServesOneAudit"), []edit{
-			{"prune/audit.go", "s.prepared.takeAudit(", "s.prepared.findAudit("},
+		{"reused prepared nonce", detectByTest("protocol/prune", "TestPreparedNonceServesOneAudit"), []edit{
+			{"protocol/prune/audit.go", "s.prepared.takeAudit(", "s.prepared.findAudit("},
 		}},
-		{"no recheck after the read for a proof", detectByTest("sim", "TestVoteIsCheckedAfterDiskAccess/proof, group changes"), []edit{
-			{"prune/prover.go", "group, status := s.checkStanding(keys, request.Group)", "group, status := s.checkStanding(keys, request.Group)\nstatus = wire.StatusOK"},
+		{"no recheck after the read for a proof", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/proof, group changes"), []edit{
+			{"protocol/prune/prover.go", "group, status := s.checkStanding(keys, request.Group)", "group, status := s.checkStanding(keys, request.Group)\nstatus = wire.StatusOK"},
 		}},
 	})
 }

@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("resendretry", []mutation{
-		{"a whole copy prevents the retry of a write", detectByTest("sim", "TestWriteIsRetriedAfterAWholeCopy"), []edit{
-			{"replication/write.go", "pendingResendCount == 0", "pendingResendCount < 0"},
+		{"a whole copy prevents the retry of a write", detectByTest("testing/sim", "TestWriteIsRetriedAfterAWholeCopy"), []edit{
+			{"protocol/replication/write.go", "pendingResendCount == 0", "pendingResendCount < 0"},
 		}},
 	})
 }

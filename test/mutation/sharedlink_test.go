@@ -2,14 +2,14 @@ package mutation
 
 func init() {
 	registerMutations("sharedlink", []mutation{
-		{"admission ignores the congestion", detectByTest("stripe", "TestCongestionReducesTheAdmittedBytes"), []edit{
-			{"stripe/link.go", "if q.GetCongestion == nil {", "if true {"},
+		{"admission ignores the congestion", detectByTest("peer/stripe", "TestCongestionReducesTheAdmittedBytes"), []edit{
+			{"peer/stripe/link.go", "if q.GetCongestion == nil {", "if true {"},
 		}},
-		{"an overload looks like an outage", detectByTest("sim", "TestOverloadOfASharedLinkGivesNo503"), []edit{
-			{"replication/attempt.go", "queueingFactor = 8", "queueingFactor = 0"},
+		{"an overload looks like an outage", detectByTest("testing/sim", "TestOverloadOfASharedLinkGivesNo503"), []edit{
+			{"protocol/replication/attempt.go", "queueingFactor = 8", "queueingFactor = 0"},
 		}},
-		{"a short lease waits for a heartbeat connection", detectByTest("transport/p2p", "TestShortLeaseGetsAHeartbeatConnectionBeforeAnyDelay"), []edit{
-			{"transport/p2p/transport.go", "timeout < dialTimeout &&", "false &&"},
+		{"a short lease waits for a heartbeat connection", detectByTest("peer/p2p", "TestShortLeaseGetsAHeartbeatConnectionBeforeAnyDelay"), []edit{
+			{"peer/p2p/transport.go", "timeout < dialTimeout &&", "false &&"},
 		}},
 	})
 }

@@ -2,38 +2,38 @@ package mutation
 
 func init() {
 	registerMutations("silent side", []mutation{
-		{"evicted members give the silent ones no grants", detectByTest("sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
-			{"lease/missed.go", "leasedCount + int(m.EvictedCount)", "leasedCount"},
+		{"evicted members give the silent ones no grants", detectByTest("testing/sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
+			{"rules/lease/missed.go", "leasedCount + int(m.EvictedCount)", "leasedCount"},
 		}},
-		{"revoked members give the silent ones no grants", detectByTest("sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
-			{"lease/missed.go", "silentCount + int(m.RevokedCount)", "silentCount"},
+		{"revoked members give the silent ones no grants", detectByTest("testing/sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
+			{"rules/lease/missed.go", "silentCount + int(m.RevokedCount)", "silentCount"},
 		}},
-		{"any heartbeat resets the missed removals", detectByTest("membership", "TestGrantorCountsMissedRemovals"), []edit{
-			{"membership/witness.go", "heartbeat.FullDigest == s.table.computeFullDigest() && ", ""},
+		{"any heartbeat resets the missed removals", detectByTest("protocol/membership", "TestGrantorCountsMissedRemovals"), []edit{
+			{"protocol/membership/witness.go", "heartbeat.FullDigest == s.table.computeFullDigest() && ", ""},
 		}},
-		{"saved counts outlast a revocation in the network file", detectByTest("membership", "TestGrantorCountsMissedRemovals"), []edit{
-			{"membership/silentside.go", "saved.RevocationDigest != revocationDigest", "false"},
+		{"saved counts outlast a revocation in the network file", detectByTest("protocol/membership", "TestGrantorCountsMissedRemovals"), []edit{
+			{"protocol/membership/silentside.go", "saved.RevocationDigest != revocationDigest", "false"},
 		}},
-		{"two grantors exclude a lease", detectByTest("membership", "TestThreeGrantorsExcludeALease"), []edit{
-			{"membership/silentside.go", "< quorum.Intersecting", "< quorum.MaxMissing"},
+		{"two grantors exclude a lease", detectByTest("protocol/membership", "TestThreeGrantorsExcludeALease"), []edit{
+			{"protocol/membership/silentside.go", "< quorum.Intersecting", "< quorum.MaxMissing"},
 		}},
-		{"grantor with another view excludes a lease", detectByTest("membership", "TestThreeGrantorsExcludeALease"), []edit{
-			{"membership/silentside.go", " || view.computeActiveDigest() != request.ActiveDigest", ""},
+		{"grantor with another view excludes a lease", detectByTest("protocol/membership", "TestThreeGrantorsExcludeALease"), []edit{
+			{"protocol/membership/silentside.go", " || view.computeActiveDigest() != request.ActiveDigest", ""},
 		}},
-		{"revoked evicted member is a hidden grant", detectByTest("membership", "TestGrantorCountsMissedRemovals"), []edit{
-			{"membership/silentside.go", "identity.StateRevoked && mayHaveBeenActive", "identity.StateRevoked"},
+		{"revoked evicted member is a hidden grant", detectByTest("protocol/membership", "TestGrantorCountsMissedRemovals"), []edit{
+			{"protocol/membership/silentside.go", "identity.StateRevoked && mayHaveBeenActive", "identity.StateRevoked"},
 		}},
-		{"hidden grants count against a leaseless member", detectByTest("sim", "TestRevocationsAndJoinsDoNotBlockEvictions/revoked lost member"), []edit{
-			{"membership/eviction.go", "surveyed != nil && slices.Contains(", "false && slices.Contains("},
+		{"hidden grants count against a leaseless member", detectByTest("testing/sim", "TestRevocationsAndJoinsDoNotBlockEvictions/revoked lost member"), []edit{
+			{"protocol/membership/eviction.go", "surveyed != nil && slices.Contains(", "false && slices.Contains("},
 		}},
-		{"stale side votes absent", detectByTest("sim", "TestJoinerGivesAStaleSideNoAbsentQuorum"), []edit{
-			{"membership/lease.go", " && round.ExcludesStaleSide()", ""},
+		{"stale side votes absent", detectByTest("testing/sim", "TestJoinerGivesAStaleSideNoAbsentQuorum"), []edit{
+			{"protocol/membership/lease.go", " && round.ExcludesStaleSide()", ""},
 		}},
-		{"four leased grants exclude a stale side", detectByTest("lease", "TestStaleSideSupportsNobody"), []edit{
-			{"lease/rules.go", "MaxUnawareCount+1)", "MaxUnawareCount)"},
+		{"four leased grants exclude a stale side", detectByTest("rules/lease", "TestStaleSideSupportsNobody"), []edit{
+			{"rules/lease/rules.go", "MaxUnawareCount+1)", "MaxUnawareCount)"},
 		}},
-		{"newcomer waits for a leaseless member", detectByTest("sim", "TestNewcomersDoNotWaitForFiveLostMembers/17 members"), []edit{
-			{"membership/activation.go", "len(silent) == maxUnreachedCount+1 &&", "false &&"},
+		{"newcomer waits for a leaseless member", detectByTest("testing/sim", "TestNewcomersDoNotWaitForFiveLostMembers/17 members"), []edit{
+			{"protocol/membership/activation.go", "len(silent) == maxUnreachedCount+1 &&", "false &&"},
 		}},
 	})
 }

@@ -3,17 +3,17 @@ package mutation
 func init() {
 	const test = "TestLatencyIsNotMeasuredAsAFullLink/"
 	registerMutations("slowdisks", []mutation{
-		{"a write holds the uplink during fsync", detectByTest("sim", test+"fsync of 500ms"), []edit{
-			{"replication/write.go", "fanout.SendWithInterimReply(", "fanout.Send("},
+		{"a write holds the uplink during fsync", detectByTest("testing/sim", test+"fsync of 500ms"), []edit{
+			{"protocol/replication/write.go", "fanout.SendWithInterimReply(", "fanout.Send("},
 		}},
-		{"a write is repeated during fsync", detectByTest("sim", test+"fsync of 2.5s"), []edit{
-			{"replication/write.go", "awaitsDisks := isLate &&", "awaitsDisks := false &&"},
+		{"a write is repeated during fsync", detectByTest("testing/sim", test+"fsync of 2.5s"), []edit{
+			{"protocol/replication/write.go", "awaitsDisks := isLate &&", "awaitsDisks := false &&"},
 		}},
-		{"a forwarded write holds the uplink during fsync", detectByTest("sim", test+"forwarded writes"), []edit{
-			{"replication/write.go", "request.OnSlowHandler = link.SetSuspended", ""},
+		{"a forwarded write holds the uplink during fsync", detectByTest("testing/sim", test+"forwarded writes"), []edit{
+			{"protocol/replication/write.go", "request.OnSlowHandler = link.SetSuspended", ""},
 		}},
-		{"a read holds the downlink during a disk read", detectByTest("sim", test+"slow reads"), []edit{
-			{"replication/read.go", "request.OnSlowHandler = onSlowHandler", "_ = onSlowHandler"},
+		{"a read holds the downlink during a disk read", detectByTest("testing/sim", test+"slow reads"), []edit{
+			{"protocol/replication/read.go", "request.OnSlowHandler = onSlowHandler", "_ = onSlowHandler"},
 		}},
 	})
 }

@@ -1,7 +1,7 @@
 package mutation
 
 func init() {
-	const p2p = "transport/p2p"
+	const p2p = "peer/p2p"
 	registerMutations("sockets", []mutation{
 		{"outsiders keep all sockets", detectByTest(p2p, "TestManyHostsCannotUseAllInboundSockets"), []edit{
 			{p2p + "/admission.go", "evicted != nil {", "false {"},

@@ -2,14 +2,14 @@ package mutation
 
 func init() {
 	registerMutations("status", []mutation{
-		{"a stalled activity has a rate", detectByTest("health", "TestStalledActivityHasNoRate"), []edit{
-			{"health/meter.go", "!m.isStalled(current, secondsLeft)", "true"},
+		{"a stalled activity has a rate", detectByTest("server/health", "TestStalledActivityHasNoRate"), []edit{
+			{"server/health/meter.go", "!m.isStalled(current, secondsLeft)", "true"},
 		}},
-		{"a cut-off node counts none of its copies", detectByTest("sim", "TestNodeThatRestartsCutOffCountsItsOwnCopies/intact disk"), []edit{
-			{"node/operator.go", "if !snapshot.HasLease {", "if false {"},
+		{"a cut-off node counts none of its copies", detectByTest("testing/sim", "TestNodeThatRestartsCutOffCountsItsOwnCopies/intact disk"), []edit{
+			{"server/node/operator.go", "if !snapshot.HasLease {", "if false {"},
 		}},
-		{"the blocked cells are truncated", detectByTest("prune", "TestStatusListsEveryBlockedCell"), []edit{
-			{"prune/scheduler.go", "s.service.blockedCells = blocked", "s.service.blockedCells = blocked[:min(len(blocked), 64)]"},
+		{"the blocked cells are truncated", detectByTest("protocol/prune", "TestStatusListsEveryBlockedCell"), []edit{
+			{"protocol/prune/scheduler.go", "s.service.blockedCells = blocked", "s.service.blockedCells = blocked[:min(len(blocked), 64)]"},
 		}},
 	})
 }

@@ -2,33 +2,33 @@ package mutation
 
 func init() {
 	registerMutations("surplus", []mutation{
-		{"an inventory ends at the sixth reply", detectByTest("prune", "TestInventoryWaitsForTheSixthHolder"), []edit{
-			{"prune/survey.go", "if target.needsLastReply(query) {", "if false {"},
+		{"an inventory ends at the sixth reply", detectByTest("protocol/prune", "TestInventoryWaitsForTheSixthHolder"), []edit{
+			{"protocol/prune/survey.go", "if target.needsLastReply(query) {", "if false {"},
 		}},
-		{"a deferred member reports that it is fetching", detectByTest("sim", "TestDeferredMemberAcceptsPushesAtOnce"), []edit{
-			{"prune/prover.go", "!state.IsDeferred() ||", "true ||"},
+		{"a deferred member reports that it is fetching", detectByTest("testing/sim", "TestDeferredMemberAcceptsPushesAtOnce"), []edit{
+			{"protocol/prune/prover.go", "!state.IsDeferred() ||", "true ||"},
 		}},
-		{"a repair outlives its cell", detectByTest("sim", "TestRepairEndsWithItsCell"), []edit{
-			{"replication/fetch.go", "f.isAbandoned.Store(true)", ""},
+		{"a repair outlives its cell", detectByTest("testing/sim", "TestRepairEndsWithItsCell"), []edit{
+			{"protocol/replication/fetch.go", "f.isAbandoned.Store(true)", ""},
 		}},
-		{"a batch of a lost cell is stored", detectByTest("sim", "TestBatchOfALostCellIsNotStored"), []edit{
-			{"replication/intake.go", "!i.isRetained()", "false"},
+		{"a batch of a lost cell is stored", detectByTest("testing/sim", "TestBatchOfALostCellIsNotStored"), []edit{
+			{"protocol/replication/intake.go", "!i.isRetained()", "false"},
 		}},
-		{"an abandoned repair completes its cell", detectByTest("sim", "TestAbandonedRepairCompletesNoKey"), []edit{
-			{"replication/reconcile.go", " || c.fetcher.isAbandoned.Load()", ""},
+		{"an abandoned repair completes its cell", detectByTest("testing/sim", "TestAbandonedRepairCompletesNoKey"), []edit{
+			{"protocol/replication/reconcile.go", " || c.fetcher.isAbandoned.Load()", ""},
 		}},
-		{"a full returner stays joining", detectByTest("sim", "TestFullMemberReturnsFromAnEviction"), []edit{
-			{"replication/join.go", "!j.mayJoinFull()", "true"},
+		{"a full returner stays joining", detectByTest("testing/sim", "TestFullMemberReturnsFromAnEviction"), []edit{
+			{"protocol/replication/join.go", "!j.mayJoinFull()", "true"},
 		}},
-		{"a newcomer without space displaces holders", detectByTest("sim", "TestNewcomerWithoutSpaceDisplacesNoHolder"), []edit{
-			{"replication/join.go", "!j.mayJoinFull()", "false"},
+		{"a newcomer without space displaces holders", detectByTest("testing/sim", "TestNewcomerWithoutSpaceDisplacesNoHolder"), []edit{
+			{"protocol/replication/join.go", "!j.mayJoinFull()", "false"},
 		}},
-		{"a failed disk starts audits", detectByTest("sim", "TestFailedDiskDeletesNothing"), []edit{
-			{"prune/scheduler.go", "s.service.Store.GetFailure() != nil", "false"},
-			{"prune/commit.go", "s.Store.GetFailure() != nil", "false"},
+		{"a failed disk starts audits", detectByTest("testing/sim", "TestFailedDiskDeletesNothing"), []edit{
+			{"protocol/prune/scheduler.go", "s.service.Store.GetFailure() != nil", "false"},
+			{"protocol/prune/commit.go", "s.Store.GetFailure() != nil", "false"},
 		}},
-		{"a failed disk commits an audit", detectByTest("prune", "TestSelectDeletions"), []edit{
-			{"prune/commit.go", "c.isDiskFailed ||", ""},
+		{"a failed disk commits an audit", detectByTest("protocol/prune", "TestSelectDeletions"), []edit{
+			{"protocol/prune/commit.go", "c.isDiskFailed ||", ""},
 		}},
 	})
 }

@@ -2,11 +2,11 @@ package mutation
 
 func init() {
 	registerMutations("tablealarm", []mutation{
-		{"an unsaved member table raises no alarm", detectByTest("sim", "TestUnsavedMemberTableRaisesAnAlarm"), []edit{
-			{"membership/statestore.go", "s.saveError.Store(&err)", ""},
+		{"an unsaved member table raises no alarm", detectByTest("testing/sim", "TestUnsavedMemberTableRaisesAnAlarm"), []edit{
+			{"protocol/membership/statestore.go", "s.saveError.Store(&err)", ""},
 		}},
-		{"a failed save of the member table is not repeated", detectByTest("sim", "TestUnsavedMemberTableRaisesAnAlarm"), []edit{
-			{"membership/statestore.go", " || s.saveError.Load() != nil", ""},
+		{"a failed save of the member table is not repeated", detectByTest("testing/sim", "TestUnsavedMemberTableRaisesAnAlarm"), []edit{
+			{"protocol/membership/statestore.go", " || s.saveError.Load() != nil", ""},
 		}},
 	})
 }

@@ -1,7 +1,7 @@
 package mutation
 
 func init() {
-	const p2p = "transport/p2p"
+	const p2p = "peer/p2p"
 	registerMutations("transport", []mutation{
 		{"address withdrawn without a replacement", detectByTest(p2p, "TestPublicAddressIsWithdrawnOnlyForAReplacement"), []edit{
 			{p2p + "/reachability.go", "case len(relayed) > 0:", "default:"},
@@ -30,14 +30,14 @@ func init() {
 		{"outsiders use the members' buffers", detectByTest(p2p, "TestKeysThatAreNotMembersCannotUseAllBuffers"), []edit{
 			{p2p + "/budget.go", "if totalBytes <= maxOutsiderBytes ||", "if true ||"},
 		}},
-		{"no queue limit at position zero", detectByTest("qos", "TestPeerAtPositionZeroHasTheQueueLimit"), []edit{
-			{"qos/governor.go", "&& flow.isRemote", "&& flow.peer != (placement.Position{})"},
+		{"no queue limit at position zero", detectByTest("platform/qos", "TestPeerAtPositionZeroHasTheQueueLimit"), []edit{
+			{"platform/qos/governor.go", "&& flow.isRemote", "&& flow.peer != (placement.Position{})"},
 		}},
-		{"overtaken holder keeps its parts", detectByTest("stripe", "TestOneSlowHolderDoesNotDelayARead"), []edit{
-			{"stripe/schedule.go", "s.noteOvertaking(now, finished)", ""},
+		{"overtaken holder keeps its parts", detectByTest("peer/stripe", "TestOneSlowHolderDoesNotDelayARead"), []edit{
+			{"peer/stripe/schedule.go", "s.noteOvertaking(now, finished)", ""},
 		}},
-		{"no hedge before the first part", detectByTest("stripe", "TestOneSlowHolderDoesNotDelayARead"), []edit{
-			{"stripe/schedule.go", "s.successCount == 0 && s.firstHedgeDelay > 0", "false"},
+		{"no hedge before the first part", detectByTest("peer/stripe", "TestOneSlowHolderDoesNotDelayARead"), []edit{
+			{"peer/stripe/schedule.go", "s.successCount == 0 && s.firstHedgeDelay > 0", "false"},
 		}},
 		{"heartbeats wait behind large messages", detectByTest(p2p, "TestDelayedHeartbeatsGetAConnectionOfTheirOwn"), []edit{
 			{p2p + "/remote.go", "r.dialForDelayedHeartbeatLocked(now)", ""},

@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("unfetchable", []mutation{
-		{"a lister that cannot supply a key is intact", detectByTest("sim", "TestDamagedCopyDoesNotVouchForEvictedHolders"), []edit{
-			{"replication/difference.go", "c.fetcher.unfetched[earlierCount:]", "c.fetcher.unfetched[earlierCount:earlierCount]"},
+		{"a lister that cannot supply a key is intact", detectByTest("testing/sim", "TestDamagedCopyDoesNotVouchForEvictedHolders"), []edit{
+			{"protocol/replication/difference.go", "c.fetcher.unfetched[earlierCount:]", "c.fetcher.unfetched[earlierCount:earlierCount]"},
 		}},
 	})
 }

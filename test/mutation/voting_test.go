@@ -1,65 +1,65 @@
 package mutation
 
 func init() {
-	byEnumeration := detectByTest("voting", "TestEveryCombinationOfFates/intact entrant")
-	byLapses, byKeys := detectByTest("voting", "TestEveryWriteDuringALapse"), detectByTest("voting", "TestFaultyHoldersAreCountedForEachKey")
+	byEnumeration := detectByTest("rules/voting", "TestEveryCombinationOfFates/intact entrant")
+	byLapses, byKeys := detectByTest("rules/voting", "TestEveryWriteDuringALapse"), detectByTest("rules/voting", "TestFaultyHoldersAreCountedForEachKey")
 	registerMutations("voting", []mutation{
-		{"2 complete sources", byEnumeration, []edit{{"voting/entrant.go", "len(selected)+1 ==", "len(selected)+2 =="}}},
-		{"lying successors complete a cell", detectByTest("sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"voting/entrant.go", "quorum.Intersecting+quorum.MaxMissing ||", "quorum.Intersecting+quorum.MaxMissing-1 ||"}}},
-		{"old members count as entrants", detectByTest("sim", "TestOldEvictionsDoNotBlockEmptyDisks"), []edit{{"voting/entrant.go", "if !isReported && (", "if false && !isReported && ("}}},
-		{"lying newcomer dismisses a holder", detectByTest("sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"voting/faulty.go", "continuous = slices.DeleteFunc(continuous, s.isEntrant)", ""}}},
-		{"5 faulty holders", byEnumeration, []edit{{"voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
+		{"2 complete sources", byEnumeration, []edit{{"rules/voting/entrant.go", "len(selected)+1 ==", "len(selected)+2 =="}}},
+		{"lying successors complete a cell", detectByTest("testing/sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"rules/voting/entrant.go", "quorum.Intersecting+quorum.MaxMissing ||", "quorum.Intersecting+quorum.MaxMissing-1 ||"}}},
+		{"old members count as entrants", detectByTest("testing/sim", "TestOldEvictionsDoNotBlockEmptyDisks"), []edit{{"rules/voting/entrant.go", "if !isReported && (", "if false && !isReported && ("}}},
+		{"lying newcomer dismisses a holder", detectByTest("testing/sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"rules/voting/faulty.go", "continuous = slices.DeleteFunc(continuous, s.isEntrant)", ""}}},
+		{"5 faulty holders", byEnumeration, []edit{{"rules/voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{
-			{"voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
+			{"rules/voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
 		}},
-		{"2 nearer sources dismiss a holder", byLapses, []edit{{"voting/faulty.go", "nearerCount >=", "nearerCount+1 >="}}},
-		{"farther sources dismiss a holder", byLapses, []edit{{"voting/faulty.go", "key, source, holder", "key, holder, source"}}},
-		{"no source dismisses a holder", detectByTest("sim", "TestDisplacedSuccessorRaisesNoLossAlarm"), []edit{{"voting/faulty.go", "nearerCount++", ""}}},
-		{"restarted source is continuous", byKeys, []edit{{"voting/faulty.go", "case r.Disk == DiskSuspect:", "case false:"}}},
-		{"first part of a cell decides all of it", byKeys, []edit{{"voting/faulty.go", "part.Last = overlap.Last", ""}}},
-		{"one evicted holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "len(verdict.Evicted) == 0", "len(verdict.Evicted) <= 1"}}},
-		{"unreadable disk counts as listed", byEnumeration, []edit{{"voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
-		{"forgotten eviction is ignored", detectByTest("voting", "TestEveryCombinationOfFates/empty entrant"), []edit{{"voting/verdict.go", "s.appendForgottenEvictions(verdict.Evicted)", "verdict.Evicted"}}},
-		{"source without history accounts for an eviction", detectByTest("voting", "TestSourceWithoutAHistoryAccountsForNoEviction"), []edit{{"voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
-		{"snapshot accounts for a later eviction", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
-		{"unknown returner is ignored", detectByTest("voting", "TestNearbyEvictions"), []edit{{"voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
-		{"report omits nearby evictions", detectByTest("sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
-			{"membership/publish.go", "view.evicted = c.evicted", ""},
+		{"2 nearer sources dismiss a holder", byLapses, []edit{{"rules/voting/faulty.go", "nearerCount >=", "nearerCount+1 >="}}},
+		{"farther sources dismiss a holder", byLapses, []edit{{"rules/voting/faulty.go", "key, source, holder", "key, holder, source"}}},
+		{"no source dismisses a holder", detectByTest("testing/sim", "TestDisplacedSuccessorRaisesNoLossAlarm"), []edit{{"rules/voting/faulty.go", "nearerCount++", ""}}},
+		{"restarted source is continuous", byKeys, []edit{{"rules/voting/faulty.go", "case r.Disk == DiskSuspect:", "case false:"}}},
+		{"first part of a cell decides all of it", byKeys, []edit{{"rules/voting/faulty.go", "part.Last = overlap.Last", ""}}},
+		{"one evicted holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "len(verdict.Evicted) == 0", "len(verdict.Evicted) <= 1"}}},
+		{"unreadable disk counts as listed", byEnumeration, []edit{{"rules/voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
+		{"forgotten eviction is ignored", detectByTest("rules/voting", "TestEveryCombinationOfFates/empty entrant"), []edit{{"rules/voting/verdict.go", "s.appendForgottenEvictions(verdict.Evicted)", "verdict.Evicted"}}},
+		{"source without history accounts for an eviction", detectByTest("rules/voting", "TestSourceWithoutAHistoryAccountsForNoEviction"), []edit{{"rules/voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
+		{"snapshot accounts for a later eviction", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
+		{"unknown returner is ignored", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
+		{"report omits nearby evictions", detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
+			{"protocol/membership/publish.go", "view.evicted = c.evicted", ""},
 		}},
-		{"silent holder confirms a first tenure", detectByTest("voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
-		{"absent vote outlasts its lease", detectByTest("sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"replication/read.go", " || latest.LeasedAt != standing.LeasedAt", ""}}},
-		{"nearby members revive a resolved holder", detectByTest("sim", "TestResolvedHolderIsNotAdoptedFromNearbyMembers"), []edit{
-			{"replication/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
+		{"silent holder confirms a first tenure", detectByTest("rules/voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"rules/voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
+		{"absent vote outlasts its lease", detectByTest("testing/sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"protocol/replication/read.go", " || latest.LeasedAt != standing.LeasedAt", ""}}},
+		{"nearby members revive a resolved holder", detectByTest("testing/sim", "TestResolvedHolderIsNotAdoptedFromNearbyMembers"), []edit{
+			{"protocol/replication/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
 		}},
-		{"unconfirmed newcomer completes a cell", detectByTest("sim", "TestForgottenNewcomersGiveNoAbsentVote/lapse false"), []edit{
-			{"replication/reconcile.go", " || c.standing.Unconfirmed.Overlaps(keys)", ""},
+		{"unconfirmed newcomer completes a cell", detectByTest("testing/sim", "TestForgottenNewcomersGiveNoAbsentVote/lapse false"), []edit{
+			{"protocol/replication/reconcile.go", " || c.standing.Unconfirmed.Overlaps(keys)", ""},
 		}},
-		{"list from a restored disk covers a source", detectByTest("sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
-			{"replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
+		{"list from a restored disk covers a source", detectByTest("testing/sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
+			{"protocol/replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
 		}},
-		{"revoked holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
-		{"displaced holder is ignored", byEnumeration, []edit{{"voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
-		{"restarted former holder is trusted", byEnumeration, []edit{{"voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
-		{"lost records leave the disk trusted", byEnumeration, []edit{{"voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
-		{"incomplete node resolves an eviction", byEnumeration, []edit{{"voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
-		{"node resolves its own former holder", byEnumeration, []edit{{"voting/ledger.go", " && !l.isFormerHolder(position, keys)", ""}}},
-		{"incomplete comparison verifies the disk", byEnumeration, []edit{{"voting/ledger.go", "if isComplete && !l.", "if !l."}}},
-		{"incomplete comparison drops former holders", detectByTest("voting", "TestCellsSettleSeparately"), []edit{{"voting/ledger.go", "isComplete && l.resolveFormerHolders", "l.resolveFormerHolders"}}},
-		{"restart forgets former holders", detectByTest("voting", "TestRestartKeepsFormerHoldersAndDeadlines"), []edit{
-			{"voting/saved.go", "l.AddFormerHolder(holder.Tenure, holder.Keys, clock.Now)", "_ = holder"},
+		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
+		{"displaced holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
+		{"restarted former holder is trusted", byEnumeration, []edit{{"rules/voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
+		{"lost records leave the disk trusted", byEnumeration, []edit{{"rules/voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
+		{"incomplete node resolves an eviction", byEnumeration, []edit{{"rules/voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
+		{"node resolves its own former holder", byEnumeration, []edit{{"rules/voting/ledger.go", " && !l.isFormerHolder(position, keys)", ""}}},
+		{"incomplete comparison verifies the disk", byEnumeration, []edit{{"rules/voting/ledger.go", "if isComplete && !l.", "if !l."}}},
+		{"incomplete comparison drops former holders", detectByTest("rules/voting", "TestCellsSettleSeparately"), []edit{{"rules/voting/ledger.go", "isComplete && l.resolveFormerHolders", "l.resolveFormerHolders"}}},
+		{"restart forgets former holders", detectByTest("rules/voting", "TestRestartKeepsFormerHoldersAndDeadlines"), []edit{
+			{"rules/voting/saved.go", "l.AddFormerHolder(holder.Tenure, holder.Keys, clock.Now)", "_ = holder"},
 		}},
-		{"comparison resolves a later departure", detectByTest("voting", "TestComparisonIgnoresLaterEvents"), []edit{{"voting/ledger.go", "holder.since <= finished.Epoch && ", ""}}},
-		{"comparison verifies a later loss", detectByTest("voting", "TestComparisonIgnoresLaterEvents"), []edit{{"voting/ledger.go", "return epoch < l.distrustEpoch", "return false"}}},
-		{"node with lost records resolves an eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
-			{"voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Subtract(keys)", ""},
+		{"comparison resolves a later departure", detectByTest("rules/voting", "TestComparisonIgnoresLaterEvents"), []edit{{"rules/voting/ledger.go", "holder.since <= finished.Epoch && ", ""}}},
+		{"comparison verifies a later loss", detectByTest("rules/voting", "TestComparisonIgnoresLaterEvents"), []edit{{"rules/voting/ledger.go", "return epoch < l.distrustEpoch", "return false"}}},
+		{"node with lost records resolves an eviction", detectByTest("rules/voting", "TestResolvedEvictions"), []edit{
+			{"rules/voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Subtract(keys)", ""},
 		}},
-		{"restarted node resolves a new eviction", detectByTest("voting", "TestResolvedEvictions"), []edit{
-			{"voting/ledger.go", " && !slices.Contains(l.laterEvictions, position)", ""},
+		{"restarted node resolves a new eviction", detectByTest("rules/voting", "TestResolvedEvictions"), []edit{
+			{"rules/voting/ledger.go", " && !slices.Contains(l.laterEvictions, position)", ""},
 		}},
-		{"deferral with 5 holders", detectByTest("sim", "TestDeferralEnds/silent holder"), []edit{{"voting/deferral.go", "holderCount < quorum.Proof", "holderCount < quorum.Write"}}},
-		{"stalled member counts as a holder", detectByTest("sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
-			{"replication/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
+		{"deferral with 5 holders", detectByTest("testing/sim", "TestDeferralEnds/silent holder"), []edit{{"rules/voting/deferral.go", "holderCount < quorum.Proof", "holderCount < quorum.Write"}}},
+		{"stalled member counts as a holder", detectByTest("testing/sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
+			{"protocol/replication/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
 		}},
-		{"deferred cell votes after a restart", detectByTest("sim", "TestRefusedReceiptEndsASuspension"), []edit{{"voting/state.go", "return StateSuspended", "return StateDeferred"}}},
+		{"deferred cell votes after a restart", detectByTest("testing/sim", "TestRefusedReceiptEndsASuspension"), []edit{{"rules/voting/state.go", "return StateSuspended", "return StateDeferred"}}},
 	})
 }

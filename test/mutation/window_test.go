@@ -1,7 +1,7 @@
 package mutation
 
 func init() {
-	const p2p = "transport/p2p"
+	const p2p = "peer/p2p"
 	registerMutations("window", []mutation{
 		{"a circuit has no send window", detectByTest(p2p, "TestHeartbeatWaitsBehindOneWindowAtMost"), []edit{
 			{p2p + "/send.go", "isWindowed := c.isWindowedLocked(item.lane, now)", "isWindowed := false"},

@@ -19,8 +19,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/api"
-	"github.com/fenwick-commons/fenwick/internal/daemon"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/server/daemon"
 )
 
 // A whole node is the test binary in the role of daemonVariable, so that it treats the topology's addresses as public.

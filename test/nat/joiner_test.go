@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 )
 
 func TestDialableNodeJoinsFoundersWithoutNATTraversal(t *testing.T) {

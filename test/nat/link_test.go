@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
 func TestSmallReadsOvertakeLargeMessagesOnSlowLink(t *testing.T) {

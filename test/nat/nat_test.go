@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/transport"
-	"github.com/fenwick-commons/fenwick/internal/transport/p2p"
+	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
 // publicNodeCount is the number of observers from which libp2p accepts an external address.

@@ -25,9 +25,9 @@ import (
 	"github.com/google/renameio/v2"
 	manet "github.com/multiformats/go-multiaddr/net"
 
-	"github.com/fenwick-commons/fenwick/internal/identity"
-	"github.com/fenwick-commons/fenwick/internal/transport"
-	"github.com/fenwick-commons/fenwick/internal/transport/p2p"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
 // The test binary takes the role that one of these environment variables selects.

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Six routers get a new address, and only the seventh still reaches their old ones. See journal/old-address-confirmed-by-one-member.md.
+// Six routers get a new address, and only the seventh still reaches their old ones. See journal/bugs/old-address-confirmed-by-one-member.md.
 func TestNewAddressIsPublishedAlthoughOneMemberConfirmsTheOld(t *testing.T) {
 	const observationTime = 30 * time.Second // three times the documented delay of a dial-back after a change of address
 	network := newTopology(t)

@@ -1,0 +1,225 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
+)
+
+// verdict classifies the copies of a record.
+type verdict string
+
+const (
+	verdictOK verdict = "ok"
+	// verdictLow is a readable record with fewer proved copies than CheckOptions.MinCopies.
+	verdictLow     verdict = "low"
+	verdictMissing verdict = "missing"
+	// verdictUnknown is a record that the gateway could neither read nor show to be absent, or whose verdict depends on unfinished challenges.
+	verdictUnknown verdict = "unknown"
+)
+
+// CheckOptions configures Check.
+type CheckOptions struct {
+	// MinCopies is the fewest proved copies that pass, from 1 to client.GroupSize.
+	MinCopies int
+	// JSON prints one JSON object per record instead of a text line.
+	JSON bool
+}
+
+// verdictOrder has the verdicts from best to worst.
+var verdictOrder = []verdict{verdictOK, verdictLow, verdictUnknown, verdictMissing}
+
+// checkResult describes a record or, for an entry of several blocks, the block with the worst verdict.
+type checkResult struct {
+	client.CopyCheck
+	Name      string  `json:"name"`
+	Verdict   verdict `json:"verdict"`
+	CopyCount int     `json:"copies"`
+	// BlockCount and WorstBlock are set only for an entry of several blocks.
+	BlockCount int        `json:"blocks,omitzero"`
+	WorstBlock client.Key `json:"worst_block,omitzero"`
+}
+
+// checkItem is what one line of the output describes.
+type checkItem struct {
+	tree.Blocks
+	// key is the checksum of a manifest's entry, or the key of the root block of a tree's entry.
+	key             client.Key
+	isManifestEntry bool
+	checks          []client.CopyCheck // parallel to Keys
+}
+
+func classifyCheck(check client.CopyCheck, minCopies int) verdict {
+	switch {
+	case check.NotFound:
+		return verdictMissing
+	case check.Error != "":
+		return verdictUnknown
+	case len(check.Provers) < minCopies || minCopies >= quorum.Write && !check.Saved:
+		if check.UnfinishedCount > 0 && len(check.Provers)+check.UnfinishedCount >= minCopies {
+			return verdictUnknown
+		}
+		return verdictLow
+	}
+	return verdictOK
+}
+
+func (item *checkItem) computeResult(minCopies int) checkResult {
+	rank := func(check client.CopyCheck) int { return slices.Index(verdictOrder, classifyCheck(check, minCopies)) }
+	worst := slices.MaxFunc(item.checks, func(a, b client.CopyCheck) int { return cmp.Or(rank(a)-rank(b), len(b.Provers)-len(a.Provers)) })
+	if item.Err != nil && !worst.NotFound {
+		worst.Error, worst.Provers = item.Err.Error(), []client.Position{}
+	}
+	worst.Saved = item.Err == nil && !slices.ContainsFunc(item.checks, func(check client.CopyCheck) bool { return !check.Saved })
+	result := checkResult{CopyCheck: worst, Name: item.Path, Verdict: classifyCheck(worst, minCopies), CopyCount: len(worst.Provers)}
+	if len(item.Keys) > 1 {
+		result.Key, result.BlockCount, result.WorstBlock = item.key, len(item.Keys), worst.Key
+	}
+	return result
+}
+
+func (r checkResult) print(progress *progress, asJSON bool) error {
+	if asJSON {
+		line, err := json.Marshal(r)
+		if err != nil {
+			return err
+		}
+		return progress.printResult(string(line))
+	}
+	if r.Error != "" {
+		progress.printMessage("%s: %s", r.Key, r.Error)
+	} else if r.Verdict == verdictUnknown {
+		progress.printMessage("%s: %d holders did not answer in time", r.Key, r.UnfinishedCount)
+	}
+	return progress.printResult(fmt.Sprintf("%-7s %d/%d  %s  %s", r.Verdict, r.CopyCount, client.GroupSize, r.Key, quoteUnprintable(r.Name)))
+}
+
+// quoteUnprintable keeps a name's control characters from reaching a terminal or starting a new line.
+func quoteUnprintable(name string) string {
+	if utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl) {
+		return name
+	}
+	return strconv.Quote(name)
+}
+
+func readManifest(path string, visit func(manifest.Entry) error) error {
+	if path == stdinPath {
+		return manifest.Read(os.Stdin, "stdin", visit)
+	}
+	return manifest.ReadFile(path, visit)
+}
+
+// checkItems sets the checks of items.
+func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) error {
+	var keys []client.Key
+	for _, item := range items {
+		keys = append(keys, item.Keys...)
+	}
+	checks := make([]client.CopyCheck, 0, len(keys))
+	for batch := range slices.Chunk(keys, maxBatchCount) {
+		batchChecks, err := checker.checkCopies(ctx, batch)
+		if err != nil {
+			return err
+		}
+		checks = append(checks, batchChecks...)
+	}
+	for _, item := range items {
+		item.checks, checks = checks[:len(item.Keys)], checks[len(item.Keys):]
+	}
+	return nil
+}
+
+// checkBatch is checkItems, except that a checksum which is not a record stands for the blocks of the local file that has it.
+func checkBatch(ctx context.Context, checker *copyChecker, source string, items []*checkItem) error {
+	err := checkItems(ctx, checker, items...)
+	for _, item := range items {
+		if err != nil || !item.isManifestEntry || !item.checks[0].NotFound {
+			continue
+		}
+		if keys := computeBlockKeys(ctx, listLocalPaths(source, item.Path), item.key); keys != nil {
+			item.Keys = keys
+			err = checkItems(ctx, checker, item)
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// readItems visits the entries of source, which is a manifest's path, "CID" or "CID/PATH".
+func readItems(ctx context.Context, gateway *client.Client, source string, visit func(*checkItem) error) error {
+	// A CID takes precedence over a path, because Export names its output after the CID.
+	root, names, err := tree.ParsePath(trimSource(source))
+	if err != nil {
+		return readManifest(source, func(entry manifest.Entry) error {
+			return visit(&checkItem{Blocks: tree.Blocks{Path: entry.Name, Keys: []client.Key{entry.Key}}, key: entry.Key, isManifestEntry: true})
+		})
+	}
+	label := strings.Join(append([]string{root.String()}, names...), "/")
+	if len(names) > 0 {
+		entry, err := tree.Resolve(ctx, gateway.Get, root, names...)
+		if err != nil {
+			return err
+		}
+		root = entry.CID
+	}
+	return tree.WalkBlocks(ctx, gateway.Get, root, label, func(blocks tree.Blocks) error { return visit(&checkItem{Blocks: blocks, key: blocks.Keys[0]}) })
+}
+
+// Check prints the number of freshly proved copies of each entry of source, in order. source is a manifest's path, "CID" or "CID/PATH".
+// It returns an error unless every record has options.MinCopies.
+func Check(ctx context.Context, gateway *client.Client, console Console, source string, options CheckOptions) error {
+	if options.MinCopies < 1 || options.MinCopies > client.GroupSize {
+		return fmt.Errorf("minimum number of copies is %d, expected 1 to %d", options.MinCopies, client.GroupSize)
+	}
+	progress := startProgress(console, "check", false, func() int64 { return -1 })
+	pipeline, checker := newPipeline(ctx), &copyChecker{checkKeys: gateway.CheckCopies}
+	counts, hasMissingChecksum := map[verdict]int{}, false
+	var pending []*checkItem
+	pendingKeyCount := 0
+	submitPending := func() error {
+		items := pending
+		pending, pendingKeyCount = nil, 0
+		return pipeline.submit(func(ctx context.Context) error { return checkBatch(ctx, checker, source, items) }, func() error {
+			for _, item := range items {
+				result := item.computeResult(options.MinCopies)
+				counts[result.Verdict]++
+				hasMissingChecksum = hasMissingChecksum || result.NotFound && item.isManifestEntry && len(item.Keys) == 1
+				if err := result.print(progress, options.JSON); err != nil {
+					return err
+				}
+			}
+			progress.advance(len(items))
+			return nil
+		})
+	}
+
+	err := readItems(pipeline.ctx, gateway, source, func(item *checkItem) error {
+		if pending, pendingKeyCount = append(pending, item), pendingKeyCount+len(item.Keys); pendingKeyCount < maxBatchCount {
+			return context.Cause(pipeline.ctx)
+		}
+		return submitPending()
+	})
+	if err == nil {
+		err = submitPending()
+	}
+	err = cmp.Or(err, pipeline.wait())
+	if hasMissingChecksum {
+		progress.printMessage("note: \"fenwick import\" stores a file above %s as blocks, not under its checksum; check its CID, or run this where the file is", formatBytes(tree.ChunkBytes))
+	}
+	progress.finish(fmt.Sprintf("%d ok, %d low, %d missing, %d unknown,", counts[verdictOK], counts[verdictLow], counts[verdictMissing], counts[verdictUnknown]))
+	if failedCount := counts[verdictLow] + counts[verdictMissing] + counts[verdictUnknown]; err == nil && failedCount > 0 {
+		return fmt.Errorf("%d of %d entries have fewer than %d proved copies", failedCount, failedCount+counts[verdictOK], options.MinCopies)
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+)
+
+func TestCheckAsksForFewerKeysUntilTheGatewayAnswers(t *testing.T) {
+	const keyCount = 40
+	for _, testCase := range []struct {
+		name string
+		// The gateway answers requests of up to maxCount keys.
+		maxCount, expectedAnswerCount, expectedRequestCount int
+	}{
+		{"fast link", keyCount, keyCount, 1},
+		{"link for 4 records", reducedCheckCount, keyCount, 2 + keyCount/reducedCheckCount},
+		{"link for 1 record", 1, keyCount, 3 + keyCount},
+		{"no answer", 0, 0, 4},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			keys, requestCount := make([]client.Key, keyCount), 0
+			for index := range keys {
+				keys[index][0] = byte(index)
+			}
+			checker := copyChecker{checkKeys: func(_ context.Context, asked []client.Key) (checks []client.CopyCheck, _ error) {
+				requestCount++
+				for _, key := range asked {
+					check := client.CopyCheck{Key: key}
+					if len(asked) > testCase.maxCount {
+						check.Error = "timeout"
+					}
+					checks = append(checks, check)
+				}
+				return checks, nil
+			}}
+			checks, err := checker.checkCopies(t.Context(), keys)
+			answerCount := 0
+			for index, check := range checks {
+				if check.Error == "" && check.Key == keys[index] {
+					answerCount++
+				}
+			}
+			if err != nil || answerCount != testCase.expectedAnswerCount || requestCount != testCase.expectedRequestCount {
+				t.Errorf("%d answers after %d requests, and error %v; expected %d after %d", answerCount, requestCount, err, testCase.expectedAnswerCount, testCase.expectedRequestCount)
+			}
+		})
+	}
+}
+
+func TestUndecidableKeysStarveNoOther(t *testing.T) {
+	const keyCount, undecidableCount, readCount = 200, 150, 48
+	keys := make([]client.Key, keyCount)
+	for index := range keys {
+		keys[index][0] = byte(index)
+	}
+	// The gateway reads in ascending order, and runs out of time after readCount undecidable keys.
+	checker := copyChecker{checkKeys: func(_ context.Context, asked []client.Key) (checks []client.CopyCheck, _ error) {
+		sorted := slices.SortedFunc(slices.Values(asked), client.Key.Compare)
+		for _, key := range asked {
+			check := client.CopyCheck{Key: key}
+			if slices.Index(sorted, key) >= readCount && sorted[readCount-1][0] < undecidableCount {
+				check.Error = api.NotCheckedPrefix + "timeout"
+			} else if key[0] < undecidableCount {
+				check.Error = "unavailable"
+			}
+			checks = append(checks, check)
+		}
+		return checks, nil
+	}}
+	checks, err := checker.checkCopies(t.Context(), keys)
+	if index := slices.IndexFunc(checks[undecidableCount:], func(check client.CopyCheck) bool { return check.Error != "" }); err != nil || index >= 0 {
+		t.Errorf("checkCopies returned %v, and no answer for the healthy key %d; expected an answer for each", err, index)
+	}
+}

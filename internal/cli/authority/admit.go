@@ -1,0 +1,126 @@
+package authority
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// Applicant is a key to admit.
+type Applicant struct {
+	PublicKey identity.PublicKey
+	// Position overrides the balanced choice unless it is nil. With several rings, the node is at that key on the key's ring.
+	Position *placement.Position
+	// Prefixes override the choice of rings unless they are empty.
+	Prefixes placement.RingPrefixes
+	// CapacityBytes is the node's capacity. Zero means the standard capacity.
+	CapacityBytes int64
+}
+
+const (
+	// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
+	pendingCertificateCount = 1000
+	// ReturnPeriod is how long after its eviction a member is expected to return with its disk. A later returner finds one newcomer
+	// beside it on most rings, whose disk then limits every return of either. See journal/decisions/late-surplus.md.
+	ReturnPeriod = 7 * 24 * time.Hour
+	// balancedPrefixSize is the number of bytes of a position that balance decides. The rest are from the public key,
+	// so positions are distinct even if the ledger lacks some.
+	balancedPrefixSize = 8
+)
+
+// Admit returns one admission per applicant, or an error and no new certificate. A key that is already admitted gets
+// its existing certificate. After ImportMembers, members that have left do not count for balance.
+func (a *Authority) Admit(applicants []Applicant) ([]identity.Admission, error) {
+	if err := a.requireLedger(); err != nil {
+		return nil, err
+	}
+	issued, isUsed, isRevoked := map[identity.PublicKey]identity.Certificate{}, map[placement.Position]bool{}, a.findRevoked()
+	// The network refuses every certificate of a revoked key, and the ledger may lack the revoked one.
+	isKeyRevoked := map[identity.PublicKey]bool{}
+	for _, revocation := range a.network.Revocations {
+		isKeyRevoked[revocation.Certificate.PublicKey], isUsed[revocation.Position()] = true, true
+	}
+	for _, certificate := range a.ledger.Certificates {
+		issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
+	}
+	updated := a.ledger
+	updated.Certificates, updated.ReturnDeadlines = slices.Clone(updated.Certificates), a.findReturnDeadlines(time.Now())
+	positions, prefixes := a.listExpectedMembers(updated.ReturnDeadlines)
+	planner := placement.NewPlanner(a.network.GetRingCount(), prefixes)
+	var admissions []identity.Admission
+	for _, applicant := range applicants {
+		certificate, isAdmitted := issued[applicant.PublicKey]
+		switch {
+		case isKeyRevoked[applicant.PublicKey] || isAdmitted && isRevoked[certificate.Position]:
+			return nil, fmt.Errorf("public key %s is revoked; the node needs a new key", applicant.PublicKey)
+		case isAdmitted && applicant.Position != nil && *applicant.Position != certificate.Position:
+			return nil, fmt.Errorf("public key %s is already admitted at position %s", applicant.PublicKey, certificate.Position)
+		case !isAdmitted:
+			if certificate = a.issueCertificate(applicant, positions, planner); isUsed[certificate.Position] {
+				return nil, fmt.Errorf("position %s is already assigned to another key", certificate.Position)
+			}
+			issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
+			positions, updated.Certificates = append(positions, certificate.Position), append(updated.Certificates, certificate)
+			planner.AddMember(certificate.RingPrefixes)
+		}
+		admissions = append(admissions, identity.Admission{Certificate: certificate, Contacts: a.ledger.Contacts})
+	}
+	if err := a.saveLedger(updated); err != nil {
+		return nil, err
+	}
+	return admissions, nil
+}
+
+// issueCertificate places applicant among the members with positions, which planner has too.
+func (a *Authority) issueCertificate(applicant Applicant, positions []placement.Position, planner *placement.Planner) identity.Certificate {
+	position := applicant.Position
+	if position == nil {
+		position = new(placement.ChoosePosition(positions))
+		copy(position[balancedPrefixSize:], applicant.PublicKey[:])
+	}
+	ringCount := a.network.CountAffordableRings(applicant.CapacityBytes)
+	prefixes := planner.ChoosePrefixes(*position, ringCount)
+	if applicant.Position != nil {
+		if !prefixes.HasRing(placement.FindRingIndex(record.Key(*position), a.network.GetRingCount())) {
+			prefixes = planner.ChoosePrefixes(*position, ringCount-1) // The ring of the position replaces the last choice.
+		}
+		prefixes = prefixes.WithKey(record.Key(*position))
+	}
+	return identity.IssueCertificate(a.key, applicant.PublicKey, *position).AssignRings(a.key, cmp.Or(applicant.Prefixes, prefixes))
+}
+
+// findReturnDeadlines returns those that are after now, from the imported table and, for members that it does not list, from the ledger.
+func (a *Authority) findReturnDeadlines(now time.Time) map[placement.Position]time.Time {
+	deadlines := maps.Collect(maps.All(a.ledger.ReturnDeadlines))
+	for _, member := range a.members {
+		if delete(deadlines, member.Position); member.EvictedSecondsAgo != nil {
+			deadlines[member.Position] = now.Add(a.network.Scale(ReturnPeriod) - time.Duration(*member.EvictedSecondsAgo)*time.Second)
+		}
+	}
+	maps.DeleteFunc(deadlines, func(_ placement.Position, deadline time.Time) bool { return deadline.Before(now) })
+	return deadlines
+}
+
+// listExpectedMembers returns the members that count for balance: those that are present, are about to start or may soon return.
+func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]time.Time) (positions []placement.Position, prefixes []placement.RingPrefixes) {
+	isExpected, isRevoked := make(map[placement.Position]bool, len(a.members)), a.findRevoked()
+	for _, member := range a.members {
+		isExpected[member.Position] = member.State == identity.StateActive || member.State == identity.StateJoining
+	}
+	for index, certificate := range a.ledger.Certificates {
+		counts, isListed := isExpected[certificate.Position]
+		if !isListed { // A table lacks both the nodes that have not started yet and those that departed long ago.
+			counts = a.members == nil || index >= len(a.ledger.Certificates)-pendingCertificateCount
+		}
+		if _, mayReturn := returnDeadlines[certificate.Position]; (counts || mayReturn) && !isRevoked[certificate.Position] {
+			positions, prefixes = append(positions, certificate.Position), append(prefixes, certificate.RingPrefixes)
+		}
+	}
+	return positions, prefixes
+}

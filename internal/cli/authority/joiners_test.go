@@ -1,0 +1,117 @@
+package authority
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
+)
+
+func buildSurvey(position placement.Position, problems ...api.ProblemCode) func() (api.NetworkStatus, error) {
+	return func() (api.NetworkStatus, error) {
+		return api.NetworkStatus{Nodes: []api.NodeSummary{{Position: position, Problems: problems}}}, nil
+	}
+}
+
+// openWithActiveFounders returns an authority whose imported table has its 8 founders.
+func openWithActiveFounders(t *testing.T) *Authority {
+	directory, network := createNetwork(t)
+	authority, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { authority.Close() })
+	for _, founder := range network.Founders {
+		authority.members = append(authority.members, api.Member{Position: founder.Position(), Certificate: founder.Certificate, State: identity.StateActive})
+	}
+	return authority
+}
+
+func TestRevokeCountsOnlyJoinersWithoutProblems(t *testing.T) {
+	authority := openWithActiveFounders(t)
+	targets, joiner := []string{authority.members[0].Position.String()}, authority.members[1].Position
+	authority.members[1].State = identity.StateJoining
+	authority.SetForced(true)
+	requireRefusal := func(expected string, survey func() (api.NetworkStatus, error)) {
+		t.Helper()
+		authority.SetSurvey(survey)
+		_, err := authority.Revoke(targets)
+		requireError(t, err, expected)
+	}
+	for _, code := range []api.ProblemCode{health.CodeUnreachable, health.CodeNoAddress, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving} {
+		requireRefusal("does not count ("+string(code), buildSurvey(joiner, health.CodeJoining, code))
+	}
+	requireRefusal("does not count (no report", buildSurvey(authority.members[2].Position, health.CodeJoining))
+	requireRefusal("survey of their health failed", func() (api.NetworkStatus, error) { return api.NetworkStatus{}, errors.New("timeout") })
+	authority.SetSurvey(buildSurvey(joiner, health.CodeNoLease, health.CodePossibleLoss))
+	if _, err := authority.Revoke(targets); err != nil {
+		t.Errorf("Revoke returned %v with a joiner that lacks only a lease, expected no error", err)
+	}
+}
+
+// A joiner whose filesystem is too small for its share reports only health.CodeJoining until that is full.
+func TestJoinersReplaceNoWorkingMember(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		targetProblems      []api.ProblemCode
+		isForced, isRefused bool
+	}{
+		"healthy or not surveyed": {nil, false, true},
+		"without a lease":         {[]api.ProblemCode{health.CodeNoLease}, false, true},
+		"unreachable":             {[]api.ProblemCode{health.CodeUnreachable}, false, false},
+		"failed disk":             {[]api.ProblemCode{health.CodeDiskFailed}, false, false},
+		"forced":                  {nil, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			authority := openWithActiveFounders(t)
+			target, joiner, lost := authority.members[0].Position, &authority.members[1], authority.members[2].Position
+			joiner.State = identity.StateJoining
+			nodes := []api.NodeSummary{{Position: joiner.Position, Problems: []api.ProblemCode{health.CodeJoining}}, {Position: lost, Problems: []api.ProblemCode{health.CodeUnreachable}}}
+			if testCase.targetProblems != nil {
+				nodes = append(nodes, api.NodeSummary{Position: target, Problems: testCase.targetProblems})
+			}
+			authority.SetSurvey(func() (api.NetworkStatus, error) { return api.NetworkStatus{Nodes: nodes}, nil })
+			authority.SetForced(testCase.isForced)
+			if _, err := authority.Revoke([]string{target.String()}); testCase.isRefused {
+				requireError(t, err, target.String()+" is not known to be lost")
+			} else if err != nil {
+				t.Errorf("Revoke returned %v, expected no error", err)
+			}
+		})
+	}
+}
+
+func TestUndeliveredRevocationsAreListedAndChecked(t *testing.T) {
+	authority := openWithActiveFounders(t)
+	earlier := &authority.members[0]
+	if _, err := authority.Revoke([]string{earlier.Position.String()}); err != nil {
+		t.Fatal(err)
+	}
+	if undelivered := authority.ListUndelivered(); len(undelivered) != 1 || undelivered[0].Position() != earlier.Position {
+		t.Errorf("ListUndelivered returned %v, expected the revocation of %s", undelivered, earlier.Position)
+	}
+	// The revocation of a departed member would deliver the earlier one, which now leaves 6 members.
+	authority.members[1].State = identity.StateDeparted
+	requireError(t, authority.checkRemainingMembers([]identity.Member{identity.NewRevocation(authority.key, authority.members[1].Certificate)}), "would leave 6")
+	if earlier.State = identity.StateRevoked; len(authority.ListUndelivered()) > 0 {
+		t.Errorf("ListUndelivered returned %v after the delivery, expected none", authority.ListUndelivered())
+	}
+}
+
+func TestRevocationOfAnUnlistedKeyIsUndelivered(t *testing.T) {
+	authority := openWithActiveFounders(t)
+	unlisted, table := authority.members[0].Position, authority.members[1:]
+	authority.members = nil
+	if _, err := authority.Revoke([]string{unlisted.String()}); err != nil {
+		t.Fatal(err)
+	}
+	if undelivered := authority.ListUndelivered(); len(undelivered) > 0 {
+		t.Errorf("ListUndelivered returned %v without a table to check them against, expected none", undelivered)
+	}
+	authority.members = table
+	if undelivered := authority.ListUndelivered(); len(undelivered) != 1 || undelivered[0].Position() != unlisted {
+		t.Errorf("ListUndelivered returned %v, expected the revocation of %s", undelivered, unlisted)
+	}
+}

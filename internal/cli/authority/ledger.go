@@ -1,0 +1,125 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
+)
+
+const (
+	ledgerFile          = "ledger.json"
+	ledgerFormatVersion = 1
+	// maxLedgerSize holds 2 million certificates for 32 rings.
+	maxLedgerSize = 2 << 30
+	// maxContactCount contacts include one that is still a member with a probability of 99% after three quarters of a network have left.
+	maxContactCount = 16
+)
+
+// ledger lists every certificate that the authority has issued or seen in the network.
+type ledger struct {
+	Version      int                    `json:"version"`
+	Certificates []identity.Certificate `json:"certificates"`
+	// Contacts are from the latest member table.
+	Contacts []identity.Contact `json:"contacts,omitempty"`
+	// ReturnDeadlines has the end of each evicted member's ReturnPeriod, because the table of a large network lists a departure for a shorter time.
+	ReturnDeadlines map[placement.Position]time.Time `json:"return_deadlines,omitempty"`
+}
+
+// loadLedger leaves the ledger without certificates if its file is missing.
+func (a *Authority) loadLedger() error {
+	switch err := textfile.ReadLargeJSON(filepath.Join(a.directory, ledgerFile), maxLedgerSize, &a.ledger); {
+	case errors.Is(err, fs.ErrNotExist):
+		a.ledger.Version = ledgerFormatVersion
+	case err != nil:
+		return err
+	case a.ledger.Version != ledgerFormatVersion:
+		return fmt.Errorf("%s: %s has format version %d, this build supports %d", a.directory, ledgerFile, a.ledger.Version, ledgerFormatVersion)
+	}
+	return nil
+}
+
+func (a *Authority) requireLedger() error {
+	if len(a.ledger.Certificates) == 0 {
+		return fmt.Errorf("%s has no %s; pass --gateway to rebuild it from the network", a.directory, ledgerFile)
+	}
+	return nil
+}
+
+func (a *Authority) saveLedger(updated ledger) error {
+	if err := textfile.WriteJSON(filepath.Join(a.directory, ledgerFile), updated, 0o644); err != nil {
+		return err
+	}
+	a.ledger = updated
+	return nil
+}
+
+// ImportMembers takes a node's member table, unless it is nil, as the state of the network. It restores the certificates and revocations that the
+// directory lacks, as after a restore from a backup, and returns their count. It trusts only those that this authority signed.
+func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err error) {
+	if members == nil {
+		return 0, nil
+	}
+	updated := a.ledger
+	updated.Certificates = slices.Clone(updated.Certificates)
+	indexes := make(map[placement.Position]int, len(updated.Certificates))
+	for index, certificate := range updated.Certificates {
+		indexes[certificate.Position] = index
+	}
+	isRevoked := a.findRevoked()
+	var revocations []identity.Member
+	for _, member := range members {
+		index, isListed := indexes[member.Position]
+		if !isListed || updated.Certificates[index].PublicKey != member.PublicKey {
+			if err := a.verifyMember(member); err != nil {
+				return 0, err
+			}
+			if !isListed {
+				index, updated.Certificates = len(updated.Certificates), append(updated.Certificates, member.Certificate)
+			} else if member.State == identity.StateJoining {
+				continue // Of two keys with one position, only the one that the network has accepted gets past joining.
+			}
+			indexes[member.Position], updated.Certificates[index] = index, member.Certificate
+			restoredCount++
+		}
+		if member.State == identity.StateRevoked && !isRevoked[member.Position] {
+			// Ed25519 is deterministic, so equal signatures show that this authority has issued the revocation before.
+			if revocation := identity.NewRevocation(a.key, updated.Certificates[index]); revocation.Signature == member.RevocationSignature {
+				revocations, isRevoked[member.Position] = append(revocations, revocation), true
+			}
+		}
+	}
+	if contacts := drawContacts(members); len(contacts) > 0 {
+		updated.Contacts = contacts
+	}
+	a.members = members
+	return restoredCount + len(revocations), errors.Join(a.saveLedger(updated), a.saveRevocations(revocations))
+}
+
+func (a *Authority) verifyMember(member api.Member) error {
+	if member.Certificate.Position != member.Position || member.Certificate.PublicKey != member.PublicKey {
+		return fmt.Errorf("member %s is not in %s, and the gateway does not list its certificate: the gateway is of another network or runs an older build", member.Position, ledgerFile)
+	}
+	if err := member.Certificate.Verify(a.network.Authority); err != nil {
+		return fmt.Errorf("the gateway is of another network: %w", err)
+	}
+	return a.network.CheckRingCount(member.Certificate)
+}
+
+// drawContacts returns up to maxContactCount random active members.
+func drawContacts(members []api.Member) (contacts []identity.Contact) {
+	for _, index := range rand.Perm(len(members)) {
+		if member := &members[index]; member.State == identity.StateActive && len(member.Addresses) > 0 && len(contacts) < maxContactCount {
+			contacts = append(contacts, identity.Contact{PublicKey: member.PublicKey, Addresses: member.Addresses})
+		}
+	}
+	return contacts
+}

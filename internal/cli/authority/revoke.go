@@ -1,0 +1,217 @@
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
+)
+
+// Revoke adds a revocation to the network file for each of targets, which are positions or public keys in hexadecimal,
+// and returns the revocations. Revoking a certificate again returns the same revocation. On error it revokes nothing.
+func (a *Authority) Revoke(targets []string) ([]identity.Member, error) {
+	if err := a.requireLedger(); err != nil {
+		return nil, err
+	}
+	// A key that was admitted again from an old ledger has several certificates.
+	issued := map[string][]identity.Certificate{}
+	for _, certificate := range a.ledger.Certificates {
+		for _, name := range []string{certificate.Position.String(), certificate.PublicKey.String()} {
+			issued[name] = append(issued[name], certificate)
+		}
+	}
+	isRevoked := a.findRevoked()
+	var revocations, added []identity.Member
+	for _, target := range targets {
+		certificates := issued[strings.ToLower(target)]
+		if len(certificates) == 0 {
+			return nil, fmt.Errorf("no issued certificate has the position or public key %.80q; if %s is out of date, pass --gateway", target, ledgerFile)
+		}
+		for _, certificate := range certificates {
+			revocation := identity.NewRevocation(a.key, certificate)
+			if revocations = append(revocations, revocation); !isRevoked[certificate.Position] {
+				isRevoked[certificate.Position], added = true, append(added, revocation)
+			}
+		}
+	}
+	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations)); err != nil {
+		return nil, err
+	}
+	if err := a.saveRevocations(added); err != nil {
+		return nil, err
+	}
+	return revocations, nil
+}
+
+// checkRemainingCertificates returns an error unless every ring has a close group's number of certificates that are not revoked.
+func (a *Authority) checkRemainingCertificates(isRevoked map[placement.Position]bool) error {
+	for ringIndex := range a.network.GetRingCount() {
+		count := 0
+		for _, certificate := range a.ledger.Certificates {
+			if count < quorum.GroupSize && !isRevoked[certificate.Position] && certificate.RingPrefixes.HasRing(ringIndex) {
+				count++
+			}
+		}
+		if count < quorum.GroupSize {
+			return fmt.Errorf("revocation would leave %d certificates on ring %d, and a close group needs %d; admit replacements first", count, ringIndex, quorum.GroupSize)
+		}
+	}
+	return nil
+}
+
+// checkRemainingMembers returns an error if revocations, with the undelivered ones, take an active or joining member of the imported table off
+// a ring that then has fewer of those than a close group. Joining members count, because after a large loss they become active only once
+// the lost ones are revoked. No report shows that a join will finish, so they replace no working member unless SetForced allows it.
+func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
+	isRevoked := a.findRevoked()
+	for index := range revocations {
+		isRevoked[revocations[index].Position()] = true
+	}
+	getSurvey := sync.OnceValues(a.surveyNetwork)
+	for ringIndex := range a.network.GetRingCount() {
+		remainingCount := 0
+		var joiners, targets []placement.Position
+		for _, member := range a.members {
+			switch {
+			case member.State != identity.StateActive && member.State != identity.StateJoining || !member.Certificate.RingPrefixes.HasRing(ringIndex):
+			case isRevoked[member.Position]:
+				targets = append(targets, member.Position)
+			case member.State == identity.StateActive:
+				remainingCount++
+			default:
+				joiners = append(joiners, member.Position)
+			}
+		}
+		if len(targets) == 0 || remainingCount >= quorum.GroupSize {
+			continue
+		}
+		var survey api.NetworkStatus
+		if len(joiners) > 0 {
+			var err error
+			if survey, err = getSurvey(); err != nil {
+				return fmt.Errorf("ring %d would depend on joining members, and the survey of their health failed: %w", ringIndex, err)
+			}
+		}
+		activeCount := remainingCount
+		var excluded strings.Builder
+		for _, position := range joiners {
+			if problem := findJoinProblem(&survey, position); problem != "" {
+				fmt.Fprintf(&excluded, "; the joining member %s does not count (%s)", position, problem)
+			} else {
+				remainingCount++
+			}
+		}
+		if remainingCount < quorum.GroupSize {
+			return fmt.Errorf("revocation would leave %d active or joining members on ring %d, and a close group needs %d; admit and start replacements first%s",
+				remainingCount, ringIndex, quorum.GroupSize, excluded.String())
+		}
+		for _, position := range targets {
+			if !a.isForced && mayBeWorking(&survey, position) {
+				return fmt.Errorf("revocation would leave %d active members on ring %d, a close group needs %d, and member %s is not known to be lost; "+
+					"wait until the joining members are active, revoke only lost members, or pass --force if its key is stolen", activeCount, ringIndex, quorum.GroupSize, position)
+			}
+		}
+	}
+	return nil
+}
+
+// mayBeWorking is false only if survey shows that the member at position does not answer or has a failed disk, so that no quorum loses a vote with it.
+func mayBeWorking(survey *api.NetworkStatus, position placement.Position) bool {
+	return !slices.ContainsFunc(survey.Nodes, func(node api.NodeSummary) bool {
+		return node.Position == position && (slices.Contains(node.Problems, health.CodeUnreachable) || slices.Contains(node.Problems, health.CodeDiskFailed))
+	})
+}
+
+// SetForced sets whether joining members may replace working ones in Revoke. Stolen keys could otherwise answer the survey, block every join, and never be revoked.
+func (a *Authority) SetForced(isForced bool) { a.isForced = isForced }
+
+// SetSurvey sets the function with which Revoke gets the health of the members, if its result depends on joining ones.
+func (a *Authority) SetSurvey(survey func() (api.NetworkStatus, error)) { a.survey = survey }
+
+func (a *Authority) surveyNetwork() (api.NetworkStatus, error) {
+	if a.survey == nil {
+		return api.NetworkStatus{}, errors.New("no survey is set")
+	}
+	return a.survey()
+}
+
+// findJoinProblem returns the problem in survey that may keep the joining member at position from becoming active, or an empty code.
+// A missing lease is none, because the lost members may be its cause.
+func findJoinProblem(survey *api.NetworkStatus, position placement.Position) api.ProblemCode {
+	index := slices.IndexFunc(survey.Nodes, func(node api.NodeSummary) bool { return node.Position == position })
+	if index < 0 { // It has become active, has left or was not asked.
+		return "no report as a joining member"
+	}
+	for _, code := range survey.Nodes[index].Problems {
+		switch code {
+		case health.CodeUnreachable, health.CodeNoAddress, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving, health.CodeRevoked:
+			return code
+		}
+	}
+	return ""
+}
+
+// ListUndelivered returns the revocations of the network file that the imported table lacks, including those of keys that have not joined.
+// Without a table it returns none, because Revoke could not check what they would leave.
+func (a *Authority) ListUndelivered() (undelivered []identity.Member) {
+	if a.members == nil {
+		return nil
+	}
+	isUndelivered := map[placement.Position]bool{}
+	for _, member := range a.members {
+		isUndelivered[member.Position] = member.State != identity.StateRevoked
+	}
+	for _, revocation := range a.network.Revocations {
+		if isMissing, isListed := isUndelivered[revocation.Position()]; isMissing || !isListed {
+			undelivered = append(undelivered, revocation)
+		}
+	}
+	return undelivered
+}
+
+// ListRevokedTargets returns the positions of the network file's revocations that match any of targets, which are as for Revoke.
+func (a *Authority) ListRevokedTargets(targets []string) (positions []placement.Position) {
+	isTarget := map[string]bool{}
+	for _, target := range targets {
+		isTarget[strings.ToLower(target)] = true
+	}
+	for _, revocation := range a.network.Revocations {
+		if isTarget[revocation.Position().String()] || isTarget[revocation.Certificate.PublicKey.String()] {
+			positions = append(positions, revocation.Position())
+		}
+	}
+	return positions
+}
+
+// saveRevocations adds revocations to the network file.
+func (a *Authority) saveRevocations(revocations []identity.Member) error {
+	if len(revocations) == 0 {
+		return nil
+	}
+	updated := *a.network
+	updated.Revocations = slices.Concat(updated.Revocations, revocations)
+	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
+		return err
+	}
+	a.network = &updated
+	return nil
+}
+
+func (a *Authority) findRevoked() map[placement.Position]bool {
+	isRevoked := map[placement.Position]bool{}
+	for _, revocation := range a.network.Revocations {
+		isRevoked[revocation.Position()] = true
+	}
+	return isRevoked
+}

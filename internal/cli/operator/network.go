@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
+)
+
+// WriteNetworkStatus writes status as aligned text, with the first maxListedCount members that have each problem.
+func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
+	table := newTable(output)
+	table.addRow("Health", "%s: %s", formatHealth(status.Health), escapeText(status.Summary))
+	table.addRow("Live copies", "%s", formatCopyShares(status.LiveCopyShares))
+	table.addRow("Members", "%s, of which %d are unreachable", humanize.Comma(int64(status.MemberCount)), status.UnreachableCount)
+	if status.UnsurveyedCount > 0 {
+		table.addRow("", "%d were not asked in time, and their copies are not counted; run this again", status.UnsurveyedCount)
+	}
+	var versions []string
+	for _, version := range slices.Sorted(maps.Keys(status.VersionCounts)) {
+		versions = append(versions, fmt.Sprintf("%s (%d)", formatVersion(version), status.VersionCounts[version]))
+	}
+	table.addRow("Versions", "%s", strings.Join(versions, ", "))
+	table.addRow("Disks", "%s", formatUsage(status.UsedBytes, status.CapacityBytes))
+	table.addRow("Surplus", "%s", formatSurplus(status.SurplusCount, status.SurplusBytes, status.SurplusAgeSeconds))
+	table.addRow("Blocked cells", "%d", status.BlockedCellCount)
+	linesByCode := map[api.ProblemCode][]string{}
+	for _, node := range status.Nodes {
+		for _, code := range slices.Compact(slices.Sorted(slices.Values(node.Problems))) {
+			line := fmt.Sprintf("%.12s  %s, %s", node.Position, escapeText(string(node.State)), formatVersion(node.Version))
+			if code == health.CodePruningBlocked {
+				line += fmt.Sprintf("; %d cells lack proofs from %s", node.BlockedCellCount, formatPositions(node.BlockedBy))
+			}
+			linesByCode[code] = append(linesByCode[code], line)
+		}
+	}
+	for _, code := range slices.Sorted(maps.Keys(linesByCode)) {
+		table.addLines(fmt.Sprintf("%s (%d)", escapeText(strings.ReplaceAll(string(code), "_", " ")), len(linesByCode[code])), truncateList(linesByCode[code]))
+	}
+	return table.Flush()
+}
+
+func formatVersion(version string) string { return cmp.Or(escapeText(version), "unknown version") }

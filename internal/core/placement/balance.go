@@ -1,0 +1,42 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+)
+
+// ChoosePosition returns the midpoint of a gap in the widest neighborhood of positions.
+func ChoosePosition(positions []Position) Position {
+	var chosen Position
+	switch len(positions) {
+	case 0:
+		chosen[0] = 0x80
+	case 1:
+		chosen = positions[0]
+		chosen[0] ^= 0x80
+	default:
+		order, widths := NewRingOf(positions).index.identities, make([]float64, len(positions))
+		for rank := range widths {
+			widths[rank] = float64(order.getPoint(rank + 1).subtract(order.getPoint(rank)).w3)
+		}
+		scores := scoreGaps(widths)
+		best := slices.Index(scores, slices.Max(scores))
+		chosen = computeMidpoint(order.getPoint(best), order.getPoint(best+1)).toBytes()
+	}
+	return chosen
+}
+
+// scoreGaps returns the score of each gap of a ring: its width times the total width of the windows that extend 1 to GroupSize
+// members to each side. The highest score is that of the widest gap in a wide neighborhood.
+func scoreGaps(widths []float64) []float64 {
+	scores := make([]float64, len(widths))
+	for rank, width := range widths {
+		score := 0.0
+		for offset := 1 - quorum.GroupSize; offset < quorum.GroupSize; offset++ {
+			score += width * widths[wrapRank(rank+offset, len(widths))] * float64(quorum.GroupSize-max(offset, -offset))
+		}
+		scores[rank] = score
+	}
+	return scores
+}

@@ -1,0 +1,54 @@
+// Package schema defines the JSON documents that the gateway and its client share, other than those of package api.
+package schema
+
+import (
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// Code identifies the cause of an error. Unlike an HTTP status, it cannot come from a proxy or a wrong URL.
+type Code string
+
+// The error codes.
+const (
+	CodeBadRequest          Code = "bad_request"
+	CodeHashMismatch        Code = "hash_mismatch"
+	CodeUnauthorized        Code = "unauthorized"
+	CodeForbidden           Code = "forbidden"
+	CodeNotFound            Code = "not_found"
+	CodeUploadTimeout       Code = "upload_timeout"
+	CodeRefused             Code = "refused"
+	CodePreconditionFailed  Code = "precondition_failed"
+	CodeRangeNotSatisfiable Code = "range_not_satisfiable"
+	CodeTooLarge            Code = "too_large"
+	CodeBusy                Code = "busy"
+	CodeInternal            Code = "internal"
+	CodeUnavailable         Code = "unavailable"
+	CodeGroupFull           Code = "group_full"
+)
+
+// Error is the body of an error response.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"error"`
+}
+
+// MemberList is the response of GET /v1/members.
+type MemberList struct {
+	Members []api.Member `json:"members"`
+}
+
+// CheckRequest is the body of POST /v1/check.
+type CheckRequest struct {
+	Keys []record.Key `json:"keys"`
+}
+
+// CheckResponse has one result per key of a CheckRequest, in order.
+type CheckResponse struct {
+	Results []api.CopyCheck `json:"results"`
+}
+
+// DataDirectory is the response of GET /v1/local/directory.
+type DataDirectory struct {
+	Path string `json:"path"`
+}

@@ -1,0 +1,170 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
+)
+
+var fenwickExecutable, checkerExecutable string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "fenwick-bench-test-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	fenwickExecutable, checkerExecutable = filepath.Join(directory, "fenwick"), filepath.Join(directory, "fenwick-check")
+	if output, err := exec.Command("go", "build", "-o", directory, "../../../cmd/fenwick", "../../../cmd/fenwick-check").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build fenwick: %v: %s", err, output))
+	}
+	m.Run()
+}
+
+// runBenchmark returns the report and its violations, except those that depend on the machine's speed.
+func runBenchmark(t *testing.T, benchmark Benchmark) (*Report, error) {
+	t.Helper()
+	report, err := Run(t.Context(), t.Name(), benchmark, Options{
+		Executable: fenwickExecutable, Directory: t.TempDir(), Seed: 1, Timeout: 2 * time.Minute, ProbeBytes: 1 << 20, Progress: t.Output(), Input: strings.NewReader(""),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, violation := range report.Violations {
+		if !errors.Is(violation, ErrLatencyBound) {
+			err = errors.Join(err, violation)
+		}
+	}
+	return report, err
+}
+
+func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
+	wave := WaveSizes{NodeCount: 8, NewcomerCount: 4, RecordCount: 500, Rates: Rates{Reads: 100, Uploads: 25}, Hour: time.Hour, BaselineDuration: 200 * time.Millisecond}
+	throughput := ThroughputSizes{
+		NodeCount: 8, ClientCount: 1, RecordSizes: []datadir.Size{4 << 10}, Interfaces: Interfaces, Duration: 200 * time.Millisecond, MaxBytes: 1 << 20, RecordCount: 50,
+	}
+	for _, testCase := range []struct {
+		name            string
+		benchmark       Benchmark
+		positiveFigures []string
+	}{
+		{"reclaim", Reclaim{wave, 1}, []string{"time_to_reclaim_seconds", "deletion_count", "moved_mb", "read_per_second", "roofline_ratio"}},
+		{"starvation", Starvation{wave, 50}, []string{"unprovable_copy_count", "deletion_count", "unblocked_reclaim_seconds"}},
+		{"prune", Prune{NodeCount: 7, NewcomerCount: 1, RecordCount: 500, RecordSize: 4 << 10, IsCacheCold: true}, []string{"deletions_per_second"}},
+		{"upload", Upload{throughput, 50}, []string{"upload_4kib_client_per_second", "upload_4kib_cli_per_second", "kill_upload_per_second"}},
+		{"read", Read{throughput, wave.Rates}, []string{"read_4kib_cli_per_second", "pause_read_per_second", "hot_read_per_second", "large_read_per_second"}},
+		{"deep", Deep{RecordCount: 1000, SurplusCount: 200, RecordSize: 1 << 10, ScaleFactor: 2}, []string{"deletion_count", "peak_resident_mib_growth"}},
+		{"churn", Churn{
+			NodeCount: 12, RecordCount: 500, Rates: wave.Rates, Hour: 10 * time.Second, Duration: 3 * time.Second,
+			ChurnFraction: 0.4, PausedFraction: 0.1, ReturningFraction: 0.5, FullFraction: 0.1, IdleDuration: 100 * time.Millisecond,
+		}, []string{"idle_pss_mib", "departure_count", "pause_count", "final_reclaim_scaled_minutes"}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			report, err := runBenchmark(t, testCase.benchmark)
+			requireError(t, err, "")
+			for _, name := range testCase.positiveFigures {
+				if value := report.GetFigure(name); !(value > 0) {
+					t.Errorf("%s is %v, expected a positive value", name, value)
+				}
+			}
+		})
+	}
+}
+
+func TestChurnWithHistoryChecker(t *testing.T) {
+	churn := Churn{NodeCount: 12, RecordCount: 300, Hour: time.Minute, Duration: 2 * time.Second, PausedFraction: 0.1}
+	churn.CheckCommand = checkerExecutable + " follow --writes 20 --reads 20 --dir " + t.TempDir()
+	_, err := runBenchmark(t, churn)
+	requireError(t, err, "")
+	churn.CheckCommand = "false"
+	_, err = runBenchmark(t, churn)
+	requireError(t, err, "history checker: exit status 1")
+}
+
+func TestLoadChecksDeploymentThroughGateways(t *testing.T) {
+	cluster, err := devnet.Up(t.Context(), devnet.Options{Directory: t.TempDir(), NodeCount: 8, NodeOptions: devnet.NodeOptions{Binary: fenwickExecutable}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { requireError(t, cluster.Down(), "") }()
+	nodes, err := cluster.ListNodes()
+	if err != nil {
+		t.Fatal(err)
+	}
+	deployment := Deployment{Gateways: []string{nodes[0].Gateway, nodes[4].Gateway + "/"}, NetworkPath: cluster.GetNetworkPath()}
+	report, err := runBenchmark(t, Load{Deployment: deployment, RecordCount: 100, Rates: Rates{Reads: 100, Uploads: 25}, Duration: 200 * time.Millisecond})
+	requireError(t, err, "")
+	if checked, members := report.GetFigure("checked_node_count"), report.GetFigure("active_member_count"); checked != 2 || members != 8 {
+		t.Errorf("checked %v of %v members, expected 2 of 8", checked, members)
+	}
+}
+
+// tamperedPrune is Prune, after which tamper alters the data directory of a node that has pruned.
+type tamperedPrune struct {
+	Prune
+	tamper func(dataDirectory string) error
+}
+
+func (p tamperedPrune) run(ctx context.Context, s *session) error {
+	return s.runOnCluster(ctx, clusterOptions{nodeCount: p.NodeCount, hour: time.Hour, holdFile: holdFileName}, func(c *cluster) error {
+		oldNodes := c.listRunning()
+		if err := p.createSurplus(ctx, c); err != nil {
+			return err
+		}
+		if err := p.measurePruning(ctx, c, oldNodes); err != nil {
+			return err
+		}
+		return p.tamper(oldNodes[0].dataDirectory)
+	})
+}
+
+// flipMiddleBytes alters one byte in the middle of each file in directory.
+func flipMiddleBytes(directory string) error {
+	return walkFiles(directory, func(path string, information os.FileInfo) error {
+		if information.Size() == 0 {
+			return nil
+		}
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		value := make([]byte, 1)
+		if _, err = file.ReadAt(value, information.Size()/2); err == nil {
+			_, err = file.WriteAt([]byte{^value[0]}, information.Size()/2)
+		}
+		return err
+	})
+}
+
+func TestTamperedDiskMakesRunVoid(t *testing.T) {
+	for _, testCase := range []struct {
+		name     string
+		tamper   func(dataDirectory string) error
+		expected string
+	}{
+		{"removed log", func(directory string) error { return os.RemoveAll(filepath.Join(directory, prunelog.Directory)) }, "vanished without a log entry"},
+		{"altered log", func(directory string) error { return flipMiddleBytes(filepath.Join(directory, prunelog.Directory)) }, "invalid prune log"},
+		{"altered record", func(directory string) error { return flipMiddleBytes(filepath.Join(directory, storeDirectory)) }, "missing replicas"},
+		{"leaked space", func(directory string) error {
+			return os.WriteFile(filepath.Join(directory, storeDirectory, "leaked"), make([]byte, 16<<20), 0o600)
+		}, "space not reclaimed"},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			_, err := runBenchmark(t, tamperedPrune{Prune{NodeCount: 7, NewcomerCount: 1, RecordCount: 200, RecordSize: 4 << 10}, testCase.tamper})
+			requireError(t, err, testCase.expected)
+		})
+	}
+}

@@ -1,0 +1,53 @@
+package p2p
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+)
+
+func TestNodeWithoutClientTrafficKeepsFewConnections(t *testing.T) {
+	const serverCount = maxIdleConnections + 4
+	client := startNode(t, 0, Config{})
+	var servers []*Transport
+	for index := range serverCount {
+		servers = append(servers, startNode(t, index+1, Config{}))
+		expectError(t, callPeer(client, getPeer(servers[index]), testTimeout), nil)
+	}
+	countConnected := func() (count int) {
+		for _, server := range servers {
+			if client.IsConnected(server.publicKey) {
+				count++
+			}
+		}
+		return count
+	}
+	for range 2 * maxIdleSweepCount {
+		expectError(t, callPeer(client, getPeer(servers[0]), testTimeout), nil)
+		client.sweep(readClock())
+	}
+	if count := countConnected(); count != serverCount {
+		t.Errorf("%d connections while reads go on, expected %d", count, serverCount)
+	}
+	for range maxIdleSweepCount {
+		client.sweep(readClock())
+	}
+	if count, isLatestKept := countConnected(), client.IsConnected(servers[0].publicKey); count != maxIdleConnections || !isLatestKept {
+		t.Errorf("%d connections when idle, latest kept: %t; expected %d and true", count, isLatestKept, maxIdleConnections)
+	}
+}
+
+func TestNeighborsStayConnected(t *testing.T) {
+	neighbor, other := startNode(t, 1, Config{}), startNode(t, 2, Config{})
+	client := startNode(t, 0, Config{MaxConnections: 1, ListNeighbors: func() []identity.PublicKey { return []identity.PublicKey{neighbor.publicKey} }})
+	for _, server := range []*Transport{neighbor, other} {
+		expectError(t, callPeer(client, getPeer(server), testTimeout), nil)
+	}
+	for _, idleTime := range []time.Duration{0, 2 * idleTimeout} {
+		client.sweep(readClock() + idleTime)
+		if isNeighborKept, isOtherKept := client.IsConnected(neighbor.publicKey), client.IsConnected(other.publicKey); !isNeighborKept || isOtherKept != (idleTime == 0) {
+			t.Errorf("after %v the neighbor is connected: %t, the other peer: %t; expected true and %t", idleTime, isNeighborKept, isOtherKept, idleTime == 0)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package p2p
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func tuneSocket(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds())),
+		// With a short send queue, BBR never leaves its startup phase and overflows the bottleneck's queue. See journal/decisions/transport.md.
+		unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic"))
+}
+
+func readTCPState(descriptor int) (state tcpState, isKnown bool) {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return tcpState{}, false
+	}
+	return tcpState{
+		congestionWindow: int(info.Snd_cwnd), segmentSize: int(info.Snd_mss), retransmissionCount: int(info.Retransmits),
+		minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+	}, true
+}

@@ -1,0 +1,403 @@
+// Package rpc sends requests to members and tracks which of them respond.
+//
+// A slow reply does not show that a peer has stalled, so the client pings a peer that has been silent for a while, in the
+// control class. A peer whose ping is overdue is stalled. That only steers requests; it never decides safety.
+package rpc
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+const (
+	// probeDelay is the silence, beyond the round-trip time, after which a peer with unanswered requests is pinged.
+	probeDelay = 50 * time.Millisecond
+	// maxProbeDelay bounds the growth of that silence under load.
+	maxProbeDelay = 4 * time.Second
+	// minStallTimeout is the part of a ping's allowed time that does not depend on the round-trip time.
+	minStallTimeout = 150 * time.Millisecond
+	// A peer's base round trip is its shortest in one baseRoundTripInterval.
+	baseRoundTripInterval = 10 * time.Second
+	// minTransferBytes is the size of a body whose latency depends on the link's rate.
+	minTransferBytes  = 12 << 10
+	suspicionDuration = 10 * time.Minute
+	// maxTrackedPeerCount bounds the health table, which is cleared when it is full.
+	maxTrackedPeerCount = 4096
+)
+
+// Reply is the result of a request.
+type Reply struct {
+	Peer *identity.Member
+	transport.Message
+	// Elapsed is the time from the request to the reply.
+	Elapsed time.Duration
+	// Err is the transport's error if the peer gave no reply.
+	Err error
+	// IsInterim marks the report of Fanout.SendWithInterimReply, which has no message.
+	IsInterim bool
+}
+
+// GetStatus returns the peer's status, or wire.StatusNoReply.
+func (r Reply) GetStatus() wire.Status { return wire.Status(r.Kind) }
+
+// Decode returns the header of a successful reply, or nil and the reason.
+func Decode[Header any](reply Reply) (*Header, wire.Status) {
+	if reply.GetStatus() != wire.StatusOK {
+		return nil, reply.GetStatus()
+	}
+	header, err := wire.Decode[Header](reply.Message)
+	if err != nil {
+		return nil, wire.StatusMalformed
+	}
+	return header, wire.StatusOK
+}
+
+type peerHealth struct {
+	lastReplyAt sched.Instant
+	// lastRequestAt is when the peer's latest ping or heartbeat arrived.
+	lastRequestAt sched.Instant
+	// waitingSince is when the first request after the last reply was sent, or zero.
+	waitingSince sched.Instant
+	// probeSentAt is when the latest ping was sent, and unansweredSince when the first one after the last reply was.
+	probeSentAt, unansweredSince sched.Instant
+	isProbing                    bool
+	// failedAt is when a request last ended without a reply.
+	failedAt sched.Instant
+	// downAt is when IsDown becomes true unless the peer replies, or zero if no request has failed since its last reply.
+	downAt sched.Instant
+	// stallEndedAt is when the peer last replied after a stall.
+	stallEndedAt sched.Instant
+	// roundTrip is smoothed over control and read requests.
+	roundTrip time.Duration
+	// baseRoundTrip is the shortest time to any reply since baseRoundTripSince.
+	baseRoundTrip      time.Duration
+	baseRoundTripSince sched.Instant
+	idleRoundTrip      idleRoundTrip
+	lastTransferAt     [transport.ClassCount]sched.Instant
+	suspectUntil       sched.Instant
+	pendingPartCount   int
+}
+
+// Client sends requests. A request to the local node goes directly to its handler.
+type Client struct {
+	runtime   sched.Runtime
+	transport transport.Transport
+	self      identity.PublicKey
+	handler   transport.Handler
+	// stableAddresses is immutable after SetStableAddresses.
+	stableAddresses map[identity.PublicKey][]string
+
+	sentBytes, receivedBytes atomic.Int64
+	localUsage               [transport.ClassCount]localUsage
+
+	mutex sync.Mutex // protects the fields below and those of peers
+	peers map[identity.PublicKey]*peerHealth
+	// roundTrip is smoothed over all peers, and is assumed for a peer that has never replied.
+	roundTrip time.Duration
+	// baseRoundTrip is smoothed over all peers.
+	baseRoundTrip time.Duration
+	// writeLatency is smoothed over the replies to wire.MethodWrite.
+	writeLatency time.Duration
+	// queueDelay is smoothed over all peers.
+	queueDelay time.Duration
+	unqueued   unqueuedStreak
+	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived.
+	lastArrivalAt sched.Instant
+}
+
+// NewClient returns a client for the node with the key self.
+func NewClient(runtime sched.Runtime, network transport.Transport, self identity.PublicKey) *Client {
+	return &Client{runtime: runtime, transport: network, self: self, peers: map[identity.PublicKey]*peerHealth{}}
+}
+
+// Serve starts answering requests. It must precede every request.
+func (c *Client) Serve(handler transport.Handler) {
+	c.handler, handler = handler, wire.LimitDecoding(handler)
+	c.transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
+		c.observeRequest(sender, wire.Method(request.Kind))
+		reply := handler(sender, class, request)
+		c.receivedBytes.Add(measureMessage(request))
+		c.sentBytes.Add(measureMessage(reply))
+		return reply
+	})
+}
+
+func measureMessage(message transport.Message) int64 {
+	return int64(1 + len(message.Header) + len(message.Body))
+}
+
+// GetTraffic returns the total size of the messages sent and received.
+func (c *Client) GetTraffic() (sentBytes, receivedBytes int64) {
+	return c.sentBytes.Load(), c.receivedBytes.Load()
+}
+
+// GetWriteLatency returns the smoothed time from a request of wire.MethodWrite to its reply.
+func (c *Client) GetWriteLatency() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writeLatency
+}
+
+// GetRoundTrip returns the smoothed time to the reply of a control or read request, over all peers.
+func (c *Client) GetRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.roundTrip
+}
+
+// GetBaseRoundTrip returns the round-trip time to a typical peer, without the time in queues and on disks.
+func (c *Client) GetBaseRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.baseRoundTrip
+}
+
+// MarkSuspect records that peer has sent wrong bytes.
+func (c *Client) MarkSuspect(peer *identity.Member) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.getHealth(peer).suspectUntil = c.runtime.Now().Add(suspicionDuration)
+}
+
+// IsConnected reports whether a request to peer needs no handshake.
+func (c *Client) IsConnected(peer *identity.Member) bool {
+	return peer.Certificate.PublicKey == c.self || c.transport.IsConnected(peer.Certificate.PublicKey)
+}
+
+// Send never blocks. It calls done, which must not block, exactly once.
+func (c *Client) Send(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration, done func(Reply)) {
+	if peer.Certificate.PublicKey == c.self {
+		c.sendLocally(peer, class, request, done)
+		return
+	}
+	sentAt := c.runtime.Now()
+	c.mutex.Lock()
+	health := c.getHealth(peer)
+	if health.waitingSince == 0 {
+		health.waitingSince = sentAt
+	}
+	if wire.Method(request.Kind) == wire.MethodReadPart {
+		health.pendingPartCount++
+	}
+	needsProbe := c.startProbe(health, class, sentAt, health.waitingSince)
+	c.mutex.Unlock()
+	if needsProbe {
+		c.sendProbe(peer, health)
+	}
+	c.call(peer, health, class, request, sentAt, timeout, done)
+}
+
+func (c *Client) call(peer *identity.Member, health *peerHealth, class transport.Class, request transport.Message,
+	sentAt sched.Instant, timeout time.Duration, done func(Reply),
+) {
+	c.sentBytes.Add(measureMessage(request))
+	target := transport.Peer{PublicKey: peer.Certificate.PublicKey, Addresses: c.listAddresses(peer)}
+	method, requestBodySize := wire.Method(request.Kind), len(request.Body) // The callback must not keep the body in memory.
+	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {
+		now := c.runtime.Now()
+		c.mutex.Lock()
+		if method == wire.MethodReadPart {
+			health.pendingPartCount--
+		}
+		switch {
+		case err == nil:
+			c.receivedBytes.Add(measureMessage(message))
+			c.observeReply(health, method, class, max(requestBodySize, len(message.Body)), sentAt, now)
+		case errors.Is(err, transport.ErrOverloaded):
+			message = wire.StatusBusy.NewReply()
+		default:
+			message, health.failedAt = wire.StatusNoReply.NewReply(), now
+			if errors.Is(err, transport.ErrTimeout) && isControlMethod(method) {
+				c.sampleTimeout(health, sentAt, now)
+			}
+			c.observeFailure(now)
+			if health.lastReplyAt < sentAt {
+				health.unansweredSince = 1 // The earliest instant, so that the peer is stalled at once.
+				if !errors.Is(err, transport.ErrTimeout) {
+					health.downAt = now
+				} else if health.downAt == 0 {
+					health.downAt = now.Add(DownTimeout)
+				}
+			}
+		}
+		c.mutex.Unlock()
+		done(Reply{Peer: peer, Message: message, Elapsed: now.Sub(sentAt), Err: err})
+	})
+}
+
+// observeReply updates the estimates. The caller holds the mutex.
+func (c *Client) observeReply(health *peerHealth, method wire.Method, class transport.Class, bodySize int, sentAt, now sched.Instant) {
+	elapsed, isTransfer := now.Sub(sentAt), bodySize >= minTransferBytes
+	// The requests that a stall has held up are answered together. Only its one ping is a sample, or the next stall would be noticed late.
+	isDelayed := health.unansweredSince != 0 || sentAt < health.stallEndedAt
+	switch {
+	case method == wire.MethodPing || class <= transport.ClassRead && !isDelayed && !isTransfer:
+		c.sampleRoundTrip(health, elapsed)
+	case method == wire.MethodWrite:
+		c.writeLatency += (min(elapsed, 4*c.writeLatency+probeDelay) - c.writeLatency) / 8
+	}
+	if class <= transport.ClassRead && !isDelayed && !isTransfer || elapsed < health.baseRoundTrip {
+		c.sampleBaseRoundTrip(health, elapsed, now)
+	}
+	// Without an idle round trip, a slow reply may as well be from a distant peer.
+	if mayBeQueued := elapsed > health.idleRoundTrip.duration+toleratedQueueDelay; !mayBeQueued || health.idleRoundTrip.sampledAt != 0 {
+		c.observeQueueing(mayBeQueued, now)
+	}
+	if c.lastArrivalAt = now; isControlMethod(method) {
+		c.sampleQueueDelay(health, elapsed, now)
+	}
+	if isTransfer {
+		health.lastTransferAt[class] = now
+	}
+	if health.isOverdue(now) {
+		health.stallEndedAt = now
+	}
+	health.lastReplyAt, health.waitingSince, health.unansweredSince, health.downAt = now, 0, 0, 0
+}
+
+// sampleRoundTrip limits each sample, so that one reply from a resumed peer does not inflate the estimates.
+func (c *Client) sampleRoundTrip(health *peerHealth, sample time.Duration) {
+	sample = min(sample, 4*health.roundTrip+probeDelay)
+	health.roundTrip += (sample - health.roundTrip) / 4
+	c.roundTrip += (sample - c.roundTrip) / 16
+}
+
+// sampleBaseRoundTrip lets the estimate fall faster than it rises, because queues only ever add to a sample.
+func (c *Client) sampleBaseRoundTrip(health *peerHealth, sample time.Duration, now sched.Instant) {
+	if sample < health.baseRoundTrip || health.baseRoundTrip == 0 || now.Sub(health.baseRoundTripSince) > baseRoundTripInterval {
+		health.baseRoundTrip, health.baseRoundTripSince = sample, now
+	}
+	switch difference := min(health.baseRoundTrip-c.baseRoundTrip, c.baseRoundTrip+probeDelay); {
+	case c.baseRoundTrip == 0:
+		c.baseRoundTrip = difference
+	case difference < 0:
+		c.baseRoundTrip += difference / 8
+	default:
+		c.baseRoundTrip += difference / 16
+	}
+}
+
+func (c *Client) getHealth(peer *identity.Member) *peerHealth {
+	health := c.peers[peer.Certificate.PublicKey]
+	if health == nil {
+		if len(c.peers) >= maxTrackedPeerCount {
+			clear(c.peers)
+		}
+		health = &peerHealth{roundTrip: c.roundTrip}
+		c.peers[peer.Certificate.PublicKey] = health
+	}
+	return health
+}
+
+func (h *peerHealth) getStallTimeout() time.Duration {
+	if h.lastReplyAt == 0 {
+		return 2*minStallTimeout + 8*h.roundTrip // The first request also pays for a handshake.
+	}
+	return minStallTimeout + 4*h.roundTrip
+}
+
+// isOverdue reports whether the peer is unreachable or has not answered a ping in time.
+func (h *peerHealth) isOverdue(now sched.Instant) bool {
+	return h.unansweredSince == 1 || h.unansweredSince != 0 && now.Sub(h.unansweredSince) > h.getStallTimeout()
+}
+
+// isTransferring reports whether a large message to or from peer has advanced within interval. A ping can wait behind its bytes.
+func (c *Client) isTransferring(peer *identity.Member, interval time.Duration) bool {
+	reporter, isSupported := c.transport.(transport.ProgressReporter)
+	return isSupported && reporter.HasProgressed(peer.Certificate.PublicKey, interval)
+}
+
+// startProbe reports whether the caller, which has waited for a reply of class since waitingSince, must call sendProbe.
+//
+// The silence before a ping grows with the usual latency of writes, and doubles with each ping that the peer answers while the
+// request stays pending. At a fixed rate, the pings for slow requests take the CPU that those need. See journal/decisions/overload-collapse.md.
+func (c *Client) startProbe(health *peerHealth, class transport.Class, now, waitingSince sched.Instant) bool {
+	delay := probeDelay
+	if waitingSince != 0 {
+		delay = max(delay, health.lastReplyAt.Sub(waitingSince))
+		if class == transport.ClassWrite {
+			delay = max(delay, 2*c.writeLatency)
+		}
+	}
+	if delay = min(delay, maxProbeDelay); class != transport.ClassRead && class != transport.ClassWrite {
+		delay += c.computeRetryDelay()
+	}
+	if health.isProbing || now.Sub(max(waitingSince, health.lastReplyAt, health.probeSentAt)) < delay+health.roundTrip {
+		return false
+	}
+	health.isProbing, health.probeSentAt = true, now
+	if health.unansweredSince == 0 {
+		health.unansweredSince = now
+	}
+	return true
+}
+
+func (c *Client) sendProbe(peer *identity.Member, health *peerHealth) {
+	c.call(peer, health, transport.ClassControl, wire.MethodPing.NewRequest(), c.runtime.Now(), 2*time.Second+c.GetRetryDelay()/2, func(Reply) {
+		c.mutex.Lock()
+		health.isProbing = false
+		c.mutex.Unlock()
+	})
+}
+
+// Health is the client's current estimate of a peer.
+type Health struct {
+	// IsStalled reports that the peer is unreachable or that a ping is overdue, and that no large message is advancing.
+	IsStalled bool
+	// IsSuspect reports a recent call of MarkSuspect.
+	IsSuspect bool
+	// LastTransferAt is the time of the last reply in the class for which a large body was sent or received.
+	LastTransferAt sched.Instant
+	// PendingPartCount counts the unanswered requests of wire.MethodReadPart.
+	PendingPartCount int
+	// Delay is the round-trip time, or the age of an unanswered ping if that is longer.
+	Delay time.Duration
+}
+
+// GetHealth returns the health of peer. It pings a stalled peer, to notice its recovery.
+func (c *Client) GetHealth(peer *identity.Member) Health {
+	return c.CheckHealth(peer, transport.ClassControl, 0)
+}
+
+// CheckHealth is GetHealth for a caller that waits for a reply of class. It also pings peer if it has been silent for a while since waitingSince, unless that is zero.
+func (c *Client) CheckHealth(peer *identity.Member, class transport.Class, waitingSince sched.Instant) Health {
+	if peer.Certificate.PublicKey == c.self {
+		return Health{}
+	}
+	c.mutex.Lock()
+	health := c.getHealth(peer)
+	result, needsProbe := Health{Delay: health.roundTrip, LastTransferAt: health.lastTransferAt[class], PendingPartCount: health.pendingPartCount}, false
+	result.IsSuspect = health.suspectUntil != 0 && c.runtime.Now() < health.suspectUntil
+	if waitingSince != 0 || health.unansweredSince != 0 {
+		now := c.runtime.Now()
+		if health.unansweredSince != 0 {
+			result.Delay = max(result.Delay, now.Sub(health.unansweredSince))
+			result.IsStalled = health.isOverdue(now)
+		}
+		needsProbe = c.startProbe(health, class, now, waitingSince)
+	}
+	stallTimeout := health.getStallTimeout()
+	c.mutex.Unlock()
+	result.IsStalled = result.IsStalled && !c.isTransferring(peer, stallTimeout+transport.ProgressInterval)
+	if needsProbe {
+		c.sendProbe(peer, health)
+	}
+	return result
+}
+
+// Call sends request and waits for the reply, or until peer has stalled.
+func (c *Client) Call(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration) Reply {
+	fanout := c.NewFanout(class, timeout)
+	fanout.Send(peer, request)
+	if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+		return reply
+	}
+	return Reply{Peer: peer, Message: wire.StatusNoReply.NewReply()}
+}

@@ -1,0 +1,136 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+const (
+	// toleratedQueueDelay covers jitter, and the queue that a bulk transfer keeps on a home link.
+	toleratedQueueDelay = 60 * time.Millisecond
+	// A peer's idle round trip rises by 1/idleDriftDivisor of the time that passes, so that it follows a change of route: 100 ms in 100 s.
+	idleDriftDivisor = 1000
+	// GetRetryDelay is retryDelayFactor times the congestion, and at most maxRetryDelay.
+	retryDelayFactor = 8
+	maxRetryDelay    = 20 * time.Second
+	// A congestion has ended once minUnqueuedCount requests in a row have shown no queue, and none has shown one for minUnqueuedDuration.
+	minUnqueuedCount    = 6
+	minUnqueuedDuration = time.Second
+	// minSilenceDuration is the time without any reply, ping or heartbeat from which a failed request shows a partition instead of a queue.
+	minSilenceDuration = 5 * time.Second
+)
+
+// idleRoundTrip is the shortest recent round trip to a peer. Unlike the base round trip, it outlasts a congestion of minutes.
+type idleRoundTrip struct {
+	duration  time.Duration
+	sampledAt sched.Instant
+}
+
+// addSample returns by how much sample exceeds the idle round trip.
+func (r *idleRoundTrip) addSample(sample time.Duration, now sched.Instant) time.Duration {
+	idle := sample
+	if r.sampledAt != 0 {
+		idle = min(sample, r.duration+now.Sub(r.sampledAt)/idleDriftDivisor)
+	}
+	r.duration, r.sampledAt = idle, now
+	return sample - idle
+}
+
+// GetIdleRoundTrip returns the round-trip time to peer without any queue, or zero if it has answered no ping or heartbeat.
+func (c *Client) GetIdleRoundTrip(peer *identity.Member) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getHealth(peer).idleRoundTrip.duration
+}
+
+// sampleQueueDelay takes the time to the reply of a request that needs no work. It limits each sample, so that a few slow peers
+// do not count as congestion. The caller holds the mutex.
+func (c *Client) sampleQueueDelay(health *peerHealth, sample time.Duration, now sched.Instant) {
+	c.queueDelay += (min(health.idleRoundTrip.addSample(sample, now), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+}
+
+// unqueuedStreak is the latest sequence of requests whose results showed no queue.
+type unqueuedStreak struct {
+	count int
+	// queuedAt is the end of the last request that may have waited in a queue.
+	queuedAt sched.Instant
+}
+
+// addResult reports whether any congestion has ended, given one more request that ended at now.
+func (s *unqueuedStreak) addResult(mayBeQueued bool, now sched.Instant) bool {
+	if mayBeQueued {
+		*s = unqueuedStreak{queuedAt: now}
+		return false
+	}
+	s.count++
+	return s.count >= minUnqueuedCount && now.Sub(s.queuedAt) >= minUnqueuedDuration
+}
+
+// observeQueueing takes the result of a request of any method, because an idle node sends too few pings and heartbeats for
+// the smoothed delay to fall in time. Single fast replies change nothing: an overloaded network has those too. The caller holds the mutex.
+func (c *Client) observeQueueing(mayBeQueued bool, now sched.Instant) {
+	if c.unqueued.addResult(mayBeQueued, now) {
+		c.queueDelay = min(c.queueDelay, toleratedQueueDelay)
+	}
+}
+
+// isControlMethod reports whether a request of method needs no work, so that the time to its reply is that of the queues.
+func isControlMethod(method wire.Method) bool {
+	return method == wire.MethodPing || method == wire.MethodHeartbeat
+}
+
+func (c *Client) observeRequest(sender identity.PublicKey, method wire.Method) {
+	if !isControlMethod(method) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if health := c.peers[sender]; health != nil {
+		c.lastArrivalAt = c.runtime.Now()
+		health.lastRequestAt = c.lastArrivalAt
+	}
+}
+
+// sampleTimeout takes the timeout of such a request for a late reply, if a request of the peer has arrived meanwhile: that one is neither down nor cut off.
+// A queue that exceeds the timeouts gives no other sample. The caller holds the mutex.
+func (c *Client) sampleTimeout(health *peerHealth, sentAt, now sched.Instant) {
+	if health.lastRequestAt > sentAt {
+		c.queueDelay += (min(now.Sub(sentAt), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+		c.observeQueueing(true, now)
+	}
+}
+
+// observeFailure takes a request without a reply. A queue delays messages but still delivers them, so a node at which
+// nothing has arrived for minSilenceDuration is cut off. The caller holds the mutex.
+func (c *Client) observeFailure(now sched.Instant) {
+	if now.Sub(c.lastArrivalAt) >= minSilenceDuration {
+		c.observeQueueing(false, now)
+	}
+}
+
+// GetCongestion returns by how much pings and heartbeats wait longer than toleratedQueueDelay, for the CPU or the link of this node or of most peers.
+// It is zero in a healthy network. Work that can wait slows down with it, so that leases do not lapse. See journal/decisions/congestion.md.
+func (c *Client) GetCongestion() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.computeCongestion()
+}
+
+// computeCongestion requires the mutex.
+func (c *Client) computeCongestion() time.Duration { return max(c.queueDelay-toleratedQueueDelay, 0) }
+
+// GetRetryDelay returns how much longer than usual to wait for a reply before a further ping or heartbeat. At their usual rate, those of an overloaded network
+// keep it overloaded. A partition delays no reply, and so no retry.
+func (c *Client) GetRetryDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.computeRetryDelay()
+}
+
+// computeRetryDelay requires the mutex.
+func (c *Client) computeRetryDelay() time.Duration {
+	return min(retryDelayFactor*c.computeCongestion(), maxRetryDelay)
+}

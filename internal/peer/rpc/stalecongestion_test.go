@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
+)
+
+// delayingPeer answers each request after delay, or lets it time out if that is longer than its timeout.
+type delayingPeer struct {
+	transport.Transport
+	runtime sched.Runtime
+	delay   time.Duration
+}
+
+func (p *delayingPeer) Call(_ transport.Peer, _ transport.Class, _ transport.Message, timeout time.Duration, done func(transport.Message, error)) {
+	delay, err := p.delay, error(nil)
+	if delay > timeout {
+		delay, err = timeout, transport.ErrTimeout
+	}
+	p.runtime.Go(func() {
+		sched.Sleep(p.runtime, delay)
+		done(wire.StatusOK.NewReply(), err)
+	})
+}
+
+// See journal/bugs/stale-congestion.md.
+func TestCongestionEndsWithItsCause(t *testing.T) {
+	const idleDelay, queuedDelay, timeout = 100 * time.Millisecond, 900 * time.Millisecond, time.Second
+	for _, testCase := range []struct {
+		name   string
+		method wire.Method
+		// delays repeat for 16 requests.
+		delays             []time.Duration
+		isPeerSending      bool
+		expectedCongestion bool
+	}{
+		{"fast writes", wire.MethodWrite, []time.Duration{idleDelay}, false, false},
+		{"fast heartbeats", wire.MethodHeartbeat, []time.Duration{idleDelay}, false, false},
+		{"partition", wire.MethodHeartbeat, []time.Duration{time.Hour}, false, false},
+		{"one slow write in five", wire.MethodWrite, []time.Duration{idleDelay, idleDelay, idleDelay, idleDelay, queuedDelay}, false, true},
+		{"queue beyond the timeout", wire.MethodHeartbeat, []time.Duration{time.Hour}, true, true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			scheduler := simsched.New(1)
+			defer scheduler.Close()
+			var initial, final time.Duration
+			scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+				sched.Sleep(runtime, time.Second)
+				peer, member := &delayingPeer{runtime: runtime}, &identity.Member{}
+				client := NewClient(runtime, peer, identity.PublicKey{1})
+				sendRequest := func(method wire.Method, delay time.Duration) {
+					peer.delay = delay
+					ended := runtime.NewSignal()
+					client.call(member, client.getHealth(member), transport.ClassControl, method.NewRequest(), runtime.Now(), timeout, func(Reply) { ended.Notify() })
+					if sched.Sleep(runtime, time.Millisecond); testCase.isPeerSending {
+						client.observeRequest(member.Certificate.PublicKey, wire.MethodHeartbeat)
+					}
+					ended.Wait(sched.Forever)
+				}
+				sendRequest(wire.MethodHeartbeat, idleDelay)
+				for range 64 {
+					sendRequest(wire.MethodHeartbeat, queuedDelay)
+				}
+				initial = client.GetCongestion()
+				for index := range 16 {
+					sendRequest(testCase.method, testCase.delays[index%len(testCase.delays)])
+				}
+				final = client.GetCongestion()
+			})
+			if initial == 0 || (final > 0) != testCase.expectedCongestion {
+				t.Errorf("GetCongestion() went from %v to %v, expected a positive start and final congestion = %v", initial, final, testCase.expectedCongestion)
+			}
+		})
+	}
+}

@@ -1,0 +1,169 @@
+// Package stripe moves one large record in parts, to or from several peers at once, and admits such transfers to a link.
+//
+// One TCP connection carries a small share of a distant, lossy link, and restarts slowly after an idle period.
+// So each peer gets a few parts at a time, and more as it finishes them. See journal/decisions/large-records.md.
+//
+// The package verifies nothing: its caller checks the hash of what it assembles.
+package stripe
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+const (
+	// pollInterval is the longest time between two checks for late peers.
+	pollInterval = 20 * time.Millisecond
+	// A transfer uses one more peer after each minWidenInterval, or widenRoundTripCount round trips if that is longer.
+	minWidenInterval    = 100 * time.Millisecond
+	widenRoundTripCount = 4
+	// A part on a connection of its own takes one round trip per hop, and is overdue this share of a round trip later at the earliest.
+	hedgeMarginPercent = 75
+	// Up to maxShortRoundTrip, TCP repairs a loss faster than a hedge, so a peer that makes progress keeps its parts.
+	maxShortRoundTrip = 30 * time.Millisecond
+)
+
+// Outcome is the meaning of a reply to a Transfer.
+type Outcome int
+
+// The outcomes.
+const (
+	PartDone Outcome = iota
+	// PartRefused leaves the peer in use for other parts.
+	PartRefused
+	PeerFailed
+	TransferFailed
+)
+
+// Transfer is one request for each part of a record, to whichever peer can take it.
+type Transfer struct {
+	Runtime  sched.Runtime
+	Client   *rpc.Client
+	Class    transport.Class
+	Deadline sched.Instant
+	// Peers has at most 64 members, best first.
+	Peers     []*identity.Member
+	PartCount int
+	// Width is the number of peers in use at the start, and Window the most pending requests of each. Both are positive.
+	Width, Window int
+	// ExtraConnectionCount is the number of further connections to open to each peer.
+	ExtraConnectionCount int
+	// PartInterval, unless zero, is the mean time between two requests.
+	PartInterval time.Duration
+	// Link and Congestion delay repeated requests. Congestion gets the latency of each part.
+	Link       *LinkQueue
+	Congestion *CongestionMonitor
+	// IsRelayed states that a peer replies only after a second hop.
+	IsRelayed bool
+	// SetSuspended, if not nil, is Reservation.SetSuspended of the transfer's turn on Link.
+	SetSuspended func(isSuspended bool)
+
+	// Run's task calls the functions below.
+	BuildRequest func(partIndex int) transport.Message
+	// HandleReply must not retain the slices of reply.
+	HandleReply func(partIndex int, reply rpc.Reply) Outcome
+	// TakeReplies, if not nil, returns the queue for the reply to a request that was sent before the transfer, or nil.
+	TakeReplies func(peer *identity.Member, partIndex int) *sched.Queue[rpc.Reply]
+	// IsPartDone, if not nil, reports the parts that have arrived in another way.
+	IsPartDone func(partIndex int) bool
+}
+
+// Run returns true once every part is done. It returns false at the deadline, or once no peer makes progress.
+func (t *Transfer) Run() bool {
+	type result struct {
+		request
+		reply rpc.Reply
+	}
+	plan, results := newSchedule(t.PartCount, len(t.Peers), t.Width, t.Window), sched.NewQueue[result](t.Runtime)
+	suspension := &suspensionTracker{setSuspended: t.SetSuspended}
+	plan.hedgesOnlySilence = t.Client.GetBaseRoundTrip() <= maxShortRoundTrip
+	hopCount := time.Duration(1)
+	if t.IsRelayed {
+		hopCount++
+	}
+	if t.ExtraConnectionCount > 1 {
+		plan.useConnections(t.ExtraConnectionCount, (hopCount*100+hedgeMarginPercent)*t.Client.GetBaseRoundTrip()/100)
+	}
+	if plan.partInterval = t.PartInterval; t.Class == transport.ClassRead && !plan.hedgesOnlySilence {
+		plan.useReadHedging()
+	}
+	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
+	if t.Class == transport.ClassRead { // A repeated part of an upload would cross a whole group's links.
+		plan.firstHedgeDelay = widenInterval
+	}
+	for {
+		now := t.Runtime.Now()
+		plan.queueDelay = max(t.Link.GetBacklogDelay(), hopCount*t.Congestion.GetQueueDelay(now))
+		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline {
+			return plan.remainingCount == 0
+		}
+		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
+			t.sendRequest(next, suspension, func(reply rpc.Reply) { results.Push(result{next, reply}) })
+		}
+		next, ok := results.Pop(0)
+		switch {
+		case ok:
+		case now < plan.nextSendAt:
+			next, ok = results.Pop(plan.nextSendAt.Sub(now) + t.PartInterval)
+		case plan.canProgress():
+			next, ok = results.Pop(pollInterval)
+		default:
+			return false
+		}
+		for ; ok; next, ok = results.Pop(0) {
+			outcome := t.HandleReply(next.partIndex, next.reply)
+			if next.reply.Release != nil {
+				next.reply.Release()
+			}
+			if outcome == TransferFailed {
+				return false
+			}
+			if outcome == PartDone {
+				t.Congestion.AddSample(t.Runtime.Now(), next.reply.Elapsed/hopCount, t.Client.GetBaseRoundTrip())
+			}
+			plan.finishRequest(t.Runtime.Now(), next.request, outcome)
+		}
+	}
+}
+
+func (t *Transfer) sendRequest(next request, suspension *suspensionTracker, done func(rpc.Reply)) {
+	peer := t.Peers[next.peerIndex]
+	if t.TakeReplies != nil {
+		if replies := t.TakeReplies(peer, next.partIndex); replies != nil {
+			t.Runtime.Go(func() {
+				reply, _ := replies.Pop(sched.Forever)
+				done(reply)
+			})
+			return
+		}
+	}
+	message := t.BuildRequest(next.partIndex)
+	message.ExtraConnectionCount = t.ExtraConnectionCount
+	finishRequest := func() {}
+	if t.SetSuspended != nil {
+		message.OnSlowHandler, finishRequest = suspension.addRequest()
+	}
+	t.Client.Send(peer, t.Class, message, t.Deadline.Sub(next.sentAt), func(reply rpc.Reply) {
+		finishRequest()
+		done(reply)
+	})
+}
+
+func (t *Transfer) observeProgress(plan *schedule, now sched.Instant) {
+	for index, peer := range plan.peers {
+		var waitingSince sched.Instant
+		if len(peer.requests) > 0 {
+			waitingSince = peer.progressAt
+		}
+		plan.observeHealth(now, index, t.Client.CheckHealth(t.Peers[index], t.Class, waitingSince))
+	}
+	for index, part := range plan.parts {
+		if !part.isDone && t.IsPartDone != nil && t.IsPartDone(index) {
+			plan.markDone(index)
+		}
+	}
+}

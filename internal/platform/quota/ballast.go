@@ -1,0 +1,112 @@
+package quota
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+// ballastNames lists the parts of the ballast. It is given up one part at a time, because other programs may take each one.
+var ballastNames = []string{"reserve", "reserve.1", "reserve.2", "reserve.3", "reserve.4", "reserve.5", "reserve.6", "reserve.7"}
+
+// ballast is preallocated files that are unlinked when the filesystem is full. An unlink returns every
+// resource that a write can lack: blocks, an inode, metadata space, and the share of each in the user's quota.
+type ballast struct {
+	fs        vfs.FS
+	partBytes int64
+	// depletionCount rises whenever a part may be missing. restoredCount is its value at the start of the last successful allocation.
+	depletionCount, restoredCount atomic.Int64
+	// userCount is the number of retries and restorations in progress. A restoration starts only at zero.
+	userCount atomic.Int32
+}
+
+// computePartBytes returns the size of each part of the ballast of a node with capacityBytes.
+func computePartBytes(capacityBytes int64, canPunchHoles bool) int64 {
+	minBytes := int64(2 << 20)
+	if !canPunchHoles {
+		minBytes = 32 << 20 // A compaction must copy the live records of a whole extent before that is freed.
+	}
+	return vfs.RoundUp(min(max(capacityBytes/1024, minBytes), capacityBytes/32, 64<<20) / int64(len(ballastNames)))
+}
+
+func (b *ballast) getSizeBytes() int64 { return b.partBytes * int64(len(ballastNames)) }
+
+func (b *ballast) allocate() error {
+	depletionCount := b.depletionCount.Add(1)
+	for _, name := range ballastNames {
+		if err := b.allocatePart(name); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return fmt.Errorf("allocate reserve of %d bytes: %w", b.getSizeBytes(), WrapNoSpace(err))
+		}
+	}
+	b.restoredCount.Store(depletionCount)
+	return nil
+}
+
+// allocatePart completes the part name. It gets its full size last.
+func (b *ballast) allocatePart(name string) error {
+	info, err := vfs.RetryLookup(b.fs.Stat, name)
+	if err == nil && info.Size == b.partBytes && info.AllocatedBytes >= b.partBytes {
+		return nil
+	}
+	if isConfinedToEntry(err) && !errors.Is(err, fs.ErrNotExist) {
+		return nil // A damaged inode cannot be replaced, and the other parts remain.
+	}
+	var file vfs.File
+	if err == nil && info.Size <= b.partBytes {
+		file, err = b.fs.Open(name)
+	}
+	if err != nil || file == nil {
+		file, err = b.fs.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	if err = file.ReserveMetadata(b.partBytes / 2); err == nil {
+		err = file.Allocate(b.partBytes)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// restore returns nil if the ballast is complete or can be completed.
+func (b *ballast) restore() error {
+	if b.restoredCount.Load() == b.depletionCount.Load() {
+		return nil
+	}
+	if !b.userCount.CompareAndSwap(0, 1) {
+		return fmt.Errorf("%w: the filesystem has no space outside the reserve of %d bytes", ErrFull, b.getSizeBytes())
+	}
+	defer b.userCount.Add(-1)
+	return b.allocate()
+}
+
+// retry gives up parts of the ballast and runs write until it stops failing with ENOSPC. err is the first failure.
+func (b *ballast) retry(write func() error, err error) error {
+	b.userCount.Add(1)
+	defer b.userCount.Add(-1)
+	defer b.depletionCount.Add(1) // A concurrent restoration may have passed the removed parts.
+	b.depletionCount.Add(1)
+	// One more step than parts covers such a restoration taking a part back.
+	for step := 0; step <= len(ballastNames) && vfs.IsNoSpace(err); step++ {
+		if removeErr := b.removePart(); removeErr != nil {
+			return errors.Join(err, removeErr)
+		}
+		err = write()
+	}
+	return err
+}
+
+// removePart unlinks the last part that exists, if any.
+func (b *ballast) removePart() error {
+	for _, name := range slices.Backward(ballastNames) {
+		if err := b.fs.Remove(name); err == nil {
+			return b.fs.SyncFreedSpace()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

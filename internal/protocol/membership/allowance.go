@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// allowanceStepCount is the number of saves in which a revoked key uses its allowance up. A restart forfeits the rest of a step.
+const allowanceStepCount = 64
+
+// ErrAllowanceUsed means that a revoked key may hand over no more records.
+var ErrAllowanceUsed = errors.New("the revoked key has used its allowance")
+
+// allowanceCharge is an upper bound on the bytes that a revoked key has had stored.
+type allowanceCharge struct {
+	_         struct{} `cbor:",toarray"`
+	PublicKey identity.PublicKey
+	ByteCount int64
+}
+
+// HandOverAllowances limits what each revoked key can store on this disk, across restarts. It has a file of its own,
+// which the operator deletes to renew the allowances.
+type HandOverAllowances struct {
+	logger *slog.Logger
+
+	mutex sched.Mutex // protects the fields below
+	file  *stateFile
+	// saved is the content of file. Each of its counts is at least that in usedBytes.
+	saved     []allowanceCharge
+	usedBytes map[identity.PublicKey]int64
+	isLogged  map[identity.PublicKey]bool
+}
+
+func loadAllowances(config Config) (*HandOverAllowances, error) {
+	a := &HandOverAllowances{
+		logger: config.Logger, mutex: sched.NewMutex(config.Runtime), file: newStateFile(config, "hand-over"),
+		usedBytes: map[identity.PublicKey]int64{}, isLogged: map[identity.PublicKey]bool{},
+	}
+	state, err := a.file.loadState()
+	if isFatalLoadError(err) {
+		return nil, err
+	} else if err != nil {
+		a.logger.Warn("skipped a damaged membership file", "error", err)
+	}
+	a.saved = state.AllowanceCharges
+	for _, charge := range a.saved {
+		a.usedBytes[charge.PublicKey] = charge.ByteCount
+	}
+	return a, nil
+}
+
+// ChargeBytes durably counts byteCount against publicKey. It returns ErrAllowanceUsed if the sum would exceed limit.
+func (a *HandOverAllowances) ChargeBytes(publicKey identity.PublicKey, byteCount, limit int64) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	usedBytes := a.usedBytes[publicKey] + byteCount
+	if usedBytes > limit {
+		if !a.isLogged[publicKey] {
+			a.isLogged[publicKey] = true
+			a.logger.Warn("a revoked key has used its hand-over allowance; unless it is stolen, stop this node and delete the file to renew it",
+				"public_key", publicKey, "limit_bytes", limit, "file", a.file.name)
+		}
+		return ErrAllowanceUsed
+	}
+	isOwn := func(charge allowanceCharge) bool { return charge.PublicKey == publicKey }
+	if index := slices.IndexFunc(a.saved, isOwn); index < 0 || a.saved[index].ByteCount < usedBytes {
+		charges := append(slices.DeleteFunc(slices.Clone(a.saved), isOwn), allowanceCharge{PublicKey: publicKey, ByteCount: usedBytes + limit/allowanceStepCount})
+		if err := a.file.replaceState(savedState{AllowanceCharges: charges}); err != nil {
+			return fmt.Errorf("save %s: %w", a.file.name, err)
+		}
+		a.saved = charges
+	}
+	a.usedBytes[publicKey] = usedBytes
+	return nil
+}
+
+// RefundBytes undoes a ChargeBytes for a record that was not stored.
+func (a *HandOverAllowances) RefundBytes(publicKey identity.PublicKey, byteCount int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.usedBytes[publicKey] -= byteCount
+}
+
+// GetAllowances returns the node's only HandOverAllowances.
+func (s *Service) GetAllowances() *HandOverAllowances { return s.allowances }

@@ -1,0 +1,185 @@
+package membership
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+const (
+	archivePrefix        = "tombstones-"
+	archiveFormatVersion = 1
+	// archiveFileCapacity is the number of tombstones in one file. The table keeps between one and two times as many.
+	archiveFileCapacity = 4096
+)
+
+// archiveHeader starts an archive file, in big-endian order. One CBOR member record per slot follows it.
+type archiveHeader struct {
+	Version uint32
+	// StoredAtUnix is when the node learned the newest of the tombstones.
+	StoredAtUnix int64
+	// Slots is ascending by PositionHash.
+	Slots [archiveFileCapacity]archiveSlot
+}
+
+// archiveSlot describes a record that starts where the previous one ends. Both hashes are CRC-32.
+type archiveSlot struct{ PositionHash, EndOffset, Checksum uint32 }
+
+var archiveHeaderSize = binary.Size(&archiveHeader{})
+
+type archiveFile struct {
+	header   archiveHeader
+	sequence uint64
+	size     int64
+}
+
+func (f *archiveFile) getName() string {
+	return fmt.Sprintf("%s/%s%010d", stateDirectory, archivePrefix, f.sequence)
+}
+
+// archive holds old tombstones in immutable files, for 12 bytes of memory each. After the start they are read only when a peer
+// asks for one, or sends a record for a position that the table lacks. Calls of load and appendFile must not overlap.
+type archive struct {
+	fs      vfs.FS
+	account *quota.Account
+
+	mutex sync.Mutex     // protects files, whose elements are never overwritten
+	files []*archiveFile // oldest first
+}
+
+func (a *archive) listFiles() []*archiveFile {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.files
+}
+
+func (a *archive) setFiles(files []*archiveFile) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.files = files
+}
+
+// readBytes returns a part of file, or nil after an error.
+func (a *archive) readBytes(file *archiveFile, start, end int64) []byte {
+	opened, err := a.fs.Open(file.getName())
+	if err != nil {
+		return nil
+	}
+	content := make([]byte, end-start)
+	if _, err := opened.ReadAt(content, start); errors.Join(err, opened.Close()) != nil {
+		return nil
+	}
+	return content
+}
+
+// load reads every file, and returns the versions of the intact tombstones, newest first. Peers supply the others again.
+func (a *archive) load() (versions []wire.Version, err error) {
+	names, err := a.fs.List(stateDirectory)
+	for _, name := range names {
+		digits, isArchive := strings.CutPrefix(name, archivePrefix)
+		sequence, parseErr := strconv.ParseUint(digits, 10, 64)
+		if !isArchive || parseErr != nil {
+			continue
+		}
+		file := &archiveFile{sequence: sequence}
+		content, readErr := vfs.ReadFile(a.fs, file.getName())
+		if file.size = int64(len(content)); readErr == nil {
+			_, readErr = binary.Decode(content, binary.BigEndian, &file.header)
+		}
+		if readErr == nil && file.header.Version != archiveFormatVersion {
+			readErr = fmt.Errorf("%s has version %d, expected %d", file.getName(), file.header.Version, archiveFormatVersion)
+			file.header = archiveHeader{}
+		}
+		for index := range file.header.Slots {
+			if member := file.readSlot(index, func(start, end int64) []byte { return content[start:end] }); member != nil {
+				versions = append(versions, computeTombstoneVersion(member))
+			}
+		}
+		a.files, err = append(a.files, file), errors.Join(err, readErr)
+	}
+	slices.Reverse(versions)
+	return versions, err
+}
+
+// readSlot returns the record at index, or nil if it is damaged. readBytes returns a part of the file.
+func (f *archiveFile) readSlot(index int, readBytes func(start, end int64) []byte) *identity.Member {
+	slot, start := f.header.Slots[index], int64(archiveHeaderSize)
+	if index > 0 {
+		start = int64(f.header.Slots[index-1].EndOffset)
+	}
+	if start >= int64(slot.EndOffset) || int64(slot.EndOffset) > f.size {
+		return nil
+	}
+	encoded, member := readBytes(start, int64(slot.EndOffset)), &identity.Member{}
+	if crc32.ChecksumIEEE(encoded) != slot.Checksum || cbor.Unmarshal(encoded, member) != nil || hashPosition(member.Position()) != slot.PositionHash {
+		return nil
+	}
+	return member
+}
+
+func hashPosition(position placement.Position) uint32 { return crc32.ChecksumIEEE(position[:]) }
+
+// findTombstone returns the latest archived record of position, or nil.
+func (a *archive) findTombstone(position placement.Position) *identity.Member {
+	return a.findMatch(hashPosition(position), func(member *identity.Member) bool { return member.Position() == position })
+}
+
+// findMatch returns the latest intact record whose position has hash and for which isMatch is true, or nil.
+func (a *archive) findMatch(hash uint32, isMatch func(*identity.Member) bool) *identity.Member {
+	for _, file := range slices.Backward(a.listFiles()) {
+		slots := file.header.Slots[:]
+		index, _ := slices.BinarySearchFunc(slots, hash, func(slot archiveSlot, hash uint32) int { return cmp.Compare(slot.PositionHash, hash) })
+		for ; index < len(slots) && slots[index].PositionHash == hash; index++ {
+			if member := file.readSlot(index, func(start, end int64) []byte { return a.readBytes(file, start, end) }); member != nil && isMatch(member) {
+				return member
+			}
+		}
+	}
+	return nil
+}
+
+// appendFile durably stores archiveFileCapacity tombstones, and reorders them. It keeps one vote of each eviction as a mark:
+// after that many further departures the votes would not verify, and receivers adopt the eviction from their panels.
+func (a *archive) appendFile(tombstones []*entry) error {
+	files, file := a.listFiles(), &archiveFile{header: archiveHeader{Version: archiveFormatVersion}}
+	if len(files) > 0 {
+		file.sequence = files[len(files)-1].sequence + 1
+	}
+	slices.SortStableFunc(tombstones, func(a, b *entry) int {
+		return cmp.Compare(hashPosition(a.member.Position()), hashPosition(b.member.Position()))
+	})
+	content := make([]byte, archiveHeaderSize)
+	for index, tombstone := range tombstones {
+		member := *tombstone.member
+		member.Evictions = member.Evictions[:min(len(member.Evictions), 1)]
+		encoded, err := cbor.Marshal(&member)
+		if err != nil {
+			return err
+		}
+		content = append(content, encoded...)
+		file.header.Slots[index] = archiveSlot{hashPosition(member.Position()), uint32(len(content)), crc32.ChecksumIEEE(encoded)}
+		file.header.StoredAtUnix = max(file.header.StoredAtUnix, tombstone.storedAt.Unix())
+	}
+	if _, err := binary.Encode(content, binary.BigEndian, &file.header); err != nil {
+		return err
+	}
+	if err := replaceFile(a.fs, a.account, file.getName(), content, &file.size); err != nil {
+		return err
+	}
+	a.setFiles(append(files, file))
+	return nil
+}

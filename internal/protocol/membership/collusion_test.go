@@ -1,0 +1,61 @@
+package membership
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
+)
+
+const collusionMemberCount, collusionSubject, collusionVictim = 17, 15, 16
+
+// addVote returns evicted with a valid vote of the key with signerIndex, which claims position.
+func (n *testNetwork) addVote(evicted identity.Member, signerIndex int, position placement.Position) identity.Member {
+	signature := deriveTestKey(signerIndex).Sign(evicted.BuildEvictionMessage(n.file.Authority))
+	evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: position, Signature: signature})
+	return evicted
+}
+
+// reportForgedEviction makes the first colluderCount members report an eviction to the victim. Each signs it twice,
+// and once more with a key whose certificate it has issued itself. It returns an error if the victim adopts the eviction within 5 s.
+func (n *testNetwork) reportForgedEviction(colluderCount int) error {
+	if n.scheduler.RunFor(time.Second); n.getState(collusionVictim, collusionSubject) != identity.StateActive {
+		n.Fatalf("the subject is %s before the forgery, expected active", n.getState(collusionVictim, collusionSubject))
+	}
+	evicted, invented := n.file.Founders[collusionSubject], []*identity.Member{}
+	for index, certificate := range n.certificates[:colluderCount] {
+		forged := identity.IssueCertificate(deriveTestKey(index), deriveTestKey(100+index).Public(), placement.Position{1, byte(index)})
+		invented = append(invented, new(identity.Member{Certificate: forged, Incarnation: 1, State: identity.StateDeparted}.Sign(n.file.Authority, deriveTestKey(100+index))))
+		evicted = n.addVote(n.addVote(n.addVote(evicted, index, certificate.Position), index, certificate.Position), 100+index, forged.Position)
+	}
+	for index, service := range n.services[:colluderCount] {
+		service.storeMembers(append(invented, &evicted), originHistory)
+		n.services[collusionVictim].SyncTable(n.services[collusionVictim].FindMember(n.certificates[index].Position))
+	}
+	for range 5000 {
+		if n.scheduler.RunFor(time.Millisecond); n.getState(collusionVictim, collusionSubject) == identity.StateDeparted {
+			return fmt.Errorf("member %d has adopted an eviction on the word of %d members", collusionVictim, colluderCount)
+		}
+	}
+	return nil
+}
+
+// The colluders are too few to sign an eviction, and all are on the victim's panel.
+func TestSixMembersCannotForgeAnEviction(t *testing.T) {
+	for _, colluderCount := range []int{6, 8} {
+		if err := startTestNetwork(t, collusionMemberCount).reportForgedEviction(colluderCount); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The victim sees the same after a long absence. See journal/bugs/k70-three-members-forge-evictions.md.
+func TestKnownBugColludersDeceiveACutOffMember(t *testing.T) {
+	const colluderCount = 5
+	n := startTestNetwork(t, collusionMemberCount)
+	n.links.Partition(n.keys[collusionVictim:], n.keys[colluderCount:collusionVictim])
+	knownbug.Expect(t, "K70", n.reportForgedEviction(colluderCount))
+}

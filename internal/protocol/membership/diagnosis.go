@@ -1,0 +1,75 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+)
+
+const (
+	// contactRetention covers a round of heartbeats without a lease, and the delay before the next.
+	contactRetention = 2 * maxRetryInterval
+
+	duplicateProcessText = "another process runs with this node's key, so neither votes; stop one of them, and give a new node its own key with \"fenwick init\""
+)
+
+// contactHistory has the sched.Instant of the latest heartbeat or ping with each outcome, or zero.
+type contactHistory struct{ repliedAt, incompatibleAt atomic.Int64 }
+
+func (c *contactHistory) addReply(reply rpc.Reply, now sched.Instant) {
+	if reply.Err == nil {
+		c.repliedAt.Store(int64(now))
+	} else if errors.Is(reply.Err, transport.ErrIncompatiblePeer) {
+		c.incompatibleAt.Store(int64(now))
+	}
+}
+
+// ListAlarms returns the conflicts over the node's identity.
+func (s *Service) ListAlarms() (alarms []string) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.leases.isDuplicated {
+		alarms = append(alarms, duplicateProcessText)
+	}
+	if s.table.isKeyRevoked(s.key.Public()) && s.getSelf().State != identity.StateRevoked {
+		alarms = append(alarms, "the authority has revoked this node's key under another certificate; create a new node, and have it admitted")
+	}
+	if other := s.findOtherPosition(); other != nil {
+		alarms = append(alarms, describeSharedKey(other.Position()))
+	}
+	if key := s.conflictingKey.Load(); key != nil && !s.hasLease() {
+		alarms = append(alarms, describePositionConflict(s.position, *key))
+	}
+	return alarms
+}
+
+func describePositionConflict(position placement.Position, key identity.PublicKey) string {
+	return fmt.Sprintf("duplicate position: %s was also issued to public key %s; have the authority admit this node at another position", position, key)
+}
+
+// ExplainMissingLease returns the cause for a node that has no lease.
+func (s *Service) ExplainMissingLease() string {
+	isRecent := func(at *atomic.Int64) bool {
+		return at.Load() != 0 && s.runtime.Now().Sub(sched.Instant(at.Load())) < contactRetention
+	}
+	switch alarms, contacts := s.ListAlarms(), &s.heartbeats.contacts; {
+	case len(alarms) > 0:
+		return alarms[0]
+	case isRecent(&contacts.incompatibleAt):
+		return "members use another protocol version or belong to another network; run the same release with the same network file on every node"
+	case s.getTableState() == lifecycle.TableLost:
+		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap"
+	case !isRecent(&contacts.repliedAt):
+		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
+	case s.getTableState() == lifecycle.TableInitial:
+		return "too few members of its panel respond; if no node votes, start more founders, or have the authority revoke those that have left or are lost, but none that is only cut off"
+	}
+	return "too few members of its panel respond"
+}

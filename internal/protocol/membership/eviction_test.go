@@ -1,0 +1,158 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+// forgeEviction returns member with one vote that does not verify.
+func forgeEviction(member identity.Member) *identity.Member {
+	member.Evictions = []identity.EvictionVote{{Signer: placement.Position{1}}}
+	return &member
+}
+
+func TestThreeMembersCannotForgeAnEviction(t *testing.T) {
+	for _, memberCount := range []int{8, 24} {
+		n := startTestNetwork(t, memberCount)
+		const subject, reporterCount = 4, 3
+		for index, service := range n.services[:reporterCount] {
+			service.storeMembers([]*identity.Member{forgeEviction(n.file.Founders[subject])}, originPulled)
+			for _, victim := range n.services[reporterCount:] {
+				victim.SyncTable(victim.FindMember(n.certificates[index].Position))
+			}
+		}
+		for range 100 {
+			n.scheduler.RunFor(100 * time.Millisecond)
+			for index := reporterCount; index < memberCount; index++ {
+				if actual := n.getState(index, subject); actual != identity.StateActive {
+					t.Fatalf("member %d of %d has the subject as %s, expected active", index, memberCount, actual)
+				}
+			}
+		}
+		// The reporters could be honest members that have accepted the votes of revoked ones.
+		for index := range reporterCount {
+			if actual := n.getState(index, subject); actual != identity.StateActive {
+				t.Errorf("reporter %d of %d members has the subject as %s, expected a later incarnation", index, memberCount, actual)
+			}
+		}
+	}
+}
+
+func TestForgedVotesDoNotEnterTheRecordOfADepartedMember(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	leaver := n.services[0]
+	n.processes[0].Go(func() {
+		for _, event := range []lifecycle.Event{lifecycle.EventLeave, lifecycle.EventDepart} {
+			if err := leaver.ApplyEvent(leaver.GetStanding().Self, event); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	n.scheduler.RunFor(time.Second)
+	n.processes[0].Crash()
+	n.processes[1].Crash()
+	n.scheduler.RunFor(20 * time.Second)
+	receiver := n.services[5]
+	for index := range 2 {
+		known := receiver.FindMember(n.certificates[index].Position)
+		if known.IsPresent() {
+			t.Fatalf("member %d is %s, expected departed", index, known.GetState())
+		}
+		later := known.WithAddresses([]string{"/ip4/127.0.0.1/tcp/1"}).Sign(n.file.Authority, deriveTestKey(index))
+		for _, senderKey := range []identity.PublicKey{deriveTestKey(99).Public(), n.keys[6]} {
+			forged := []identity.Member{*forgeEviction(*known), *forgeEviction(later)}
+			receiver.HandleRequest(senderKey, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: forged}))
+			if actual := receiver.FindMember(known.Position()); actual != known {
+				t.Errorf("the record of member %d has votes %v, expected it unchanged", index, actual.Evictions)
+			}
+		}
+	}
+}
+
+func TestConcurrentEvictionsDoNotSplitTheSigners(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	n.scheduler.RunFor(5 * time.Second)
+	n.processes[0].Crash()
+	n.processes[1].Crash()
+	isDropped := true
+	// The requests against each subject reach one half of the signers first.
+	n.links.Intercept = func(packet *simnet.Packet) {
+		if request, err := wire.Decode[wire.Evict](packet.Message); packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodEvict && err == nil {
+			if packet.IsDropped = isDropped; (request.Position == n.certificates[0].Position) != (slices.Index(n.keys, packet.To) < 5) {
+				packet.Delay += 10 * time.Millisecond
+			}
+		}
+	}
+	n.scheduler.RunFor(20 * time.Second)
+	isDropped = false
+	for subject, collector := range []int{2, 7} {
+		n.processes[collector].Go(func() { n.services[collector].collectEviction(n.certificates[subject].Position) })
+	}
+	n.scheduler.RunFor(20 * time.Second)
+	if actual := n.services[4].GetStanding().ActiveCount; actual != 7 {
+		t.Errorf("%d members are active, expected 7", actual)
+	}
+}
+
+// evictFirstMembers gives the other members evictions of the first count, whose signers have left since, so that no votes verify.
+func (n *testNetwork) evictFirstMembers(count int) {
+	for _, service := range n.services[count:] {
+		for _, founder := range n.file.Founders[:count] {
+			service.storeMembers([]*identity.Member{forgeEviction(founder)}, originPulled)
+		}
+	}
+}
+
+func TestReturnersDoNotOutvoteTheirEvictions(t *testing.T) {
+	const memberCount, returnerCount = 17, 10
+	n := startTestNetwork(t, memberCount)
+	n.scheduler.RunFor(10 * time.Second)
+	// Each eviction has the fewest votes that the shrinking network allowed. The signers have joined and left without the returners' knowledge.
+	var records []*identity.Member
+	for index := range quorum.TwoThirds(quorum.PanelSize) {
+		certificate := identity.IssueCertificate(n.authority, deriveTestKey(100+index).Public(), placement.Position{1, byte(index)})
+		records = append(records, new(identity.Member{Certificate: certificate, Incarnation: 1, State: identity.StateDeparted}.Sign(n.file.Authority, deriveTestKey(100+index))))
+	}
+	for index, evicted := range n.file.Founders[:returnerCount] {
+		for signerIndex := range quorum.TwoThirds(memberCount - 1 - index) {
+			evicted = n.addVote(evicted, 100+signerIndex, records[signerIndex].Position())
+		}
+		records = append(records, &evicted)
+	}
+	for _, service := range n.services[returnerCount:] {
+		service.storeMembers(records, originHistory)
+	}
+	for index := range returnerCount {
+		n.restartAfterPowerLoss(index)
+	}
+	n.scheduler.RunFor(20 * time.Second)
+	for index := range returnerCount {
+		if actual := n.getState(memberCount-1, index); actual != identity.StateJoining {
+			t.Errorf("member %d is %s, expected joining", index, actual)
+		}
+	}
+}
+
+func TestReturnersWithLeasesCatchUp(t *testing.T) {
+	const memberCount, returnerCount = 22, 15
+	n := startTestNetwork(t, memberCount)
+	for _, service := range n.services {
+		completeRange(service, service.GetStanding())
+	}
+	n.evictFirstMembers(returnerCount)
+	n.scheduler.RunFor(20 * time.Second)
+	for index, service := range n.services[:returnerCount] {
+		if state, complete := n.getState(memberCount-1, index), service.GetStanding().Ledger.ListKeys(voting.StateComplete); state == identity.StateDeparted || len(complete) > 0 {
+			t.Errorf("member %d is %s and complete in %d ranges, expected it to be present and complete in none", index, state, len(complete))
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package membership
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+)
+
+// FirstStartFile is written with a new key, and removed once an established table is saved. It tells a new node from one with a replaced disk.
+// It has the public key as text, so it does not apply to a key that is restored into a new directory.
+const FirstStartFile = "first-start"
+
+// CreateFirstStartFile marks the node with publicKey, whose data directory is fileSystem, as new.
+func CreateFirstStartFile(fileSystem vfs.FS, publicKey identity.PublicKey) error {
+	return vfs.ReplaceFile(fileSystem, FirstStartFile, []byte(publicKey.String()+"\n"))
+}
+
+// isFor reports whether f, the FirstStartFile, exists and names publicKey.
+func (f *stateFile) isFor(publicKey identity.PublicKey) (bool, error) {
+	content, err := f.read()
+	return strings.TrimSpace(string(content)) == publicKey.String(), err
+}
+
+// remove durably removes the file, if read has found any content.
+func (f *stateFile) remove() error {
+	if f.size == 0 {
+		return nil
+	}
+	if err := f.fs.Remove(f.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f.account.Release(f.size)
+	f.size = 0
+	return f.fs.SyncDirectory(".")
+}
+
+func (s *Service) getTableState() lifecycle.TableState {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tableState
+}
+
+// establishTable requires mutex.
+func (s *Service) establishTable() {
+	if s.tableState != lifecycle.TableEstablished {
+		s.tableState = lifecycle.TableEstablished
+		s.state.noteChange()
+		s.state.requestSave()
+		s.firstTableChangeCount = s.state.changeCount.Load()
+	}
+}
+
+// saveFirstTable precedes a lease. It establishes the table of a new node, and saves a table that has just been established: after a power loss,
+// the members that have voted must be able to supply one to those that have lost their disks. No vote depends on it, so a failure is only logged.
+func (s *Service) saveFirstTable() {
+	s.mutex.Lock()
+	if s.tableState == lifecycle.TableInitial {
+		s.establishTable()
+	}
+	requiredCount := s.firstTableChangeCount
+	s.firstTableChangeCount = 0
+	s.mutex.Unlock()
+	if err := s.state.saveFirstChanges(requiredCount); err != nil {
+		s.logger.Warn("cannot save the member table", "error", err)
+	}
+}
+
+// recoverTable adds the table of peer, which is established, to a lost one, and reports whether that is recovered now.
+func (h *heartbeater) recoverTable(peer *identity.Member, isLeased bool) bool {
+	s, isSource := h.service, slices.Contains(h.tableSources, peer.Position())
+	// The sources suffice only because the panel has shrunk. Some may have departed, so the node copies the present ones again.
+	if isSource && !isLeased && lifecycle.IsTableRecovered(false, len(h.tableSources), len(s.GetStanding().findPanel(s.position, 1))) {
+		h.tableSources, isSource = nil, false
+	}
+	if isSource && !isLeased || !s.exchangeTables(peer) {
+		return false
+	}
+	if !isSource {
+		h.tableSources = append(h.tableSources, peer.Position())
+	}
+	if !lifecycle.IsTableRecovered(isLeased, len(h.tableSources), len(s.refreshView().findPanel(s.position, 1))) {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.establishTable()
+	return true
+}

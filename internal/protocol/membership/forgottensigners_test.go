@@ -1,0 +1,66 @@
+package membership
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
+)
+
+const forgottenMemberCount, forgottenReturnerCount = 17, 10
+
+// returnWithForgottenSigners restarts the first members after evictions whose signers no node knows, and runs the network for 20 s.
+// It fails the test if one of them holds a lease in its evicted incarnation.
+func returnWithForgottenSigners(t *testing.T) *testNetwork {
+	n := startTestNetwork(t, forgottenMemberCount)
+	for _, service := range n.services {
+		completeRange(service, service.GetStanding())
+	}
+	n.scheduler.RunFor(10 * time.Second)
+	n.evictFirstMembers(forgottenReturnerCount)
+	for index := range forgottenReturnerCount {
+		n.restartAfterPowerLoss(index)
+	}
+	for range 2000 {
+		n.scheduler.RunFor(10 * time.Millisecond)
+		for index, founder := range n.file.Founders[:forgottenReturnerCount] {
+			if n.hasLease(index) && n.services[index].GetStanding().Self.Incarnation == founder.Incarnation {
+				t.Fatalf("member %d holds a lease in its evicted incarnation", index)
+			}
+		}
+	}
+	return n
+}
+
+func TestReturnersAssumeEvictionsWithForgottenSigners(t *testing.T) {
+	n := returnWithForgottenSigners(t)
+	n.expectLeases("after the return", 0, forgottenMemberCount, true)
+	for index, service := range n.services[:forgottenReturnerCount] {
+		standing := service.GetStanding()
+		if state := n.getState(forgottenMemberCount-1, index); state == identity.StateDeparted {
+			t.Errorf("member %d is %s, expected it to be present", index, state)
+		}
+		if complete := standing.Ledger.ListKeys(voting.StateComplete); len(complete) > 0 || standing.Ledger.HasHistory() {
+			t.Errorf("member %d is complete in %d ranges and HasHistory = %t, expected none and false", index, len(complete), standing.Ledger.HasHistory())
+		}
+	}
+}
+
+// The returners get the same messages from 7 colluders. See journal/bugs/returners-with-forgotten-signers.md.
+func TestKnownBugReturnersWithForgottenSignersSkipTheJoin(t *testing.T) {
+	n := returnWithForgottenSigners(t)
+	var symptom error
+	for index := range forgottenReturnerCount {
+		switch state := n.getState(forgottenMemberCount-1, index); state {
+		case identity.StateJoining:
+		case identity.StateActive:
+			symptom = fmt.Errorf("member %d is %s, expected joining", index, state)
+		default:
+			t.Fatalf("member %d is %s, expected it to have returned", index, state)
+		}
+	}
+	knownbug.Expect(t, "returners-with-forgotten-signers", symptom)
+}

@@ -1,0 +1,34 @@
+package membership
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+func TestFormatVersion2KeepsItsPossibleHolders(t *testing.T) {
+	n := startTestNetwork(t, 9)
+	service, view := n.services[0], n.services[0].GetStanding().View
+	keys, absent, unsettled := view.Responsibility[0], n.certificates[1].Position, n.certificates[2].Position
+	// The fields are those that version 2 wrote, among them the progress mark and the flags.
+	encoded, err := cbor.Marshal(map[int]any{2: view.Responsibility, 4: []placement.Position{unsettled}, 7: []any{[]any{absent, record.RangeSet{keys}}}, 11: 5, 13: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	content := append([]byte{2}, encoded...)
+	saved, err := decodeState(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	ledger := service.restoreLedger(saved, view, true)
+	actual, expected := ledger.ListFormerHolders(record.FullRange), []voting.NamedHolder{
+		{Tenure: voting.Tenure{Position: absent}, Keys: keys}, {Tenure: voting.Tenure{Position: unsettled}, Keys: record.Span(record.Key(unsettled))},
+	}
+	if err != nil || len(actual) != len(expected) || !ledger.HasFormerHolder(expected[0]) || !ledger.HasFormerHolder(expected[1]) ||
+		!ledger.HasResolved(keys, n.certificates[3].Position) {
+		t.Errorf("the former holders are %v with error %v, expected %v and every other member to be resolved", actual, err, expected)
+	}
+}

@@ -1,0 +1,83 @@
+package membership
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// A node is offered each relayed record by about 6 members, so a relay names its records first and sends only the requested ones.
+const (
+	// recentRecordCount covers 10 minutes of records at 40,000 members.
+	recentRecordCount = 2048
+	// offerTimeout is how long a node waits for a requested record before it accepts another offer.
+	offerTimeout = time.Second
+)
+
+// computeRecordID returns the version of a present member. It also tells an eviction from the record that it supersedes.
+func computeRecordID(member *identity.Member) wire.Version {
+	digest := sha256.Sum256(member.Signature[:])
+	return wire.Version(binary.BigEndian.Uint64(digest[:]) + uint64(min(len(member.Evictions), 1)))
+}
+
+// recentRecords has, for the latest recentRecordCount to twice as many records, the time from which an offer is accepted.
+type recentRecords struct {
+	mutex             sync.Mutex // protects both maps
+	current, previous map[wire.Version]sched.Instant
+}
+
+// refuseUntil requires mutex.
+func (r *recentRecords) refuseUntil(id wire.Version, until sched.Instant) {
+	if r.current == nil || len(r.current) == recentRecordCount {
+		r.current, r.previous = map[wire.Version]sched.Instant{}, r.current
+	}
+	r.current[id] = until
+}
+
+// noteReceived refuses all later offers of member.
+func (r *recentRecords) noteReceived(member *identity.Member) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.refuseUntil(computeRecordID(member), math.MaxInt64)
+}
+
+// acceptOffers returns those of offered that the node has neither received nor just requested.
+func (r *recentRecords) acceptOffers(offered []wire.Version, now sched.Instant) (requested []wire.Version) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, id := range offered {
+		if now >= max(r.current[id], r.previous[id]) {
+			requested = append(requested, id)
+			r.refuseUntil(id, now.Add(offerTimeout))
+		}
+	}
+	return requested
+}
+
+// offerMembers sends each of targets those of members that it requests. It never blocks.
+func (s *Service) offerMembers(targets, members []*identity.Member) {
+	for page := range slices.Chunk(members, gossipPageSize) {
+		offer := wire.Gossip{Offered: make([]wire.Version, len(page))}
+		for index, member := range page {
+			offer.Offered[index] = computeRecordID(member)
+		}
+		fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+		fanout.Observe = func(message rpc.Reply) {
+			if reply, _ := rpc.Decode[wire.Gossip](message); reply != nil {
+				s.pushMembers([]*identity.Member{message.Peer}, slices.DeleteFunc(slices.Clone(page), func(member *identity.Member) bool {
+					return !slices.Contains(reply.Requested, computeRecordID(member))
+				}))
+			}
+		}
+		s.sendToAll(fanout, targets, wire.Encode(wire.MethodGossip, &offer))
+	}
+}

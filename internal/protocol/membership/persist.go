@@ -1,0 +1,108 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+)
+
+// load fills the table from the network file and the saved states, and returns the latest of those.
+func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
+	if err := errors.Join(fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
+		return latest, err
+	}
+	archived, err := s.archive.load()
+	if err != nil {
+		s.logger.Warn("skipped a damaged tombstone file", "error", err)
+	}
+	s.table.tombstones = newTombstoneIndex(archived)
+	for _, members := range [][]identity.Member{s.network.Founders, s.network.Revocations} {
+		for index := range members {
+			s.storeMember(&members[index])
+		}
+	}
+	states, votes, err := s.state.load()
+	if err != nil {
+		return latest, err
+	}
+	for _, latest = range states {
+		if err := latest.checkAuthority(s.network.Authority); err != nil {
+			return latest, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
+		}
+		for _, member := range latest.RevokedRecords {
+			s.table.keepRevokedRecord(member)
+		}
+		for _, saved := range latest.Members {
+			if s.storeMember(saved.Member) {
+				s.table.entries[saved.Member.Position()].storedAt = time.Unix(saved.StoredAtUnix, 0)
+			}
+		}
+	}
+	isNewIdentity, err := s.state.firstStartFile.isFor(s.key.Public())
+	if err != nil {
+		return latest, err
+	}
+	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity)
+	s.confirmation.laterActivations, s.leases.grantor = latest.LaterActivations, lease.Grantor{Grantees: latest.Grantees, Votes: votes}
+	s.leases.holder.Basis, s.leases.evictedSinceLapse = latest.LeaseBasis, latest.EvictedSinceLapse
+	s.leases.revocations.restore(latest.Acknowledgements)
+	s.leases.missedRemovals.restoreCounts(latest.MissedRemovals, s.leases.revocations.digest)
+	for _, saved := range latest.Version2Grantees {
+		s.leases.grantor.RecordGrantee(lease.Grantee{Position: saved.Position})
+	}
+	return latest, nil
+}
+
+// checkAuthority returns an error unless s was saved in the network of authority. Before format version 3, only the certificates tell.
+func (s *savedState) checkAuthority(authority identity.PublicKey) error {
+	if s.Authority != nil {
+		if *s.Authority != authority {
+			return fmt.Errorf("its member table has authority %s, expected %s", s.Authority, authority)
+		}
+		return nil
+	}
+	for _, saved := range s.Members {
+		if err := saved.Member.Certificate.Verify(authority); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SaveTable archives old tombstones, writes the table and empties the log.
+func (s *Service) SaveTable() error { return s.state.rewriteTable() }
+
+// SaveRemovals returns once every eviction and revocation in the table is durable. The removed members may not know of them,
+// so a node that forgot them in a power loss could acknowledge writes with those members in a group that has been replaced.
+func (s *Service) SaveRemovals() error {
+	return s.state.saveFirstChanges(s.state.lastRemovalChangeCount.Load())
+}
+
+func (s *Service) takeChanges(hasEveryMember bool) savedState {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	s.publishVersion(s.urgentVersion) // The saved ledger must name the former holders of the saved table.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dropFormerGrantees()
+	standing := s.GetStanding()
+	return savedState{
+		Authority: &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
+		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
+		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
+		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),
+		MissedRemovals: s.leases.missedRemovals.exportCounts(s.leases.revocations.digest), RevokedRecords: s.table.takeRevokedRecords(hasEveryMember),
+	}
+}
+
+func (s *Service) listVotes() []lease.MemberID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clone(s.leases.grantor.Votes)
+}

@@ -1,0 +1,166 @@
+package membership
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+)
+
+func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
+	disk := memfs.New(1)
+	service := newIdleService(t, newIdleConfigOn(t, disk))
+	for index := range 1000 {
+		service.storeMember(newUnsignedMember(index, 1))
+	}
+	if err := service.state.saveChanges(); err != nil {
+		t.Fatal(err)
+	}
+	var operations []string
+	disk.SetInterceptor(func(operation memfs.Operation, name string) error {
+		operations = append(operations, fmt.Sprint(operation, " ", name))
+		return nil
+	})
+	service.storeMember(newUnsignedMember(7, 2))
+	if err := service.state.saveChanges(); err != nil {
+		t.Fatal(err)
+	}
+	var expected []string
+	for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationWrite, memfs.OperationSync} {
+		expected = append(expected, fmt.Sprint(operation, " membership/log"))
+	}
+	if !slices.Equal(operations, expected) || service.state.logFile.size > 512 {
+		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.state.logFile.size, expected)
+	}
+}
+
+// TestSavedChangesSurviveAFaultAtEveryOperation copies the disk after a power loss before each operation, and fails one operation per run.
+func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
+	const stepCount, memberCount = 12, 3
+	for failedIndex, operationCount := 0, 1; failedIndex < operationCount; failedIndex++ {
+		disk := memfs.New(uint64(failedIndex))
+		service, savedStep := newIdleService(t, newIdleConfigOn(t, disk)), 0
+		checkRecovery := func() {
+			crashed := disk.Clone()
+			crashed.Crash()
+			recovered := newIdleService(t, newIdleConfigOn(t, crashed))
+			step := len(recovered.confirmation.laterActivations)
+			if step < savedStep {
+				t.Fatalf("failed operation %d: recovered step %d, but step %d was saved", failedIndex, step, savedStep)
+			}
+			for recent := max(1, step-memberCount+1); recent <= step; recent++ {
+				expected := newUnsignedMember(recent%memberCount, uint64(recent))
+				if actual := recovered.FindMember(expected.Position()); !reflect.DeepEqual(actual, expected) {
+					t.Fatalf("failed operation %d: recovered step %d with record %+v, expected %+v", failedIndex, step, actual, expected)
+				}
+			}
+		}
+		operationCount = 0
+		disk.SetInterceptor(func(memfs.Operation, string) error {
+			checkRecovery()
+			if operationCount++; operationCount == failedIndex+1 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for step := 1; step <= stepCount; step++ {
+			service.storeMember(newUnsignedMember(step%memberCount, uint64(step)))
+			service.confirmation.laterActivations = make([]placement.Position, step)
+			save := service.state.saveChanges
+			if step%5 == 0 {
+				save = service.SaveTable
+			}
+			if save() == nil {
+				savedStep = step
+			}
+		}
+		if checkRecovery(); savedStep < stepCount-1 {
+			t.Fatalf("failed operation %d: the last saved step is %d, expected at least %d", failedIndex, savedStep, stepCount-1)
+		}
+	}
+}
+
+func TestLogIsMergedIntoTheTable(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	service := n.services[0]
+	var expected *identity.Member
+	for sequence := range uint64(200) {
+		expected = newUnsignedMember(0, sequence+1)
+		expected.State = identity.StateDeparted
+		service.storeMember(expected)
+		service.state.requestSave()
+		n.scheduler.RunFor(2 * time.Second)
+		if service.state.logFile.size > minLogLimitBytes+4096 {
+			t.Fatalf("the log has %d bytes, expected about %d at most", service.state.logFile.size, minLogLimitBytes)
+		}
+	}
+	if n.restartAfterPowerLoss(0); !reflect.DeepEqual(n.services[0].FindMember(expected.Position()), expected) {
+		t.Errorf("the record is %+v after a restart, expected %+v", n.services[0].FindMember(expected.Position()), expected)
+	}
+}
+
+// The files in testdata are from member 0 of a test network of 9, after the eviction of member 8.
+func TestFormatVersion1Loads(t *testing.T) {
+	n := startTestNetwork(t, 9)
+	n.processes[0].Crash()
+	n.disks[0] = memfs.New(1)
+	if err := n.disks[0].MakeDirectory(stateDirectory); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"table", "votes"} {
+		content, err := os.ReadFile("testdata/" + name + "-v1")
+		if err == nil {
+			err = vfs.ReplaceFile(n.disks[0], stateDirectory+"/"+name, content)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.startMember(0)
+	standing := n.services[0].GetStanding()
+	complete := standing.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete
+	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(complete, standing.Responsibility) || len(n.services[0].leases.grantor.Votes) != 1 {
+		t.Errorf("loaded state %s, previously complete keys %v and votes %v; expected departed, the whole range and one vote", state, complete, n.services[0].leases.grantor.Votes)
+	}
+}
+
+func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
+	const entryCount = 3
+	config := newIdleConfigOn(t, memfs.New(1))
+	file := newIdleService(t, config).state.logFile
+	if err := file.resetLog(); err != nil {
+		t.Fatal(err)
+	}
+	for index := range uint8(entryCount) {
+		if err := file.appendEntry(savedState{Generation: 1, Grantees: []lease.Grantee{{PanelSize: index + 1}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	content, err := file.read()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for offset := range content {
+		damaged, damagedIndex := slices.Clone(content), offset/(len(content)/entryCount)
+		damaged[offset] ^= 1
+		if err := vfs.ReplaceFile(config.FS, file.name, damaged); err != nil {
+			t.Fatal(err)
+		}
+		expected := []savedState{{Generation: 1, Grantees: []lease.Grantee{{PanelSize: 1}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 2}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 3}}}}
+		expected = slices.Delete(expected, damagedIndex, damagedIndex+1)
+		isTail := damagedIndex == entryCount-1
+		if entries, err := file.loadLog(1); !reflect.DeepEqual(entries, expected) || (err == nil) != isTail {
+			t.Fatalf("damage at offset %d: loaded %+v with error %v, expected %+v, and an error unless the last entry is damaged", offset, entries, err, expected)
+		}
+	}
+}

@@ -1,0 +1,223 @@
+// Package membership maintains the member table, the local node's lease and its right to vote, and evicts silent members.
+//
+// Invariants:
+//   - Merging member records is commutative, so every order of gossip gives the same table.
+//   - A node counts towards no write, lease or eviction quorum until the members that it joins have saved its record.
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+)
+
+// Config holds a Service's identity and dependencies.
+type Config struct {
+	Runtime     sched.Runtime
+	FS          vfs.FS
+	Account     *quota.Account
+	Client      *rpc.Client
+	Logger      *slog.Logger
+	Network     *identity.Network
+	Key         identity.PrivateKey
+	Certificate identity.Certificate
+	Addresses   []string
+	Bootstrap   []transport.Peer
+	// ShouldRejoin makes a node that has finished a leave join again.
+	ShouldRejoin bool
+	// IsDiskFailed must not wait for the disk.
+	IsDiskFailed func() bool
+	// GetStoredBytes, unless nil, returns the size of the stored records, which determines the repair delay. It must not wait for the disk.
+	GetStoredBytes func() int64
+}
+
+// Service is one node's membership. It publishes the table, the lease and the confirmations together, as one Standing.
+type Service struct {
+	runtime        sched.Runtime
+	client         *rpc.Client
+	logger         *slog.Logger
+	network        *identity.Network
+	key            identity.PrivateKey
+	position       placement.Position
+	bootstrap      []*identity.Member
+	isFounder      map[placement.Position]bool
+	isDiskFailed   func() bool
+	getStoredBytes func() int64
+
+	heartbeats *heartbeater
+	gossip     *gossiper
+	state      *stateStore
+	archive    *archive
+	allowances *HandOverAllowances
+	viewSignal sched.Signal
+
+	standing atomic.Pointer[Standing] // stored under mutex
+	// conflictingKey, if not nil, is another member with this node's position.
+	conflictingKey      atomic.Pointer[identity.PublicKey]
+	isPullingTombstones atomic.Bool
+	// handOverContact, if not nil, is the latest member that has pushed its record to this node since its revocation.
+	handOverContact atomic.Pointer[identity.Member]
+	// forwardedContact, if not nil, is the latest member that another revoked one has named. That key may be stolen, so it replaces no other contact.
+	forwardedContact atomic.Pointer[identity.Member]
+
+	// updateMutex precedes the other mutexes. It excludes changes to the records of other members, and protects urgentVersion,
+	// which is that of the latest change in the neighborhood.
+	updateMutex   sync.Mutex
+	urgentVersion tableVersion
+	// viewMutex and comparisonMutex precede mutex. They keep all but one call of publishVersion, and of ApplyComparison, out of its queue.
+	viewMutex, comparisonMutex sync.Mutex
+
+	mutex      sync.RWMutex // protects the fields below
+	table      table
+	tableState lifecycle.TableState
+	// firstTableChangeCount changes are saved before the next lease.
+	firstTableChangeCount int64
+	leases                leaseState
+	confirmation          confirmationState
+	addresses             []string
+	intent                lifecycle.Intent
+	subscribers           []sched.Signal
+	// The view has the changes up to viewVersion.
+	tableVersion, viewVersion tableVersion
+	// departures has the members that were evicted or revoked, or began to leave, since the last view.
+	departures []*identity.Member
+	// plannedDeferrals has the arguments of DeferOnEntry, for keys that the node has not gained yet.
+	plannedDeferrals []plannedDeferral
+}
+
+// New loads the saved table. The service sends nothing until DialNeighbors or Start.
+func New(config Config) (*Service, error) {
+	if err := config.Certificate.Verify(config.Network.Authority); err != nil {
+		return nil, err
+	}
+	if config.Certificate.PublicKey != config.Key.Public() {
+		return nil, fmt.Errorf("certificate is for public key %s, but the node's key is %s", config.Certificate.PublicKey, config.Key.Public())
+	}
+	runtime := config.Runtime
+	s := &Service{
+		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
+		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, getStoredBytes: config.GetStoredBytes, addresses: config.Addresses,
+		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(), leases: newLeaseState(config.Network),
+	}
+	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
+	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
+	for _, peer := range config.Bootstrap {
+		s.bootstrap = append(s.bootstrap, &identity.Member{Certificate: identity.Certificate{PublicKey: peer.PublicKey}, Addresses: peer.Addresses})
+	}
+	s.isFounder = map[placement.Position]bool{}
+	for index := range s.network.Founders {
+		s.isFounder[s.network.Founders[index].Position()] = true
+	}
+	saved, err := s.load(config.FS)
+	if err != nil {
+		return nil, err
+	}
+	if s.allowances, err = loadAllowances(config); err != nil {
+		return nil, err
+	}
+	own := s.table.entries[s.position]
+	if own == nil {
+		s.signSelf(identity.Member{Certificate: config.Certificate, Incarnation: 1, State: identity.StateJoining})
+	} else if own.member.Certificate != config.Certificate {
+		return nil, errors.New(describePositionConflict(s.position, own.member.Certificate.PublicKey))
+	}
+	if config.ShouldRejoin {
+		s.intent = lifecycle.IntentRejoin
+	} else if s.getSelf().State == identity.StateDeparted {
+		s.intent = lifecycle.IntentStayOut
+	}
+	s.repairSelf()
+	view := s.beginViewChange().buildView(placement.NewRings(s.network.GetRingCount(), nil))
+	s.standing.Store(&Standing{
+		View: view, Ledger: s.restoreLedger(saved, view, own != nil), Unconfirmed: saved.Unconfirmed,
+		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.table.entries[s.position].member.GetState() == identity.StateActive,
+	})
+	s.publishView()
+	if saved.Authority == nil {
+		s.state.requestSave() // The saved table is what ties the directory to this network.
+	}
+	return s, nil
+}
+
+// DialNeighbors connects a node that has held a lease before to its panel and its groups. It never blocks, and may precede Start,
+// so that the handshakes overlap the recovery of the store.
+func (s *Service) DialNeighbors() {
+	if view := s.GetStanding().View; s.hasLeaseBasis() {
+		targets := appendDistinct(view.findPanel(s.position, 1), view.listRingNeighbors(view.Self, quorum.GroupSize)...)
+		s.sendToAll(s.client.NewFanout(transport.ClassControl, controlTimeout), targets, wire.MethodPing.NewRequest())
+	}
+}
+
+// Start starts the background tasks.
+func (s *Service) Start() {
+	s.runtime.Go(s.heartbeats.run)
+	s.runtime.Go(s.gossip.run)
+	s.runtime.Go(s.gossip.runDelayedRelays)
+	s.runtime.Go(func() { s.state.run(s.network.LeaseDuration()) })
+	s.runtime.Go(s.runViewUpdates)
+	s.runtime.Go(s.runConfirmations)
+	s.runtime.Go(s.runEvictedProbes)
+	s.runtime.Go(s.runJoinerDials)
+}
+
+// HandleRequest answers the methods up to wire.MethodEvict, wire.MethodCompareTombstones and wire.MethodExcludeLeases.
+func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Message) transport.Message {
+	switch wire.Method(request.Kind) {
+	case wire.MethodPing:
+		if s.isDiskFailed() { // The sender may be about to become active, which this node could not confirm.
+			return wire.StatusDiskFailed.NewReply()
+		}
+		return wire.StatusOK.NewReply()
+	case wire.MethodHeartbeat:
+		return wire.Handle(request, func(header *wire.Heartbeat) transport.Message { return s.handleHeartbeat(sender, header) })
+	case wire.MethodGossip:
+		return wire.Handle(request, func(header *wire.Gossip) transport.Message { return s.handleGossip(sender, header) })
+	case wire.MethodCompareMembers:
+		return wire.Handle(request, s.handleCompareMembers)
+	case wire.MethodCompareTombstones:
+		return wire.Handle(request, s.handleCompareTombstones)
+	case wire.MethodExcludeLeases:
+		return wire.Handle(request, s.handleExcludeLeases)
+	case wire.MethodEvict:
+		return wire.Handle(request, func(header *wire.Evict) transport.Message { return s.handleEvict(sender, header) })
+	}
+	return wire.StatusMalformed.NewReply()
+}
+
+// FindSender returns the record, in any state but revoked, of the member with publicKey, or nil.
+func (s *Service) FindSender(publicKey identity.PublicKey) *identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if position, found := s.table.positions[publicKey]; found && s.table.entries[position].member.State != identity.StateRevoked {
+		return s.table.entries[position].member
+	}
+	return nil
+}
+
+// FindMember returns the record, in any state, of the member at position, or nil.
+func (s *Service) FindMember(position placement.Position) *identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.findMember(position)
+}
+
+// ListMembers returns every record but the archived tombstones, in ascending order of position.
+func (s *Service) ListMembers() []*identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clone(s.table.members)
+}

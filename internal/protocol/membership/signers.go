@@ -1,0 +1,65 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+// signerKeys has the public keys that the authority has bound to the positions of signers.
+type signerKeys map[placement.Position]identity.PublicKey
+
+// countSigners counts the other admitted members, in any state, that have validly signed evicted. It adds their keys to keys,
+// and asks reporters for those that the node lacks, because they may have joined and left during its absence.
+func (s *Service) countSigners(evicted *identity.Member, keys signerKeys, reporters []*identity.Member) (count int) {
+	var signers []placement.Position
+	for _, vote := range evicted.Evictions {
+		if known := s.findRecord(vote.Signer); known != nil {
+			keys[vote.Signer] = known.Certificate.PublicKey
+		}
+		signers = append(signers, vote.Signer)
+	}
+	for _, reporter := range reporters {
+		if signers = slices.DeleteFunc(signers, func(position placement.Position) bool { return keys[position] != identity.PublicKey{} }); len(signers) > 0 {
+			s.fetchSignerKeys(reporter, signers, keys)
+		}
+	}
+	message, isCounted := evicted.BuildEvictionMessage(s.network.Authority), map[identity.PublicKey]bool{evicted.Certificate.PublicKey: true}
+	for _, vote := range evicted.Evictions {
+		if key, found := keys[vote.Signer]; found && !isCounted[key] && key.Verify(message, vote.Signature) {
+			isCounted[key] = true
+			count++
+		}
+	}
+	return count
+}
+
+// fetchSignerKeys adds the keys of the valid certificates that peer has for positions.
+func (s *Service) fetchSignerKeys(peer *identity.Member, positions []placement.Position, keys signerKeys) {
+	for _, member := range s.FetchRecords(peer, positions) {
+		if member.Certificate.Verify(s.network.Authority) == nil {
+			keys[member.Position()] = member.Certificate.PublicKey
+		}
+	}
+}
+
+// FetchRecords returns the records that peer has for positions, up to the first failed request. It neither verifies nor stores them.
+func (s *Service) FetchRecords(peer *identity.Member, positions []placement.Position) (members []identity.Member) {
+	for page := range slices.Chunk(positions, tombstonePageSize) {
+		request := wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Positions: page})
+		known, _ := rpc.Decode[wire.CompareTombstonesReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
+		if known == nil || len(known.Versions) != len(page) {
+			break
+		}
+		reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &wire.Gossip{Requested: known.Versions}), controlTimeout))
+		if reply == nil || len(reply.Members) > len(page) {
+			break
+		}
+		members = append(members, reply.Members...)
+	}
+	return members
+}

@@ -1,0 +1,194 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+)
+
+const (
+	// minSaveInterval spaces the requested saves.
+	minSaveInterval = time.Second
+	// The table file is rewritten once the log exceeds both minLogLimitBytes and half of its size.
+	minLogLimitBytes = 32 << 10
+)
+
+// stateSource supplies what a stateStore saves.
+type stateSource interface {
+	// takeChanges returns the state with every member, or with those that changed since the previous call.
+	takeChanges(hasEveryMember bool) savedState
+	// retireTombstones precedes each rewrite of the table file.
+	retireTombstones() error
+	listVotes() []lease.MemberID
+}
+
+// stateStore keeps the state of a stateSource in a table file, a log of later changes, and a file of eviction votes.
+type stateStore struct {
+	runtime sched.Runtime
+	logger  *slog.Logger
+	source  stateSource
+	signal  sched.Signal
+	// changeCount counts the changes of the source, of which the first savedChangeCount are durable.
+	changeCount, savedChangeCount atomic.Int64
+	// lastRemovalChangeCount is changeCount after the latest change that ended an incarnation.
+	lastRemovalChangeCount atomic.Int64
+	// saveError is nil unless the latest save has left the state unsaved.
+	saveError atomic.Pointer[error]
+
+	mutex                              sched.Mutex // protects the four fields below
+	tableFile, logFile, firstStartFile *stateFile
+	// generation is that of the table file, or zero while the log may not be appended to.
+	generation uint64
+
+	votesMutex sched.Mutex // protects votesFile
+	votesFile  *stateFile
+}
+
+func newStateStore(config Config, source stateSource) *stateStore {
+	return &stateStore{
+		runtime: config.Runtime, logger: config.Logger, source: source, signal: config.Runtime.NewSignal(),
+		mutex: sched.NewMutex(config.Runtime), tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"),
+		firstStartFile: &stateFile{fs: config.FS, account: config.Account, name: FirstStartFile},
+		votesMutex:     sched.NewMutex(config.Runtime), votesFile: newStateFile(config, "votes"),
+	}
+}
+
+// load returns the state of the table file followed by those of its log, and the votes. Peers can supply the table again,
+// so a damaged file is skipped, and makes the last state provisional. A file that cannot be read may be intact, and is an error.
+func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
+	table, tableErr := s.tableFile.loadState()
+	entries, logErr := s.logFile.loadLog(table.Generation)
+	votes, votesErr := s.votesFile.loadState()
+	states := append([]savedState{table}, entries...)
+	for _, err := range []error{tableErr, logErr, votesErr} {
+		if isFatalLoadError(err) {
+			return nil, nil, err
+		} else if err != nil {
+			s.logger.Warn("skipped a damaged membership file", "error", err)
+			states[len(states)-1].IsProvisional = true
+		}
+	}
+	return states, votes.SignedEvictions, nil
+}
+
+func isFatalLoadError(err error) bool {
+	return errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadable)
+}
+
+// noteChange makes the next periodic save or saveChanges write. The caller holds the lock under which takeChanges reads the change.
+func (s *stateStore) noteChange() { s.changeCount.Add(1) }
+
+// noteRemoval marks the latest change as the end of an incarnation.
+func (s *stateStore) noteRemoval() { s.lastRemovalChangeCount.Store(s.changeCount.Load()) }
+
+// requestSave starts a save within minSaveInterval.
+func (s *stateStore) requestSave() { s.signal.Notify() }
+
+// run saves on request, and once per period after a change or a failure.
+func (s *stateStore) run(period time.Duration) {
+	for {
+		if s.signal.Wait(sched.AddJitter(s.runtime, period)) || s.changeCount.Load() > s.savedChangeCount.Load() || s.saveError.Load() != nil {
+			s.mutex.Lock()
+			err := s.saveState(s.logFile.size > max(minLogLimitBytes, s.tableFile.size/2))
+			if s.mutex.Unlock(); err != nil {
+				s.logger.Warn("cannot save the member table", "error", err)
+			}
+			sched.Sleep(s.runtime, minSaveInterval)
+		}
+	}
+}
+
+// saveChanges returns once every earlier change is durable. Concurrent calls share a save.
+func (s *stateStore) saveChanges() error { return s.saveFirstChanges(s.changeCount.Load()) }
+
+// saveFirstChanges returns once requiredCount changes are durable.
+func (s *stateStore) saveFirstChanges(requiredCount int64) error {
+	if s.savedChangeCount.Load() >= requiredCount { // A save of later changes may hold mutex.
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.savedChangeCount.Load() >= requiredCount {
+		return nil
+	}
+	return s.saveState(false)
+}
+
+func (s *stateStore) rewriteTable() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.saveState(true)
+}
+
+// saveBefore makes a record that is not in the table durable, and then calls publish, before a rewrite can drop the record.
+func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.saveState(false, unpublished); err != nil {
+		return fmt.Errorf("save the member table: %w", err)
+	}
+	return publish()
+}
+
+// saveState appends the changes and unpublished to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
+// a failure, so that no entry ever follows a torn one. The caller holds mutex.
+func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) error {
+	changeCount := s.changeCount.Load()
+	if !shouldRewrite && s.generation != 0 {
+		state := s.source.takeChanges(false)
+		state.Members = append(state.Members, unpublished...)
+		if state.Generation = s.generation; s.logFile.appendEntry(state) == nil {
+			s.finishSave(state, changeCount)
+			return nil
+		}
+	}
+	s.generation = 0
+	archiveErr := s.source.retireTombstones()
+	state := s.source.takeChanges(true)
+	state.Members, state.Generation = append(state.Members, unpublished...), drawID(s.runtime)
+	if err := s.tableFile.replaceState(state); err != nil {
+		s.saveError.Store(&err)
+		return errors.Join(err, archiveErr)
+	}
+	s.finishSave(state, changeCount)
+	if err := s.logFile.resetLog(); err != nil {
+		return errors.Join(err, archiveErr)
+	}
+	s.generation = state.Generation
+	return archiveErr
+}
+
+// finishSave follows the save of state, which has changeCount changes. The caller holds mutex.
+func (s *stateStore) finishSave(state savedState, changeCount int64) {
+	s.saveError.Store(nil)
+	if s.savedChangeCount.Store(changeCount); state.IsProvisional {
+		return
+	}
+	if err := s.firstStartFile.remove(); err != nil {
+		s.logger.Warn("cannot remove a file", "name", FirstStartFile, "error", err)
+	}
+}
+
+// GetSaveError returns why the latest save of the member table has failed, or nil. It never blocks.
+func (s *Service) GetSaveError() error {
+	if err := s.state.saveError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// drawID returns a random number other than zero.
+func drawID(runtime sched.Runtime) uint64 { return uint64(sched.DrawInt(runtime, math.MaxInt)) + 1 }
+
+// saveVotes reads the votes under votesMutex, so that an older list never overwrites a newer one.
+func (s *stateStore) saveVotes() error {
+	s.votesMutex.Lock()
+	defer s.votesMutex.Unlock()
+	return s.votesFile.replaceState(savedState{SignedEvictions: s.source.listVotes()})
+}

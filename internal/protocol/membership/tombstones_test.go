@@ -1,0 +1,168 @@
+package membership
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+)
+
+// formerMember is an admitted identity that never runs.
+type formerMember struct {
+	key                   identity.PrivateKey
+	active, left, evicted identity.Member
+}
+
+// newFormerMember returns records whose eviction verifies in no view.
+func (n *testNetwork) newFormerMember(index int) formerMember {
+	seed := identity.Seed{3}
+	binary.BigEndian.PutUint32(seed[1:], uint32(index))
+	m := formerMember{key: identity.DeriveKey(seed)}
+	certificate := identity.IssueCertificate(n.authority, m.key.Public(), placement.Position(m.key.Public()))
+	m.active = identity.Member{Certificate: certificate, Incarnation: 1, Sequence: 2, State: identity.StateActive}.Sign(n.file.Authority, m.key)
+	m.left = identity.Member{Certificate: certificate, Incarnation: 1, Sequence: 4, State: identity.StateDeparted}.Sign(n.file.Authority, m.key)
+	m.evicted = m.active
+	m.evicted.Evictions = []identity.EvictionVote{{Signer: placement.Position{1}}}
+	return m
+}
+
+func (n *testNetwork) pushRecords(sender identity.PublicKey, receiver int, members ...identity.Member) {
+	n.processes[receiver].Go(func() {
+		n.services[receiver].HandleRequest(sender, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: members}))
+	})
+	n.scheduler.RunFor(10 * time.Millisecond)
+}
+
+func TestNewcomerPullsEveryTombstone(t *testing.T) {
+	const formerCount = 3 * tombstonePageSize
+	n := startTestNetwork(t, 8)
+	var tombstones []*identity.Member
+	var oldRecords []identity.Member
+	for index := range formerCount / 2 {
+		leaver, evicted := n.newFormerMember(2*index), n.newFormerMember(2*index+1)
+		tombstones, oldRecords = append(tombstones, &leaver.left, &evicted.evicted), append(oldRecords, leaver.active, evicted.active)
+	}
+	for _, service := range n.services {
+		service.storeMembers(tombstones, originHistory)
+	}
+	n.admitMember(placement.Position{7})
+	n.startMember(8)
+	n.scheduler.RunFor(3 * time.Second)
+	if holders := slices.Collect(n.services[8].GetStanding().Ledger.WalkFormerHolders()); len(holders) > 0 {
+		t.Errorf("the newcomer has %d former holders, expected none from before its time", len(holders))
+	}
+	n.links.Partition(n.keys[8:], n.keys[:8])
+	n.pushRecords(n.keys[0], 8, oldRecords...)
+	if actual := n.services[8].refreshView().ActiveCount; actual != 8 || n.services[8].getTombstoneDigest() != n.services[0].getTombstoneDigest() {
+		t.Errorf("the newcomer has %d active members after a replay, expected 8 and the founders' tombstones", actual)
+	}
+}
+
+func TestArchivedTombstonesLastAndAreServed(t *testing.T) {
+	const tombstoneCount = 2 * archiveFileCapacity
+	config := newIdleConfigOn(t, memfs.New(1))
+	service := newIdleService(t, config)
+	addTombstones(t, service, 0, tombstoneCount)
+	returned := newUnsignedMember(0, 1)
+	for index := 0; service.FindMember(returned.Position()) != nil; index++ {
+		returned = newUnsignedMember(index, 1)
+	}
+	returned.Incarnation++
+	service.storeMember(returned)
+	for _, known := range service.table.entries {
+		known.storedAt = time.Unix(0, 0)
+	}
+	if err := service.SaveTable(); err != nil {
+		t.Fatal(err)
+	}
+	restarted := newIdleService(t, config)
+	versions := restarted.table.tombstones.versions
+	if len(restarted.archive.files) != 1 || len(versions) != tombstoneCount-1 || restarted.getTombstoneDigest() != service.getTombstoneDigest() {
+		t.Fatalf("after a restart there are %d files and %d tombstones, expected 1, %d and the same digest", len(restarted.archive.files), len(versions), tombstoneCount-1)
+	}
+	for _, version := range versions {
+		if member := restarted.findByVersion(version); member == nil || computeTombstoneVersion(member) != version {
+			t.Fatalf("findByVersion(%x) = %+v, expected its tombstone", version, member)
+		}
+	}
+}
+
+func TestNearbyEvictionsAreNotArchived(t *testing.T) {
+	service := newIdleService(t, newIdleConfigOn(t, memfs.New(1)))
+	evicted := newUnsignedMember(-1, 1)
+	evicted.Evictions = make([]identity.EvictionVote, 1)
+	service.storeMember(evicted)
+	service.table.entries[evicted.Position()].storedAt, service.departures = time.Unix(0, 0), nil
+	if addTombstones(t, service, 0, 2*archiveFileCapacity); len(service.archive.files) != 1 || service.FindMember(evicted.Position()) == nil {
+		t.Errorf("%d archive files, expected 1, and the oldest eviction in the table", len(service.archive.files))
+	}
+}
+
+func TestOldEvictionNeedsThePanel(t *testing.T) {
+	for tally, expected := range map[tombstoneTally]bool{
+		{panelSize: 16, replyCount: 9, agreeingCount: 3, objectingCount: 2}:  true,
+		{panelSize: 16, replyCount: 8, agreeingCount: 8}:                     false,
+		{panelSize: 16, replyCount: 16, agreeingCount: 2}:                    false,
+		{panelSize: 16, replyCount: 16, agreeingCount: 3, objectingCount: 3}: false,
+	} {
+		if actual := tally.isConfirmed(); actual != expected {
+			t.Errorf("%+v.isConfirmed() = %v, expected %v", tally, actual, expected)
+		}
+	}
+	for holderCount, expected := range map[int]bool{2: false, 3: true} {
+		n := startTestNetwork(t, 8)
+		former := n.newFormerMember(0)
+		for _, service := range n.services[:holderCount] {
+			service.storeMembers([]*identity.Member{&former.evicted}, originHistory)
+		}
+		n.scheduler.RunFor(10 * time.Second)
+		if actual := n.services[7].FindMember(former.evicted.Position()) != nil; actual != expected {
+			t.Errorf("an eviction that %d members have is adopted = %v, expected %v", holderCount, actual, expected)
+		}
+	}
+}
+
+func TestCatchUpPostponesThePull(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	service, former := n.services[0], n.newFormerMember(0)
+	completeRange(service, service.GetStanding())
+	n.scheduler.RunFor(3 * time.Second)
+	n.restartAfterPowerLoss(0)
+	for _, other := range n.services[1:] {
+		other.storeMembers([]*identity.Member{&former.evicted}, originHistory)
+	}
+	service = n.services[0]
+	if n.scheduler.RunFor(5 * time.Second); !n.hasLease(0) || service.FindMember(former.evicted.Position()) != nil {
+		t.Fatalf("lease = %v during the catch-up, expected a lease and no old eviction", n.hasLease(0))
+	}
+	completeRange(service, service.GetStanding())
+	n.scheduler.RunFor(5 * time.Second)
+	if holders := slices.Collect(service.GetStanding().Ledger.WalkFormerHolders()); len(holders) != 1 {
+		t.Errorf("the former holders are %v after the catch-up, expected the evicted member", holders)
+	}
+}
+
+func TestNonMemberAddsOnlyItsOwnRecord(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	sender, other := n.newFormerMember(0), n.newFormerMember(1)
+	for _, step := range []struct {
+		name          string
+		records       []identity.Member
+		expectedCount int
+	}{
+		{"an unknown key", []identity.Member{other.active}, 8},
+		{"a member that has left", []identity.Member{other.active, sender.left}, 9},
+		{"a member that returns", []identity.Member{other.active, identity.Member{
+			Certificate: sender.left.Certificate, Incarnation: 2, State: identity.StateJoining,
+		}.Sign(n.file.Authority, sender.key)}, 10},
+	} {
+		if n.pushRecords(sender.key.Public(), 0, step.records...); len(n.services[0].ListMembers()) != step.expectedCount {
+			t.Fatalf("after gossip from %s the table has %d records, expected %d", step.name, len(n.services[0].ListMembers()), step.expectedCount)
+		}
+	}
+}

@@ -1,0 +1,343 @@
+package membership
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+const (
+	// panelSlack is how many ranks from a panel point a signer may be, because views differ.
+	panelSlack = 3
+	// nearbyActiveCount is the number of active members around a key that may hold copies of it.
+	nearbyActiveCount = 2 * quorum.GroupSize
+	// distantActiveCount bounds the active members that a group without a history asks for surplus.
+	distantActiveCount = 64
+)
+
+// View is an immutable snapshot of the present members.
+type View struct {
+	// Self is the local node's record, in any state.
+	Self *identity.Member
+	// Ring defines the close groups: the active members, and the joining members within their reach.
+	Ring *placement.Ring
+	// Responsibility is the keys whose close group contains the local node.
+	Responsibility record.RangeSet
+	// Retained is the keys that the local node must not prune: its responsibility if it were active.
+	Retained     record.RangeSet
+	ActiveCount  int
+	JoiningCount int
+	// GetFutureRing returns the ring after every joining member has become active.
+	GetFutureRing func() *placement.Ring
+
+	members []*identity.Member // ascending by position
+	// evicted has the evicted members of the table that have neither left nor been revoked, and the returned ones that are not active.
+	evicted []*identity.Member
+	// presentRing has every member. The other rings of the view, and those of the next view, share its position index.
+	presentRing *placement.Ring
+	// getActiveRing returns the ring of the active members and the local node.
+	getActiveRing func() *placement.Ring
+	// cells has the results of MatchGroup. A comparison checks the group of its cell for every request and reply.
+	cells memo[record.Range, matchedCell]
+	// panels has the panel of each subject. Consecutive views with the same candidates for panels share it.
+	panels *memo[placement.Position, []placement.Position]
+}
+
+// matchedCell is the close group of the first key of a range.
+type matchedCell struct {
+	group placement.Group
+	id    placement.GroupID
+	// isWholeRange reports that every key of the range has that group.
+	isWholeRange bool
+}
+
+// newView returns the view of members, which are present and ascending. base is any ring of the network, preferably a recent presentRing.
+func newView(self *identity.Member, members []*identity.Member, base *placement.Ring) *View {
+	view := &View{Self: self, members: members, panels: new(memo[placement.Position, []placement.Position])}
+	holders := make([]placement.Holder, len(members))
+	for index, member := range members {
+		switch holders[index] = member.Certificate.ToHolder(); member.State {
+		case identity.StateActive:
+			view.ActiveCount++
+		case identity.StateJoining:
+			view.JoiningCount++
+		}
+	}
+	view.presentRing, holders = base.Derive(holders), holders[:0]
+	for _, member := range members {
+		if holder, isHolder := toHolder(member); isHolder {
+			holders = append(holders, holder)
+		}
+	}
+	view.Ring = view.presentRing.Derive(holders)
+	view.GetFutureRing = view.deferRing(func(member *identity.Member) bool { return member.State == identity.StateJoining })
+	view.getActiveRing = view.deferRing(func(member *identity.Member) bool { return member == self })
+	view.Responsibility = view.Ring.FindResponsibility(self.Position())
+	switch self.GetState() {
+	case identity.StateActive:
+		view.Retained = view.Responsibility
+	case identity.StateJoining:
+		view.Retained = view.Ring.WithHolder(self.Position(), self.Certificate.RingPrefixes).FindResponsibility(self.Position())
+	case identity.StateDeparted, identity.StateRevoked:
+		view.Retained = record.RangeSet{record.FullRange}
+	}
+	return view
+}
+
+// toHolder returns false if member, which is present, is eligible for no key.
+func toHolder(member *identity.Member) (placement.Holder, bool) {
+	holder := member.Certificate.ToHolder()
+	if member.State == identity.StateActive {
+		return holder, true
+	}
+	// A peer can re-encode an absent reach as an empty list without breaking the signature, so the length decides, not nil.
+	holder.Reach = member.Reach
+	return holder, len(member.Reach) > 0
+}
+
+// deferRing returns a function that builds, once, the ring of the active members and of those for which isAdded is true.
+func (v *View) deferRing(isAdded func(*identity.Member) bool) func() *placement.Ring {
+	return sync.OnceValue(func() *placement.Ring {
+		if v.ActiveCount == len(v.members) {
+			return v.Ring
+		}
+		holders := make([]placement.Holder, 0, len(v.members))
+		for _, member := range v.members {
+			if member.State == identity.StateActive || isAdded(member) {
+				holders = append(holders, member.Certificate.ToHolder())
+			}
+		}
+		return v.presentRing.Derive(holders)
+	})
+}
+
+func searchMembers(members []*identity.Member, position placement.Position) (int, bool) {
+	return slices.BinarySearchFunc(members, position, func(member *identity.Member, position placement.Position) int {
+		return member.Certificate.Position.Compare(position)
+	})
+}
+
+// Accepts reports whether the local node takes new copies of keys. A node that has departed prunes nothing, so it takes none.
+func (v *View) Accepts(keys record.Range) bool { return v.Self.IsPresent() && v.Retained.Covers(keys) }
+
+// GetMember returns the present member at position, or nil.
+func (v *View) GetMember(position placement.Position) *identity.Member {
+	if index, found := searchMembers(v.members, position); found {
+		return v.members[index]
+	}
+	return nil
+}
+
+// GetMembers returns the present members among positions, in the same order.
+func (v *View) GetMembers(positions []placement.Position) []*identity.Member {
+	members := make([]*identity.Member, 0, len(positions))
+	for _, position := range positions {
+		if member := v.GetMember(position); member != nil {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// MatchGroup returns the close group of keys.First, and whether every key in keys has that group and it is the group id.
+// The caller must not modify the group.
+func (v *View) MatchGroup(keys record.Range, id placement.GroupID) (placement.Group, bool) {
+	if keys.First == keys.Last {
+		group := v.Ring.FindGroup(keys.First)
+		return group, group.ComputeID() == id
+	}
+	matched := v.cells.getOrCompute(keys, func() matchedCell {
+		cell := v.Ring.FindCell(keys)
+		return matchedCell{group: cell.Group, id: cell.Group.ComputeID(), isWholeRange: cell.Range == keys}
+	})
+	return matched.group, matched.isWholeRange && matched.id == id
+}
+
+// ListNearby returns the other present members that may hold copies of key, nearest first: until nearbyActiveCount of them
+// are active and the list includes every present member of included. Newcomers do not count, because any number of them may lie
+// between key and its holders.
+func (v *View) ListNearby(key record.Key, included []placement.Position) []*identity.Member {
+	var nearby []*identity.Member
+	activeCount := 0
+	missing := v.GetMembers(included)
+	for position := range v.presentRing.WalkNearest(key) {
+		member := v.GetMember(position)
+		missing = slices.DeleteFunc(missing, func(other *identity.Member) bool { return other == member })
+		if position != v.Self.Position() {
+			if nearby = append(nearby, member); member.State == identity.StateActive {
+				activeCount++
+			}
+		}
+		if activeCount >= nearbyActiveCount && len(missing) == 0 {
+			break
+		}
+	}
+	return nearby
+}
+
+// ListDistant returns the present members that can ever have been in the group of key, nearest first, until distantActiveCount of them are active.
+// None of them is behind quorum.GroupSize founders that have always been active.
+func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
+	activeCount, founderCount := 0, 0
+	for position := range v.presentRing.WalkNearest(key) {
+		member := v.GetMember(position)
+		if members = append(members, member); member.State != identity.StateActive {
+			continue
+		}
+		if activeCount++; member.Incarnation == 0 && member.GetStateSequence() == 0 {
+			founderCount++
+		}
+		if activeCount == distantActiveCount || founderCount == quorum.GroupSize {
+			break
+		}
+	}
+	return members
+}
+
+// ListNearbyEvictions returns at most limit evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
+func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.NearbyEvictions) {
+	if len(v.evicted) == 0 {
+		return nearby
+	}
+	isNearFirst, isNearLast := v.newNearbyFilter(keys.First), v.newNearbyFilter(keys.Last)
+	for _, member := range v.evicted {
+		switch positions := member.Certificate.GetRingPositions(); {
+		case len(nearby.Evicted)+len(nearby.Returned) == limit || !isNearFirst(positions) && !isNearLast(positions):
+		case member.IsPresent():
+			nearby.Returned = append(nearby.Returned, member.Position())
+		default:
+			nearby.Evicted = append(nearby.Evicted, getTenure(member))
+		}
+	}
+	return nearby
+}
+
+// newNearbyFilter returns a function that reports whether a member is on the ring of key, behind fewer than nearbyActiveCount active members.
+func (v *View) newNearbyFilter(key record.Key) func(placement.RingPositions) bool {
+	var bound placement.RingPositions
+	activeCount := 0
+	for position := range v.getActiveRing().WalkNearest(key) {
+		if activeCount++; activeCount == nearbyActiveCount {
+			bound = v.GetMember(position).Certificate.GetRingPositions()
+			break
+		}
+	}
+	return func(positions placement.RingPositions) bool {
+		if activeCount == nearbyActiveCount {
+			return positions.IsNearer(key, bound)
+		}
+		_, isOnRing := positions.GetPosition(placement.FindRingIndex(key, v.Ring.GetRingCount()))
+		return isOnRing
+	}
+}
+
+// listNeighbors returns the count present members on each side of position, in the order of identities.
+func (v *View) listNeighbors(position placement.Position, count int) []*identity.Member {
+	successor, found := searchMembers(v.members, position)
+	predecessor := successor - 1 + count*len(v.members)
+	if found {
+		successor++
+	}
+	var neighbors []*identity.Member
+	for offset := range min(count, len(v.members)) {
+		neighbors = appendDistinct(neighbors, v.members[(successor+offset)%len(v.members)], v.members[(predecessor-offset)%len(v.members)])
+	}
+	return slices.DeleteFunc(neighbors, func(member *identity.Member) bool { return member.Position() == position })
+}
+
+// listRingNeighbors returns the count present members on each side of member, on each of its rings.
+func (v *View) listRingNeighbors(member *identity.Member, count int) []*identity.Member {
+	return v.GetMembers(v.presentRing.ListNeighbors(member.Certificate.GetRingPositions(), count))
+}
+
+func appendDistinct(members []*identity.Member, additions ...*identity.Member) []*identity.Member {
+	for _, member := range additions {
+		if !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// isPanelQuorum reports whether count members of a panel of size may evict a member or admit a take-over. With fewer than 7 active members
+// the panel includes newcomers, which may be known on one side of a partition only. The last 7 active members are known on both,
+// and only one side can lack at most 2 of them.
+func (v *View) isPanelQuorum(count, size int) bool {
+	return isEvictionQuorum(count, size) && (v.ActiveCount >= quorum.GroupSize || size-count <= maxUnawareCount)
+}
+
+// findPanel returns, for each panel point of subject, the rankCount nearest other active members that no earlier point selected.
+// A rankCount of 1 gives the panel. After concurrent leaves too few members may be active to grant the leases that
+// the others need to become active; every present member then counts.
+func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
+	ring, isShort := v.Ring, v.ActiveCount < quorum.GroupSize
+	if isShort {
+		ring = v.presentRing
+	}
+	selectPositions := func() []placement.Position {
+		return selectPanel(ring, subject, rankCount, func(position placement.Position) bool {
+			return isShort || v.GetMember(position).State == identity.StateActive
+		})
+	}
+	if rankCount > 1 {
+		return v.GetMembers(selectPositions())
+	}
+	return v.GetMembers(v.panels.getOrCompute(subject, selectPositions))
+}
+
+// inheritPanels shares the cached panels of previous, if both views select their panels from the same active members.
+func (v *View) inheritPanels(previous *View) {
+	if v.ActiveCount < quorum.GroupSize || v.ActiveCount != previous.ActiveCount {
+		return
+	}
+	remaining := previous.members
+	for _, member := range v.members {
+		if member.State != identity.StateActive {
+			continue
+		}
+		for remaining[0].State != identity.StateActive {
+			remaining = remaining[1:]
+		}
+		if remaining[0] != member && remaining[0].Position() != member.Position() {
+			return
+		}
+		remaining = remaining[1:]
+	}
+	v.panels = previous.panels
+}
+
+// isOnPanel reports whether the local node is on the panel of subject.
+func (v *View) isOnPanel(subject placement.Position) bool {
+	return slices.Contains(v.findPanel(subject, 1), v.Self)
+}
+
+func computePanelPoints(subject placement.Position) (points [quorum.PanelSize]record.Key) {
+	var input [len(subject) + 1]byte
+	copy(input[:], subject[:])
+	for index := range points {
+		input[len(subject)] = byte(index + 1)
+		points[index] = sha256.Sum256(input[:])
+	}
+	return points
+}
+
+// selectPanel is findPanel among the holders of ring for which isEligible, unless it is nil, returns true.
+func selectPanel(ring *placement.Ring, subject placement.Position, rankCount int, isEligible func(placement.Position) bool) (panel []placement.Position) {
+	for _, point := range computePanelPoints(subject) {
+		limit := len(panel) + rankCount
+		for position := range ring.WalkNearestByIdentity(point) {
+			if position != subject && !slices.Contains(panel, position) && (isEligible == nil || isEligible(position)) {
+				if panel = append(panel, position); len(panel) == limit {
+					break
+				}
+			}
+		}
+	}
+	return panel
+}

@@ -1,0 +1,71 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+)
+
+// recordGrantee stores the sender of heartbeat, if this node is on its panel. The caller holds mutex.
+func (s *Service) recordGrantee(heartbeat *wire.Heartbeat) {
+	grantor, grantee := &s.leases.grantor, lease.Grantee{Position: heartbeat.Sender.Position(), PanelSize: heartbeat.PanelSize}
+	if grantor.FindGrantee(grantee.Position) == nil && !s.GetStanding().isOnPanel(grantee.Position) {
+		return
+	}
+	isReset := heartbeat.FullDigest == s.table.computeFullDigest() && s.leases.missedRemovals.resetCounts(grantee.Position)
+	if isAcknowledged := s.leases.revocations.noteHeartbeat(grantee.Position, heartbeat.RevocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged || isReset {
+		s.state.noteChange()
+	}
+}
+
+// dropFormerGrantees forgets the members that have departed, and those whose panel this node has left. The caller holds mutex.
+func (s *Service) dropFormerGrantees() {
+	view, grantor := s.GetStanding().View, &s.leases.grantor
+	grantor.Grantees = slices.DeleteFunc(grantor.Grantees, func(known lease.Grantee) bool {
+		stored := s.table.entries[known.Position]
+		return stored == nil || !stored.member.IsPresent() || !view.isOnPanel(known.Position)
+	})
+	maps.DeleteFunc(s.leases.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
+	maps.DeleteFunc(s.leases.missedRemovals, func(position placement.Position, _ lease.MissedRemovals) bool {
+		return grantor.FindGrantee(position) == nil
+	})
+}
+
+// buildVote returns this node's unsigned vote against subject, on whose panel it is. It is no witness if it has replaced an evicted
+// or revoked member there and has had no heartbeat: subject may still get grants from that member. The caller holds mutex.
+func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
+	if subject.State != identity.StateActive && len(subject.Reach) == 0 { // It is in no group.
+		return wire.EvictReply{IsWitness: true}
+	}
+	vote := wire.EvictReply{IsWitness: true, RevokedCount: uint8(s.countRevokedGrantors(subject.Position()))}
+	vote.UnacknowledgedCount = uint8(min(len(s.leases.revocations.listUnacknowledged(subject.Position())), quorum.PanelSize))
+	if missed, found := s.leases.missedRemovals[subject.Position()]; found {
+		vote.UnacknowledgedCount = min(vote.UnacknowledgedCount, missed.RevokedCount)
+	}
+	if grantee := s.leases.grantor.FindGrantee(subject.Position()); grantee != nil {
+		vote.KnownPanelSize = grantee.PanelSize
+		return vote
+	}
+	wasActive := func(member *identity.Member) bool { // State disregards an eviction.
+		return member.State == identity.StateActive || member.Position() == s.position
+	}
+	vote.IsWitness = slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
+	vote.IsNewcomer = s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
+	return vote
+}
+
+// selectPanelWith returns the panel of subject among revoked and the members of the table for which isCandidate is true. The caller holds mutex.
+func (s *Service) selectPanelWith(subject placement.Position, revoked []placement.Position, isCandidate func(*identity.Member) bool) []placement.Position {
+	positions := slices.Clone(revoked)
+	for _, member := range s.table.members {
+		if member.State != identity.StateRevoked && isCandidate(member) {
+			positions = append(positions, member.Position())
+		}
+	}
+	return selectPanel(placement.NewRingOf(positions), subject, 1, nil)
+}

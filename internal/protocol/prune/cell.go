@@ -1,0 +1,122 @@
+package prune
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+const (
+	firstBackoff = 20 * time.Millisecond
+	// maxSkippedPassCount is the number of passes in a row that a survey replaces while a cell is blocked.
+	maxSkippedPassCount = 16
+	// firstHalvingCount keeps the first batches small, which all pruners start at once after a return, on surveys of empty queues.
+	firstHalvingCount = 2
+	maxHalvingCount   = 12
+)
+
+// cellState is the scheduler's progress in one cell with surplus. A pass takes each record of the cell once.
+type cellState struct {
+	cell placement.Cell
+	// remainder is the keys that the current pass has not taken yet; it is empty at the end of a pass.
+	remainder    record.RangeSet
+	pass         passOutcome
+	runningCount int
+	// halvingCount is the number of times that the batch limits are halved.
+	halvingCount int
+	// needsInventory is set from a failed audit until a pass without one.
+	needsInventory bool
+	// isSmall reports that the latest batch needed no survey. No such batch starts before smallAuditAt.
+	isSmall      bool
+	smallAuditAt sched.Instant
+
+	// survey is set from the end of a survey until the scheduler acts on it. The next one starts no earlier than surveyAt.
+	survey      *survey
+	isSurveying bool
+	surveyAt    sched.Instant
+	// unavailableSince is the first of the latest surveys that found no quorum, or zero.
+	unavailableSince sched.Instant
+	// The next skippedPassCount passes are left out if their surveys have the same capacity.
+	capacity         capacityDigest
+	skippedPassCount int
+
+	// failureCount is the number of backoffs since the last deletion.
+	failureCount int
+	backoff      sched.Backoff
+	retryAt      sched.Instant
+	reason       string
+	blockers     []api.BlockingMember
+}
+
+// passOutcome sums up the audits of a pass.
+type passOutcome struct {
+	hasFailed, hasProgressed bool
+	// isRetryUseful reports a failure that a further pass may avoid although no member's capacity changes.
+	isRetryUseful bool
+}
+
+// isBlocked reports that the latest survey or pass has failed.
+func (c *cellState) isBlocked() bool { return c.unavailableSince != 0 || c.needsInventory }
+
+// isFailing reports that the cell is blocked, and has not just deleted a record.
+func (c *cellState) isFailing() bool {
+	return c.unavailableSince != 0 || c.needsInventory && c.failureCount > 0
+}
+
+func (c *cellState) backOff(runtime sched.Runtime) {
+	c.retryAt = runtime.Now().Add(sched.AddJitter(runtime, c.backoff.NextDelay()))
+	c.failureCount++
+}
+
+// startPass backs off first if the last pass failed without any progress.
+func (c *cellState) startPass(runtime sched.Runtime) {
+	if c.pass.hasFailed && !c.pass.hasProgressed {
+		if c.backOff(runtime); !c.pass.isRetryUseful {
+			c.skippedPassCount = maxSkippedPassCount
+		}
+	}
+	c.remainder, c.needsInventory, c.pass = record.RangeSet{c.cell.Range}, c.pass.hasFailed, passOutcome{}
+}
+
+// skipBlockedPass reports whether the cell is still blocked at capacity, and then backs off.
+func (c *cellState) skipBlockedPass(runtime sched.Runtime, capacity capacityDigest) bool {
+	if capacity != c.capacity {
+		c.capacity, c.skippedPassCount = capacity, 0
+		c.pass.isRetryUseful = c.pass.isRetryUseful || c.pass.hasFailed || c.runningCount > 0
+	}
+	if c.skippedPassCount == 0 {
+		return false
+	}
+	c.skippedPassCount--
+	c.backOff(runtime)
+	return true
+}
+
+func (c *cellState) applyResult(runtime sched.Runtime, result auditResult) {
+	c.surveyAt = 0
+	if result.deletedCount > 0 {
+		c.failureCount, c.pass.hasProgressed, c.halvingCount = 0, true, max(c.halvingCount-1, 0)
+		c.backoff.Reset()
+	}
+	if result.reason == "" {
+		if !c.pass.hasFailed {
+			c.reason, c.blockers = "", nil
+		}
+		return
+	}
+	c.reason, c.blockers, c.pass.hasFailed, c.needsInventory = result.reason, result.blockers, true, true
+	c.pass.isRetryUseful = c.pass.isRetryUseful || !result.isBlocked
+	// A peer that accepts every push and proves nothing must not cause a loop without backoff.
+	if result.hasProgressed && c.failureCount%4 == 0 {
+		c.failureCount, c.pass.hasProgressed = c.failureCount+1, true
+	}
+	if result.hasWastedReads {
+		c.halvingCount = min(c.halvingCount+1, maxHalvingCount)
+	}
+	if result.isGroupFailed && runtime.Now() >= c.retryAt {
+		c.backOff(runtime)
+	}
+}

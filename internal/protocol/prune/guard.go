@@ -1,0 +1,81 @@
+package prune
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// Guard is the commit lock and the register of running audits. It implements the exclusion rule.
+type Guard struct {
+	mutex   sync.Mutex // the commit lock; protects entries and their bitmaps
+	entries []*guardEntry
+}
+
+type guardEntry struct {
+	keys     []record.Key // ascending
+	canceled proof.Bitmap
+}
+
+func (e *guardEntry) overlaps(keys []record.Key) bool {
+	_, ok := record.Span(e.keys...).Intersect(record.Span(keys...))
+	return ok
+}
+
+// CancelAudits excludes ascending keys from every running audit. A node calls it before it looks a key up for a proof or a receipt.
+func (g *Guard) CancelAudits(keys ...record.Key) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, entry := range g.entries {
+		if len(keys) == 0 || !entry.overlaps(keys) {
+			continue
+		}
+		for _, key := range keys {
+			if index, found := slices.BinarySearchFunc(entry.keys, key, record.Key.Compare); found {
+				entry.canceled.Set(index)
+			}
+		}
+	}
+}
+
+// listRanges returns the key ranges of the running audits.
+func (g *Guard) listRanges() (ranges record.RangeSet) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, entry := range g.entries {
+		ranges = ranges.Add(record.Span(entry.keys...))
+	}
+	return ranges
+}
+
+// register must precede the challenge. keys must lie outside listRanges.
+func (g *Guard) register(keys []record.Key) *guardEntry {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	entry := &guardEntry{keys: keys, canceled: proof.NewBitmap(len(keys))}
+	g.entries = append(g.entries, entry)
+	return entry
+}
+
+func (g *Guard) unregister(entry *guardEntry) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.entries = slices.DeleteFunc(g.entries, func(other *guardEntry) bool { return other == entry })
+}
+
+// narrow registers only the selected keys of entry anew. At least one must be selected. It must precede the challenge.
+func (g *Guard) narrow(entry *guardEntry, isSelected func(index int) bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	entry.keys = selectItems(entry.keys, isSelected)
+	entry.canceled = proof.NewBitmap(len(entry.keys))
+}
+
+// runLocked calls commit, which must not block, under the commit lock with the canceled keys of entry.
+func (g *Guard) runLocked(entry *guardEntry, commit func(canceled proof.Bitmap)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	commit(entry.canceled)
+}

@@ -1,0 +1,276 @@
+package prune
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+const (
+	// minPollInterval is added to the round-trip time to give the shortest interval between queries of a round's members.
+	// Shorter delays are noise of the scheduler, and reacting to them wastes reads.
+	minPollInterval = 200 * time.Millisecond
+	// checkInterval is how often a round looks for stalled members, and for those that it may challenge again.
+	checkInterval = 25 * time.Millisecond
+	// confirmationDelay lets a challenge arrive before the query that asks whether it was accepted.
+	confirmationDelay = 5 * time.Millisecond
+	// A member that is busy or has another view is challenged at most maxFailureCount times in a round.
+	maxFailureCount = 3
+
+	reasonIncomplete = "lacks some of the records"
+)
+
+// round is one challenge of a group with one nonce. Proofs of different rounds are never combined. One task owns it.
+type round struct {
+	service   *Service
+	challenge proof.Challenge
+	query     wire.QueryProver
+	provers   []*prover // parallel to challenge.Group
+	// The round keeps challengedCount members challenged, until requiredCount have replied and every key has a quorum.
+	challengedCount, requiredCount int
+	// events has the results of other tasks, which the owner applies.
+	events *sched.Queue[func()]
+
+	startedAt, deadline, nextPollAt sched.Instant
+	pollInterval                    time.Duration
+	// lastActiveAt is the last time at which a responsive member was still working on the challenge.
+	lastActiveAt sched.Instant
+
+	// digests and verifier are nil until the pruner has read its own copies.
+	digests                             []proof.Digest
+	verifier                            *proof.Verifier
+	isLocalCopyDamaged, hasInvalidProof bool
+	isUnsurveyed                        bool
+}
+
+// newRound prepares the challenge of keys, which must be ascending, have byteCount bytes, and belong to the group of surveyed.
+func (s *Service) newRound(surveyed *survey, nonce proof.Nonce, keys []record.Key, byteCount int, timeout time.Duration) *round {
+	now, pollInterval := s.Runtime.Now(), minPollInterval+surveyed.roundTrip
+	r := &round{
+		service:         s,
+		challenge:       proof.Challenge{Network: s.Network.Authority, Pruner: surveyed.self, Group: surveyed.group, Nonce: nonce, Keys: keys},
+		query:           wire.QueryProver{Group: surveyed.group.ComputeID(), Range: record.Span(keys...), Bytes: uint32(byteCount), Nonce: nonce},
+		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.predictedAt != 0,
+		startedAt: now, deadline: now.Add(timeout), nextPollAt: now.Add(pollInterval), pollInterval: pollInterval, lastActiveAt: now,
+	}
+	for _, known := range surveyed.provers {
+		added := &prover{member: known.member, reason: known.reason, isIncomplete: known.isIncomplete}
+		if known.status != nil {
+			added.status = &wire.ProverStatus{Delay: known.status.Delay, RemainingBytes: uint32(byteCount), BytesPerSecond: known.status.BytesPerSecond}
+		}
+		r.provers = append(r.provers, added)
+	}
+	return r
+}
+
+// collectProofs returns once every key has a quorum of verified proofs, or no more can be expected. It withdraws the remaining challenges.
+func (r *round) collectProofs() {
+	for {
+		now := r.service.Runtime.Now()
+		for _, current := range r.provers {
+			if current.state == stateSpare || current.state == stateChallenged {
+				current.isStalled = r.service.isStalled(current.member)
+			}
+		}
+		if r.isProved() || r.isLocalCopyDamaged || now >= r.deadline {
+			break
+		}
+		if r.applyActions(now); !r.canImproveResult(now) {
+			break
+		}
+		if now >= r.nextPollAt {
+			r.pollProvers(now)
+		}
+		timeout := min(min(r.nextPollAt, r.deadline).Sub(now), max(checkInterval, now.Sub(r.startedAt)/16))
+		for apply, ok := r.events.Pop(timeout); ok; apply, ok = r.events.Pop(0) {
+			apply()
+		}
+	}
+	r.withdrawChallenges()
+}
+
+func (r *round) withdrawChallenges() {
+	now := r.service.Runtime.Now()
+	for _, current := range r.provers {
+		isLate := current.state == stateChallenged && max(now, current.finishAt) >= r.deadline
+		if current.isUnfinished = current.isUnfinished || isLate; current.reason == "" && current.state != stateReplied && (isLate || current.isStalled) {
+			current.reason = wire.StatusNoReply.String()
+		}
+		if current.state == stateChallenged && !current.hasInvalidProof { // After an invalid proof, the member must still find its bad copy.
+			r.cancelChallenge(current)
+		}
+	}
+}
+
+// listProofs returns the verified proofs.
+func (r *round) listProofs() (proofs []proof.Proof) {
+	for _, current := range r.provers {
+		if current.isVerified {
+			proofs = append(proofs, current.getProof())
+		}
+	}
+	return proofs
+}
+
+func (p *prover) getProof() proof.Proof {
+	return proof.Proof{Prover: p.member.Position(), Held: p.reply.Held, Signature: p.reply.Signature}
+}
+
+func (r *round) isProved() bool {
+	keyCount, proofs := len(r.challenge.Keys), r.listProofs()
+	return len(proofs) >= r.requiredCount && proof.FindProvedKeys(keyCount, proofs).Count() == keyCount
+}
+
+// canImproveResult reports whether the result of the round may still improve in reasonable time.
+func (r *round) canImproveResult(now sched.Instant) bool {
+	possibleCount := countProvers(r.provers, func(p *prover) bool { return p.state != stateFailed && (p.state != stateSpare || !p.isStalled) })
+	if r.requiredCount == quorum.Proof && possibleCount < quorum.Proof {
+		return false
+	}
+	hasResult := countProvers(r.provers, func(p *prover) bool { return p.state == stateReplied }) >= r.requiredCount
+	if hasResult && r.digests == nil || slices.ContainsFunc(r.provers, func(p *prover) bool {
+		isInTime := p.finishAt.Sub(now) < 2*r.deadline.Sub(now) && (!hasResult || now < p.dueAt)
+		return !p.isStalled && (p.state == stateChallenged && isInTime || p.state == stateSpare && !hasResult)
+	}) {
+		r.lastActiveAt = now
+		return true
+	}
+	// A brief stall of one member does not void what the others have read.
+	return !hasResult && now.Sub(r.lastActiveAt) < now.Sub(r.startedAt)/4 && slices.ContainsFunc(r.provers, func(p *prover) bool { return p.state == stateChallenged })
+}
+
+func (r *round) applyActions(now sched.Instant) {
+	for {
+		switch next := chooseAction(r.provers, r.challengedCount, now, r.pollInterval); next.kind {
+		case actionChallenge:
+			r.sendChallenge(next.target, next.maxDelay)
+		case actionCancel:
+			r.cancelChallenge(next.target)
+		case actionWait:
+			return
+		}
+	}
+}
+
+// sendRequest has the owner call handleReply with the reply of target.
+func (r *round) sendRequest(target *prover, class transport.Class, request transport.Message, handleReply func(reply rpc.Reply, isCurrent bool)) {
+	attempt := target.attempt
+	r.service.Client.Send(target.member, class, request, r.deadline.Sub(r.startedAt), func(reply rpc.Reply) {
+		r.events.Push(func() { handleReply(reply, attempt == target.attempt) })
+	})
+}
+
+func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
+	now := r.service.Runtime.Now()
+	estimate := now.Sub(r.startedAt)
+	if target.status != nil {
+		estimate = target.getEstimate()
+	}
+	target.state, target.status, target.hasConfirmed, target.attempt = stateChallenged, nil, false, target.attempt+1
+	target.challengedAt, target.finishAt, target.dueAt, target.movableUntil = now, now.Add(estimate), now.Add(2*(estimate+r.pollInterval)), 0
+	if maxDelay > 0 {
+		r.nextPollAt = now.Add(confirmationDelay)
+	}
+	request := &wire.Challenge{Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof, MaxDelay: maxDelay, IsUnsurveyed: r.isUnsurveyed}
+	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodChallenge, request), func(message rpc.Reply, isCurrent bool) {
+		switch reply, status := rpc.Decode[wire.ChallengeReply](message); {
+		case target.state == stateReplied || target.state == stateFailed:
+		case reply != nil: // It may have crossed a cancellation.
+			target.state, target.reply, target.reason, target.latency = stateReplied, reply, "", message.Elapsed
+			r.verifyReply(target)
+		case isCurrent && status == wire.StatusBusy && maxDelay > 0:
+			target.state = stateSpare
+		case isCurrent:
+			r.recordRefusal(target, message, status)
+		}
+	})
+}
+
+func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Status) {
+	target.state, target.reason, target.failureCount = stateFailed, status.String(), target.failureCount+1
+	hasTimedOut := status == wire.StatusNoReply && r.service.Runtime.Now() >= r.deadline
+	target.isUnfinished = target.isUnfinished || status == wire.StatusBusy || hasTimedOut
+	// A member with another view has probably not seen the latest change yet. The other members' work need not be repeated.
+	target.hasOtherView = r.service.Membership.SyncTableOnMismatch(message) != nil
+	isTransient := status == wire.StatusBusy || target.hasOtherView && r.isGroupCurrent()
+	if isTransient && target.failureCount < maxFailureCount {
+		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*checkInterval)
+	}
+}
+
+func (r *round) isGroupCurrent() bool {
+	_, isSameGroup := r.service.Membership.GetStanding().MatchGroup(r.query.Range, r.query.Group)
+	return isSameGroup
+}
+
+// setDigests verifies the replies so far, and all later ones, against digests.
+func (r *round) setDigests(digests []proof.Digest) {
+	r.digests, r.verifier = digests, proof.NewVerifier(r.challenge, digests)
+	for _, current := range r.provers {
+		if current.state == stateReplied {
+			r.verifyReply(current)
+		}
+	}
+}
+
+func (r *round) verifyReply(target *prover) {
+	if target.isIncomplete = target.reply.Held.Count() < len(r.challenge.Keys); target.isIncomplete {
+		target.reason = reasonIncomplete
+	}
+	if r.verifier == nil {
+		return
+	}
+	if target.isVerified = r.verifier.Verify(target.getProof(), target.member.Certificate.PublicKey) == nil; target.isVerified {
+		return
+	}
+	target.state, target.reason, target.isIncomplete, r.hasInvalidProof = stateFailed, "gave an invalid proof", true, true
+	if !target.hasInvalidProof { // Either side may have a copy with a wrong hash.
+		target.hasInvalidProof = true
+		r.sendChallenge(target, 0)
+	}
+}
+
+func (r *round) cancelChallenge(target *prover) {
+	request := r.query
+	request.Cancel, target.latency = true, r.service.Runtime.Now().Sub(target.challengedAt)
+	target.state, target.status, target.wasCanceled, target.attempt = stateSpare, nil, true, target.attempt+1
+	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodQueryProver, &request), func(rpc.Reply, bool) {})
+}
+
+// pollProvers updates the estimates, at intervals that grow with the age of the round.
+func (r *round) pollProvers(now sched.Instant) {
+	r.nextPollAt = now.Add(max(r.pollInterval, min(now.Sub(r.startedAt)/2, r.deadline.Sub(r.startedAt)/64)))
+	request := wire.Encode(wire.MethodQueryProver, &r.query)
+	for _, target := range r.provers {
+		if target.isStalled || target.state != stateSpare && target.state != stateChallenged {
+			continue
+		}
+		r.sendRequest(target, transport.ClassControl, request, func(message rpc.Reply, isCurrent bool) {
+			if status, _ := rpc.Decode[wire.ProverStatus](message); status != nil && isCurrent {
+				r.applyStatus(target, status)
+			}
+		})
+	}
+}
+
+func (r *round) applyStatus(target *prover, status *wire.ProverStatus) {
+	if target.state == stateSpare {
+		target.status = status
+	}
+	if target.state != stateChallenged || !status.HasChallenge {
+		return
+	}
+	now, reported := r.service.Runtime.Now(), prover{status: status}
+	estimate := reported.getEstimate()
+	target.movableUntil, target.idleAt = now.Add(reported.getDelay()-r.pollInterval), now.Add(min(max(status.Backlog, 0), maxEstimate))
+	if target.finishAt = now.Add(estimate); !target.hasConfirmed {
+		target.hasConfirmed, target.dueAt = true, now.Add(2*(estimate+r.pollInterval))
+	}
+}

@@ -1,0 +1,404 @@
+package prune
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+)
+
+const (
+	// maxAuditCount bounds the running surveys and audits. From maxOverlappedAuditCount on, only cells that have none start one,
+	// so that members that never finish a proof cannot take the capacity of the other cells.
+	maxAuditCount           = 32
+	maxOverlappedAuditCount = 12
+	// maxAuditsPerCell keeps the members' queues filled while a batch waits for messages and log writes. A cell that is failing gets one.
+	maxAuditsPerCell = 4
+	// Up to maxSmallAuditBytes, a survey costs more than it saves, so a cell starts without one until an audit fails. See journal/decisions/small-audits.md.
+	maxSmallAuditBytes = qos.TurnBytes
+	// From maxUnsurveyedRoundTrip on, disks and links limit pruning instead of the CPU, and a survey keeps challenges away from a returning node.
+	maxUnsurveyedRoundTrip = 10 * time.Millisecond
+	// takeOverDelay, less two round trips, keeps small audits from competing with the gossip and the confirmation of a take-over, for which writes wait.
+	takeOverDelay = 100 * time.Millisecond
+	// minQueueTime is the work, beyond one batch and two round trips, that a cell's audits keep queued.
+	minQueueTime = 50 * time.Millisecond
+	// minSurveyInterval is the least time between two surveys of a cell that start no audit.
+	minSurveyInterval = 5 * time.Millisecond
+	// idleScanInterval finds surplus that arrived without a change of view. That is a write that raced with the last change,
+	// so the interval doubles with each empty scan, up to maxIdleScanInterval or half the departure timeout.
+	idleScanInterval    = time.Second
+	maxIdleScanInterval = 30 * time.Second
+	// stalledScanInterval applies while a cell waits for stalled members, which costs pings but no reads.
+	stalledScanInterval = 100 * time.Millisecond
+	// settleDelay postpones the audits of a cell that a joining member is about to take over, which would void their proofs.
+	settleDelay    = 10 * time.Second
+	minSettleDelay = 2 * time.Second
+	// fetchingPassCount is the number of failed passes for which a prover that is fetching gets no push.
+	fetchingPassCount = 8
+)
+
+// scheduler starts audits round-robin across the cells with surplus. One task owns it.
+type scheduler struct {
+	service *Service
+	signal  sched.Signal
+	// events has the results of surveys and audits, which the owner applies.
+	events *sched.Queue[func()]
+
+	cells        []*cellState // ascending by range
+	nextIndex    int
+	runningCount int
+	// While audits run, the cells are listed only for a new view and once per idleScanInterval. A listing per audit would be quadratic.
+	scannedView *membership.View
+	scannedAt   sched.Instant
+	// latestView has been the view since viewChangedAt.
+	latestView    *membership.View
+	viewChangedAt sched.Instant
+	// hasDeleted reports a deletion since the node last had no surplus that it could prune.
+	hasDeleted bool
+	window     auditWindow
+	pacer      pacer
+	latencies  latencyTable
+}
+
+func (s *scheduler) run() {
+	s.nextIndex = sched.DrawInt(s.service.Runtime, math.MaxInt32)
+	for emptyScanInterval := idleScanInterval; ; {
+		for apply, ok := s.events.Pop(0); ok; apply, ok = s.events.Pop(0) {
+			apply()
+		}
+		timeout, view, now := stalledScanInterval, s.service.Membership.GetStanding().View, s.service.Runtime.Now()
+		if view != s.latestView {
+			s.latestView, s.viewChangedAt = view, now
+		}
+		if s.pacer.congestion = s.service.Client.GetCongestion(); !s.isHeld() {
+			if view != s.scannedView || s.runningCount == 0 && s.pacer.getRetryDelay(now) <= 0 || now.Sub(s.scannedAt) >= idleScanInterval {
+				s.scannedView, s.scannedAt = view, now
+				s.findCells(view)
+				s.latencies.removeExpired(now)
+			}
+			timeout = s.startAudits(view)
+			s.reportBlockedCells()
+			if len(s.cells) == 0 {
+				timeout = emptyScanInterval
+			}
+			if s.hasDeleted && s.runningCount == 0 && !slices.ContainsFunc(s.cells, func(state *cellState) bool { return state.reason == "" }) {
+				s.hasDeleted, s.window.size = false, firstWindowSize
+				s.service.Store.EndRemovals()
+			}
+		}
+		emptyScanInterval = min(2*emptyScanInterval, maxIdleScanInterval, s.service.Network.DepartureTimeout()/2)
+		if s.signal.Wait(timeout) {
+			emptyScanInterval = idleScanInterval
+		}
+	}
+}
+
+func (s *scheduler) isHeld() bool {
+	if s.service.Options.HoldFile == "" {
+		return false
+	}
+	names, _ := s.service.FS.List(".") // An unreadable directory does not hold pruning.
+	return slices.Contains(names, s.service.Options.HoldFile)
+}
+
+// findCells lists the cells that have stored records outside the retained range, and keeps the state of known ones.
+func (s *scheduler) findCells(view *membership.View) {
+	known := s.cells
+	s.cells = nil
+	for _, remainder := range view.Retained.Complement() {
+		for ok := true; ok; {
+			first := s.service.Store.AppendEntries(nil, remainder, 1)
+			if len(first) == 0 {
+				break
+			}
+			cell := view.Ring.FindCell(record.Range{First: first[0].Key, Last: remainder.Last})
+			future := view.GetFutureRing().FindCell(cell.Range)
+			cell.Range = future.Range
+			for len(known) > 0 && known[0].cell.Range.Last.Compare(cell.Range.First) < 0 {
+				known = known[1:]
+			}
+			if len(known) > 0 && known[0].cell.Range.Last == cell.Range.Last && slices.Equal(known[0].cell.Group, cell.Group) {
+				known[0].cell, known[0].remainder = cell, known[0].remainder.Intersect(record.RangeSet{cell.Range})
+				s.cells = append(s.cells, known[0])
+			} else {
+				s.cells = append(s.cells, s.newCellState(cell, !slices.Equal(future.Group, cell.Group)))
+			}
+			remainder, ok = remainder.After(cell.Range.Last)
+		}
+	}
+}
+
+// newCellState starts the first pass of a large cell at a random key, so that frequent restarts still reach every record.
+func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cellState {
+	state := &cellState{cell: cell, remainder: record.RangeSet{cell.Range}, halvingCount: firstHalvingCount}
+	state.backoff = sched.Backoff{First: firstBackoff, Max: max(s.service.Network.Scale(15*time.Second), 250*time.Millisecond)}
+	state.smallAuditAt = s.viewChangedAt.Add(takeOverDelay - 2*s.service.Client.GetBaseRoundTrip())
+	if isAboutToChange {
+		state.retryAt = s.service.Runtime.Now().Add(max(s.service.Network.Scale(settleDelay), minSettleDelay))
+	}
+	options := s.service.Options
+	if count, bytes := s.service.Store.CountRange(cell.Range); count > int64(maxAuditsPerCell*options.BatchCount) || bytes > maxAuditsPerCell*int64(options.BatchBytes) {
+		state.remainder[0].First = cell.Range.Interpolate(sched.DrawInt(s.service.Runtime, math.MaxInt32), math.MaxInt32)
+		state.pass.hasProgressed = true
+	}
+	return state
+}
+
+// startAudits returns the time after which a cell may be ready again.
+func (s *scheduler) startAudits(view *membership.View) time.Duration {
+	candidates, timeout := s.cells, idleScanInterval
+	for _, state := range candidates {
+		if surveyed := state.survey; surveyed != nil {
+			state.survey = nil
+			s.applySurvey(state, surveyed)
+		}
+	}
+	now := s.service.Runtime.Now()
+	for skippedCount := 0; skippedCount < len(candidates) && s.runningCount < maxAuditCount; s.nextIndex++ {
+		if delay := s.startBatch(view, candidates[s.nextIndex%len(candidates)], now); delay > 0 {
+			skippedCount, timeout = skippedCount+1, min(timeout, delay)
+		} else {
+			skippedCount = 0
+		}
+	}
+	return timeout
+}
+
+// startTask runs task concurrently, and then the function that it returns in the scheduler's task.
+func (s *scheduler) startTask(task func() (apply func())) {
+	s.runningCount++
+	s.service.Runtime.Go(func() {
+		apply := task()
+		s.events.Push(func() {
+			s.runningCount--
+			apply()
+		})
+		s.signal.Notify()
+	})
+}
+
+// startBatch starts the survey for the next batch of state, or its audit if it is small, and returns zero. Otherwise it returns how long to wait.
+func (s *scheduler) startBatch(view *membership.View, state *cellState, now sched.Instant) time.Duration {
+	service := s.service
+	mayOverlap := state.runningCount < maxAuditsPerCell && s.runningCount < maxOverlappedAuditCount && state.failureCount == 0 && len(state.remainder) > 0
+	if state.isSurveying || state.runningCount > 0 && !mayOverlap {
+		return idleScanInterval
+	}
+	if len(state.remainder) == 0 {
+		state.startPass(service.Runtime)
+	}
+	if delay := max(state.retryAt, state.surveyAt).Sub(now); delay > 0 {
+		return delay
+	}
+	if delay := s.pacer.getRetryDelay(now); delay > 0 && state.isFailing() {
+		return delay
+	}
+	smallAuditDelay := max(state.smallAuditAt.Sub(now), s.pacer.getAttemptDelay(now))
+	if !s.window.hasRoom(now, service.Client.GetBaseRoundTrip()) {
+		smallAuditDelay = idleScanInterval
+	}
+	if state.isSmall && smallAuditDelay > 0 {
+		return smallAuditDelay
+	}
+	if !s.checkGroup(view, state) {
+		return stalledScanInterval
+	}
+	keys, byteCount, isFound := s.findNextRange(state)
+	if !isFound {
+		if len(state.remainder) == 0 {
+			return time.Millisecond
+		}
+		return idleScanInterval // An audit from before a change of view covers the rest. Its result wakes the scheduler.
+	}
+	surveyed := newSurvey(view, state.cell.Group)
+	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked(); {
+	case !state.isSmall:
+		if s.startSurvey(state, surveyed, keys, byteCount); state.isFailing() {
+			s.pacer.countRetry(now)
+		}
+	case smallAuditDelay > 0:
+		return smallAuditDelay
+	case service.Client.GetBaseRoundTrip() >= maxUnsurveyedRoundTrip:
+		s.pacer.countAttempt(now)
+		s.startSurvey(state, surveyed, keys, byteCount)
+	default:
+		s.pacer.countAttempt(now)
+		s.latencies.predictSurvey(service.Runtime, surveyed)
+		surveyed.roundTrip, state.reason, state.blockers = max(surveyed.roundTrip, service.Client.GetBaseRoundTrip()), "", nil
+		s.startAudit(state, surveyed)
+	}
+	return 0
+}
+
+// startSurvey asks the group whether it can take the next batch of state, which is from keys.
+func (s *scheduler) startSurvey(state *cellState, surveyed *survey, keys record.Range, byteCount int64) {
+	service := s.service
+	state.isSurveying = true
+	query := wire.QueryProver{Range: keys, Bytes: uint32(min(byteCount, int64(service.Options.BatchBytes>>state.halvingCount)))}
+	query.IsBlocked = state.isBlocked()
+	s.startTask(func() func() {
+		service.runSurvey(surveyed, query)
+		return func() { state.isSurveying, state.survey = false, surveyed }
+	})
+}
+
+// findNextRange returns the first part of the remainder that has records and no running audit. It drops the empty parts before that.
+func (s *scheduler) findNextRange(state *cellState) (keys record.Range, byteCount int64, isFound bool) {
+	for _, keys := range state.remainder.Subtract(s.service.Guard.listRanges()) {
+		if count, byteCount := s.service.Store.CountRange(keys); count > 0 {
+			return keys, byteCount, true
+		}
+		state.remainder = state.remainder.Subtract(record.RangeSet{keys})
+	}
+	return record.Range{}, 0, false
+}
+
+// applySurvey starts the next audit of state, unless surveyed shows that it would fail or only wait in the members' queues.
+func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
+	service, now := s.service, s.service.Runtime.Now()
+	if len(surveyed.listAvailable()) < quorum.Proof {
+		state.reason, state.blockers = fmt.Sprintf("fewer than %d members can give proofs", quorum.Proof), listBlockers(surveyed.provers)
+		state.unavailableSince = cmp.Or(state.unavailableSince, now)
+		state.surveyAt = now.Add(min(minSurveyInterval+now.Sub(state.unavailableSince)/4, state.backoff.Max))
+		if now.Sub(state.unavailableSince) >= state.backoff.Max { // Shorter waits follow every change of view.
+			service.countBlockedAudit()
+		}
+		return
+	}
+	if state.unavailableSince = 0; now < state.retryAt {
+		return
+	}
+	if state.skipBlockedPass(service.Runtime, surveyed.computeCapacityDigest()) {
+		service.countBlockedAudit()
+		return
+	}
+	if !state.needsInventory {
+		state.reason, state.blockers = "", nil
+	}
+	// A cell's further audits only have to keep the queues from running empty.
+	maxDelay := service.getMaxQueueDelay() / 2
+	if state.runningCount > 0 {
+		maxDelay = min(maxDelay, surveyed.getQuorumTime((*prover).getReadTime)+2*surveyed.roundTrip+minQueueTime)
+	}
+	if excess := surveyed.getQuorumTime((*prover).getDelay) - maxDelay; excess > 0 {
+		state.surveyAt = now.Add(sched.AddJitter(service.Runtime, min(minSurveyInterval+excess+maxDelay/8, service.getBatchTime())))
+		return
+	}
+	s.startAudit(state, surveyed)
+}
+
+// takeBatch removes the next batch from the remainder of state, and returns its records. Only an audit with an inventory gets damaged ones.
+func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, []record.Key) {
+	bounds, _, isFound := s.findNextRange(state)
+	if !isFound {
+		return nil, nil
+	}
+	entries := s.service.Store.AppendEntries(nil, bounds, max(s.service.Options.BatchCount>>state.halvingCount, 1))
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	if prepared := s.service.prepared.findAudit(entries[0].Key); prepared != nil {
+		entries = slices.DeleteFunc(entries, func(entry record.Entry) bool { return !prepared.keys.Contains(entry.Key) })
+	}
+	if state.needsInventory {
+		entries = limitDamaged(entries)
+	}
+	if bounds.Last = entries[len(entries)-1].Key; !state.needsInventory {
+		entries = slices.DeleteFunc(entries, isDamaged)
+	}
+	keys, _ := record.TakeBatch(entries, maxBytes>>state.halvingCount)
+	if len(keys) == 0 {
+		state.applyResult(s.service.Runtime, auditResult{reason: reasonDamaged})
+	} else if len(keys) < len(entries) {
+		bounds.Last = keys[len(keys)-1]
+	}
+	state.remainder = state.remainder.Subtract(record.RangeSet{bounds})
+	return entries[:len(keys)], keys
+}
+
+func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
+	service := s.service
+	entries, keys := s.takeBatch(state, min(surveyed.computeBatchBytes(service.getBatchTime()), service.Options.BatchBytes))
+	if len(keys) == 0 {
+		return
+	}
+	current := &audit{
+		survey: surveyed, entries: entries, guarded: service.Guard.register(keys),
+		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
+	}
+	if state.runningCount++; surveyed.predictedAt != 0 {
+		s.window.addAudit(surveyed)
+	}
+	s.startTask(func() func() {
+		result := service.runAudit(current)
+		service.Guard.unregister(current.guarded)
+		return func() { s.finishAudit(state, surveyed, result) }
+	})
+}
+
+// checkGroup reports whether the local disk works, the group is full and enough of its members respond.
+func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
+	if s.service.Store.GetFailure() != nil {
+		state.reason, state.blockers = "this node's disk has failed", nil
+		return false
+	}
+	if len(state.cell.Group) < quorum.GroupSize {
+		state.reason, state.blockers = fmt.Sprintf("the close group has %d members, expected %d", len(state.cell.Group), quorum.GroupSize), nil
+		return false
+	}
+	stalled := slices.DeleteFunc(view.GetMembers(state.cell.Group), func(member *identity.Member) bool { return !s.service.isStalled(member) })
+	if len(stalled) <= quorum.GroupSize-quorum.Proof {
+		return true
+	}
+	state.reason, state.blockers = fmt.Sprintf("fewer than %d members respond", quorum.Proof), nil
+	for _, member := range stalled {
+		state.blockers = append(state.blockers, api.BlockingMember{Position: member.Position(), Reason: wire.StatusNoReply.String()})
+	}
+	state.failureCount = 0 // The wait for these members replaces the backoff.
+	state.backoff.Reset()
+	return false
+}
+
+func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result auditResult) {
+	if state.runningCount--; surveyed.predictedAt != 0 {
+		s.window.removeAudit(surveyed, s.service.Runtime.IsOverloaded())
+		s.latencies.addSamples(s.service.Runtime.Now(), result.provers)
+	}
+	state.applyResult(s.service.Runtime, result)
+	if count, _ := s.service.Store.CountRange(state.cell.Range); count == 0 {
+		s.cells = slices.DeleteFunc(s.cells, func(other *cellState) bool { return other == state })
+	}
+	if result.deletedCount > 0 {
+		s.hasDeleted = true
+		s.pacer.countSuccess()
+	} else if result.isGroupFailed || result.hasWastedReads {
+		s.pacer.countFailure(s.service.Runtime.Now())
+	}
+	if s.service.auditCount.Add(1); result.reason != "" {
+		s.service.failedAuditCount.Add(1)
+		s.service.Logger.Debug("audit left records", "first_key", state.cell.Range.First, "reason", result.reason, "members", result.blockers)
+	}
+}
+
+func (s *scheduler) reportBlockedCells() {
+	var blocked []api.BlockedCell
+	for _, state := range s.cells {
+		if state.reason != "" {
+			blocked = append(blocked, api.BlockedCell{Range: state.cell.Range, Reason: state.reason, Members: append([]api.BlockingMember{}, state.blockers...)})
+		}
+	}
+	s.service.mutex.Lock()
+	defer s.service.mutex.Unlock()
+	s.service.blockedCells = blocked
+}

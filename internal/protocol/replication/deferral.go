@@ -1,0 +1,285 @@
+package replication
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// pollConfirmationDivisor gives the part of a lease after which a poll with a silent member is repeated, so that a short stall starts no copy.
+const pollConfirmationDivisor = 16
+
+// hintTimeout is the time within which a hint follows a write that got no reply.
+const hintTimeout = requestTimeout + 5*maintenanceInterval
+
+// deferredCell is the polling state of one deferred cell. Its task owns missingBytes and deficit while isPolling.
+type deferredCell struct {
+	cell      placement.Cell
+	pollAt    sched.Instant
+	isPolling atomic.Bool
+	// missingBytes has what each incomplete member lacked at the previous poll.
+	missingBytes map[placement.Position]int64
+	deficit      voting.Deficit
+}
+
+// runDeferralPolls polls the group of each deferred cell when that group changes, and once per lease.
+func (s *Service) runDeferralPolls() {
+	changed, cells := s.Membership.Subscribe(), map[record.Range]*deferredCell{}
+	for {
+		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
+		current, timeout := map[record.Range]*deferredCell{}, sched.Forever
+		waiting := standing.Ledger.ListDeferredKeys().Subtract(standing.Ledger.ListDueKeys(now))
+		if !standing.HasLease(now) {
+			waiting = nil
+		}
+		for cell := range standing.Ring.SplitCells(waiting) {
+			deferred := cells[cell.Range]
+			if deferred == nil || !slices.Equal(deferred.cell.Group, cell.Group) {
+				previous := deferred
+				if deferred = (&deferredCell{cell: cell}); previous != nil && !previous.isPolling.Load() {
+					deferred.deficit = previous.deficit
+				}
+			}
+			if now >= deferred.pollAt {
+				if deferred.pollAt = now.Add(s.Network.LeaseDuration()); !deferred.isPolling.Swap(true) {
+					s.Runtime.Go(func() { s.reviewDeferral(deferred) })
+				}
+			}
+			current[cell.Range], timeout = deferred, min(timeout, deferred.pollAt.Sub(now))
+		}
+		cells = current
+		changed.Wait(timeout)
+	}
+}
+
+// reviewDeferral ends the deferral of a cell if a poll gives a reason.
+func (s *Service) reviewDeferral(deferred *deferredCell) {
+	defer deferred.isPolling.Store(false)
+	earlierCount, _ := s.Store.CountRange(deferred.cell.Range)
+	standing, answers := s.pollHolders(deferred.cell)
+	if slices.ContainsFunc(deferred.cell.Group, func(position placement.Position) bool {
+		return answers[position] == nil && position != standing.Self.Position()
+	}) {
+		sched.Sleep(s.Runtime, s.Network.LeaseDuration()/pollConfirmationDivisor)
+		standing, answers = s.pollHolders(deferred.cell)
+	}
+	poll := s.buildPoll(standing, deferred, answers)
+	poll.HasMissedWrite = s.hasMissedWrite(deferred, answers, earlierCount)
+	if _, isSameGroup := s.Membership.GetStanding().MatchGroup(deferred.cell.Range, deferred.cell.Group.ComputeID()); !isSameGroup {
+		return
+	}
+	s.endDeferral(deferred.cell.Range, poll.FindRepairReason())
+	delay := sched.Forever
+	for _, answer := range answers {
+		if answer != nil && answer.InheritedDelay > 0 && answer.InheritedDelay <= s.Network.Scale(voting.MaxRepairDelay) {
+			delay = min(delay, answer.InheritedDelay)
+		}
+	}
+	if delay == sched.Forever {
+		return
+	}
+	// The parts of a cell can have different deadlines. A difference below the time of a poll is noise, and not worth a write of the ledger.
+	ledger, latestAt := s.Membership.GetStanding().Ledger, s.Runtime.Now().Add(delay+s.Network.LeaseDuration()/pollConfirmationDivisor)
+	if ledger.ListDeferredKeys().Subtract(ledger.ListDueKeys(latestAt)).Overlaps(deferred.cell.Range) {
+		s.Membership.ShortenDeferral(deferred.cell.Range, delay)
+	}
+}
+
+// getRemainingDelay returns the time until the first deadline at either end of keys. It is not positive unless they are deferred.
+func (s *Service) getRemainingDelay(standing *membership.Standing, keys record.Range) time.Duration {
+	if !standing.Ledger.GetState(keys).IsDeferred() {
+		return 0
+	}
+	return min(standing.Ledger.GetDeadline(keys.First), standing.Ledger.GetDeadline(keys.Last)).Sub(s.Runtime.Now())
+}
+
+// hasMissedWrite updates deferred.deficit. The node had earlierCount records of the cell before it asked for answers.
+func (s *Service) hasMissedWrite(deferred *deferredCell, answers map[placement.Position]*wire.SummaryAnswer, earlierCount int64) bool {
+	var counts []int64
+	for _, position := range deferred.cell.Group {
+		if answer := answers[position]; answer != nil && answer.IsWholeCopy() {
+			counts = append(counts, answer.Parts[0].Count)
+		}
+	}
+	ownCount, _ := s.Store.CountRange(deferred.cell.Range)
+	return len(counts) >= quorum.Intersecting && deferred.deficit.AddPoll(s.Runtime.Now(), slices.Min(counts)-ownCount, slices.Max(counts)-earlierCount, hintTimeout)
+}
+
+// endDeferral starts the copy of the deferred cells that keys touches, unless reason is empty.
+func (s *Service) endDeferral(keys record.Range, reason string) {
+	standing := s.Membership.GetStanding()
+	if reason == "" || !standing.Ledger.GetState(keys).IsDeferred() {
+		return
+	}
+	for _, cell := range listTouchedCells(standing, record.RangeSet{keys}.Subtract(standing.Ledger.ListDueKeys(s.Runtime.Now()))) {
+		s.Logger.Info("repairing a deferred cell", "first_key", cell.First, "reason", reason)
+		s.Membership.EndDeferral(cell)
+	}
+}
+
+// listTouchedCells returns the cells of the node's range that overlap keys.
+func listTouchedCells(standing *membership.Standing, keys record.RangeSet) (cells []record.Range) {
+	for cell := range standing.Ring.SplitCells(standing.Responsibility.Intersect(expandToRings(keys, standing.Ring.GetRingCount()))) {
+		if keys.Overlaps(cell.Range) {
+			cells = append(cells, cell.Range)
+		}
+	}
+	return cells
+}
+
+// NoteRefusedChallenge starts the copy of a suspended cell in keys, because a pruner may need this node's proof.
+func (s *Service) NoteRefusedChallenge(keys record.Range) {
+	s.endSuspension(keys, "a member needs a proof")
+}
+
+// endSuspension starts the copy of the cell of keys if it is suspended, after the node has refused a vote there.
+func (s *Service) endSuspension(keys record.Range, reason string) {
+	if s.Membership.GetStanding().Ledger.GetState(keys) == voting.StateSuspended {
+		s.endDeferral(keys, reason)
+	}
+}
+
+// pollHolders returns the totals and reports of the group of cell, of its former holders that are joining, and of the members that will enter it.
+func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer) {
+	standing := s.Membership.GetStanding()
+	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member == standing.Self })
+	for _, named := range standing.Ledger.ListFormerHolders(cell.Range) {
+		if member := standing.GetMember(named.Tenure.Position); member != nil && member.State == identity.StateJoining && !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	for _, member := range standing.GetMembers(listDisplacers(standing, cell)) {
+		if !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	results, answers := sched.NewQueue[summaryResult](s.Runtime), map[placement.Position]*wire.SummaryAnswer{}
+	query := wire.SummaryQuery{Range: cell.Range, Group: cell.Group.ComputeID(), RemainingDelay: s.getRemainingDelay(standing, cell.Range)}
+	for _, member := range members {
+		s.summaries.request(member, query, results.Push)
+	}
+	for range members {
+		result, _ := results.Pop(sched.Forever)
+		answers[result.reply.Peer.Position()] = result.answer
+	}
+	return standing, answers
+}
+
+// listDisplacers returns the joining members that will enter the group of cell, if the node will be outside of it then.
+func listDisplacers(standing *membership.Standing, cell placement.Cell) []placement.Position {
+	future := standing.GetFutureRing().FindGroup(cell.Range.First)
+	if future.Contains(standing.Self.Position()) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(future), cell.Group.Contains)
+}
+
+// listAdvancingDisplacers is listDisplacers, but returns none if any of them is silent or blocked, and so may never take the cell over.
+func listAdvancingDisplacers(standing *membership.Standing, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer) []placement.Position {
+	displacers := listDisplacers(standing, cell)
+	if slices.ContainsFunc(displacers, func(position placement.Position) bool {
+		return answers[position] == nil || answers[position].IsJoinBlocked
+	}) {
+		return nil
+	}
+	return displacers
+}
+
+// buildPoll also replaces deferred.missingBytes. A complete member counts in any view, because it may not have heard of the eviction yet.
+func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCell, answers map[placement.Position]*wire.SummaryAnswer) (poll voting.Poll) {
+	cell, ownPositions, missingBytes := deferred.cell, standing.Self.Certificate.GetRingPositions(), map[placement.Position]int64{}
+	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return answers[member.Position()] == nil })
+	_, poll.OwnBytes = s.Store.CountRange(cell.Range)
+	for _, member := range members {
+		poll.CellBytes = max(poll.CellBytes, answers[member.Position()].Parts[0].Bytes)
+	}
+	for _, member := range members {
+		position, holding := member.Position(), voting.HoldingComplete
+		if answer := answers[position]; !answer.IsWholeCopy() {
+			missingBytes[position], holding = poll.CellBytes-answer.Parts[0].Bytes, voting.HoldingCopying
+			previousBytes, wasIncomplete := deferred.missingBytes[position]
+			isStalled := answer.LacksSpace || wasIncomplete && missingBytes[position] >= previousBytes
+			if isStalled || answer.IsDeferred && ownPositions.IsNearer(cell.Range.First, member.Certificate.GetRingPositions()) {
+				holding = voting.HoldingNone
+			}
+		}
+		poll.Holdings = append(poll.Holdings, holding)
+	}
+	deferred.missingBytes = missingBytes
+	formerHolders := standing.Ledger.ListFormerHolders(cell.Range)
+	poll.IsNewcomerDue = slices.ContainsFunc(listAdvancingDisplacers(standing, cell, answers), func(position placement.Position) bool {
+		return formerHolders.FindHolder(position) == nil
+	})
+	for _, named := range formerHolders {
+		switch answer, isAsked := answers[named.Tenure.Position]; {
+		case cell.Group.Contains(named.Tenure.Position):
+		case answer != nil:
+			poll.ReturnerBytes = max(poll.ReturnerBytes, answer.Parts[0].Bytes)
+		case isAsked || s.Membership.FindPresence(named.Tenure, cell.Range, false) == voting.PresenceEvicted:
+			poll.IsHolderAway = true
+		}
+	}
+	return poll
+}
+
+// tryDeferCell reports whether this joining node may take cell over without copying it, and if so has it deferred from then on.
+// The 6 members that stay must be whole copies, and either the displaced member has deferred the cell, or a newcomer will displace this node in turn.
+// The member whose eviction caused the deferral does not inherit it.
+func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
+	standing, answers, answer := s.pollDisplaced(cell, cellBytes)
+	if answer == nil {
+		return false
+	}
+	self := standing.Self.Position()
+	isReturner := answer.Report.FormerHolders.FindHolder(self) != nil
+	isCopyNeeded := !answer.IsDeferred && len(listAdvancingDisplacers(standing, cell, answers)) == 0
+	if isReturner || isCopyNeeded {
+		return false
+	}
+	s.Membership.DeferOnEntry(cell.Range, s.Runtime.Now().Add(min(answer.RepairDelay, s.Network.Scale(voting.MaxRepairDelay))), answer.Report.FormerHolders)
+	return true
+}
+
+// pollDisplaced returns all answers, and that of the member that this joining node would displace from cell.
+// That is nil unless the 6 members that stay are whole copies, and the seventh copy may wait.
+func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer, *wire.SummaryAnswer) {
+	// A node has about 7 cells on each ring. The estimate spares a small archive the poll.
+	if s.Network.Scale(voting.ComputeRepairDelay(cellBytes, s.Network.GetRepairDelayBytes()))*time.Duration(quorum.GroupSize*s.Network.GetRingCount()) <= s.Network.LeaseDuration() {
+		return nil, nil, nil
+	}
+	standing, answers := s.pollHolders(cell)
+	members := standing.GetMembers(cell.Group)
+	if len(members) < quorum.GroupSize {
+		return nil, nil, nil
+	}
+	displaced := members[0]
+	for _, member := range members {
+		if displaced.Certificate.GetRingPositions().IsNearer(cell.Range.First, member.Certificate.GetRingPositions()) {
+			displaced = member
+		}
+	}
+	answer := answers[displaced.Position()]
+	if answer == nil || answer.RepairDelay <= 0 || slices.ContainsFunc(members, func(member *identity.Member) bool {
+		other := answers[member.Position()]
+		return member != displaced && (other == nil || !other.IsWholeCopy())
+	}) {
+		return nil, nil, nil
+	}
+	return standing, answers, answer
+}
+
+// fetchMissedWrites fetches the records of a hinted part of a deferred cell, which stays deferred. It returns true on success.
+func (s *Service) fetchMissedWrites(part placement.Cell) bool {
+	c := s.newCellSync(part, transport.ClassRepair)
+	return c != nil && c.askMembers(c.standing.GetMembers(part.Group), nil).Outcome != voting.OutcomeFailed && !c.fetcher.isStopped()
+}

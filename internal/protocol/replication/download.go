@@ -1,0 +1,181 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// journal/decisions/large-records.md has the measurements behind these constants.
+const (
+	downloadWindow = 4
+	// A holder is worth its seek for minStripePartCount parts, and a handshake as well for minDialPartCount.
+	minStripePartCount = 3
+	minDialPartCount   = 6
+	// Above minBalancedBacklog, the holders' queues matter more than their round trips.
+	minBalancedBacklog = time.Second
+	// minDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
+	minDownlinkBytes = 6 << 20
+	// Below minParallelDownlinkRate, in bytes per second, parallel connections only overflow the link's queue, and their parts are repeated.
+	minParallelDownlinkRate = 600_000
+	// admissionTimeout is the time within which a transfer must be expected to end. It leaves a margin to requestTimeout.
+	admissionTimeout = 18 * time.Second
+)
+
+// download is a large record as it was assembled, and the source of each part.
+type download struct {
+	*stripe.Assembly
+	sources []*identity.Member
+	// digests, unless nil, has the SHA-256 that each part must have, one after the other.
+	digests []byte
+}
+
+func newDownload(layout stripe.Layout) download {
+	return download{Assembly: stripe.NewAssembly(layout), sources: make([]*identity.Member, layout.CountParts())}
+}
+
+// addPart returns false if part has the wrong length or digest.
+func (d download) addPart(partIndex int, part []byte, source *identity.Member) bool {
+	if d.digests != nil && record.ComputeKey(part) != record.Key(d.digests[partIndex*record.KeySize:]) || !d.AddPart(partIndex, part) {
+		return false
+	}
+	if d.sources[partIndex] == nil {
+		d.sources[partIndex] = source
+	}
+	return true
+}
+
+// downloadRecord transfers the record of which holder claims to have size bytes. It returns true once r.data or r.refusal is set.
+func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
+	s := r.service
+	if r.refusal = r.admit(size); r.refusal != nil {
+		return true
+	}
+	link, err := s.downlink.Reserve(size, 1, admissionTimeout-s.Runtime.Now().Sub(r.startedAt))
+	if err != nil {
+		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
+		return true
+	}
+	defer link.Release()
+	others, connectedCount := s.rankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
+		return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
+	}))
+	plan := s.planParts(r.view, size)
+	width := min(1+(size-1)/(minStripePartCount*plan.scaledSize), max(1+connectedCount, size/(minDialPartCount*plan.scaledSize)))
+	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(plan.partSize, s.downlink)})
+	if s.downlink.GetBacklogDelay() > minBalancedBacklog {
+		s.sortByPendingParts(peers)
+	} else if r.early != nil && r.early.peers[0] == holder {
+		peers = r.early.peers
+	}
+	deadline := r.startedAt.Add(requestTimeout)
+	if r.downloadParts(result, peers, width, deadline, link) {
+		return r.verifyDownload(result) || r.replaceWrongParts(result, peers, link)
+	}
+	link.Release() // Its own missing bytes are no load on the link.
+	if s.Runtime.Now() >= deadline && slices.ContainsFunc(result.sources, func(source *identity.Member) bool { return source != nil }) || s.downlink.IsSaturated() {
+		r.isDownloadLate = true
+	}
+	return false
+}
+
+// sortByPendingParts puts first the connected peers that owe this node the fewest parts. A ping overtakes queued parts,
+// so the round trip does not show which holder's uplink has the longest queue.
+func (s *Service) sortByPendingParts(peers []*identity.Member) {
+	counts := make(map[*identity.Member]int, len(peers))
+	for _, peer := range peers {
+		if counts[peer] = s.Client.GetHealth(peer).PendingPartCount; !s.Client.IsConnected(peer) {
+			counts[peer] += minDialPartCount
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b *identity.Member) int { return counts[a] - counts[b] })
+}
+
+func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, link *stripe.Reservation) bool {
+	s, layout := r.service, result.Layout
+	plan, hasOtherSize := s.planParts(r.view, layout.Size), map[*identity.Member]bool{}
+	if s.downlink.IsMeasuredBelow(minParallelDownlinkRate) {
+		plan.windowFactor, plan.extraConnectionCount = 1, 0
+	}
+	transfer := stripe.Transfer{
+		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline, Link: s.downlink, Congestion: &s.readCongestion,
+		Peers: peers, PartCount: layout.CountParts(), Width: width, SetSuspended: link.SetSuspended,
+		Window: downloadWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount, PartInterval: plan.partInterval,
+		BuildRequest: func(partIndex int) transport.Message {
+			start, end := layout.GetBounds(partIndex)
+			s.downloader.YieldDownlink(end - start)
+			return wire.Encode(wire.MethodReadPart, &wire.ReadPart{Key: r.key, Size: uint32(layout.Size), Offset: uint32(start), Length: uint32(end - start), LastResort: r.isLastResort})
+		},
+		HandleReply: func(partIndex int, reply rpc.Reply) stripe.Outcome {
+			if reply.GetStatus() == wire.StatusOK && result.addPart(partIndex, reply.Body, reply.Peer) {
+				link.AddProgress(len(reply.Body))
+				return stripe.PartDone
+			}
+			if reply.GetStatus() == wire.StatusRefused {
+				if hasOtherSize[reply.Peer] = true; len(hasOtherSize) > quorum.MaxMissing {
+					return stripe.TransferFailed
+				}
+			}
+			return stripe.PeerFailed
+		},
+		TakeReplies: func(peer *identity.Member, partIndex int) *sched.Queue[rpc.Reply] {
+			return r.early.takeReplies(layout, peer, partIndex)
+		},
+		IsPartDone: func(partIndex int) bool { return result.sources[partIndex] != nil },
+	}
+	return transfer.Run()
+}
+
+// verifyDownload sets r.data and returns true if result, which is complete, is the record.
+func (r *readAttempt) verifyDownload(result download) bool {
+	if data := result.GetData(); record.ComputeKey(data) == r.key {
+		r.data = data
+		return true
+	}
+	return false
+}
+
+// replaceWrongParts asks peers for the digests of their parts, and downloads again the parts of corrupt that differ.
+// Digests may be false too, so it tries each distinct list until the record's hash is right.
+func (r *readAttempt) replaceWrongParts(corrupt download, peers []*identity.Member, link *stripe.Reservation) bool {
+	s, deadline := r.service, r.startedAt.Add(requestTimeout)
+	fanout := s.Client.NewFanout(transport.ClassRead, requestTimeout)
+	for _, peer := range peers {
+		fanout.Send(peer, wire.Encode(wire.MethodDigestParts, &wire.DigestParts{Key: r.key, Size: uint32(corrupt.Size), PartSize: uint32(corrupt.PartSize)}))
+	}
+	for isTried := map[string]bool{}; ; {
+		reply, ok := fanout.ReceiveUnlessStalled(min(firstAttemptTimeout, deadline.Sub(s.Runtime.Now())))
+		if !ok {
+			return false
+		}
+		if reply.GetStatus() != wire.StatusOK || len(reply.Body) != corrupt.CountParts()*record.KeySize || isTried[string(reply.Body)] {
+			continue
+		}
+		result := newDownload(corrupt.Layout)
+		result.digests, isTried[string(reply.Body)] = reply.Body, true
+		var wrongSources []*identity.Member
+		for index, source := range corrupt.sources {
+			if !result.addPart(index, corrupt.GetPart(index), source) {
+				wrongSources = append(wrongSources, source)
+			}
+		}
+		// Two false lists whose parts are slow on purpose leave time for a third.
+		now := s.Runtime.Now()
+		if r.downloadParts(result, peers, len(peers), now.Add(deadline.Sub(now)/(quorum.MaxMissing+1)), link) && r.verifyDownload(result) {
+			for _, source := range wrongSources {
+				s.Client.MarkSuspect(source)
+			}
+			return true
+		}
+	}
+}

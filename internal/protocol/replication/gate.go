@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store"
+)
+
+var errStoreClosed = errors.New("the store accepts no records, because the node is departing")
+
+// GatedStore is a store that a leaving node can close. A write or fetch that was admitted before the leave
+// could otherwise store a record after the node has found its store empty.
+type GatedStore struct {
+	*store.Store
+	// gate is held for reading during each Put, and for writing once the store is closed. No task waits for it.
+	gate sync.RWMutex
+	// putCounts counts the records of every Put by the first byte of their keys, each after it has become visible.
+	putCounts [256]atomic.Uint32
+}
+
+// Put is store.Store.Put, but fails once the store is closed.
+func (s *GatedStore) Put(priority quota.Priority, records []record.Record) error {
+	if !s.gate.TryRLock() {
+		return errStoreClosed
+	}
+	defer s.gate.RUnlock()
+	defer func() {
+		for index := range records {
+			s.putCounts[records[index].Key[0]].Add(1)
+		}
+	}()
+	return s.Store.Put(priority, records)
+}
+
+// getVersion returns a number that changes whenever a Put may have stored a record in keys.
+func (s *GatedStore) getVersion(keys record.Range) (version uint32) {
+	for index := int(keys.First[0]); index <= int(keys.Last[0]); index++ {
+		version += s.putCounts[index].Load()
+	}
+	return version
+}
+
+// CloseIf calls shouldClose unless a Put is in progress. Put fails during that call, and for good if the result is true.
+func (s *GatedStore) CloseIf(shouldClose func() bool) (isClosed bool) {
+	if !s.gate.TryLock() {
+		return false
+	}
+	if isClosed = shouldClose(); !isClosed {
+		s.gate.Unlock()
+	}
+	return isClosed
+}

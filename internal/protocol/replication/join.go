@@ -1,0 +1,296 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+const (
+	// waveDelay is how long a newcomer may take to hear of those that started with it, and that will take the outer parts of its range.
+	waveDelay = time.Second
+	// minCopyStepInterval spaces the steps of a copy on a fast link. Each step makes every neighbor build a view and split its audits.
+	minCopyStepInterval = 4 * time.Second
+)
+
+// pieceEvent is the end of a task of a join.
+type pieceEvent uint8
+
+const (
+	pieceMeasured pieceEvent = iota
+	// pieceUnanswered is pieceMeasured with a size that no member has reported.
+	pieceUnanswered
+	pieceCopied
+	pieceFailed
+	// pieceFull has every record for which the node has space.
+	pieceFull
+	// pieceDeferred and pieceStale may be taken over without a copy. piecePolled ends each task of pollForShortcuts.
+	pieceDeferred
+	pieceStale
+	piecePolled
+)
+
+type pieceResult struct {
+	piece piece
+	event pieceEvent
+}
+
+// join is the state of one stay in identity.StateJoining. One task owns it.
+type join struct {
+	service     *Service
+	incarnation uint64
+	startedAt   sched.Instant
+	changed     sched.Signal
+	results     *sched.Queue[pieceResult]
+	plan        joinPlan
+	steppedAt   sched.Instant
+
+	// future is the node's range in view once every joining member is active.
+	view   *membership.View
+	future record.RangeSet
+	// copied is the keys that need no further copy. measuring has the pieces that have yet to enter the plan, and failed those to skip until retryAt.
+	copied, measuring, failed record.RangeSet
+	retryAt                   sched.Instant
+	backoff                   sched.Backoff
+	// stale is the keys that the node takes over before it has fetched the writes that it missed there. The repair task fetches those.
+	stale     record.RangeSet
+	polledAt  sched.Instant
+	pollCount int
+	wait      joinWait
+	// measured has the keys that have entered the plan, and measuredBytes their size when they first did.
+	measured      record.RangeSet
+	measuredBytes int64
+	// restartAt, unless zero, is when a node that is too small for its share measures that again.
+	restartAt     sched.Instant
+	hasCheckedFit bool
+	// hasUnansweredPiece makes the measured share a lower bound.
+	hasUnansweredPiece bool
+}
+
+// runJoin takes over the node's range step by step whenever the node is joining.
+func (s *Service) runJoin() {
+	changed := s.Membership.Subscribe()
+	var current *join
+	for {
+		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
+		if standing.Self.GetState() != identity.StateJoining {
+			current = nil
+		} else if current == nil || current.incarnation != standing.Self.Incarnation || current.restartAt != 0 && now >= current.restartAt {
+			current = &join{
+				service: s, incarnation: standing.Self.Incarnation, startedAt: now, changed: changed,
+				results: sched.NewQueue[pieceResult](s.Runtime), plan: joinPlan{fixedStepBytes: s.Options.StepBytes},
+				backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()},
+			}
+		}
+		timeout := sched.Forever
+		if current != nil && standing.HasLease(now) {
+			if timeout = s.getMaxRetryDelay() / 4; !s.IsTooSmall && s.isReachable(now.Sub(current.startedAt)) {
+				current.advance(standing, now)
+			}
+			if len(current.failed) > 0 {
+				timeout = max(current.retryAt.Sub(now), firstSyncRetryDelay)
+			}
+		}
+		changed.Wait(timeout)
+	}
+}
+
+// IsWaitingForAddress reports whether the node is joining, and takes nothing over because no peer can connect to it. It does no I/O.
+func (s *Service) IsWaitingForAddress() bool {
+	return s.CheckReachable != nil && s.Membership.GetStanding().Self.GetState() == identity.StateJoining && s.CheckReachable() != nil
+}
+
+// isReachable also raises or clears the alarm of a node that has been joining for elapsed.
+func (s *Service) isReachable(elapsed time.Duration) bool {
+	// NAT traversal takes up to 17 s to find an address.
+	const alarmGracePeriod = 30 * time.Second
+	if s.CheckReachable == nil {
+		return true
+	}
+	text, err := "", s.CheckReachable()
+	if err != nil && elapsed >= alarmGracePeriod {
+		text = "this node cannot become active: " + err.Error()
+	}
+	s.setAlarm(alarmUnreachable, text)
+	return err == nil
+}
+
+// advance starts further pieces, and publishes the node's progress.
+func (j *join) advance(standing *membership.Standing, now sched.Instant) {
+	s, view, self := j.service, standing.View, standing.Self
+	if j.collectResults(now); !j.checkFit(self, now) {
+		return
+	}
+	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(standing.Ledger.ListKeys(voting.StateCatchingUp)))
+	if j.copied = j.copied.Add(self.Reach.Subtract(j.stale)...); len(view.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
+		_ = s.Membership.ApplyEvent(self, lifecycle.EventActivate) // If the record has changed, the join is planned again.
+		return
+	}
+	missing := j.listMissingKeys(view, now).Subtract(j.stale)
+	cellBytes := j.estimateCellBytes()
+	j.plan.memberCount = view.ActiveCount
+	j.plan.isCenterOnly = now.Sub(standing.LeasedAt) < waveDelay && (len(j.measuring) > 0 || j.plan.hasCenterPiece())
+	for _, started := range j.plan.startPieces(func(keys record.Range) bool { return missing.Covers(keys) && view.Ring.FindCell(keys).Range == keys }) {
+		s.Runtime.Go(func() { j.copyPiece(view.Ring.FindCell(started.keys), started, cellBytes) })
+	}
+	j.measureKeys(view, missing.Subtract(j.plan.keys).Subtract(j.measuring).Subtract(j.failed))
+	isStepEarly := j.plan.isStepMostlyFetched() && s.Options.StepBytes == 0 && now.Sub(max(j.steppedAt, j.startedAt)) < minCopyStepInterval
+	if j.plan.isStepFull() && !isStepEarly || len(j.plan.running) == 0 || j.pollCount == 0 && len(j.stale.Subtract(self.Reach)) > 0 {
+		j.publishStep(self)
+	}
+	j.pollForShortcuts(view, now)
+}
+
+// listMissingKeys returns the keys to copy. Those that other joining members will take are left out, unless those members take much longer than this node.
+func (j *join) listMissingKeys(view *membership.View, now sched.Instant) record.RangeSet {
+	if j.view != view {
+		j.view, j.future = view, view.GetFutureRing().FindResponsibility(view.Self.Position())
+	}
+	missing := j.future.Subtract(j.copied)
+	if j.wait.update(now.Sub(j.startedAt), len(missing) == 0, 2*j.service.getMaxRetryDelay()) {
+		missing = view.Retained.Subtract(j.copied)
+	}
+	return missing
+}
+
+// joinWait is the time for which a join has waited for other joining members to take the rest of its range. The zero value is ready.
+type joinWait struct {
+	// elapsed is the age of the join at the latest update. The part waitedDuration of it was spent waiting, and the rest copying.
+	elapsed, waitedDuration time.Duration
+	isWaiting               bool
+}
+
+// update reports whether the join, at age elapsed, is waiting and has done so for margin plus twice the time of its own copy.
+func (w *joinWait) update(elapsed time.Duration, isWaiting bool, margin time.Duration) bool {
+	if w.isWaiting {
+		w.waitedDuration += elapsed - w.elapsed
+	}
+	w.elapsed, w.isWaiting = elapsed, isWaiting
+	return isWaiting && w.waitedDuration >= 2*(elapsed-w.waitedDuration)+margin
+}
+
+// measureKeys divides keys into pieces, and measures them all at once.
+//
+// The first pieces are those at the node's positions, which stay in its range even if it does not know every other joining member yet.
+// The others follow an order that all joining members share, so that the newcomers of a cell copy it at the same time, and its group changes once.
+// Equal orders are on different rings, so consecutive pieces load different disks.
+func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
+	s, ring := j.service, view.GetFutureRing()
+	j.measuring = j.measuring.Add(keys...)
+	for future := range ring.SplitCells(keys) {
+		order := centerOrder
+		if ownKey, _ := view.Self.Certificate.GetRingPositions().GetKey(placement.FindRingIndex(future.Range.First, ring.GetRingCount())); !future.Range.Contains(ownKey) {
+			order = ring.FindPhase(future.Range.First)
+		}
+		for cell := range view.Ring.SplitCells(record.RangeSet{future.Range}) {
+			s.Runtime.Go(func() {
+				measured, local := piece{keys: cell.Range, order: order}, wire.Summary{}
+				local.Count, local.Bytes = s.Store.CountRange(cell.Range)
+				remote, event := s.measureCell(view, cell)
+				measured.setSize(remote, local)
+				j.reportResult(measured, event)
+			})
+		}
+	}
+}
+
+func (j *join) copyPiece(cell placement.Cell, started piece, cellBytes int64) {
+	event := pieceDeferred
+	if 2*started.lackingBytes <= started.bytes || !j.service.tryDeferCell(cell, cellBytes) {
+		event = j.service.copyCell(cell)
+	}
+	j.reportResult(started, event)
+}
+
+func (j *join) reportResult(finished piece, event pieceEvent) {
+	j.results.Push(pieceResult{finished, event})
+	j.changed.Notify()
+}
+
+func (j *join) collectResults(now sched.Instant) {
+	if now >= j.retryAt {
+		j.failed = nil
+	}
+	for result, ok := j.results.Pop(0); ok; result, ok = j.results.Pop(0) {
+		if result.event == pieceFull && !j.mayJoinFull() {
+			result.event = pieceFailed
+		}
+		switch keys := result.piece.keys; result.event {
+		case pieceMeasured, pieceUnanswered:
+			j.hasUnansweredPiece = j.hasUnansweredPiece || result.event == pieceUnanswered
+			if !j.measured.Covers(keys) {
+				j.measured, j.measuredBytes = j.measured.Add(keys), j.measuredBytes+result.piece.bytes
+			}
+			j.plan.addPiece(result.piece)
+			j.measuring = j.measuring.Subtract(record.RangeSet{keys})
+		case piecePolled:
+			j.pollCount--
+		case pieceStale:
+			j.stale = j.stale.Add(keys)
+		case pieceCopied, pieceDeferred, pieceFull:
+			j.plan.finishPiece(result.piece, result.event == pieceCopied)
+			j.copied = j.copied.Add(keys)
+			j.backoff.Reset()
+		case pieceFailed:
+			if j.plan.finishPiece(result.piece, false); len(j.failed) == 0 {
+				j.retryAt = now.Add(j.backoff.NextDelay())
+			}
+			j.failed = j.failed.Add(keys)
+		}
+	}
+}
+
+// publishStep takes the copied and the stale keys over. It rounds their bounds to keep the record small,
+// except in the last step, for which other joining members may be waiting.
+func (j *join) publishStep(self *identity.Member) {
+	ranges := slices.Clone(j.copied.Add(j.stale...))
+	if len(j.future.Subtract(ranges)) > 0 {
+		for index, keys := range ranges {
+			ranges[index] = keys.RoundInward()
+		}
+	}
+	reach, members := self.Reach.Add(ranges...), j.service.Membership
+	if slices.Equal(reach, self.Reach) || len(reach) > self.GetMaxReachCount() || !members.IsPanelReachable() || !members.TakeOver(self, reach, j.stale.Subtract(self.Reach)) {
+		reach = self.Reach // The result of a poll must not wait for a later step.
+	} else {
+		j.service.Logger.Info("took keys over", "copied_bytes", j.plan.copiedBytes, "total_bytes", j.plan.computeTotalBytes(), "range_count", len(reach))
+		j.plan.finishStep()
+		j.steppedAt = j.service.Runtime.Now()
+	}
+	j.stale = j.stale.Intersect(reach)
+}
+
+// measureCell returns the count and size of the records in cell on the first member to answer, or zero and pieceUnanswered.
+func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.Summary, pieceEvent) {
+	members, _ := s.rankMembers(view.GetMembers(cell.Group))
+	members = members[:min(len(members), quorum.Intersecting)]
+	results, query := sched.NewQueue[summaryResult](s.Runtime), wire.SummaryQuery{Range: cell.Range}
+	for _, member := range members {
+		s.summaries.request(member, query, results.Push)
+	}
+	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount; receivedCount++ {
+		result, _ := results.Pop(sched.Forever)
+		if result.answer != nil && !result.answer.IsDeferred {
+			return wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)}, pieceMeasured
+		}
+		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.
+		if result.reply.GetStatus() == wire.StatusUnknownPeer && resendCount < 2*quorum.Intersecting {
+			resendCount++
+			delay := time.Duration(resendCount) * firstSyncRetryDelay
+			s.Runtime.Go(func() {
+				sched.Sleep(s.Runtime, delay)
+				s.summaries.request(result.reply.Peer, query, results.Push)
+			})
+		}
+	}
+	return wire.Summary{}, pieceUnanswered
+}

@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// The periodic check finds missed writes whose hint was lost. The members of a group form a cycle, in the order of their positions.
+// Each asks only the next checkedFollowerCount complete ones, and only about cells that have changed since they last agreed. If any member lacks a record,
+// some honest holder asks one that lacks it, and that holder has the whole group compare. A member that lacks space is left out, because it knows that it differs.
+// See journal/decisions/periodic-check.md.
+
+// checkTimeoutCount is the period in departure timeouts. A missed write must be repaired within 3, jitter included.
+const checkTimeoutCount = 2
+
+// A check waits for checkDelayFactor times the congestion. With an unscaled hour, maxCheckDelay keeps the repair within those 3 departure timeouts.
+const (
+	checkDelayFactor = 2048
+	maxCheckDelay    = 4 * time.Minute
+)
+
+// checkedFollowerCount keeps the cycle whole if one member asks nobody, or claims to agree.
+const checkedFollowerCount = 2
+
+// cellVersion identifies the group of a cell and this node's keys in it.
+type cellVersion struct {
+	group       placement.GroupID
+	fingerprint wire.Fingerprint
+}
+
+// cellCheck is the check of one cell. followers are the other members of its cycle, of which the one at index is being asked.
+type cellCheck struct {
+	version   cellVersion
+	followers []*identity.Member
+	index     int
+	// agreedCount is the number of followers that have version.
+	agreedCount int
+}
+
+// runPeriodicChecks checks the changed cells once per period, and every cell after a pause of the process.
+func (s *Service) runPeriodicChecks() {
+	var agreed map[record.Range]cellVersion
+	for {
+		wasPaused := s.pauseSignal.Wait(sched.AddJitter(s.Runtime, checkTimeoutCount*s.Network.DepartureTimeout()) - maintenanceInterval)
+		sched.Sleep(s.Runtime, maintenanceInterval) // The writes that arrived during a pause are stored first.
+		s.waitForCongestion()
+		if wasPaused = s.pauseSignal.Wait(0) || wasPaused; wasPaused {
+			agreed = nil
+		}
+		agreed = s.checkCells(agreed, wasPaused)
+	}
+}
+
+// waitForCongestion returns after checkDelayFactor times the current congestion. A check in an overloaded network finds few complete followers,
+// and so asks all of them, and a process that waits for the CPU takes that for a pause.
+func (s *Service) waitForCongestion() {
+	for startedAt := s.Runtime.Now(); s.Runtime.Now().Sub(startedAt) < min(checkDelayFactor*s.Client.GetCongestion(), maxCheckDelay); {
+		sched.Sleep(s.Runtime, maintenanceInterval)
+	}
+}
+
+// checkCells checks the complete cells whose version is not in previous. It returns the versions that the next members are known to have.
+func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bool) map[record.Range]cellVersion {
+	standing, results := s.Membership.GetStanding(), sched.NewQueue[summaryResult](s.Runtime)
+	agreed, checks := map[record.Range]cellVersion{}, map[record.Range]*cellCheck{}
+	for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateComplete).Subtract(s.ListShortKeys())) {
+		version := cellVersion{cell.Group.ComputeID(), s.summarizeCell(cell.Range).Fingerprint}
+		if version == previous[cell.Range] {
+			agreed[cell.Range] = version
+		} else if followers := standing.GetMembers(listFollowers(cell.Group, standing.Self.Position())); len(followers) > 0 {
+			checks[cell.Range] = &cellCheck{version: version, followers: followers}
+			s.summaries.request(followers[0], wire.SummaryQuery{Range: cell.Range, Group: version.group, PartCount: 1}, results.Push)
+		}
+	}
+	for len(checks) > 0 {
+		result, _ := results.Pop(sched.Forever)
+		check, answer := checks[result.keys], result.answer
+		query := wire.SummaryQuery{Range: result.keys, Group: check.version.group, PartCount: 1}
+		isWholeCopy := answer != nil && answer.Agrees && answer.IsWholeCopy()
+		isEqual := isWholeCopy && answer.Parts[0].Fingerprint == check.version.fingerprint
+		if check.index++; isEqual {
+			check.agreedCount++
+		}
+		switch {
+		case isWholeCopy && !isEqual:
+			s.requestComparison(record.RangeSet{result.keys})
+			// A node that is behind after a pause has found only its own missed writes.
+			if ownCount, _ := s.Store.CountRange(result.keys); !wasPaused || ownCount >= answer.Parts[0].Count {
+				query.PartCount, query.HasFoundDifference = 0, true
+				for _, member := range check.followers {
+					s.summaries.request(member, query, func(summaryResult) {})
+				}
+			}
+		case check.agreedCount < checkedFollowerCount && check.index < len(check.followers):
+			s.summaries.request(check.followers[check.index], query, results.Push)
+			continue
+		case check.agreedCount == check.index:
+			agreed[result.keys] = check.version
+		}
+		delete(checks, result.keys)
+	}
+	return agreed
+}
+
+// listFollowers returns the other members of group in ascending order, from self on and around.
+func listFollowers(group placement.Group, self placement.Position) []placement.Position {
+	others := slices.DeleteFunc(slices.SortedFunc(slices.Values(group), placement.Position.Compare), func(position placement.Position) bool { return position == self })
+	index, _ := slices.BinarySearchFunc(others, self, placement.Position.Compare)
+	return slices.Concat(others[index:], others[:index])
+}

@@ -1,0 +1,418 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/storage/store"
+)
+
+const (
+	// smallRecordSize is the largest record that is transferred in one message, and whose latency steers background work.
+	smallRecordSize = 64 << 10
+	minHedgeDelay   = 2 * time.Millisecond
+	maxHedgeDelay   = 250 * time.Millisecond
+	// minFirstRequestCount is the number of reads that may await their first reply on a link of unknown rate.
+	minFirstRequestCount = 32
+	// minDialHedgeDelay precedes a hedge that needs a handshake. Otherwise a short stall makes each read dial its whole group,
+	// and the handshakes prolong the stall.
+	minDialHedgeDelay = 30 * time.Millisecond
+	// dialRoundTripCount covers a handshake and one request.
+	dialRoundTripCount = 4
+	// fallbackDelay is added to the last hedge delay before a read asks members outside the group.
+	fallbackDelay = 40 * time.Millisecond
+	// stragglerTimeout bounds the wait for a member that responds to pings but not to the read.
+	stragglerTimeout = 2 * time.Second
+)
+
+// latencyEstimate is a smoothed mean and deviation, as in TCP's retransmission timer.
+type latencyEstimate struct {
+	mutex           sync.Mutex // protects the fields below
+	mean, deviation time.Duration
+}
+
+func (e *latencyEstimate) add(sample time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	difference := min(sample, 4*e.mean+minHedgeDelay) - e.mean
+	e.mean, e.deviation = e.mean+difference/8, e.deviation+(max(difference, -difference)-e.deviation)/8
+}
+
+func (e *latencyEstimate) getUpperBound() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return min(max(e.mean+4*e.deviation, minHedgeDelay), max(maxHedgeDelay, 2*e.mean))
+}
+
+// rankMembers sorts members by expected latency, with a random factor that spreads the load among similar ones.
+func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Member, connectedCount int) {
+	type scoredMember struct {
+		member *identity.Member
+		score  time.Duration
+	}
+	var factors [quorum.GroupSize]byte
+	s.Runtime.FillRandom(factors[:])
+	scored := make([]scoredMember, 0, quorum.GroupSize)
+	for index, member := range members {
+		health := s.Client.GetHealth(member)
+		score := (health.Delay + time.Millisecond) / 256 * (256 + time.Duration(factors[index%len(factors)]))
+		if health.IsStalled || health.IsSuspect {
+			score += time.Hour
+		}
+		if s.Client.IsConnected(member) {
+			connectedCount++
+		} else {
+			score = 4*score + 10*time.Millisecond
+		}
+		scored = append(scored, scoredMember{member, score})
+	}
+	slices.SortStableFunc(scored, func(a, b scoredMember) int { return cmp.Compare(a.score, b.score) })
+	for index := range scored {
+		members[index] = scored[index].member
+	}
+	return members, connectedCount
+}
+
+// ReadRecord implements api.Node.
+func (s *Service) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
+	data, err := s.readRecord(key, admit, false)
+	s.Stage.YieldUplink(len(data))
+	return data, err
+}
+
+// ReadForCheck is ReadRecord for a check or a repair of copies, whose latency must not slow other background work.
+func (s *Service) ReadForCheck(key record.Key) ([]byte, error) {
+	return s.readRecord(key, api.AdmitAll, true)
+}
+
+func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground bool) ([]byte, error) {
+	if data, found := s.cache.get(key); found {
+		return data, admit(len(data)) // The response can outlive the cache entry.
+	}
+	startedAt := s.Runtime.Now()
+	for retries := s.newRetrySchedule(startedAt.Add(requestTimeout)); ; {
+		standing := s.Membership.GetStanding()
+		read := readAttempt{
+			service: s, view: standing.View, key: key, admit: admit, startedAt: startedAt, isBackground: isBackground,
+			attempt: attempt{deadline: retries.getAttemptDeadline()},
+		}
+		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askFallbackMembers() {
+			if read.refusal != nil {
+				return nil, read.refusal
+			}
+			s.cache.add(key, read.data)
+			return read.data, nil
+		}
+		if read.isAbsent() {
+			return nil, fmt.Errorf("read record %s: %w", key, api.ErrNotFound)
+		}
+		if !retries.waitToRetry(&read.attempt) {
+			if read.isDownloadLate {
+				return nil, fmt.Errorf("read record %s: %w: a holder has it, but the download did not end in time", key, api.ErrBusy)
+			}
+			return nil, fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent (%s)",
+				key, s.classifyFailure(), read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
+		}
+	}
+}
+
+// readAttempt is one search for a record in one view. Its ask methods return true once data or refusal is set.
+type readAttempt struct {
+	attempt
+	service *Service
+	view    *membership.View
+	key     record.Key
+	fanout  *rpc.Fanout
+	admit   api.AdmitFunc
+	// startedAt is the start of the first attempt.
+	startedAt sched.Instant
+	// isBackground keeps the attempt's latency from the governor.
+	isBackground bool
+
+	// early is nil unless the first parts were requested together with the size.
+	early *earlyParts
+	data  []byte
+	// refusal reports a lack of memory or of link capacity.
+	refusal error
+	// isDownloadLate reports that a download had received parts and was still running at the request's deadline, or has failed on a full downlink. That shows no outage.
+	isDownloadLate bool
+	// isLastResort is set once members that are catching up are asked for the record.
+	isLastResort bool
+	// isListed reports that some member has or wants the record, which rules out "not found".
+	isListed bool
+	// deferredSources have the record but did not return it, because they are catching up.
+	deferredSources []*identity.Member
+}
+
+func (r *readAttempt) isAbsent() bool {
+	return r.countStatus(wire.StatusAbsent) >= quorum.Absent && !r.isListed
+}
+
+func (r *readAttempt) readLocally() bool {
+	entry, isStored := r.service.findEntry(r.key)
+	if !isStored {
+		return false
+	}
+	if r.refusal = r.admit(int(entry.Size)); r.refusal != nil {
+		return true
+	}
+	data, err := r.service.readStoreWithTimeout(r.key)
+	r.data = data
+	return err == nil && record.ComputeKey(data) == r.key
+}
+
+func (r *readAttempt) send(member *identity.Member) { r.fanout.Send(member, r.buildRequest()) }
+
+// sendHedge asks the first of unasked for which a hedge slot is free, and returns the others.
+func (r *readAttempt) sendHedge(unasked []*identity.Member) (remaining []*identity.Member, isSent bool) {
+	hedges, now := &r.service.hedges, r.service.Runtime.Now()
+	for index, member := range unasked {
+		if slot := hedges.tryAcquire(member.Position(), now); slot != nil {
+			r.fanout.SendObserved(member, r.buildRequest(), func() { hedges.release(slot) })
+			return slices.Concat(unasked[:index], unasked[index+1:]), true
+		}
+	}
+	return unasked, false
+}
+
+func (r *readAttempt) buildRequest() transport.Message {
+	plan := r.service.planParts(r.view, smallRecordSize)
+	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(min(2*plan.partSize, smallRecordSize)), LastResort: r.isLastResort}
+	message := wire.Encode(wire.MethodRead, &request)
+	message.ExtraConnectionCount = plan.extraConnectionCount
+	return message
+}
+
+// accept takes a small record from reply, or downloads a large one that it announces.
+func (r *readAttempt) accept(reply rpc.Reply) bool {
+	switch reply.GetStatus() {
+	case wire.StatusOK:
+		// A header would share the receive buffer, which the cache keeps without counting it.
+		if len(reply.Header) == 0 && len(reply.Body) <= smallRecordSize && record.ComputeKey(reply.Body) == r.key {
+			r.data = reply.Body
+			return true
+		}
+		reply.Kind, r.isListed = uint8(wire.StatusMalformed), true
+	case wire.StatusTooLarge:
+		r.isListed = true
+		if size, err := wire.Decode[wire.RecordSize](reply.Message); err == nil && *size > 0 && *size <= record.MaxSize && r.downloadRecord(reply.Peer, int(*size)) {
+			return true
+		}
+		reply.Kind = uint8(wire.StatusListed)
+	case wire.StatusNotVoting:
+		r.deferredSources, r.isListed = append(r.deferredSources, reply.Peer), true
+	case wire.StatusListed:
+		r.isListed = true
+	}
+	r.service.recordReply(&r.attempt, reply)
+	return false
+}
+
+// askGroup asks the best member, and one more whenever a member fails, stalls or lacks the record, or a hedge delay passes.
+func (r *readAttempt) askGroup() bool {
+	s := r.service
+	link, isAdmitted := r.admitFirstRequest()
+	if !isAdmitted {
+		return true
+	}
+	defer link.Release()
+	startedAt := s.Runtime.Now()
+	r.group, r.fanout = r.view.Ring.FindGroup(r.key), s.Client.NewFanout(transport.ClassRead, requestTimeout)
+	unasked, _ := s.rankMembers(r.view.GetMembers(r.group))
+	if len(unasked) == 0 || s.Client.GetHealth(unasked[0]).IsStalled {
+		link.Release() // No reply is expected, so other reads need not wait for this one.
+	}
+	if !r.isBackground {
+		r.early = s.requestEarlyParts(r.key, r.view, unasked)
+	}
+	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(), 2*s.Client.GetBaseRoundTrip()), 1
+	for onSlowHandler := link.SetSuspended; len(unasked) > 0; onSlowHandler = nil {
+		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {
+			request := r.buildRequest()
+			request.OnSlowHandler = onSlowHandler
+			r.fanout.Send(unasked[0], request)
+		}
+		if len(unasked) > 0 && !s.Client.IsConnected(unasked[0]) {
+			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)
+		}
+		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay, r.deadline.Sub(s.Runtime.Now())))
+		if ok && reply.GetStatus() != wire.StatusNoReply {
+			link.Complete()
+		}
+		if ok && reply.Err == nil && reply.Peer.Position() != r.view.Self.Position() {
+			s.hedges.observeReply(s.Runtime.Now(), max(reply.Elapsed, s.hedgeDelay.getUpperBound()))
+		}
+		switch sendCount = 1; {
+		case !ok && s.Runtime.Now().Sub(startedAt) < s.getQueueingAllowance() && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
+			if sendCount, hedgeDelay = 0, max(hedgeDelay, maxHedgeDelay); !r.awaitQueuedReplies() {
+				return true
+			}
+		case !ok && len(unasked) > 0 && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
+			var isSent bool
+			if unasked, isSent = r.sendHedge(unasked); isSent {
+				hedgeDelay *= 2
+			} else if hedgeDelay = max(hedgeDelay, min(2*hedgeDelay, maxHedgeDelay)); !r.awaitQueuedReplies() {
+				return true
+			}
+			sendCount = 0
+		case !ok:
+			hedgeDelay *= 2
+		case r.accept(reply):
+			if now := s.Runtime.Now(); reply.GetStatus() == wire.StatusOK && !r.isBackground {
+				s.hedgeDelay.add(reply.Elapsed)
+				s.Governor.ObserveRead(qos.SourceNetwork, now, now.Sub(startedAt))
+			}
+			return true
+		case reply.GetStatus() == wire.StatusAbsent:
+			sendCount = len(unasked)
+		}
+	}
+	link.Release()
+	return r.receiveUntilAbsent(fallbackDelay + hedgeDelay)
+}
+
+// admitFirstRequest waits until the link has room for the reply of a small record, or sets r.refusal. The wait does not shorten the attempt.
+func (r *readAttempt) admitFirstRequest() (link *stripe.Reservation, isAdmitted bool) {
+	s := r.service
+	queuedAt := s.Runtime.Now()
+	link, err := s.firstRequests.Reserve(smallRecordSize, 1, admissionTimeout-queuedAt.Sub(r.startedAt))
+	if err != nil {
+		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
+		return nil, false
+	}
+	r.deadline = min(r.deadline.Add(s.Runtime.Now().Sub(queuedAt)), r.startedAt.Add(requestTimeout))
+	return link, true
+}
+
+// awaitQueuedReplies extends the attempt while the replies of many reads are late, because a retry would queue behind them.
+// At the end of the request it sets r.refusal instead, and returns false.
+func (r *readAttempt) awaitQueuedReplies() bool {
+	now, finalDeadline := r.service.Runtime.Now(), r.startedAt.Add(requestTimeout)
+	if now >= finalDeadline {
+		r.refusal = fmt.Errorf("read record %s: %w: the holders respond, but the replies to this node's reads are queued for over %v", r.key, api.ErrBusy, requestTimeout)
+		return false
+	}
+	r.deadline = min(max(r.deadline, now.Add(firstAttemptTimeout)), finalDeadline)
+	return true
+}
+
+// askFallbackMembers asks the members around the group, then each member that has deferred its answer, and then the former holders.
+func (r *readAttempt) askFallbackMembers() bool {
+	r.isLastResort = true
+	nearby := append(r.view.ListNearby(r.key, r.group), r.view.Self)
+	for _, member := range nearby {
+		if !r.group.Contains(member.Position()) {
+			r.send(member)
+		}
+	}
+	if r.receiveUntilAbsent(stragglerTimeout) || r.receiveObjections() {
+		return true
+	}
+	for _, member := range slices.Clone(r.deferredSources) {
+		if r.send(member); r.receiveUntilAbsent(stragglerTimeout) {
+			return true
+		}
+	}
+	if r.isAbsent() {
+		return false
+	}
+	for _, member := range r.listFormerHolders(nearby) {
+		r.send(member)
+	}
+	return r.receiveUntilAbsent(requestTimeout) || r.receiveObjections()
+}
+
+// receiveUntilAbsent receives replies until the key is absent, or none comes within timeout.
+func (r *readAttempt) receiveUntilAbsent(timeout time.Duration) bool {
+	for !r.isAbsent() {
+		reply, ok := r.fanout.ReceiveUnlessStalled(min(timeout, r.deadline.Sub(r.service.Runtime.Now())))
+		if !ok || r.accept(reply) {
+			return ok
+		}
+	}
+	return false
+}
+
+// receiveObjections lets the members that have not answered refute a quorum of absent votes, which takes false votes.
+// If two members of the group are among them, three false votes suffice, so they get longer than the time of a read.
+func (r *readAttempt) receiveObjections() bool {
+	s := r.service
+	startedAt, readTimeout := s.Runtime.Now(), minDialHedgeDelay+s.hedgeDelay.getUpperBound()+dialRoundTripCount*s.Client.GetBaseRoundTrip()
+	for r.isAbsent() {
+		timeout := readTimeout
+		if r.countStatus(wire.StatusAbsent)+r.countStatus(wire.StatusNotHeld) <= quorum.Absent {
+			timeout = stragglerTimeout
+		}
+		reply, ok := r.fanout.ReceiveUnlessStalled(r.fanout.LimitOptionalWait(timeout - s.Runtime.Now().Sub(startedAt)))
+		if !ok || r.accept(reply) {
+			return ok
+		}
+	}
+	return false
+}
+
+// readStore reads from the local store and reports the latency to the governor.
+func (s *Service) readStore(key record.Key) ([]byte, error) {
+	startedAt := s.Runtime.Now()
+	s.recordReads.Acquire()
+	defer s.recordReads.Release()
+	data, err := s.Store.Get(key)
+	if err == nil && len(data) <= smallRecordSize {
+		now := s.Runtime.Now()
+		s.Governor.ObserveRead(qos.SourceDisk, now, now.Sub(startedAt))
+	}
+	return data, err
+}
+
+func isCatchingUp(standing *membership.Standing, now sched.Instant, keys record.Range) bool {
+	if standing.Responsibility.Covers(keys) {
+		return !standing.MayVote(now, keys)
+	}
+	return !standing.HasLease(now) || standing.Ledger.IsCatchingUp()
+}
+
+// HandleRead answers wire.MethodRead.
+func (s *Service) HandleRead(request *wire.Read) transport.Message {
+	keys, standing, now := record.Span(request.Key), s.Membership.GetStanding(), s.Runtime.Now()
+	entry, isStored := s.findEntry(request.Key)
+	if isCatchingUp(standing, now, keys) && !request.LastResort && isStored {
+		return wire.StatusNotVoting.NewReply()
+	}
+	if entry.Size > min(cmp.Or(request.SizeLimit, smallRecordSize), smallRecordSize) {
+		return wire.Encode(wire.StatusTooLarge, new(wire.RecordSize(entry.Size)))
+	}
+	data, err := s.readStore(request.Key)
+	if err == nil {
+		s.Stage.YieldUplink(len(data))
+		return transport.Message{Kind: uint8(wire.StatusOK), Body: data}
+	}
+	if !errors.Is(err, store.ErrNotFound) || s.isUnfetchable(request.Key) {
+		return wire.StatusListed.NewReply()
+	}
+	// The standing must hold before and after the lookup: a fetch may have completed the range, or a prune may have followed a view change.
+	// VerifyDirectory can block for longer than a lease, so it precedes the second check.
+	mayVote := standing.MayVoteAbsent(now, keys) && s.Store.VerifyDirectory() == nil
+	latest := s.Membership.GetStanding()
+	switch _, isSameGroup := standing.MatchGroup(keys, request.Group); {
+	case !isSameGroup || latest.View != standing.View:
+		return wire.StatusViewMismatch.NewReply()
+	case !mayVote || latest.LeasedAt != standing.LeasedAt || !latest.MayVoteAbsent(s.Runtime.Now(), keys):
+		return wire.StatusNotHeld.NewReply()
+	}
+	return wire.StatusAbsent.NewReply()
+}

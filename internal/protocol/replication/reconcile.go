@@ -1,0 +1,448 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+const (
+	summaryTimeout = 20 * time.Second
+	// stragglerDelay bounds the wait for members that respond to pings but send no summary, once the outcome does not depend on them.
+	stragglerDelay = 500 * time.Millisecond
+	// maxCellSplitCount bounds the divisions of a cell in one call of compareCell, because a source can make its history up.
+	maxCellSplitCount = 32
+)
+
+// cellSync is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
+type cellSync struct {
+	service *Service
+	// standing is from before the first request.
+	standing *membership.Standing
+	cell     placement.Cell
+	groupID  placement.GroupID
+	// matchedView is the latest view in which cell was found to have its group.
+	matchedView *membership.View
+	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
+	isCopy bool
+	// maySplit lets run set parts, which the caller must compare instead of cell. It then applies no verdict.
+	maySplit bool
+	parts    []record.Range
+	fetcher  *fetcher
+	// ownReport is this node's report, and answers has those of the other sources.
+	ownReport voting.Report
+	answers   []sourceAnswer
+	// asked has the members that were asked.
+	asked []*identity.Member
+	// hasAskedNearby reports that asked includes every member near the cell.
+	hasAskedNearby bool
+	// distant is set with hasAskedNearby, to the further members that can have been in the group. hasAskedDistant reports that asked includes them.
+	distant         []*identity.Member
+	hasAskedDistant bool
+	// adoptable has the former holders that the possible holders have named. Other nearby members also name those that the group has resolved.
+	adoptable voting.HolderList
+	// denied has the keys that each member has listed, and that nobody has supplied.
+	denied map[*identity.Member][]record.Key
+	// unreadable has those of denied whose copy on that member may be intact.
+	unreadable map[*identity.Member][]record.Key
+	// postponed has the members of the group for which mayPostpone holds.
+	postponed []sourceAnswer
+	// covered has the fingerprints of the cell that need no further comparison.
+	covered []wire.Fingerprint
+}
+
+type sourceAnswer struct {
+	member *identity.Member
+	answer *wire.SummaryAnswer
+}
+
+// newCellSync returns nil if cell no longer has its group, or the node has no lease.
+func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellSync {
+	standing, report := s.buildReport(cell.Range)
+	groupID := cell.Group.ComputeID()
+	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
+		return nil
+	}
+	c := &cellSync{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
+	c.denied, c.unreadable = map[*identity.Member][]record.Key{}, map[*identity.Member][]record.Key{}
+	c.fetcher = s.newFetcher(class, cell.Range, c.listUnasked(standing.GetMembers(cell.Group)))
+	return c
+}
+
+// compareCell compares a cell of the node's range, and returns true if the comparison was complete and the cell lacks no space.
+func (s *Service) compareCell(cell placement.Cell) bool {
+	if s.isBlockedBySpace(cell) {
+		return false
+	}
+	defer s.comparisons.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
+	isComplete, cellSplitCount := true, 0
+	for pending := []record.Range{cell.Range}; len(pending) > 0; pending = pending[1:] {
+		c := s.newCellSync(placement.Cell{Range: pending[0], Group: cell.Group}, transport.ClassRepair)
+		if c == nil {
+			return false
+		}
+		c.maySplit = cellSplitCount < maxCellSplitCount
+		if outcome := c.run(); c.parts != nil {
+			pending, cellSplitCount = append(pending, c.parts...), cellSplitCount+1
+		} else if outcome == voting.OutcomeFailed {
+			return false
+		} else if outcome != voting.OutcomeComplete {
+			isComplete = false
+		}
+	}
+	return isComplete && !s.ListShortKeys().Overlaps(cell.Range)
+}
+
+// splitUndecidedCell returns the ranges to compare in place of the cell if a history may account for the evicted holders of verdict there, or nil.
+func (c *cellSync) splitUndecidedCell(verdict voting.Verdict) []record.Range {
+	if !c.maySplit || verdict.Outcome != voting.OutcomeIncomplete || len(verdict.Evicted) == 0 {
+		return nil
+	}
+	// With verdict the node would adopt those holders for keys in which it has resolved them.
+	parts := c.ownReport.SplitByHistory(c.cell.Range)
+	if parts == nil {
+		parts = c.standing.Ledger.SplitByCopies(c.cell.Range)
+	}
+	// The histories of the other sources are worth no delay of a catch-up, and no repeated wait for a silent member.
+	if len(c.answers) == len(c.asked) && c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
+		for index := 0; parts == nil && index < len(c.answers); index++ {
+			parts = c.answers[index].answer.Report.SplitByHistory(c.cell.Range)
+		}
+	}
+	return parts
+}
+
+// copyCell fetches a cell that the node is about to take over, and returns pieceCopied, pieceFull or pieceFailed. Any number of calls may run at a time.
+func (s *Service) copyCell(cell placement.Cell) pieceEvent {
+	defer s.comparisons.admitComparison(voting.StateOutside)()
+	c := s.newCellSync(cell, transport.ClassHandoff)
+	if c == nil {
+		return pieceFailed
+	}
+	c.isCopy = true
+	if len(c.fetcher.sources) > 0 {
+		// The member that this node displaces has to read the cell anyway, for its audit.
+		c.fetcher.preferred = slices.MaxFunc(c.fetcher.sources, func(a, b *identity.Member) int {
+			if a.Certificate.GetRingPositions().IsNearer(cell.Range.Interpolate(1, 2), b.Certificate.GetRingPositions()) {
+				return -1
+			}
+			return 1
+		})
+	}
+	switch {
+	case c.run() == voting.OutcomeFailed:
+		return pieceFailed
+	case c.fetcher.isFull:
+		return pieceFull
+	}
+	return pieceCopied
+}
+
+// run asks the group first, then the former holders, every nearby member and the distant ones, until the verdict is complete.
+func (c *cellSync) run() voting.Outcome {
+	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group), c.mayPostpone)
+	if len(c.postponed) > 0 {
+		if c.coverSavedRecords() {
+			return c.finishWithoutVerdict()
+		}
+		verdict = c.evaluate()
+		c.adoptable = verdict.FormerHolders
+	}
+	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() && c.fetcher.isRetained() {
+		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
+		// The nearby members cannot replace a silent or evicted holder, and the comparison after the take-over fetches their records.
+		isCopyFinished := c.isCopy && verdict.Outcome != voting.OutcomeFailed && len(verdict.Silent)+len(verdict.Evicted) > 0
+		if len(members) == 0 && (c.hasAskedNearby || isCopyFinished || verdict.HasTooManySilentHolders()) {
+			break
+		} else if len(members) == 0 {
+			members, c.hasAskedNearby = slices.Concat(c.standing.ListNearby(c.cell.Range.First, nil), c.standing.ListNearby(c.cell.Range.Last, nil)), true
+			c.distant = c.listDistant(members)
+		}
+		verdict = c.askMembers(members, nil)
+	}
+	if verdict.NeedsDistantSources && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
+		verdict = c.askDistantMembers()
+	}
+	if c.parts = c.splitUndecidedCell(verdict); c.parts != nil {
+		return verdict.Outcome
+	}
+	return c.applyVerdict(verdict)
+}
+
+// listDistant returns the unasked members other than nearby that can have been in the group of the cell.
+func (c *cellSync) listDistant(nearby []*identity.Member) []*identity.Member {
+	candidates := slices.Concat(c.standing.ListDistant(c.cell.Range.First), c.standing.ListDistant(c.cell.Range.Last))
+	return c.listUnasked(slices.DeleteFunc(candidates, func(member *identity.Member) bool { return slices.Contains(nearby, member) }))
+}
+
+// askDistantMembers makes those with records in the cell adoptable, so that reads find what does not fit into this node.
+func (c *cellSync) askDistantMembers() voting.Verdict {
+	nearbyCount := len(c.answers)
+	c.hasAskedDistant = true
+	verdict := c.askMembers(c.distant, nil)
+	for _, result := range c.answers[nearbyCount:] {
+		if result.answer.Parts[0].Count > 0 {
+			tenure := voting.Tenure{Position: result.member.Position(), Incarnation: result.member.Incarnation}
+			c.adoptable = append(c.adoptable, voting.NamedHolder{Tenure: tenure, Keys: c.cell.Range})
+		}
+	}
+	return verdict
+}
+
+// isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.
+func (c *cellSync) isGroupCurrent() bool {
+	if view := c.service.Membership.GetStanding().View; view != c.matchedView {
+		if _, isSameGroup := view.MatchGroup(c.cell.Range, c.groupID); !isSameGroup {
+			return false
+		}
+		c.matchedView = view
+	}
+	return true
+}
+
+// listUnasked returns the distinct members of candidates that have not been asked, without this node.
+func (c *cellSync) listUnasked(candidates []*identity.Member) []*identity.Member {
+	members := make([]*identity.Member, 0, len(candidates))
+	for _, member := range candidates {
+		if member.Position() != c.standing.Self.Position() && !slices.Contains(c.asked, member) && !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// askMembers asks members for a summary at once, and compares with each in the order of their replies, unless mayPostpone is set and accepts it.
+func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourceAnswer) bool) voting.Verdict {
+	s, pending := c.service, c.listUnasked(members)
+	results := sched.NewQueue[sourceAnswer](s.Runtime)
+	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1}
+	probeGroup := s.newGroupProbe()
+	deliver := func(result summaryResult) {
+		if result.answer != nil && !result.answer.IsDeferred {
+			c.fetcher.observeReply(result.reply)
+		}
+		probeGroup(result.answer)
+		results.Push(sourceAnswer{result.reply.Peer, result.answer})
+	}
+	for _, member := range pending {
+		s.summaries.request(member, query, deliver)
+	}
+	c.asked, c.answers = append(c.asked, pending...), slices.Grow(c.answers, len(pending))
+	for outcome := c.evaluateOutcome(); !c.isCopy || outcome != voting.OutcomeComplete; {
+		timeout := c.getReplyTimeout(outcome, pending)
+		// A silent member must not delay a repair that the postponed ones can complete.
+		isCoverDue := mayPostpone != nil && timeout > stragglerDelay && len(c.postponed) > 0 && c.needsVerdict()
+		if isCoverDue {
+			timeout = stragglerDelay
+		}
+		result, ok := results.Pop(timeout)
+		if !ok && isCoverDue {
+			c.coverUntilComplete()
+			outcome = c.evaluateOutcome()
+			continue
+		} else if !ok {
+			break
+		}
+		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.member })
+		if mayPostpone != nil && mayPostpone(result) {
+			c.postponeMember(result)
+		} else if c.addSource(result) && !c.hasAskedNearby && outcome != voting.OutcomeComplete { // The nearby members matter only all together.
+			outcome = c.evaluateOutcome()
+		}
+	}
+	verdict := c.evaluate()
+	if !c.hasAskedNearby {
+		c.adoptable = verdict.FormerHolders
+	}
+	return verdict
+}
+
+// addSource compares with the member of result, and reports whether that has made it a source.
+func (c *cellSync) addSource(result sourceAnswer) (isSource bool) {
+	if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0], answer.DiskEpoch) && answer.Agrees {
+		c.answers, isSource = append(c.answers, result), true
+	}
+	return isSource
+}
+
+// getReplyTimeout returns how long the replies of pending are worth waiting for.
+func (c *cellSync) getReplyTimeout(outcome voting.Outcome, pending []*identity.Member) time.Duration {
+	// An incomplete comparison is enough for receipts, so only its repetition waits for slow members.
+	isDecided := outcome == voting.OutcomeComplete || outcome == voting.OutcomeIncomplete && !c.standing.Ledger.GetState(c.cell.Range).IsCompared()
+	switch {
+	case len(pending) == 0 || c.isCopy && outcome == voting.OutcomeComplete || !isDecided && !c.isGroupCurrent():
+		return 0
+	case !isDecided:
+		return summaryTimeout
+	case c.service.countResponsive(pending) == 0:
+		return 0
+	}
+	return stragglerDelay
+}
+
+func (s *Service) countResponsive(members []*identity.Member) (count int) {
+	for _, member := range members {
+		if !s.Client.GetHealth(member).IsStalled {
+			count++
+		}
+	}
+	return count
+}
+
+// evaluateOutcome returns the outcome so far, without the cost of a verdict while the sources are too few.
+func (c *cellSync) evaluateOutcome() voting.Outcome {
+	if len(c.answers) < quorum.Intersecting {
+		return voting.OutcomeFailed
+	}
+	return c.evaluate().Outcome
+}
+
+// evaluate returns the verdict on the sources so far.
+func (c *cellSync) evaluate() voting.Verdict {
+	s := c.service
+	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
+	sources = slices.Grow(sources, len(c.answers))
+	hasDamagedCopy, hasUnreadableCopy := s.replacements.hasDamagedCopy(c.cell.Range), false
+	if hasDamagedCopy {
+		sources[0].Report.MarkLostRecord()
+	}
+	for _, result := range c.answers {
+		source := voting.Source{Position: result.member.Position(), Report: result.answer.Report}
+		// The source lacks a record that may be saved, and this node does not know that record.
+		if len(result.answer.Unfetchable) >= maxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
+			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
+		}) || c.hasLostRecord(result.member) {
+			source.Report.MarkLostRecord()
+		}
+		if !s.hasRecords(c.unreadable[result.member]) {
+			source.Report.HasUnreadableData, hasUnreadableCopy = true, true
+		}
+		sources = append(sources, source)
+	}
+	survey := voting.Survey{
+		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources,
+		FindPresence: func(tenure voting.Tenure) voting.Presence {
+			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData && !hasDamagedCopy)
+		},
+		IsNearer:        s.Membership.IsNearer,
+		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked) && !hasUnreadableCopy,
+
+		HasUnaskedDistant: len(c.distant) > 0 && !c.hasAskedDistant,
+	}
+	return survey.Evaluate()
+}
+
+// hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.
+func (c *cellSync) hasLostRecord(member *identity.Member) bool {
+	return !c.service.hasRecords(c.denied[member])
+}
+
+func (s *Service) hasRecords(keys []record.Key) bool {
+	return !slices.ContainsFunc(keys, func(key record.Key) bool { return !s.Store.Has(key) })
+}
+
+// applyVerdict publishes the result of the comparison.
+func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
+	s, keys := c.service, c.cell.Range
+	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome}
+	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
+	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.standing.Self.Position())
+	finished.LacksOnlySpace = verdict.Outcome == voting.OutcomeComplete && c.fetcher.isFull
+	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
+	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed || c.fetcher.isAbandoned.Load() {
+		return voting.OutcomeFailed
+	}
+	// The cell must stop counting as a copy before the ledger shows it as compared.
+	c.updateShortage(verdict.Outcome == voting.OutcomeComplete && !c.isCopy)
+	// Before the confirmation of a take-over, the sources can restart without it, and then save records in the old group.
+	if c.fetcher.isFull || c.standing.Unconfirmed.Overlaps(keys) {
+		finished.Outcome = voting.OutcomeIncomplete
+	}
+	if s.catalogRecords(finished) != nil {
+		return voting.OutcomeFailed
+	}
+	finished.StoreGeneration = s.Store.GetGeneration()
+	var adopted voting.HolderList
+	// A node that is complete already goes on voting absent.
+	isComplete := c.standing.Ledger.GetState(keys) == voting.StateComplete
+	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && !isComplete
+	// A full node lacks the records of the former holders as an undecided one does, and outlasts the members that name them.
+	if isUndecided || finished.LacksOnlySpace && !isComplete {
+		adopted = slices.DeleteFunc(c.adoptable, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
+	}
+	if finished.LacksOnlySpace {
+		adopted = adopted.SelectRecoverable(s.newPresenceFinder(keys))
+	}
+	s.Membership.ApplyComparison(finished, adopted)
+	c.updateAlarms(verdict, isUndecided)
+	return finished.Outcome
+}
+
+// newPresenceFinder returns a lookup of the former holders of keys that never gives voting.PresenceResolved.
+func (s *Service) newPresenceFinder(keys record.Range) func(voting.Tenure) voting.Presence {
+	return func(tenure voting.Tenure) voting.Presence { return s.Membership.FindPresence(tenure, keys, false) }
+}
+
+// updateShortage records whether the cell lacks space. With isOtherwiseComplete, nothing else calls for another comparison.
+func (c *cellSync) updateShortage(isOtherwiseComplete bool) {
+	s := c.service
+	if s.shortage.applyComparison(c.cell.Range, c.fetcher.isFull); c.fetcher.isFull && isOtherwiseComplete {
+		retryAt := s.Runtime.Now().Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
+		s.shortage.blockCell(c.cell.Range, blockedCell{group: c.groupID, size: c.fetcher.missingSize, retryAt: retryAt})
+	}
+}
+
+func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
+	s, keys := c.service, c.cell.Range
+	// Silent members answer or are evicted without an operator. After a start, other members may be about to complete the cell.
+	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && s.Runtime.Now().Sub(c.standing.LeasedAt) >= s.Network.LeaseDuration()
+	if isOperatorNeeded && len(verdict.Evicted) > 0 {
+		s.raiseCellAlarm(alarmPossibleLoss, keys, describePossibleLoss(keys, verdict.Evicted))
+	} else if isOperatorNeeded && len(verdict.Unreadable) > 0 {
+		s.raiseCellAlarm(alarmPossibleLoss, keys, fmt.Sprintf("possible data loss: member %s cannot read a part of its disk, which may have the only copies of records with keys from %s to %s; "+
+			"a read that finds no copy there is unavailable until that disk is readable or replaced", verdict.Unreadable[0], keys.First, keys.Last))
+	} else if !isUndecided || len(verdict.Evicted)+len(verdict.Unreadable) == 0 {
+		s.clearCellAlarm(alarmPossibleLoss, record.RangeSet{keys})
+	}
+	if c.fetcher.isFull {
+		s.raiseCellAlarm(alarmFull, keys, "the disk is too full to hold every record of this node's range")
+	} else {
+		s.clearCellAlarm(alarmFull, record.RangeSet{keys})
+	}
+}
+
+// isCredible reports whether tenure is of a real member. A position that a dishonest source has made up could never be revoked.
+func (c *cellSync) isCredible(tenure voting.Tenure) bool {
+	if known := c.service.Membership.FindMember(tenure.Position); known != nil && known.Incarnation >= tenure.Incarnation {
+		return true
+	}
+	reporterCount := 0
+	for _, result := range c.answers {
+		if named := result.answer.Report.FormerHolders.FindHolder(tenure.Position); named != nil && named.Tenure.Incarnation >= tenure.Incarnation {
+			reporterCount++
+		}
+	}
+	return reporterCount >= quorum.Intersecting
+}
+
+func describePossibleLoss(keys record.Range, evicted []voting.Tenure) string {
+	var positions []string
+	for _, tenure := range evicted {
+		if position := tenure.Position.String(); !slices.Contains(positions, position) { // evicted may have several incarnations of a member.
+			positions = append(positions, position)
+		}
+	}
+	return fmt.Sprintf("possible data loss: %d evicted members may have the only copies of records with keys from %s to %s; "+
+		"a read that finds no copy there is unavailable until these members return or are revoked: %s", len(positions), keys.First, keys.Last, strings.Join(positions, ", "))
+}

@@ -1,0 +1,299 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+const (
+	firstSyncRetryDelay = 20 * time.Millisecond
+	// maxConfirmationWait, less 5 round trips, bounds how long the keys of a take-over wait for its confirmation before they are compared.
+	// A distant node is limited by its round trips instead of its CPU, and does not wait.
+	maxConfirmationWait = 400 * time.Millisecond
+	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
+	minComparisonInterval = time.Second
+	// After a departure, a node waits for up to departureDelayPerMember for each member, and at most maxDepartureDelay,
+	// so that the requests of hundreds of neighbors do not arrive together with those of the successors.
+	departureDelayPerMember = 2 * time.Millisecond
+	maxDepartureDelay       = 2 * time.Second
+)
+
+// getMaxRetryDelay bounds the backoff of background work that waits for peers or for space.
+func (s *Service) getMaxRetryDelay() time.Duration {
+	return max(s.Network.Scale(5*time.Second), 500*time.Millisecond)
+}
+
+// retryQueue has keys whose comparison has failed, and is repeated at retryAt.
+type retryQueue struct {
+	keys    record.RangeSet
+	retryAt sched.Instant
+	backoff sched.Backoff
+}
+
+func (q *retryQueue) add(runtime sched.Runtime, keys ...record.Range) {
+	if len(q.keys) == 0 {
+		q.retryAt = runtime.Now().Add(sched.AddJitter(runtime, q.backoff.NextDelay()))
+	}
+	q.keys = q.keys.Add(keys...)
+}
+
+func (q *retryQueue) reset() {
+	q.keys = nil
+	q.backoff.Reset()
+}
+
+func (q *retryQueue) takeDueKeys(now sched.Instant) (keys record.RangeSet) {
+	if now >= q.retryAt {
+		keys, q.keys = q.keys, nil
+	}
+	return keys
+}
+
+type comparisonResult struct {
+	keys       record.Range
+	isComplete bool
+	// isMissedWrite marks a hinted part of a deferred cell.
+	isMissedWrite bool
+}
+
+// repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so only its ringWindow lets one cell delay another. One task owns it.
+type repairScheduler struct {
+	service *Service
+	// previous is the standing of the last pass.
+	previous *membership.Standing
+	results  *sched.Queue[comparisonResult]
+	running  record.RangeSet
+	// window limits a catch-up, and incompleteWindow the repeated comparisons of incomplete cells.
+	window, incompleteWindow ringWindow
+
+	// requested has the complete keys to compare again, from requestedAt on.
+	requested   record.RangeSet
+	requestedAt sched.Instant
+	// firstRetries has the keys whose first comparison has failed, and completeRetries those that were complete before a failed one.
+	firstRetries, completeRetries retryQueue
+	// undecidedRetries has the keys that vote, and wait for other members to vote absent. Each attempt asks every nearby member.
+	undecidedRetries retryQueue
+	// missed has the hinted keys of deferred cells.
+	missed retryQueue
+	// displaced has the keys with a new displaced member. Until they are compared, that member can count as a faulty holder.
+	displaced retryQueue
+	// resolveAt is the time of the next comparison of the cells that still have former holders, or zero.
+	resolveAt sched.Instant
+	// confirmationDueAt ends the wait for a confirmation. It is zero while every key is confirmed.
+	confirmationDueAt sched.Instant
+	// unconfirmed has the keys whose comparison began before their confirmation, and so is repeated as soon as that arrives.
+	unconfirmed record.RangeSet
+}
+
+// runRepair completes the keys that the node has gained, and compares the others on hints and after departures.
+func (s *Service) runRepair() {
+	r := repairScheduler{
+		service: s, previous: s.Membership.GetStanding(), results: sched.NewQueue[comparisonResult](s.Runtime),
+		firstRetries:    retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
+		completeRetries: retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
+	}
+	r.undecidedRetries.backoff = sched.Backoff{First: 4 * firstSyncRetryDelay, Max: max(s.getMaxRetryDelay(), 2*minComparisonInterval)}
+	r.missed.backoff = r.completeRetries.backoff
+	r.displaced.backoff = sched.Backoff{First: minComparisonInterval, Max: minComparisonInterval}
+	for {
+		timeout := sched.Forever
+		r.collectResults()
+		if standing, now := s.Membership.GetStanding(), s.Runtime.Now(); standing.HasLease(now) {
+			r.runPass(standing, now)
+			timeout = r.findNextPassTime(now).Sub(now)
+		}
+		s.repairSignal.Wait(timeout)
+	}
+}
+
+func (r *repairScheduler) collectResults() {
+	s := r.service
+	var finished []record.Range
+	for result, ok := r.results.Pop(0); ok; result, ok = r.results.Pop(0) {
+		if !result.isMissedWrite {
+			finished = append(finished, result.keys)
+		}
+		switch {
+		case result.isComplete:
+		case result.isMissedWrite:
+			r.missed.add(s.Runtime, result.keys)
+		default:
+			r.scheduleRetry(result.keys)
+		}
+	}
+	r.running = r.running.Subtract(record.RangeSet(nil).Add(finished...))
+}
+
+// scheduleRetry queues the keys of a failed comparison. After a change of view, they may be in several states.
+func (r *repairScheduler) scheduleRetry(keys record.Range) {
+	s := r.service
+	ledger := &s.Membership.GetStanding().Ledger
+	switch ledger.GetState(keys) {
+	case voting.StateComplete:
+		r.completeRetries.add(s.Runtime, keys)
+		return
+	case voting.StateIncomplete:
+		r.undecidedRetries.add(s.Runtime, keys)
+	default:
+		r.firstRetries.add(s.Runtime, keys)
+	}
+	// Those two queues only delay keys that are due, which complete ones never are. The periodic check covers them, unless they have lacked space.
+	if short := s.ListShortKeys().Intersect(record.RangeSet{keys}); len(short) > 0 {
+		if complete := short.Intersect(ledger.ListKeys(voting.StateComplete)); len(complete) > 0 {
+			r.completeRetries.add(s.Runtime, complete...)
+		}
+	}
+}
+
+// runPass starts the comparisons that are due at now.
+func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Instant) {
+	s, due := r.service, standing.Ledger.ListDueKeys(now)
+	if standing.View != r.previous.View || standing.LeasedAt != r.previous.LeasedAt {
+		r.firstRetries.reset()
+		r.undecidedRetries.reset()
+		outside := standing.Retained.Complement()
+		s.clearCellAlarm(alarmPossibleLoss, outside)
+		s.clearCellAlarm(alarmFull, outside)
+		s.shortage.removeObsolete(standing.Retained, now)
+	}
+	r.firstRetries.takeDueKeys(now)
+	r.undecidedRetries.takeDueKeys(now)
+	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
+	due = due.Subtract(waiting).Subtract(r.listAwaitingConfirmation(standing, now))
+	r.window.roundTrip, r.incompleteWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
+	if !standing.Ledger.IsCatchingUp() {
+		r.window = ringWindow{}
+	} else if ringCount := standing.Ring.GetRingCount(); !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
+		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, waiting)
+	}
+	incomplete := standing.Ledger.ListKeys(voting.StateIncomplete)
+	due = due.Subtract(incomplete).Add(r.incompleteWindow.selectKeys(now, standing.Ring.GetRingCount(),
+		due.Intersect(incomplete).Subtract(r.running), r.running.Intersect(incomplete), waiting)...)
+	r.collectRequests(standing, now)
+	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
+	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt {
+		due = due.Add(startable.Intersect(standing.Ledger.ListKeys(voting.StateComplete))...)
+		r.requested, r.requestedAt = r.requested.Subtract(startable), now.Add(minComparisonInterval)
+	}
+	confirmed := r.unconfirmed.Subtract(standing.Unconfirmed).Subtract(r.running)
+	due, r.unconfirmed = due.Add(confirmed.Intersect(incomplete)...).Subtract(r.running), r.unconfirmed.Subtract(confirmed)
+	r.running, r.previous = r.running.Add(due...), standing
+	// A departure merges cells. The votes in the part that the node has must not wait for the copy of the part that it has gained.
+	// Incomplete keys vote now, but would wait after a lapse of the lease, which does not stop a running comparison.
+	held := due.Intersect(standing.Ledger.ListInterruptedCompleteKeys().Add(incomplete...))
+	for _, cell := range slices.AppendSeq(slices.Collect(standing.Ring.SplitCells(held)), standing.Ring.SplitCells(due.Subtract(held))) {
+		if standing.Unconfirmed.Overlaps(cell.Range) {
+			r.unconfirmed = r.unconfirmed.Add(cell.Range)
+		}
+		s.Runtime.Go(func() {
+			r.results.Push(comparisonResult{keys: cell.Range, isComplete: s.compareCell(cell)})
+			s.repairSignal.Notify()
+		})
+	}
+	if len(r.running)+len(r.requested)+len(r.completeRetries.keys) == 0 {
+		r.completeRetries.backoff.Reset()
+	}
+}
+
+// listAwaitingConfirmation returns the gained keys while a take-over is being confirmed. Their comparisons would delay that, and with it writes,
+// and would fail at the members that lack the new view.
+func (r *repairScheduler) listAwaitingConfirmation(standing *membership.Standing, now sched.Instant) record.RangeSet {
+	if len(standing.Unconfirmed) == 0 {
+		r.confirmationDueAt = 0
+	} else if r.confirmationDueAt == 0 {
+		r.confirmationDueAt = now.Add(maxConfirmationWait - 5*r.service.Client.GetBaseRoundTrip())
+	}
+	if now >= r.confirmationDueAt {
+		return nil
+	}
+	return standing.Ledger.ListKeys(voting.StateFetching)
+}
+
+// collectRequests adds the cells that have a reason for another comparison to requested.
+func (r *repairScheduler) collectRequests(standing *membership.Standing, now sched.Instant) {
+	s, requested := r.service, slices.Concat(r.completeRetries.takeDueKeys(now), r.displaced.takeDueKeys(now))
+	hinted := s.takeHintedKeys()
+	if len(hinted) > 0 {
+		r.missed.backoff.Reset()
+	}
+	if hinted = hinted.Add(r.missed.takeDueKeys(now)...); len(hinted) > 0 {
+		requested = append(requested, hinted...)
+		for part := range standing.Ring.SplitCells(hinted.Intersect(standing.Ledger.ListDeferredKeys())) {
+			r.startMissedWrites(part)
+		}
+	}
+	isResolveDue, hasFormerHolder := r.resolveAt != 0 && now >= r.resolveAt, false
+	for holder := range standing.Ledger.WalkFormerHolders() {
+		if !slices.ContainsFunc(holder.Keys, standing.Responsibility.Overlaps) {
+			continue
+		}
+		// A displaced member hands its records over itself. After a departure, the successors may hold records that no other member has.
+		if hasFormerHolder = true; isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(standing.GetMember(holder.Position)) {
+			requested = append(requested, holder.Keys...)
+			if r.requestedAt < now && len(r.requested) == 0 {
+				maxDelay := min(time.Duration(standing.ActiveCount+1)*departureDelayPerMember, maxDepartureDelay)
+				r.requestedAt = now.Add(time.Duration(sched.DrawInt(s.Runtime, int(maxDelay))))
+			}
+		} else if isResolveDue {
+			requested = append(requested, holder.Keys...)
+		} else if holder.IsAddedSince(r.previous.Ledger.GetEpoch()) {
+			r.displaced.add(s.Runtime, holder.Keys...)
+		}
+	}
+	if isResolveDue || !hasFormerHolder {
+		r.resolveAt = 0
+	} else if r.resolveAt == 0 {
+		r.resolveAt = now.Add(sched.AddJitter(s.Runtime, s.Network.LeaseDuration()))
+	}
+	r.requested = r.requested.Add(listTouchedCells(standing, record.RangeSet(nil).Add(requested...))...)
+}
+
+// startMissedWrites fetches a hinted key of a deferred cell. A hint that names more than single keys needs the whole cell.
+func (r *repairScheduler) startMissedWrites(part placement.Cell) {
+	s := r.service
+	if part.Range.First != part.Range.Last {
+		s.endDeferral(part.Range, "this node has missed many writes")
+		return
+	}
+	s.Runtime.Go(func() {
+		r.results.Push(comparisonResult{keys: part.Range, isComplete: s.fetchMissedWrites(part), isMissedWrite: true})
+		s.repairSignal.Notify()
+	})
+}
+
+// isInGroups reports whether member, which may be nil, is active or joining.
+func isInGroups(member *identity.Member) bool {
+	return member != nil && member.State != identity.StateLeaving
+}
+
+func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
+	next := now.Add(r.service.Network.DepartureTimeout())
+	if deadline, found := r.previous.Ledger.FindNextDeadline(now); found {
+		next = min(next, deadline)
+	}
+	for _, queue := range []*retryQueue{&r.firstRetries, &r.undecidedRetries, &r.completeRetries, &r.missed, &r.displaced} {
+		if len(queue.keys) > 0 {
+			next = min(next, queue.retryAt)
+		}
+	}
+	if len(r.requested.Subtract(r.running)) > 0 {
+		next = min(next, r.requestedAt)
+	}
+	if r.window.isWithholding || r.incompleteWindow.isWithholding {
+		next = min(next, now.Add(minSlotDuration/2))
+	}
+	if r.confirmationDueAt > now {
+		next = min(next, r.confirmationDueAt)
+	}
+	if r.resolveAt != 0 {
+		next = min(next, r.resolveAt)
+	}
+	return next
+}

@@ -1,0 +1,167 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/store"
+)
+
+// replacementTable has the state of each damaged copy that awaits its replacement. The zero value is empty.
+type replacementTable struct {
+	mutex  sync.Mutex // protects the fields below
+	states map[record.Key]replacementState
+	// damaged has the keys of the latest listDue, and unreplaced those of them with lacksSpace, in ascending order.
+	damaged, unreplaced []record.Key
+}
+
+type replacementState struct {
+	backoff sched.Backoff
+	retryAt sched.Instant
+	// corruptSince, unless zero, is the first of the latest attempts at which the node had a lease and read wrong bytes from the copy.
+	corruptSince sched.Instant
+	// failingSince is the first attempt.
+	failingSince sched.Instant
+	// lacksSpace reports that a good copy did not fit at the latest attempt.
+	lacksSpace bool
+	// isUnsaved is the result of isUnsavedCopyDue at the latest attempt.
+	isUnsaved bool
+}
+
+// listDue forgets the copies that are not in damaged, which is in ascending order, and returns those whose next attempt is due at now.
+func (t *replacementTable) listDue(damaged []record.Key, now sched.Instant) (due []record.Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	states := make(map[record.Key]replacementState, len(damaged))
+	t.damaged, t.unreplaced = damaged, nil
+	for _, key := range damaged {
+		if states[key] = t.states[key]; now >= states[key].retryAt {
+			due = append(due, key)
+		}
+		if states[key].lacksSpace {
+			t.unreplaced = append(t.unreplaced, key)
+		}
+	}
+	t.states = states
+	return due
+}
+
+func (t *replacementTable) getState(key record.Key) replacementState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.states[key]
+}
+
+func (t *replacementTable) updateState(key record.Key, change func(*replacementState)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.states[key]
+	change(&state)
+	t.states[key] = state
+}
+
+// hasUnreplacedCopy reports whether keys has a damaged copy whose replacement does not fit.
+func (t *replacementTable) hasUnreplacedCopy(keys record.Range) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return containsAnyKey(keys, t.unreplaced)
+}
+
+// hasDamagedCopy reports whether keys had a damaged copy at the latest listDue.
+func (t *replacementTable) hasDamagedCopy(keys record.Range) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return containsAnyKey(keys, t.damaged)
+}
+
+func containsAnyKey(keys record.Range, ascending []record.Key) bool {
+	index, _ := slices.BinarySearchFunc(ascending, keys.First, record.Key.Compare)
+	return index < len(ascending) && keys.Contains(ascending[index])
+}
+
+// ListUnreplacedCells returns the node's cells with a damaged copy whose replacement does not fit. The node is no copy of those.
+func (s *Service) ListUnreplacedCells() (cells record.RangeSet) {
+	if !s.replacements.hasUnreplacedCopy(record.FullRange) {
+		return nil
+	}
+	standing := s.Membership.GetStanding()
+	for cell := range standing.Ring.SplitCells(standing.Retained) {
+		if s.replacements.hasUnreplacedCopy(cell.Range) {
+			cells = record.AppendRange(cells, cell.Range)
+		}
+	}
+	return cells
+}
+
+// replaceDamaged reads good copies of keys from the network. The store keeps the damaged bytes until then.
+func (s *Service) replaceDamaged(keys []record.Key) {
+	slices.SortFunc(keys, record.Key.Compare)
+	tasks := sched.NewTaskGroup(s.Runtime, concurrentReplacementCount)
+	for _, key := range keys {
+		tasks.Go(func() { s.replaceCopy(key) })
+	}
+	tasks.Wait()
+}
+
+// replaceCopy downloads nothing that the store could not take. The attempts back off while the copy stays damaged.
+func (s *Service) replaceCopy(key record.Key) {
+	_, readErr := s.Store.Get(key)
+	entry, isStored := s.findEntry(key)
+	if readErr == nil || !isStored { // The read error was transient, or the copy has been pruned.
+		return
+	}
+	hasSpace := s.hasSpaceFor(entry.Size)
+	if hasSpace {
+		if data, err := s.ReadForCheck(key); err == nil && s.Store.Has(key) {
+			s.Governor.Pace(qos.ClassRepair, len(data))
+			s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
+		}
+	}
+	isUnsaved := !store.IsCorruption(readErr) && s.isUnsavedCopyDue(key, s.replacements.getState(key).failingSince)
+	now := s.Runtime.Now()
+	s.replacements.updateState(key, func(state *replacementState) {
+		state.backoff.First, state.backoff.Max = maintenanceInterval, s.Network.LeaseDuration()
+		state.retryAt, state.failingSince = now.Add(state.backoff.NextDelay()), cmp.Or(state.failingSince, now)
+		state.lacksSpace, state.isUnsaved = !hasSpace, isUnsaved
+		if !store.IsCorruption(readErr) || !s.Membership.GetStanding().HasLease(now) {
+			state.corruptSince = 0
+		} else if state.corruptSince == 0 {
+			state.corruptSince = now
+		}
+	})
+}
+
+// ListIrreparable returns the stored copies that a leaver need not wait for, and that have been neither replaced nor pruned:
+// they have had wrong bytes at every read for a departure timeout, or lasting read errors and no saved record.
+func (s *Service) ListIrreparable() []record.Key {
+	return s.listDamaged(func(state replacementState) bool { return s.isLasting(state.corruptSince) || state.isUnsaved })
+}
+
+// isIrreparable reports whether the copy of key had had wrong bytes for a departure timeout at the latest maintenance.
+func (s *Service) isIrreparable(key record.Key) bool {
+	return s.isLasting(s.replacements.getState(key).corruptSince)
+}
+
+func (s *Service) isLasting(since sched.Instant) bool {
+	return since != 0 && s.Runtime.Now().Sub(since) >= s.Network.DepartureTimeout()
+}
+
+// ListUnreadable returns the stored copies that have awaited their replacement for a departure timeout, and may be intact copies of saved records.
+func (s *Service) ListUnreadable() []record.Key {
+	return s.listDamaged(func(state replacementState) bool {
+		return state.corruptSince == 0 && !state.isUnsaved && s.isLasting(state.failingSince)
+	})
+}
+
+// listDamaged returns the damaged copies whose states isListed accepts.
+func (s *Service) listDamaged(isListed func(replacementState) bool) []record.Key {
+	damaged := s.Store.ListDamaged(maxDamagedPerRound)
+	s.replacements.mutex.Lock()
+	defer s.replacements.mutex.Unlock()
+	return slices.DeleteFunc(damaged, func(key record.Key) bool { return !isListed(s.replacements.states[key]) })
+}

@@ -1,0 +1,93 @@
+package replication
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+const (
+	ringWindowSize = 2
+	// A ring with a failed comparison keeps its slot for minSlotDuration. One whose comparisons go on loses it after maxSlotDuration.
+	minSlotDuration = time.Second
+	maxSlotDuration = 4 * time.Second
+	// A round trip above overloadRoundTrip shows that the node or its peers are overloaded. Every ring then keeps its slot for
+	// overloadFactor times the excess, and at most maxOverloadDuration.
+	overloadRoundTrip   = 150 * time.Millisecond
+	overloadFactor      = 10
+	maxOverloadDuration = 15 * time.Second
+)
+
+// ringWindow limits the rings on which a node catches up at a time.
+// When a whole network starts, comparisons of all rings at once would fail for as long as some neighbors are down, and their
+// handshakes and retries can delay heartbeats until leases lapse, which restarts the catch-up.
+// See journal/decisions/ring-catch-up.md. The zero value is the initial state.
+type ringWindow struct {
+	slots         []ringSlot
+	nextRingIndex int
+	// selectedCount is the number of rings that have been selected so far, repetitions included.
+	selectedCount int
+	// isWithholding reports that the last call of selectKeys left some keys out.
+	isWithholding bool
+	// roundTrip is the current time for a control request. The owner sets it.
+	roundTrip time.Duration
+}
+
+type ringSlot struct {
+	keys     record.Range
+	openedAt sched.Instant
+}
+
+// trySelectAll reports whether every ring may start now that a group has been found running. That is so once, and only if the group
+// is on one of the first rings. The node has then restarted alone; a group that is found later may just have started too.
+func (w *ringWindow) trySelectAll(ringCount int) bool {
+	if w.selectedCount == 0 || w.selectedCount > ringWindowSize {
+		return false
+	}
+	w.selectedCount += ringCount
+	return true
+}
+
+// selectKeys returns the part of due whose comparison may start at now. running and failed are the keys that are being compared or await a retry.
+func (w *ringWindow) selectKeys(now sched.Instant, ringCount int, due, running, failed record.RangeSet) record.RangeSet {
+	w.slots = slices.DeleteFunc(w.slots, func(slot ringSlot) bool {
+		elapsed := now.Sub(slot.openedAt)
+		if elapsed < min(overloadFactor*(w.roundTrip-overloadRoundTrip), maxOverloadDuration) {
+			return false
+		}
+		isUnfinished := failed.Overlaps(slot.keys) || due.Overlaps(slot.keys)
+		return elapsed >= maxSlotDuration || !running.Overlaps(slot.keys) && (!isUnfinished || elapsed >= minSlotDuration)
+	})
+	withheld := due
+	for _, slot := range w.slots {
+		withheld = withheld.Subtract(record.RangeSet{slot.keys})
+	}
+	for ; len(withheld) > 0 && len(w.slots) < ringWindowSize; w.nextRingIndex = (w.nextRingIndex + 1) % ringCount {
+		if keys := placement.GetRingRange(w.nextRingIndex, ringCount); withheld.Overlaps(keys) {
+			w.selectedCount++
+			w.slots, withheld = append(w.slots, ringSlot{keys, now}), withheld.Subtract(record.RangeSet{keys})
+		}
+	}
+	w.isWithholding = len(withheld) > 0
+	return due.Subtract(withheld)
+}
+
+// newGroupProbe returns a function that takes the answers for one cell. It sets hasFoundRunningGroup once enough members
+// have reported that they are complete, so soon that they are not overloaded.
+func (s *Service) newGroupProbe() func(*wire.SummaryAnswer) {
+	var completeCount atomic.Int32
+	deadline := s.Runtime.Now().Add(stragglerDelay)
+	return func(answer *wire.SummaryAnswer) {
+		if answer != nil && answer.Report.Disk == voting.DiskComplete && completeCount.Add(1) == quorum.Intersecting &&
+			s.Runtime.Now() < deadline && !s.hasFoundRunningGroup.Swap(true) {
+			s.repairSignal.Notify()
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package voting
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+)
+
+// NearbyEvictions is what a source's member table says about the evictions near a cell.
+// It outlasts the ledgers that name those members as former holders, which can be lost with the disks of a whole group.
+type NearbyEvictions struct {
+	_ struct{} `cbor:",toarray"`
+	// Evicted has the members that have not returned, left or been revoked.
+	Evicted []Tenure
+	// Returned has the members that have returned and are not active yet. They change no group, so the asker may not know of them.
+	Returned []placement.Position
+}
+
+// accountsFor reports whether the source has had the records of evicted, or names it as a former holder.
+func (s *Source) accountsFor(evicted Tenure) bool {
+	return s.Report.Disk == DiskComplete || s.Report.HasHistory && slices.ContainsFunc(s.Report.Nearby.Evicted, func(known Tenure) bool {
+		return known.Position == evicted.Position && known.Incarnation >= evicted.Incarnation
+	})
+}
+
+// appendForgottenEvictions appends the evicted members near the cell that no source accounts for to evicted.
+func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
+	isExamined := map[Tenure]bool{}
+	for _, source := range s.Sources {
+		for _, tenure := range source.Report.Nearby.Evicted {
+			if !isExamined[tenure] && !slices.Contains(evicted, tenure) && s.isForgotten(tenure) {
+				evicted = append(evicted, tenure)
+			}
+			isExamined[tenure] = true
+		}
+	}
+	return evicted
+}
+
+func (s *Survey) isForgotten(evicted Tenure) bool {
+	// A node drops its history of a cell when it leaves the group, so only a dishonest source claims one from outside.
+	isAccounting := func(source Source) bool { return s.Group.Contains(source.Position) && source.accountsFor(evicted) }
+	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone &&
+		(!s.hasCredibleHistory() || !slices.ContainsFunc(s.Sources, isAccounting))
+}
+
+// hasCredibleHistory reports whether more sources have completed the cell with their present disks than may lie.
+func (s *Survey) hasCredibleHistory() bool {
+	count := 0
+	for _, source := range s.Sources {
+		if source.Report.Disk == DiskComplete || source.Report.HasHistory {
+			count++
+		}
+	}
+	return count >= quorum.Intersecting
+}
+
+// appendSilentReturners appends the returned members near the cell that are not sources to silent.
+func (s *Survey) appendSilentReturners(silent []placement.Position) []placement.Position {
+	for _, source := range s.Sources {
+		for _, position := range source.Report.Nearby.Returned {
+			if s.findSource(position) == nil && !slices.Contains(silent, position) {
+				silent = append(silent, position)
+			}
+		}
+	}
+	return silent
+}

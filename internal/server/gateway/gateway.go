@@ -1,0 +1,180 @@
+// Package gateway serves a node's HTTP interface: records, imported trees, status, metrics and the dashboard.
+//
+// Invariants:
+//   - The node receives a record only after its whole body has arrived and has been hashed.
+//   - Stored bytes are never served with a media type that a browser executes.
+//   - Every request other than GET and HEAD passes the checks of accessPolicy.authorizeWrite.
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+)
+
+const (
+	// headerTimeout bounds the arrival of a request's header. readBody extends the deadline for a body.
+	headerTimeout = 30 * time.Second
+	// responseTimeout covers the slowest permitted upload and the node's 30 s. streamWriter extends it for a stream.
+	responseTimeout = 3 * time.Minute
+	idleTimeout     = 2 * time.Minute
+	maxHeaderBytes  = 16 << 10
+
+	// budgetBytes bounds the memory of all request bodies and, separately, of all reads.
+	budgetBytes = 256 << 20
+	// minRequestBytes is the least that a request takes from a budget, which bounds concurrency at 4,096.
+	minRequestBytes     = 64 << 10
+	maxConcurrentChecks = 16
+	maxConcurrentRelays = 64
+)
+
+// Config configures a Gateway.
+type Config struct {
+	Node    api.Node
+	Network api.Network
+	// PruneLogDirectory is the node's prune-log directory, which the gateway only reads.
+	PruneLogDirectory string
+	// Token, if set, is required for every write and check, on loopback too.
+	// If it is empty, only loopback clients can make such requests.
+	Token string
+	// AdminToken is required for a leave, and is also accepted in place of Token. If it is empty, every leave is refused.
+	AdminToken string
+	// DataDirectory is the absolute path at which the node's owner finds AdminToken.
+	DataDirectory string
+	// ListenAddress is the host:port that the listener is bound to. Empty means loopback.
+	ListenAddress string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Gateway is the HTTP interface of one node.
+type Gateway struct {
+	node              api.Node
+	network           api.Network
+	surveys           surveyCache
+	relayBudget       *semaphore.Weighted
+	dataDirectory     string
+	pruneLogDirectory string
+	logger            *slog.Logger
+	access            accessPolicy
+	uploadBudget      *semaphore.Weighted
+	readBudget        *readBudget
+	checkBudget       *semaphore.Weighted
+	revocationMutex   sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
+	stallTimeout      time.Duration
+	headRetryTimeout  time.Duration
+	metrics           *metrics
+	dashboard         *dashboard
+	routes            *http.ServeMux
+	server            *http.Server
+}
+
+// handler serves a request. It returns an error only if it has not started the response.
+type handler func(http.ResponseWriter, *http.Request) error
+
+// New returns a gateway that does not listen yet.
+func New(config Config) *Gateway {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	g := &Gateway{
+		node:              config.Node,
+		network:           config.Network,
+		relayBudget:       semaphore.NewWeighted(maxConcurrentRelays),
+		dataDirectory:     config.DataDirectory,
+		pruneLogDirectory: config.PruneLogDirectory,
+		logger:            config.Logger,
+		access:            newAccessPolicy(config.ListenAddress, config.Token, config.AdminToken),
+		uploadBudget:      semaphore.NewWeighted(budgetBytes),
+		readBudget:        newReadBudget(),
+		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
+		stallTimeout:      defaultStallTimeout,
+		headRetryTimeout:  defaultHeadRetryTimeout,
+		metrics:           newMetrics(config.Node),
+		dashboard:         &dashboard{node: config.Node, pruneLogDirectory: config.PruneLogDirectory},
+		routes:            http.NewServeMux(),
+	}
+	for pattern, serve := range g.listRoutes() {
+		g.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { g.writeError(w, r, serve(w, r)) })
+	}
+	g.server = &http.Server{
+		Handler:        g,
+		ConnContext:    attachConnection,
+		ReadTimeout:    headerTimeout,
+		WriteTimeout:   responseTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	return g
+}
+
+func (g *Gateway) listRoutes() map[string]handler {
+	return map[string]handler{
+		"POST /v1/records":         g.writeRecord,
+		"PUT /v1/records/{key}":    g.writeRecord,
+		"GET /v1/records/{key}":    g.readRecord,
+		"POST /v1/check":           g.checkCopies,
+		"GET /v1/status":           g.serveStatus,
+		"GET /v1/members":          g.serveMembers,
+		"GET /v1/local/keys":       g.serveLocalKeys,
+		"GET /v1/local/directory":  g.serveDataDirectory,
+		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
+		"POST /v1/members/sync":    g.syncMembers,
+		"POST /v1/revocations":     g.applyRevocations,
+		"GET /v1/prune-log":        g.listPruneLog,
+		"GET /v1/prune-log/{name}": g.servePruneLogFile,
+		"GET /ipfs/{path...}":      g.serveTree,
+		"GET /v1/dashboard":        g.dashboard.serve,
+		"GET /{$}":                 newAssetHandler("dashboard.html", "text/html; charset=utf-8"),
+		"GET /dashboard.js":        newAssetHandler("dashboard.js", "text/javascript; charset=utf-8"),
+		"GET /dashboard.css":       newAssetHandler("dashboard.css", "text/css; charset=utf-8"),
+		"GET /openapi.yaml":        newAssetHandler("openapi.yaml", "application/yaml"),
+		"GET /metrics":             g.metrics.serve,
+		"GET /healthz":             serveLiveness,
+		"GET /readyz":              g.serveReadiness,
+
+		"GET /v1/network":                             g.serveNetworkStatus,
+		"GET /v1/members/{position}/prune-log":        g.listMemberLog,
+		"GET /v1/members/{position}/prune-log/{name}": g.serveMemberLogFile,
+	}
+}
+
+// Serve accepts connections on listener until it fails, or until Close is called, after which it returns nil.
+func (g *Gateway) Serve(listener net.Listener) error {
+	stop := make(chan struct{})
+	defer close(stop)
+	go g.dashboard.sampleUntil(stop)
+	if err := g.server.Serve(coalescingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve gateway on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// Close closes the listener and every connection.
+func (g *Gateway) Close() error { return g.server.Close() }
+
+// ServeHTTP implements http.Handler.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header()["X-Content-Type-Options"] = noSniff
+	if err := g.access.authorize(r); err != nil {
+		discardBody(w, r)
+		g.writeError(w, r, err)
+	} else if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, recordPathPrefix) {
+		// The hottest route skips the ServeMux, which cleans the path and allocates for wildcards.
+		g.writeError(w, r, g.readRecord(w, r))
+	} else if escapedPath := r.URL.EscapedPath(); cleanPath(escapedPath) != escapedPath {
+		g.serveUncleanPath(w, r)
+	} else {
+		g.routes.ServeHTTP(w, r)
+	}
+}

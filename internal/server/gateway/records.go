@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
+)
+
+const (
+	recordPathPrefix = "/v1/records/"
+	// maxCheckBytes is about twice the size of a request with api.MaxCheckCount keys.
+	maxCheckBytes = 128 * api.MaxCheckCount
+)
+
+func parseKey(r *http.Request) (record.Key, error) {
+	key, err := record.ParseKey(strings.TrimPrefix(r.URL.Path, recordPathPrefix))
+	if err != nil {
+		return key, newError(schema.CodeBadRequest, "%v", err)
+	}
+	return key, nil
+}
+
+func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error) {
+	defer observeDuration(g.metrics.writeDuration, time.Now())
+	var expectedKey record.Key
+	hasKey := r.Method == http.MethodPut
+	if hasKey {
+		if expectedKey, err = parseKey(r); err != nil {
+			discardBody(w, r)
+			return err
+		}
+	}
+	return g.consumeBody(w, r, record.MaxSize, func(body []byte) error {
+		item := record.New(body)
+		if hasKey && item.Key != expectedKey {
+			return newError(schema.CodeHashMismatch, "body of %d bytes has SHA-256 %s, expected %s", len(body), item.Key, expectedKey)
+		}
+		result, err := g.node.WriteRecord(item)
+		if err != nil {
+			return err
+		}
+		if !hasKey {
+			w.Header().Set("Location", recordPathPrefix+item.Key.String())
+		}
+		return writeJSON(w, http.StatusCreated, result)
+	})
+}
+
+func (g *Gateway) readRecord(w http.ResponseWriter, r *http.Request) error {
+	key, err := parseKey(r)
+	if err != nil {
+		return err
+	}
+	response, err := g.readBudget.startDownload(w)
+	if err != nil {
+		return err
+	}
+	defer response.finish()
+	return g.serveRecord(response, r, key, binaryType)
+}
+
+func (g *Gateway) serveRecord(w *download, r *http.Request, key record.Key, contentType []string) error {
+	defer observeDuration(g.metrics.readDuration, time.Now())
+	data, err := g.node.ReadRecord(key, w.reserve)
+	if err != nil {
+		return err
+	}
+	header := w.Header()
+	setContentHeaders(header, contentType)
+	values := []string{formatETag(key), formatDigest(key), strconv.Itoa(len(data))}
+	header["Etag"], header["Repr-Digest"] = values[0:1:1], values[1:2:2]
+	if r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil {
+		return serveContent(w, r, bytes.NewReader(data))
+	}
+	header["Accept-Ranges"], header["Content-Length"] = byteRanges, values[2:]
+	writeCoalesced(w, r, data)
+	return nil
+}
+
+// setContentHeaders marks a response as stored content: immutable, and in an opaque origin without scripts.
+func setContentHeaders(header http.Header, contentType []string) {
+	header["Content-Type"], header["Cache-Control"], header["Content-Security-Policy"] = contentType, immutableCaching, sandboxPolicy
+}
+
+func formatETag(key record.Key) string {
+	text := append(make([]byte, 0, 2*record.KeySize+2), '"')
+	return string(append(hex.AppendEncode(text, key[:]), '"'))
+}
+
+// formatDigest returns the Repr-Digest value (RFC 9530) of the record with key.
+func formatDigest(key record.Key) string {
+	text := append(make([]byte, 0, 2*record.KeySize), "sha-256=:"...)
+	return string(append(base64.StdEncoding.AppendEncode(text, key[:]), ':'))
+}
+
+func (g *Gateway) checkCopies(w http.ResponseWriter, r *http.Request) error {
+	return g.consumeBody(w, r, maxCheckBytes, func(body []byte) error {
+		var request schema.CheckRequest
+		if err := decodeJSON(body, &request); err != nil {
+			return err
+		}
+		if len(request.Keys) == 0 || len(request.Keys) > api.MaxCheckCount {
+			return newError(schema.CodeBadRequest, "\"keys\" has %d elements, expected 1 to %d", len(request.Keys), api.MaxCheckCount)
+		}
+		if !g.checkBudget.TryAcquire(1) {
+			return newError(schema.CodeBusy, "%d checks are in progress, which is the limit", maxConcurrentChecks)
+		}
+		defer g.checkBudget.Release(1)
+		results := g.node.CheckCopies(request.Keys)
+		for index := range results {
+			results[index].Provers = replaceNil(results[index].Provers)
+		}
+		return writeJSON(w, http.StatusOK, schema.CheckResponse{Results: results})
+	})
+}

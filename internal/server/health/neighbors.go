@@ -1,0 +1,197 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+const (
+	// routineProbeCount is the number of neighbors that a round probes without a suspicion, and maxProbeCount the most that it probes with one.
+	routineProbeCount = 4
+	maxProbeCount     = 128
+	// halvingCongestion halves maxProbeCount, and twice that leaves a third.
+	halvingCongestion = 10 * time.Millisecond
+	// downFailureCount is the number of consecutive unanswered probes from which a neighbor counts as down.
+	downFailureCount = 2
+	// suspectInterval is the number of rounds between two probes of a member of a degraded cell.
+	suspectInterval = 2
+	// isolationSampleCount random neighbors are all down with a chance of 1 in a million if half of the network is.
+	isolationSampleCount = 20
+)
+
+type neighbor struct {
+	position     placement.Position
+	probedRound  int
+	failureCount int
+	// hasReport is false until the neighbor has sent the fields below. It is assumed to hold its cells until then.
+	hasReport    bool
+	held         Spans
+	isDiskFailed bool
+	version      string
+}
+
+type trackedCell struct {
+	span         Span
+	others       []*neighbor
+	includesSelf bool
+}
+
+// Tracker chooses which of a node's neighbors to probe, and counts the live copies of its cells from the results.
+// Probing each of 450 neighbors twice a minute would cost 30 times the heartbeats, so it samples them, and follows up on every cell that looks degraded.
+// The zero value is ready.
+type Tracker struct {
+	// IsCatchingUp suspends the follow-ups of a node with many neighbors. When a whole network starts, most neighbors fail at first, and the follow-ups would delay the catch-up.
+	IsCatchingUp bool
+	// Congestion is rpc.Client.GetCongestion. Probes that time out in an overloaded network cause follow-ups, which must not add to the overload.
+	Congestion time.Duration
+
+	round     int
+	cells     []trackedCell
+	neighbors map[placement.Position]*neighbor
+	// order has the neighbors, least recently probed first.
+	order []*neighbor
+}
+
+// SetCells replaces the cells of the node at self. drawInt returns a random integer below its argument.
+func (t *Tracker) SetCells(self placement.Position, cells []placement.Cell, drawInt func(int) int) {
+	known := t.neighbors
+	t.cells, t.neighbors = make([]trackedCell, len(cells)), map[placement.Position]*neighbor{}
+	for index, cell := range cells {
+		t.cells[index] = trackedCell{span: NewSpan(cell.Range), includesSelf: cell.Group.Contains(self)}
+		for _, position := range cell.Group {
+			if position == self {
+				continue
+			}
+			member := cmp.Or(t.neighbors[position], known[position])
+			if member == nil {
+				member = &neighbor{position: position}
+				t.order = slices.Insert(t.order, drawInt(len(t.order)+1), member)
+			}
+			t.neighbors[position], t.cells[index].others = member, append(t.cells[index].others, member)
+		}
+	}
+	t.order = slices.DeleteFunc(t.order, func(member *neighbor) bool { return t.neighbors[member.position] == nil })
+}
+
+// countMembers returns how many members of the cell work, and its keys by the number of those that hold them. The node itself has held.
+func (c *trackedCell) countMembers(held Spans) (workingCount int, shares api.CopyShares) {
+	holdings, wholeCell := make([]Spans, 0, quorum.GroupSize), Spans{c.span}
+	if c.includesSelf {
+		holdings = append(holdings, held)
+	}
+	for _, member := range c.others {
+		switch {
+		case member.failureCount >= downFailureCount || member.isDiskFailed:
+		case member.hasReport:
+			holdings = append(holdings, member.held)
+		default:
+			holdings = append(holdings, wholeCell)
+		}
+	}
+	return len(holdings), countCopies(c.span, holdings)
+}
+
+// StartRound returns the neighbors to probe now. isStalled reports whether other requests to a member are going unanswered.
+func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool) (probed []placement.Position) {
+	t.round++
+	mayFollowUp := !t.IsCatchingUp || len(t.order) <= maxProbeCount/2
+	limit := max(int(maxProbeCount*halvingCongestion/(halvingCongestion+t.Congestion)), 2*routineProbeCount)
+	isSuspect := map[*neighbor]bool{}
+	for _, cell := range t.cells {
+		// One missing copy is normal, because its repair may be deferred.
+		_, shares := cell.countMembers(held)
+		if shares.SumBelow(quorum.Write+1) > 0 || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount >= downFailureCount || member.isDiskFailed }) {
+			for _, member := range cell.others {
+				isSuspect[member] = true
+			}
+		}
+	}
+	sampleCount := routineProbeCount // Each failure makes others likelier, so it enlarges the sample.
+	for _, member := range t.order {
+		if member.failureCount >= downFailureCount && mayFollowUp {
+			sampleCount = min(sampleCount+routineProbeCount, limit/2)
+		}
+	}
+	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
+	for index, member := range t.order {
+		isUndecided := member.failureCount > 0 && member.failureCount < downFailureCount
+		isDue := mayFollowUp && (isSuspect[member] && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position))
+		if index < sampleCount || isUndecided || isDue && len(probed) < limit {
+			member.probedRound, probed = t.round, append(probed, member.position)
+		}
+	}
+	return probed
+}
+
+// RecordProbe stores the result of a probe. report is nil if the neighbor did not answer, or refused.
+func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, report *wire.Report) {
+	member := t.neighbors[position]
+	if member.failureCount++; hasAnswered {
+		member.failureCount = 0
+	}
+	if report != nil {
+		member.hasReport, member.held, member.version = true, UnpackSpans(report.Held), report.Version
+		member.isDiskFailed = slices.Contains(report.Problems, CodeDiskFailed)
+	}
+}
+
+// GetVersion returns the version that the neighbor at position last reported, if any.
+func (t *Tracker) GetVersion(position placement.Position) string {
+	if member := t.neighbors[position]; member != nil {
+		return member.version
+	}
+	return ""
+}
+
+// Coverage is what the probes so far show.
+type Coverage struct {
+	LiveCopyShares  api.CopyShares
+	UnwritableShare float64
+	NeighborCount   int
+	// Down is in ascending order.
+	Down []placement.Position
+	// IsIsolated reports that neighbors are down, and that all of them or isolationSampleCount have failed since the last round with an answer.
+	IsIsolated bool
+}
+
+// ComputeCoverage describes the cells of a node that has the records of held.
+func (t *Tracker) ComputeCoverage(held Spans) Coverage {
+	coverage, totalShare, answeredRound := Coverage{NeighborCount: len(t.order)}, 0.0, 0
+	for _, member := range t.order {
+		if member.failureCount >= downFailureCount {
+			coverage.Down = append(coverage.Down, member.position)
+		} else if member.failureCount == 0 {
+			answeredRound = max(answeredRound, member.probedRound)
+		}
+	}
+	silentCount := 0
+	for _, member := range t.order {
+		if member.probedRound > answeredRound {
+			silentCount++
+		}
+	}
+	slices.SortFunc(coverage.Down, placement.Position.Compare)
+	coverage.IsIsolated = len(coverage.Down) > 0 && silentCount >= min(len(t.order), isolationSampleCount)
+	for _, cell := range t.cells {
+		workingCount, shares := cell.countMembers(held)
+		for copyCount, share := range shares {
+			coverage.LiveCopyShares[copyCount] += share
+		}
+		if totalShare += cell.span.GetShare(); workingCount < quorum.Write {
+			coverage.UnwritableShare += cell.span.GetShare()
+		}
+	}
+	if totalShare > 0 {
+		coverage.UnwritableShare /= totalShare
+		for index := range coverage.LiveCopyShares {
+			coverage.LiveCopyShares[index] /= totalShare
+		}
+	}
+	return coverage
+}

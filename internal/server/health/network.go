@@ -1,0 +1,94 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+// A large network under churn always has a few unhealthy members, and about 0.006% of its keys below a write quorum of copies.
+const (
+	warningMemberShare = 0.02
+	warningKeyShare    = 0.0002
+	criticalKeyShare   = 0.001
+	// minSafeCopyCount is the number of live copies below which any key is critical.
+	minSafeCopyCount = 3
+)
+
+// EvaluateNetwork returns the status of a network with the present members, from the reports of a survey.
+func EvaluateNetwork(members []*identity.Member, reports []wire.Report) api.NetworkStatus {
+	reportByPosition := make(map[placement.Position]*wire.Report, len(reports))
+	for index := range reports {
+		reportByPosition[reports[index].Position] = &reports[index]
+	}
+	status := api.NetworkStatus{MemberCount: len(members), VersionCounts: map[string]int{}, Nodes: []api.NodeSummary{}}
+	var holdings []Spans
+	for _, member := range members {
+		report := reportByPosition[member.Position()]
+		if report == nil {
+			status.UnsurveyedCount++
+			continue
+		}
+		summary := api.NodeSummary{
+			Position: report.Position, State: member.GetState(), Version: report.Version, Health: report.Health,
+			Problems: slices.DeleteFunc(slices.Clone(report.Problems), isAboutOthers), BlockedCellCount: report.BlockedCellCount, BlockedBy: report.BlockedBy,
+		}
+		if report.Health == "" {
+			status.UnreachableCount++
+			summary.Health, summary.Problems = api.HealthCritical, []api.ProblemCode{CodeUnreachable}
+		} else {
+			status.VersionCounts[report.Version]++
+		}
+		if len(summary.Problems) > 0 {
+			status.Nodes = append(status.Nodes, summary)
+		}
+		holdings = append(holdings, UnpackSpans(report.Held))
+		status.UsedBytes += report.UsedBytes
+		status.CapacityBytes += report.CapacityBytes
+		status.SurplusCount += report.SurplusCount
+		status.SurplusBytes += report.SurplusBytes
+		status.SurplusAgeSeconds = max(status.SurplusAgeSeconds, report.SurplusAgeSeconds)
+		status.BlockedCellCount += report.BlockedCellCount
+	}
+	status.LiveCopyShares = countCopies(Span{End: pointCount}, holdings)
+	status.Health, status.Summary = judgeNetwork(&status)
+	return status
+}
+
+// isAboutOthers reports whether code describes a node's neighbors, which a survey observes directly.
+func isAboutOthers(code api.ProblemCode) bool {
+	return code == CodeNoQuorum || code == CodeFewCopies || code == CodeNeighborsDown
+}
+
+func judgeNetwork(status *api.NetworkStatus) (api.Health, string) {
+	unhealthyCount, hasPossibleLoss := status.UnsurveyedCount, false
+	for _, node := range status.Nodes {
+		if node.Health != api.HealthOK {
+			unhealthyCount++
+		}
+		hasPossibleLoss = hasPossibleLoss || slices.Contains(node.Problems, CodePossibleLoss)
+	}
+	shares := status.LiveCopyShares
+	lowShare, fewestCount := shares.SumBelow(quorum.Write), slices.IndexFunc(shares[:], func(share float64) bool { return share > 0 })
+	summary := fmt.Sprintf("Every key has at least %d live copies.", fewestCount)
+	if lowShare > 0 {
+		summary = fmt.Sprintf("%s of all keys have fewer than %d live copies, and the fewest is %d.", FormatShare(lowShare), quorum.Write, fewestCount)
+	}
+	if unhealthyCount > 0 {
+		summary += fmt.Sprintf(" Members that need attention or did not report: %d of %d.", unhealthyCount, status.MemberCount)
+	}
+	switch {
+	case hasPossibleLoss:
+		return api.HealthCritical, summary + " Absent members may have the only copies of some records."
+	case lowShare > criticalKeyShare || fewestCount < minSafeCopyCount:
+		return api.HealthCritical, summary
+	case lowShare > warningKeyShare || float64(unhealthyCount) > warningMemberShare*float64(status.MemberCount):
+		return api.HealthWarning, summary
+	}
+	return api.HealthOK, summary
+}

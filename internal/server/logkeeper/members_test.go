@@ -1,0 +1,63 @@
+package logkeeper
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
+)
+
+func TestListDifferingMembers(t *testing.T) {
+	buildTable := func(state identity.State, incarnation uint64) []*identity.Member {
+		return []*identity.Member{{State: state, Incarnation: incarnation}}
+	}
+	active, named := buildTable(identity.StateActive, 2), []api.MemberID{{Incarnation: 2}}
+	evicted, namedEvicted := buildTable(identity.StateActive, 2), []api.MemberID{{Incarnation: 2, IsEvicted: true}}
+	evicted[0].Evictions = []identity.EvictionVote{{}}
+	for name, testCase := range map[string]struct {
+		own, other []*identity.Member
+		expected   []api.MemberID
+	}{
+		"missed join":                {active, nil, named},
+		"missed return":              {active, buildTable(identity.StateDeparted, 1), named},
+		"missed leave and return":    {active, buildTable(identity.StateActive, 1), named},
+		"missed activation":          {active, buildTable(identity.StateJoining, 2), nil},
+		"missed leave":               {buildTable(identity.StateDeparted, 2), active, nil},
+		"missed join and eviction":   {evicted, nil, namedEvicted},
+		"missed return and eviction": {evicted, buildTable(identity.StateDeparted, 1), namedEvicted},
+		"known eviction":             {evicted, evicted, nil},
+	} {
+		if actual := listDifferingMembers(testCase.own, computeBucketDigests(testCase.other)); !slices.Equal(actual, testCase.expected) {
+			t.Errorf("%s: listDifferingMembers() = %v, expected %v", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestListingRejectsAWrongDigestCount(t *testing.T) {
+	s, _ := startKeeper(t, 1<<30, 0)
+	if status := wire.Status(s.HandleList(&wire.ListLog{MemberDigests: []uint64{1}}).Kind); status != wire.StatusMalformed {
+		t.Errorf("the listing has status %q, expected %q", status, wire.StatusMalformed)
+	}
+}
+
+func TestListingComparesOnlyTheLatestEvictions(t *testing.T) {
+	members := []*identity.Member{{State: identity.StateActive}}
+	for index := range prunelog.MaxEvictedCount + 1 {
+		certificate := identity.Certificate{Position: placement.Position{byte(min(index, 1)), byte(index)}}
+		members = append(members, &identity.Member{Certificate: certificate, State: identity.StateActive, Evictions: []identity.EvictionVote{{}}})
+	}
+	s := Service{Config: Config{
+		ListMembers: func() []*identity.Member { return members },
+		GetRecordAge: func(position placement.Position) time.Duration {
+			return time.Hour - time.Duration(position[0])*time.Minute
+		},
+	}}
+	if actual := s.listAuditedMembers(); !slices.Equal(actual, slices.Concat(members[:1], members[2:])) {
+		t.Errorf("listAuditedMembers returned %d of %d members, expected all but the oldest eviction", len(actual), len(members))
+	}
+}

@@ -1,0 +1,121 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
+)
+
+// These times are for people, so they do not scale with the network's hour.
+const (
+	// The first rounds follow each other quickly, so that a newcomer soon knows the size of its share.
+	firstProbeInterval = 500 * time.Millisecond
+	probeInterval      = 5 * time.Second
+	probeTimeout       = 4 * time.Second
+)
+
+func (s *Service) runProbes() {
+	var view *membership.View
+	var logged []api.Problem
+	for intervals := (sched.Backoff{First: firstProbeInterval, Max: probeInterval}); ; {
+		snapshot, nextRoundAt := s.assessNode(), s.Runtime.Now().Add(intervals.NextDelay())
+		s.cacheReport(&snapshot)
+		if snapshot.View != view {
+			view = snapshot.View
+			s.trackCells(view)
+		}
+		s.probeNeighbors(view, health.NewSpans(snapshot.Held.Add(snapshot.PreviouslyHeld...)), snapshot.IsCatchingUp)
+		logged = s.logChanges(s.GetStatus(), logged)
+		sched.Sleep(s.Runtime, nextRoundAt.Sub(s.Runtime.Now()))
+	}
+}
+
+func (s *Service) trackCells(view *membership.View) {
+	self, keys := view.Self.Position(), view.Retained
+	if !view.Self.IsPresent() || len(keys) == 0 { // A leaver still needs some members by which to notice that it is cut off.
+		keys = record.RangeSet{record.Span(record.Key(self))}
+	}
+	cells := slices.Collect(view.Ring.SplitCells(keys))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tracker.SetCells(self, cells, func(limit int) int { return sched.DrawInt(s.Runtime, limit) })
+}
+
+// probeNeighbors runs one round, and updates the coverage and the estimate of the archive's size.
+func (s *Service) probeNeighbors(view *membership.View, held health.Spans, isCatchingUp bool) {
+	s.mutex.Lock()
+	s.tracker.IsCatchingUp, s.tracker.Congestion = isCatchingUp, s.Client.GetCongestion()
+	positions := s.tracker.StartRound(held, func(position placement.Position) bool { return s.Client.GetHealth(view.GetMember(position)).IsStalled })
+	s.mutex.Unlock()
+	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout), view.GetMembers(positions)
+	fanout.Quorum = len(members)
+	for _, member := range members {
+		fanout.Send(member, wire.MethodProbe.NewRequest())
+	}
+	var replies []rpc.Reply
+	for reply, ok := fanout.Receive(sched.Forever); ok; reply, ok = fanout.Receive(sched.Forever) {
+		replies = append(replies, reply)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var heldBytes, heldShare float64
+	for _, reply := range replies {
+		report, status := rpc.Decode[wire.Report](reply)
+		if s.tracker.RecordProbe(reply.Peer.Position(), status != wire.StatusNoReply, report); report != nil {
+			heldBytes, heldShare = heldBytes+float64(report.HeldBytes), heldShare+health.UnpackSpans(report.Held).GetShare()
+		}
+	}
+	if s.coverage = s.tracker.ComputeCoverage(held); heldShare > 0 {
+		s.progress.archiveBytes = heldBytes / heldShare
+	}
+}
+
+// HandleGetReport answers wire.MethodGetReport.
+func (s *Service) HandleGetReport() transport.Message { return s.buildReport(new(s.assessNode())) }
+
+// HandleProbe answers wire.MethodProbe. A synchronized node builds one report per round, however many neighbors ask.
+func (s *Service) HandleProbe() transport.Message {
+	if report := s.cachedReport.Load(); report != nil {
+		return *report
+	}
+	return s.HandleGetReport()
+}
+
+func (s *Service) cacheReport(snapshot *Snapshot) {
+	if snapshot.Status.Synchronized && len(snapshot.Pending) == 0 {
+		s.cachedReport.Store(new(s.buildReport(snapshot)))
+	} else {
+		s.cachedReport.Store(nil)
+	}
+}
+
+func (s *Service) buildReport(snapshot *Snapshot) transport.Message {
+	status := &snapshot.Status
+	report := wire.Report{
+		Position: status.Position, Health: status.Health, Version: status.Version,
+		Held: health.NewSpans(snapshot.Held).Pack(), UsedBytes: status.UsedBytes, CapacityBytes: status.CapacityBytes,
+		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
+	}
+	_, report.HeldBytes = s.countRecords(snapshot.Held)
+	for _, problem := range status.Problems {
+		report.Problems = append(report.Problems, problem.Code)
+	}
+	for _, cell := range status.BlockedCells {
+		for _, member := range cell.Members {
+			if len(report.BlockedBy) < quorum.GroupSize && !slices.Contains(report.BlockedBy, member.Position) {
+				report.BlockedBy = append(report.BlockedBy, member.Position)
+			}
+		}
+	}
+	return wire.Encode(wire.StatusOK, &report)
+}

@@ -1,0 +1,41 @@
+package monitor
+
+import (
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+)
+
+// fakeLog is a prune log that is unreadable while count is nil.
+type fakeLog struct{ count *int64 }
+
+func (*fakeLog) GetLostCount() int64 { return 0 }
+
+func (l *fakeLog) GetRecoveredCount() (int64, bool) {
+	if l.count == nil {
+		return 0, false
+	}
+	return *l.count, true
+}
+
+func TestUnreadableLogIsComparedOnlyOnceItHasBeenRead(t *testing.T) {
+	const savedCount = 10
+	for _, loggedCount := range []int64{savedCount, 7} {
+		config, log := Config{Runtime: sched.System{}, FS: memfs.New(1)}, &fakeLog{}
+		if err := vfs.ReplaceFile(config.FS, health.TotalsFile, savedTotals{Version: totalsVersion, DeletionCount: savedCount}.encode()); err != nil {
+			t.Fatal(err)
+		}
+		s := New(config, log, false)
+		if s.totals.update(&api.Status{}); s.GetMissingDeletionCount() != 0 || s.totals.current.DeletionCount != savedCount {
+			t.Errorf("with an unreadable log, %d deletions are missing of %d, expected 0 of %d", s.GetMissingDeletionCount(), s.totals.current.DeletionCount, savedCount)
+		}
+		log.count = &loggedCount
+		if s.totals.update(&api.Status{PrunedCount: loggedCount + 1}); s.GetMissingDeletionCount() != savedCount-loggedCount || s.totals.current.DeletionCount != savedCount+1 {
+			t.Errorf("with %d logged deletions, %d are missing of %d, expected %d of %d", loggedCount, s.GetMissingDeletionCount(), s.totals.current.DeletionCount, savedCount-loggedCount, savedCount+1)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+// handleRequest is the node's transport.Handler.
+func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
+	method := wire.Method(request.Kind)
+	if method <= wire.MethodCompareMembers || method == wire.MethodCompareTombstones {
+		return n.membership.HandleRequest(senderKey, request)
+	}
+	sender := n.membership.FindSender(senderKey)
+	if sender == nil && n.membership.IsKeyRevoked(senderKey) {
+		return n.replication.HandleRevokedRequest(senderKey, request)
+	} else if sender == nil {
+		return wire.StatusUnknownPeer.NewReply()
+	}
+	switch method {
+	case wire.MethodEvict, wire.MethodExcludeLeases:
+		return n.membership.HandleRequest(senderKey, request)
+	case wire.MethodWrite:
+		return wire.Handle(request, func(header *wire.Write) transport.Message {
+			return n.replication.HandleWrite(sender, header, request.Body)
+		})
+	case wire.MethodWritePart:
+		return wire.Handle(request, func(header *wire.WritePart) transport.Message {
+			return n.replication.HandleWritePart(header, request)
+		})
+	case wire.MethodGatherPart:
+		return wire.Handle(request, n.replication.HandleGatherPart)
+	case wire.MethodRead:
+		return wire.Handle(request, n.replication.HandleRead)
+	case wire.MethodReadFirstPart:
+		return wire.Handle(request, n.replication.HandleReadFirstPart)
+	case wire.MethodReadPart:
+		return wire.Handle(request, n.replication.HandleReadPart)
+	case wire.MethodDigestParts:
+		return wire.Handle(request, n.replication.HandleDigestParts)
+	case wire.MethodSummarize:
+		return wire.Handle(request, func(header *wire.Summarize) transport.Message { return n.replication.HandleSummarize(sender, header) })
+	case wire.MethodList:
+		return wire.Handle(request, n.replication.HandleList)
+	case wire.MethodFetch:
+		return wire.Handle(request, func(header *wire.Fetch) transport.Message { return n.replication.HandleFetch(sender, class, header) })
+	case wire.MethodFetchPart:
+		return wire.Handle(request, func(header *wire.FetchPart) transport.Message {
+			return n.replication.Stage.HandlePart(sender.Position(), header)
+		})
+	case wire.MethodReleaseBatch:
+		return wire.Handle(request, func(id *wire.BatchID) transport.Message {
+			return n.replication.Stage.HandleRelease(sender.Position(), *id)
+		})
+	case wire.MethodReadClock:
+		return n.replication.Stage.HandleReadClock()
+	case wire.MethodPush:
+		return wire.Handle(request, func(offered *wire.EntryList) transport.Message { return n.replication.HandlePush(sender, *offered) })
+	case wire.MethodQueryProver:
+		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.prune.HandleQueryProver(sender, header) })
+	case wire.MethodChallenge:
+		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.prune.HandleChallenge(sender, header) })
+	case wire.MethodHintRepair:
+		return wire.Handle(request, n.replication.HandleHintRepair)
+	}
+	return n.handleOperatorRequest(sender, request)
+}

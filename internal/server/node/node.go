@@ -1,0 +1,219 @@
+// Package node assembles a node from its clock, disk and transport. It is the same code in the daemon and in the simulator.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
+	"github.com/fenwick-commons/fenwick/internal/server/monitor"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store"
+)
+
+// Config is a node's identity and settings.
+type Config struct {
+	Network     *identity.Network
+	Key         identity.PrivateKey
+	Certificate identity.Certificate
+	// Addresses are the advertised multiaddresses.
+	Addresses []string
+	// Bootstrap has peers to ask for the member table, in addition to the founders and the saved table.
+	Bootstrap     []transport.Peer
+	CapacityBytes int64
+	Logger        *slog.Logger
+	Tuning        Tuning
+	// ShouldRejoin makes a node that has finished a leave join again.
+	ShouldRejoin bool
+	// Version names the build to operators.
+	Version string
+	// PruneLogRetention is prunelog.DefaultRetention if it is zero.
+	PruneLogRetention time.Duration
+}
+
+// Tuning holds experiment switches. The zero value is the default.
+type Tuning struct {
+	Store       store.Options       `toml:"store"`
+	Replication replication.Options `toml:"replication"`
+	Prune       prune.Options       `toml:"prune"`
+	Background  qos.Options         `toml:"background"`
+}
+
+// Environment is everything through which a node affects the world.
+type Environment struct {
+	Runtime sched.Runtime
+	// FS is rooted at the data directory.
+	FS        vfs.FS
+	Transport transport.Transport
+	// CheckReachable, if not nil, returns an error while no peer can connect to this node. A joining node then takes over nothing.
+	CheckReachable func() error
+	// GetReachabilityAlarm, if not nil, returns an error once peers have failed to connect to this node for a while.
+	GetReachabilityAlarm func() error
+}
+
+// Node is a running node. It stops only with its process.
+type Node struct {
+	config      Config
+	runtime     sched.Runtime
+	account     *quota.Account
+	store       *store.Store
+	log         *prunelog.Log
+	client      *rpc.Client
+	membership  *membership.Service
+	replication *replication.Service
+	prune       *prune.Service
+	monitor     *monitor.Service
+	logKeeper   *logkeeper.Service
+	departed    sched.Signal
+	// getReachabilityAlarm may be nil.
+	getReachabilityAlarm func() error
+}
+
+var _ api.Node = (*Node)(nil)
+
+// Start recovers the data directory, and starts serving peers. A node that is not a member yet starts to join.
+func Start(config Config, environment Environment) (n *Node, err error) {
+	runtime, fs, logger := environment.Runtime, diskhealth.Wrap(environment.Runtime, environment.FS), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if path := config.Tuning.Replication.WritePath; path != "" && path != replication.WritePathFanout && path != replication.WritePathForward {
+		return nil, fmt.Errorf("write_path is %q, expected %q or %q", path, replication.WritePathFanout, replication.WritePathForward)
+	}
+	config.Logger = logger
+	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
+	n.client.SetStableAddresses(config.Network.Founders)
+	n.getReachabilityAlarm = environment.GetReachabilityAlarm
+	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
+		return nil, fmt.Errorf("open the disk quota: %w", err)
+	}
+	n.membership, err = membership.New(membership.Config{
+		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
+		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap, ShouldRejoin: config.ShouldRejoin,
+		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
+		GetStoredBytes: func() int64 { return n.store.GetStats().RecordBytes },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load the membership: %w", err)
+	}
+	n.membership.DialNeighbors()
+	if n.log, err = prunelog.Open(runtime, fs, n.account, config.Network.Authority, config.Key, config.Certificate); err != nil {
+		return nil, fmt.Errorf("open the prune log: %w", err)
+	}
+	storeOptions := config.Tuning.Store
+	storeOptions.MinGeneration = n.membership.GetStanding().Ledger.GetStoreGeneration()
+	if n.store, err = store.Open(runtime, fs, n.account, storeOptions); err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	if n.isStoreEmpty() {
+		n.membership.ReportLostRecords(n.membership.GetStanding().Responsibility) // The list of the store's files may have been removed with them.
+	}
+	n.reportLostFiles()
+	runtime.Go(func() {
+		logger.Error("the disk has failed, so the node does not vote until it restarts", "error", fs.WaitForFailure())
+	})
+	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
+	n.store.SetThrottle(func(bytes int, isCompaction bool) {
+		class := qos.ClassMaintenance
+		if isCompaction {
+			class = qos.ClassRepair // A compaction is the last step of pruning, and small.
+		}
+		governor.Pace(class, bytes)
+	})
+	guard := &prune.Guard{}
+	n.replication = replication.New(replication.Config{
+		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
+		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
+		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes,
+	})
+	n.prune = prune.New(prune.Config{
+		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
+		Store: n.store, Account: n.account, Log: n.log, Governor: governor, Guard: guard, NoteRefusedChallenge: n.replication.NoteRefusedChallenge, Options: config.Tuning.Prune,
+		ReadRecord: n.replication.ReadForCheck,
+	})
+	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
+	n.addOperatorServices(fs)
+	n.client.Serve(n.handleAndObserve)
+	n.membership.Start()
+	n.replication.Start()
+	n.prune.Start()
+	if n.membership.HasLeft() { // The previous process may have stopped before it announced that.
+		runtime.Go(func() {
+			n.membership.TryAnnounceSelf()
+			n.departed.Notify()
+		})
+	} else {
+		runtime.Go(n.runLeave)
+	}
+	runtime.Go(n.runRangeUpdates)
+	return n, nil
+}
+
+func (n *Node) isStoreEmpty() bool { return n.store.GetStats().RecordCount == 0 }
+
+func (n *Node) getDiskFailure() error { return cmp.Or(n.store.GetFailure(), n.log.GetFailure()) }
+
+func (n *Node) checkCapacity() error {
+	return n.config.Network.CheckCapacity(n.config.Certificate, n.config.CapacityBytes)
+}
+
+// WriteRecord implements api.Node.
+func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
+	return n.replication.WriteRecord(item)
+}
+
+// ReadRecord implements api.Node.
+func (n *Node) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
+	return n.replication.ReadRecord(key, admit)
+}
+
+// CheckCopies implements api.Node.
+func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
+	return n.prune.CheckCopies(keys, n.replication.ReadForCheck)
+}
+
+// ListEntries implements api.Node.
+func (n *Node) ListEntries(bounds record.Range, limit int) []record.Entry {
+	return n.store.AppendEntries(nil, bounds, limit)
+}
+
+// ApplyRevocations implements api.Node.
+func (n *Node) ApplyRevocations(revocations []identity.Member) error {
+	if err := n.membership.ApplyRevocations(revocations); err != nil {
+		return fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return nil
+}
+
+// ConfirmRevocations implements api.Node.
+func (n *Node) ConfirmRevocations(revocations []identity.Member) error {
+	if err := n.membership.ConfirmRevocations(revocations); err != nil {
+		return fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return nil
+}
+
+// SetAddresses publishes the node's addresses if they have changed.
+func (n *Node) SetAddresses(addresses []string) { n.membership.SetAddresses(addresses) }
+
+// RetryWithReserve runs write, which creates a small file in the data directory, with the space that the node reserves for a full disk.
+func (n *Node) RetryWithReserve(write func() error) error { return n.account.RetryWithReserve(write) }
+
+// SaveState writes the member table, which shortens the next start, and the count of freed bytes.
+func (n *Node) SaveState() error {
+	_ = n.store.FlushCatalog() // The next start then notices damage to the latest records. A failed disk has its own alarm.
+	return errors.Join(n.membership.SaveTable(), n.monitor.SaveTotals())
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
+	"github.com/fenwick-commons/fenwick/internal/server/monitor"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
+)
+
+var _ api.Network = (*Node)(nil)
+
+// addOperatorServices adds the parts that serve operators and auditors.
+func (n *Node) addOperatorServices(fs *diskhealth.Monitor) {
+	n.monitor = monitor.New(monitor.Config{
+		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
+		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange,
+	}, n.log, n.isStoreEmpty())
+	retention := cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention)
+	n.log.SetRetention(retention)
+	n.logKeeper = logkeeper.Start(logkeeper.Config{
+		Runtime: n.runtime, FS: fs, UnmonitoredFS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger,
+		GetView:    func() *membership.View { return n.membership.GetStanding().View },
+		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
+		Authority: n.config.Network.Authority, FetchRecords: n.membership.FetchRecords, GetRecordAge: n.membership.GetRecordAge,
+		Retention: retention, CapacityBytes: n.config.CapacityBytes,
+		CountMissingDeletions: func() (int64, error) {
+			_, err := n.log.CountLostDeletions()
+			return n.monitor.GetMissingDeletionCount(), err
+		},
+	})
+}
+
+// StartMonitor starts the probes of neighbors, without which the node's health ignores them. No protocol rule depends on it.
+func (n *Node) StartMonitor() { n.monitor.Start() }
+
+func (n *Node) takeSnapshot() monitor.Snapshot {
+	standing := n.membership.GetStanding()
+	snapshot := monitor.Snapshot{Status: n.collectStatus(), View: standing.View, HasLease: standing.HasLease(n.runtime.Now()), IsCatchingUp: standing.Ledger.IsCatchingUp()}
+	snapshot.LacksAddress = n.replication.IsWaitingForAddress()
+	if !standing.Self.IsPresent() || n.getDiskFailure() != nil {
+		return snapshot
+	}
+	// A joining node copies keys before it takes them over.
+	compared := standing.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(standing.Ledger.ListKeys(voting.StateFetching).Intersect(standing.Self.Reach)...)
+	snapshot.Held = compared.Subtract(n.replication.ListShortKeys()).Subtract(n.replication.ListUnreplacedCells())
+	if !snapshot.HasLease {
+		for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys())) {
+			if standing.Ledger.BuildReport(cell.Range, false).HasHistory {
+				snapshot.PreviouslyHeld = record.AppendRange(snapshot.PreviouslyHeld, cell.Range)
+			}
+		}
+	}
+	snapshot.Pending = standing.Retained.Subtract(standing.Responsibility).Add(standing.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
+	return snapshot
+}
+
+// GetStatus implements api.Node.
+func (n *Node) GetStatus() api.Status { return n.monitor.GetStatus() }
+
+// SurveyNetwork implements api.Network.
+func (n *Node) SurveyNetwork() api.NetworkStatus { return n.monitor.SurveyNetwork() }
+
+// ListPruneLog implements api.Network.
+func (n *Node) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
+	return n.logKeeper.ListPruneLog(address)
+}
+
+// ReadPruneLog implements api.Network.
+func (n *Node) ReadPruneLog(address api.PruneLogAddress, name string, offset int64) ([]byte, error) {
+	return n.logKeeper.ReadPruneLog(address, name, offset)
+}
+
+// handleAndObserve is handleRequest, and tells the monitor of each refusal for lack of space.
+func (n *Node) handleAndObserve(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
+	reply := n.handleRequest(sender, class, request)
+	if wire.Status(reply.Kind) == wire.StatusFull {
+		n.monitor.NoteRefusal()
+	}
+	return reply
+}
+
+func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.Message) transport.Message {
+	switch wire.Method(request.Kind) {
+	case wire.MethodGetReport:
+		return n.monitor.HandleGetReport()
+	case wire.MethodProbe:
+		return n.monitor.HandleProbe()
+	case wire.MethodSurvey:
+		return wire.Handle(request, n.monitor.HandleSurvey)
+	case wire.MethodListLog:
+		return wire.Handle(request, n.logKeeper.HandleList)
+	case wire.MethodReadLog:
+		return wire.Handle(request, n.logKeeper.HandleRead)
+	case wire.MethodOfferLog:
+		return wire.Handle(request, func(offer *wire.OfferLog) transport.Message { return n.logKeeper.HandleOffer(sender.Position(), offer) })
+	case wire.MethodKeepLog:
+		return wire.Handle(request, func(header *wire.KeepLog) transport.Message {
+			return n.logKeeper.HandleKeep(sender.Position(), header, request.Body)
+		})
+	}
+	return wire.StatusMalformed.NewReply()
+}

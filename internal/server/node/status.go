@@ -1,0 +1,70 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+)
+
+// collectStatus returns the node's status without its assessment.
+func (n *Node) collectStatus() api.Status {
+	standing := n.membership.GetStanding()
+	status := api.Status{
+		Position: standing.Self.Position(), RingPositions: n.config.Certificate.GetRingPositions(),
+		State: standing.Self.GetState(), NotVotingReason: n.findNotVotingReason(standing),
+		Responsibility: append(record.RangeSet{}, standing.Responsibility...), ActiveMemberCount: standing.ActiveCount,
+		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
+	}
+	status.Deferred = standing.Ledger.ListDeferredKeys()
+	status.LacksLease = !standing.HasLease(n.runtime.Now())
+	status.Voting = status.NotVotingReason == ""
+	status.Synchronized = status.Voting && standing.IsConfirmed() && len(standing.Ledger.ListDueKeys(n.runtime.Now())) == 0
+	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
+	for _, surplus := range standing.Retained.Complement() {
+		count, bytes := n.store.CountRange(surplus)
+		status.SurplusCount, status.SurplusBytes = status.SurplusCount+count, status.SurplusBytes+bytes
+	}
+	stored, replicated := n.store.GetStats(), n.replication.GetStats()
+	status.RecordCount, status.RecordBytes, status.DamagedCount = stored.RecordCount, stored.RecordBytes, stored.DamagedCount
+	status.UnreclaimedBytes, status.PendingRewriteBytes, status.WantedCount = stored.UnreclaimedBytes, stored.PendingRewriteBytes, replicated.WantedCount
+	status.PendingWriteBytes = stored.PendingWriteBytes
+	status.Counters = api.Counters{DiskReadBytes: stored.ReadBytes, DiskWrittenBytes: stored.WrittenBytes, CompactedBytes: stored.CompactedBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
+	status.Counters.BatchReadBytes = stored.BatchReadBytes
+	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
+	n.prune.AddStatus(&status)
+	status.Alarms = append(status.Alarms, replicated.Alarms...)
+	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)
+	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
+	if n.store.HasRestoredData() {
+		status.Alarms = append(status.Alarms, "a store file was put back after the start, so its records are not served and a leave cannot finish: restart the node")
+	}
+	status.Alarms = append(status.Alarms, n.listLeaveAlarms()...)
+	status.Alarms = append(status.Alarms, n.listReachabilityAlarms(status.State)...)
+	if err := n.checkCapacity(); err != nil {
+		status.Alarms = append(status.Alarms, err.Error())
+	}
+	return status
+}
+
+func (n *Node) findNotVotingReason(standing *membership.Standing) string {
+	switch state := standing.Self.GetState(); {
+	case n.getDiskFailure() != nil:
+		return "the disk has failed"
+	case state != identity.StateActive && state != identity.StateJoining:
+		return fmt.Sprintf("the node's state is %s", state)
+	case !standing.HasLease(n.runtime.Now()):
+		return api.ReasonNoLease + ": " + n.membership.ExplainMissingLease()
+	case state == identity.StateJoining && n.checkCapacity() != nil:
+		return "the node enters no group: its capacity is too small for its certificate"
+	case state == identity.StateJoining:
+		return "the node is joining: it is copying its range"
+	case standing.Ledger.IsCatchingUp():
+		return "the node is catching up with its close groups"
+	case !standing.HasSupport(n.runtime.Now()):
+		return api.ReasonNoSupport
+	}
+	return ""
+}

@@ -1,0 +1,252 @@
+package prunelog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// Ways in which a node's log can contradict an earlier copy.
+var (
+	ErrRewritten = errors.New("the log was shortened or rewritten")
+	ErrDiscarded = errors.New("the log was discarded in whole or in part")
+)
+
+// maxDownloadFailureCount consecutive failures end the fetch of a log, because each can cost a timeout if its node has stopped.
+const maxDownloadFailureCount = 8
+
+// Remote serves one node's log.
+type Remote interface {
+	ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error)
+	DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) error
+}
+
+// FetchResult counts the files that a Mirror has fetched.
+type FetchResult struct {
+	DownloadedCount, UnchangedCount int
+	DownloadedBytes                 int64
+}
+
+// Mirror is a directory with copies of the logs of any number of nodes. Different nodes may be fetched concurrently.
+type Mirror struct {
+	directory string
+	// earlierPaths has the files that existed when the mirror was opened.
+	earlierPaths map[placement.Position]map[fileID]string
+	// markers has the markers that existed then.
+	markers map[placement.Position][]marker
+
+	mutex  sync.Mutex // protects result and the directory
+	result FetchResult
+}
+
+// OpenMirror creates directory if necessary, and reads the headers of its files.
+func OpenMirror(directory string) (*Mirror, error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	m := &Mirror{directory: directory, earlierPaths: map[placement.Position]map[fileID]string{}, markers: map[placement.Position][]marker{}}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if parsed, ok := parseMarker(entry.Name()); ok {
+			m.markers[parsed.position] = append(m.markers[parsed.position], parsed)
+		}
+		path := filepath.Join(directory, entry.Name())
+		if filepath.Ext(path) != ".log" || strings.Contains(entry.Name(), conflictInfix) {
+			continue
+		}
+		if _, decoded, err := newOSSource(path).readHeader(); err == nil { // Verify reports the other files.
+			if m.earlierPaths[decoded.pruner.Position] == nil {
+				m.earlierPaths[decoded.pruner.Position] = map[fileID]string{}
+			}
+			m.earlierPaths[decoded.pruner.Position][decoded.id] = path
+		}
+	}
+	return m, err
+}
+
+// GetResult returns the totals of the calls of Fetch.
+func (m *Mirror) GetResult() FetchResult {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.result
+}
+
+// Fetch copies the log of the node at position, except the files that have not changed. It never discards an entry that it
+// has fetched before: it saves a contradicting file beside the copy, and after the other files returns ErrRewritten or ErrDiscarded.
+func (m *Mirror) Fetch(ctx context.Context, position placement.Position, remote Remote) error {
+	var markerErr error
+	if len(m.markers[position]) == 0 { // FetchAll takes files without a marker for those of an earlier version.
+		markerErr = m.saveMarker(m.getMarker(position))
+	}
+	if err := errors.Join(markerErr, m.fetchFiles(ctx, position, remote)); err != nil {
+		return fmt.Errorf("node %s: %w", position, err)
+	}
+	return nil
+}
+
+func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, remote Remote) error {
+	files, err := remote.ListPruneLogFiles(ctx)
+	if err != nil {
+		return err
+	}
+	var servedIDs []fileID
+	var conflicts error
+	isSuperseded, failureCount := map[chainID]bool{}, 0
+	// A file may be forked unless a later one agrees with the mirror. Only a node's own listing has a digest; checkVersions compares kept copies.
+	hasDigest := slices.ContainsFunc(files, func(file client.PruneLogFile) bool { return file.Digest != record.Key{} })
+	mayBeForked := map[chainID]bool{}
+	for _, file := range slices.Backward(files) {
+		// The node chooses the names, so only well-formed ones become paths.
+		id, ok := parseFileName(file.Name)
+		if !ok || isSuperseded[id.chain] {
+			continue
+		}
+		servedIDs = append(servedIDs, id)
+		if !mayBeForked[id.chain] && matchesListing(m.earlierPaths[position][id], file) {
+			m.mutex.Lock()
+			m.result.UnchangedCount++
+			m.mutex.Unlock()
+			continue
+		}
+		var download limitedBuffer
+		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); errors.Is(err, errSuperseded) {
+			isSuperseded[id.chain], servedIDs = true, servedIDs[:len(servedIDs)-1]
+			continue
+		} else if err != nil {
+			isSuperseded[id.chain] = errors.Is(err, errPredecessorsSkipped)
+			conflicts = errors.Join(conflicts, fmt.Errorf("download %s: %w", file.Name, err))
+			if failureCount++; failureCount == maxDownloadFailureCount || ctx.Err() != nil {
+				return conflicts
+			}
+			continue
+		}
+		failureCount = 0
+		err := m.saveCopy(position, id, download.content)
+		mayBeForked[id.chain] = hasDigest && (errors.Is(err, ErrRewritten) || m.earlierPaths[position][id] == "")
+		if conflicts = errors.Join(conflicts, err); err != nil && !errors.Is(err, ErrRewritten) {
+			return conflicts
+		}
+	}
+	return errors.Join(conflicts, checkContinuation(slices.Collect(maps.Keys(m.earlierPaths[position])), servedIDs))
+}
+
+// matchesListing reports whether path has the size of listed, and its digest if it has one. A restored node that repeats its deletions
+// often reaches the same size. The digest of its newest file covers the others through the hash chain.
+func matchesListing(path string, listed client.PruneLogFile) bool {
+	if info, err := os.Stat(path); err != nil || info.Size() != listed.Size {
+		return false
+	} else if listed.Digest == (record.Key{}) {
+		return true
+	}
+	content, err := newOSSource(path).readPrefix(maxFileSize)
+	return err == nil && startsWithFile(content, listed)
+}
+
+// checkContinuation returns ErrDiscarded unless served is one chain, and has the newest file of each chain in earlier.
+func checkContinuation(earlier, served []fileID) (err error) {
+	if index := slices.IndexFunc(served, func(id fileID) bool { return id.chain != served[0].chain }); index >= 0 {
+		err = fmt.Errorf("%w: %s and %s are of different chains", ErrDiscarded, served[0].formatName(), served[index].formatName())
+	}
+	newestIndexes := map[chainID]uint32{}
+	for _, id := range earlier {
+		newestIndexes[id.chain] = max(newestIndexes[id.chain], id.index)
+	}
+	for _, chain := range slices.Sorted(maps.Keys(newestIndexes)) {
+		if newest := (fileID{chain, newestIndexes[chain]}); !slices.Contains(served, newest) {
+			err = errors.Join(err, fmt.Errorf("%w: the node no longer has %s, its newest file at an earlier fetch", ErrDiscarded, newest.formatName()))
+		}
+	}
+	return err
+}
+
+const conflictInfix = ".conflict-"
+
+// saveCopy writes content as the file id of the node at position, unless that would discard a committed entry.
+func (m *Mirror) saveCopy(position placement.Position, id fileID, content []byte) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.result.DownloadedCount++
+	m.result.DownloadedBytes += int64(len(content))
+	path := m.findPath(position, id)
+	local, err := newOSSource(path).readPrefix(maxFileSize)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	// Entries after the last commit marker may be lost in a power failure, so they need not match.
+	if file, err := parseFile(path, local); err == nil && !bytes.HasPrefix(content, local[:max(0, file.committedSize-len(commitMarker))]) && !isRepairOf(file, content) {
+		return saveBranch(path, content)
+	}
+	return renameio.WriteFile(path, content, 0o644)
+}
+
+// findPath returns the path of the file id of the node at position, which may not exist yet.
+func (m *Mirror) findPath(position placement.Position, id fileID) string {
+	if path, isEarlier := m.earlierPaths[position][id]; isEarlier {
+		return path
+	}
+	path := filepath.Join(m.directory, id.formatName())
+	// A node that copies another's chain ID must not displace that node's files.
+	if _, other, err := newOSSource(path).readHeader(); err == nil && other.pruner.Position != position {
+		return filepath.Join(m.directory, fmt.Sprintf("%s-%s", position, id.formatName()))
+	}
+	return path
+}
+
+// saveBranch saves content, which contradicts the file path, beside it. It always returns ErrRewritten.
+func saveBranch(path string, content []byte) error {
+	conflictPath := fmt.Sprintf("%s%s%d.log", path, conflictInfix, len(content))
+	if other, err := os.ReadFile(conflictPath); err == nil && !bytes.Equal(other, content) {
+		conflictPath = fmt.Sprintf("%s%s%d-%.16s.log", path, conflictInfix, len(content), record.ComputeKey(content))
+	}
+	return errors.Join(fmt.Errorf("%w: another version of %s was saved as %s", ErrRewritten, path, conflictPath), saveConflict(path, conflictPath, content))
+}
+
+// saveConflict writes content to conflictPath, and then removes the other conflicting copies of the file path that it extends.
+func saveConflict(path, conflictPath string, content []byte) error {
+	if err := renameio.WriteFile(conflictPath, content, 0o644); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if other := filepath.Join(filepath.Dir(path), entry.Name()); other != conflictPath && strings.HasPrefix(other, path+conflictInfix) {
+			if earlier, readErr := os.ReadFile(other); readErr == nil && bytes.HasPrefix(content, earlier) {
+				err = errors.Join(err, os.Remove(other))
+			}
+		}
+	}
+	return err
+}
+
+// isRepairOf reports whether local is damaged, and content is an intact file that has each of its readable entries.
+func isRepairOf(local *parsedFile, content []byte) bool {
+	return len(local.damage) > 0 && len(content) >= local.size && parseIntactFile(content) != nil && !slices.ContainsFunc(local.entries, func(item entry) bool {
+		other, err := decodeEntry(content, item.offset)
+		return err != nil || other.signature != item.signature
+	})
+}
+
+// limitedBuffer is an io.Writer that refuses more than maxFileSize bytes.
+type limitedBuffer struct{ content []byte }
+
+func (b *limitedBuffer) Write(data []byte) (int, error) {
+	if len(b.content)+len(data) > maxFileSize {
+		return 0, errFileTooLarge
+	}
+	b.content = append(b.content, data...)
+	return len(data), nil
+}

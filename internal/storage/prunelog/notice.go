@@ -1,0 +1,81 @@
+package prunelog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+)
+
+// NoticeKind is a condition that does not make a log invalid.
+type NoticeKind string
+
+// The kinds of notice.
+const (
+	NoticeTornTail      NoticeKind = "torn_tail"
+	NoticeEarlierFiles  NoticeKind = "earlier_files"
+	NoticeNearerPruner  NoticeKind = "nearer_pruner"
+	NoticeRevokedProver NoticeKind = "revoked_prover"
+	NoticeLateDecision  NoticeKind = "late_decision"
+)
+
+var noticeDescriptions = map[NoticeKind]string{
+	NoticeTornTail:      "bytes at the end of a file are a write in progress or cut short by a crash, and were ignored",
+	NoticeEarlierFiles:  "files at the start of a chain were not given; they may have expired or been archived",
+	NoticeNearerPruner:  "deletions have a pruner nearer to the key than a group member, which is correct only if it was leaving or joining",
+	NoticeRevokedProver: "deletions are in batches with a prover that the network file now lists as revoked",
+	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime",
+}
+
+// Notice counts the occurrences of one NoticeKind, and locates the first.
+type Notice struct {
+	Kind  NoticeKind `json:"kind"`
+	Count int64      `json:"count"`
+	File  string     `json:"file"`
+	Entry uint32     `json:"entry"`
+}
+
+// String returns the notice as one line.
+func (n Notice) String() string {
+	return fmt.Sprintf("%d %s (first in %s, entry %d)", n.Count, noticeDescriptions[n.Kind], n.File, n.Entry)
+}
+
+func (v *verification) addNotice(kind NoticeKind, file *parsedFile, number uint32, count int) {
+	if index := slices.IndexFunc(v.report.Notices, func(notice Notice) bool { return notice.Kind == kind }); index >= 0 {
+		v.report.Notices[index].Count += int64(count)
+	} else if count > 0 {
+		v.report.Notices = append(v.report.Notices, Notice{Kind: kind, Count: int64(count), File: file.name, Entry: number})
+	}
+}
+
+// noteIrregularities adds the notices for the deleted keys of current. parties are its group and its pruner, with their rings.
+func (v *verification) noteIrregularities(current *batch, parties []identity.Certificate) {
+	file, number, intent, deleted := current.file, current.entry.number, current.intent, current.findDeleted()
+	v.addNotice(NoticeNearerPruner, file, number, current.countNearerDeletions(parties))
+	if slices.ContainsFunc(intent.Proofs, func(item proof.Proof) bool { return v.revokedPositions[item.Prover] }) {
+		v.addNotice(NoticeRevokedProver, file, number, deleted.Count())
+	}
+	if current.outcome != nil {
+		if age := current.outcome.decidedAt.Sub(intent.ChallengedAt); age < 0 || age > v.options.Network.ProofLifetime() {
+			v.addNotice(NoticeLateDecision, file, number, deleted.Count())
+		}
+	}
+}
+
+// countNearerDeletions returns the deleted keys to which the pruner is nearer than a member of the group. parties are the group and the pruner, with their rings.
+func (b *batch) countNearerDeletions(parties []identity.Certificate) (nearerCount int) {
+	var group []placement.RingPositions
+	for _, member := range parties[:len(b.intent.Group)] {
+		group = append(group, member.GetRingPositions())
+	}
+	pruner, deleted := parties[len(b.intent.Group)].GetRingPositions(), b.findDeleted()
+	for index, key := range b.intent.Keys {
+		isBehindPruner := func(member placement.RingPositions) bool { return pruner.IsNearer(key, member) }
+		if deleted.Get(index) && slices.ContainsFunc(group, isBehindPruner) {
+			nearerCount++
+		}
+	}
+	return nearerCount
+}

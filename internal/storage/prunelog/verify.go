@@ -1,0 +1,225 @@
+package prunelog
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+// fetchConcurrency is the number of concurrent calls of VerifyOptions.FetchRecord.
+const fetchConcurrency = 32
+
+// VerifyOptions are the inputs of a verification.
+type VerifyOptions struct {
+	// Network is the trusted network file.
+	Network *identity.Network
+	// FetchRecord, if it is not nil, returns the bytes of a deleted record, from which its digest is recomputed.
+	// It is called concurrently.
+	FetchRecord func(ctx context.Context, key record.Key) ([]byte, error)
+}
+
+// Report is the result of a verification.
+type Report struct {
+	ChainCount int   `json:"chain_count"`
+	FileCount  int   `json:"file_count"`
+	EntryCount int64 `json:"entry_count"`
+	BatchCount int64 `json:"batch_count"`
+	// DeletionCount is the confirmed deletions, and UnconfirmedCount the proved keys of intents without an outcome.
+	DeletionCount    int64 `json:"deletion_count"`
+	UnconfirmedCount int64 `json:"unconfirmed_count"`
+	// RecomputedCount is the digests that matched the bytes from FetchRecord.
+	RecomputedCount int64 `json:"recomputed_count"`
+	// Problems has the violations. Verification stops after 100.
+	Problems []Problem `json:"problems"`
+	// Notices has what a valid log can contain but an auditor should know.
+	Notices []Notice `json:"notices"`
+}
+
+// verification is the state of one call of Verify. Only problems and recomputedCount are shared with the workers.
+type verification struct {
+	ctx     context.Context
+	options VerifyOptions
+	report  Report
+	// previous is the end of the file that was visited last.
+	previous         *fileEnd
+	certificates     map[identity.Certificate]error
+	nonceLocations   map[proof.Nonce]entryLocation
+	revokedPositions map[placement.Position]bool
+	// chainStarts has the name of the first file of each pruner's chain.
+	chainStarts map[placement.Position]string
+
+	signatureWorkers, fetchWorkers errgroup.Group
+	problems                       problemList
+	recomputedCount                atomic.Int64
+}
+
+type entryLocation struct {
+	file   string
+	number uint32
+}
+
+// Verify checks the logs in paths, which are log files or directories of them, of any number of nodes.
+// The error is nil only if every entry is valid; it has one line per Problem. The nodes may be running.
+func Verify(ctx context.Context, paths []string, options VerifyOptions) (Report, error) {
+	sources, err := findOSSources(paths)
+	if err != nil {
+		return Report{}, err
+	}
+	return verifySources(ctx, sources, options)
+}
+
+// VerifyFS is Verify for the log of the node whose data directory is filesystem.
+func VerifyFS(ctx context.Context, filesystem vfs.FS, options VerifyOptions) (Report, error) {
+	sources, err := findFSSources(filesystem)
+	if err != nil {
+		return Report{}, err
+	}
+	return verifySources(ctx, sources, options)
+}
+
+func verifySources(ctx context.Context, sources []source, options VerifyOptions) (Report, error) {
+	v := &verification{
+		ctx: ctx, options: options, report: Report{Notices: []Notice{}},
+		certificates:     map[identity.Certificate]error{},
+		nonceLocations:   map[proof.Nonce]entryLocation{},
+		chainStarts:      map[placement.Position]string{},
+		revokedPositions: map[placement.Position]bool{},
+	}
+	for _, revocation := range options.Network.Revocations {
+		v.revokedPositions[revocation.Position()] = true
+	}
+	v.signatureWorkers.SetLimit(runtime.GOMAXPROCS(0))
+	v.fetchWorkers.SetLimit(fetchConcurrency)
+	walkFiles(sources, v.problems.add, func(file *parsedFile, _ []*parsedFile) bool {
+		v.checkFile(file)
+		return !v.isStopped()
+	})
+	// The workers report through v.problems and return no error.
+	_, _ = v.signatureWorkers.Wait(), v.fetchWorkers.Wait()
+	v.report.RecomputedCount = v.recomputedCount.Load()
+	v.report.Problems = append([]Problem{}, v.problems.sort()...)
+	if err := ctx.Err(); err != nil {
+		return v.report, err
+	}
+	return v.report, v.problems.join()
+}
+
+func (v *verification) isStopped() bool { return v.problems.isFull() || v.ctx.Err() != nil }
+
+// startCheck runs check on one of workers, and reports its error at item.
+func (v *verification) startCheck(workers *errgroup.Group, file *parsedFile, item *entry, check func() error) {
+	if v.isStopped() {
+		return
+	}
+	workers.Go(func() error {
+		if err := check(); err != nil {
+			v.problems.add(file.newProblem(item, "%v", err))
+		}
+		return nil
+	})
+}
+
+func (v *verification) checkCertificate(certificate identity.Certificate) error {
+	err, ok := v.certificates[certificate]
+	if !ok {
+		err = certificate.Verify(v.options.Network.Authority)
+		v.certificates[certificate] = err
+	}
+	return err
+}
+
+func (v *verification) checkFile(file *parsedFile) {
+	v.report.FileCount++
+	v.report.EntryCount += int64(len(file.entries))
+	if authority := v.options.Network.Authority; file.header.network != authority {
+		v.problems.add(file.newProblem(&file.entries[0], "the log belongs to network %s, expected %s", file.header.network, authority))
+		return
+	}
+	if ringCount := v.options.Network.GetRingCount(); file.header.version != selectVersion(ringCount) {
+		v.problems.add(file.newProblem(&file.entries[0], "the file has format version %d, expected %d with ring_count %d", file.header.version, selectVersion(ringCount), ringCount))
+		return
+	}
+	if err := v.checkCertificate(file.header.pruner); err != nil {
+		v.problems.add(file.newProblem(&file.entries[0], "pruner: %v", err))
+	}
+	v.checkChain(file)
+	batches, malformed := file.decodeBatches()
+	for _, problem := range malformed {
+		v.problems.add(problem)
+	}
+	stated := map[identity.Certificate]identity.Certificate{}
+	for _, current := range batches {
+		v.checkBatch(current)
+		if parties, err := v.checkRings(current, stated); err != nil {
+			v.problems.add(file.newProblem(current.entry, "%v", err))
+		} else {
+			v.noteIrregularities(current, parties)
+		}
+	}
+}
+
+func (v *verification) checkBatch(current *batch) {
+	file, item, intent := current.file, current.entry, current.intent
+	if first, ok := v.nonceLocations[intent.Nonce]; ok {
+		v.problems.add(file.newProblem(item, "nonce %s was already used in entry %d of %s", intent.Nonce, first.number, first.file))
+	} else {
+		v.nonceLocations[intent.Nonce] = entryLocation{file: file.name, number: item.number}
+	}
+	for index, member := range intent.Group {
+		if err := v.checkCertificate(member); err != nil {
+			v.problems.add(file.newProblem(item, "group member %d: %v", index, err))
+		}
+	}
+	v.startCheck(&v.signatureWorkers, file, item, current.verifyProofs)
+
+	deleted := current.findDeleted()
+	v.report.BatchCount++
+	if current.outcome != nil {
+		v.report.DeletionCount += int64(deleted.Count())
+	} else {
+		v.report.UnconfirmedCount += int64(deleted.Count())
+	}
+	for index := range intent.Keys {
+		if v.options.FetchRecord != nil && deleted.Get(index) {
+			v.startCheck(&v.fetchWorkers, file, item, func() error { return v.recomputeDigest(intent, index) })
+		}
+	}
+}
+
+func (b *batch) verifyProofs() error {
+	group := b.intent.listPositions()
+	verifier := proof.NewVerifier(proof.Challenge{
+		Network: b.file.header.network, Pruner: b.file.header.pruner.Position, Group: group, Nonce: b.intent.Nonce, Keys: b.intent.Keys,
+	}, b.intent.Digests)
+	for _, item := range b.intent.Proofs {
+		if err := verifier.Verify(item, b.intent.Group[slices.Index(group, item.Prover)].PublicKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *verification) recomputeDigest(intent *Intent, index int) error {
+	key := intent.Keys[index]
+	data, err := v.options.FetchRecord(v.ctx, key)
+	switch {
+	case err != nil:
+		return fmt.Errorf("fetch deleted record %s: %w", key, err)
+	case record.ComputeKey(data) != key:
+		return fmt.Errorf("fetch deleted record %s: the %d bytes received have another hash", key, len(data))
+	case proof.NewDigester(intent.Nonce).Compute(data) != intent.Digests[index]:
+		return fmt.Errorf("the digest of key %s does not match the record's bytes", key)
+	}
+	v.recomputedCount.Add(1)
+	return nil
+}

@@ -1,0 +1,227 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+const (
+	// One read covers a gap between two entries of up to minReadGap, which costs about one system call to copy,
+	// or of up to the size of the second entry and maxReadGap, which passes a disk's head in a quarter of a seek.
+	minReadGap = 16 << 10
+	maxReadGap = 256 << 10
+	// minVisitCount is the number of records that keeps 16 hash lanes busy.
+	minVisitCount = 64
+	// A batch of up to maxUnstreamedBytes whose records average under minStreamedRecordSize is usually cached,
+	// and large buffers would cost it more processor time than they save.
+	minStreamedRecordSize = 16 << 10
+	maxUnstreamedBytes    = 64 << 20
+)
+
+type batchItem struct {
+	location
+	keyIndex uint32
+	owner    *segment
+}
+
+// span is the items that one read covers.
+type span struct {
+	extent
+	items   []batchItem
+	content []byte
+	isRead  bool
+}
+
+// chunk is the spans that share a buffer.
+type chunk struct {
+	spans  []span
+	buffer *[]byte
+}
+
+// batchReader reads the stored ones of keys in disk order.
+type batchReader struct {
+	*Store
+	keys []record.Key
+	// level is checkPath or checkDevice.
+	level checkLevel
+	// unread ascends by disk order.
+	unread []batchItem
+	ahead  readahead
+	// indexes and contents are the arguments of the next visit.
+	indexes  []int
+	contents [][]byte
+}
+
+// ReadBatch calls visit, in disk order, with the index in keys and the checksum-verified bytes of each intact record.
+// It skips absent and damaged records, and fails the store if a restart would not find a file that it has read.
+// data is valid only during visit, which may block and may call the store.
+func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte)) {
+	s.readChunks(keys, checkPath, visitEach(visit))
+}
+
+func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
+	return func(indexes []int, contents [][]byte) bool {
+		for position, index := range indexes {
+			visit(index, contents[position])
+		}
+		return true
+	}
+}
+
+// ReadChunks is ReadBatch with several records in each call of visit, until visit returns false. contents is parallel to indexes.
+// It is the read behind a proof, and so bypasses the page cache. It holds at most two buffers of streamBufferSize, and fills one while it visits the other. Concurrent calls
+// take turns at the disk by whole buffers, and sorting and merging wait for them.
+func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
+	s.readChunks(keys, checkDevice, visit)
+}
+
+func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(indexes []int, contents [][]byte) bool) {
+	reader := s.newBatchReader(keys, level)
+	var totalBytes int64
+	for _, item := range reader.unread {
+		totalBytes += item.getExtent().getLength()
+	}
+	if totalBytes >= s.options.getMinSortBytes()/2 {
+		now := s.runtime.Now()
+		s.mutex.Lock()
+		s.activity.recordTransfer(now)
+		s.mutex.Unlock()
+	}
+	if totalBytes <= max(2*bufferSize, min(int64(len(reader.unread))*minStreamedRecordSize, maxUnstreamedBytes)) {
+		reader.visitAll(visit)
+		return
+	}
+	var next chunk
+	if level < checkDevice {
+		reader.ahead.unrequested = reader.unread
+	}
+	readNext := func() {
+		s.streamMutex.Lock()
+		defer s.streamMutex.Unlock()
+		next = reader.readChunk(streamBufferSize)
+	}
+	readNext()
+	for tasks, shouldContinue := sched.NewTaskGroup(s.runtime, 1), true; next.buffer != nil; tasks.Wait() {
+		current := next
+		if next = (chunk{}); shouldContinue && len(reader.unread) > 0 {
+			tasks.Go(readNext)
+		}
+		shouldContinue = shouldContinue && reader.visitChunk(current, visit)
+		releaseBuffer(current.buffer)
+	}
+}
+
+func (s *Store) newBatchReader(keys []record.Key, level checkLevel) *batchReader {
+	var items []batchItem
+	var next cursor
+	var owner *segment
+	runInBatches(s.mutex.RLocker(), len(keys), func(index int) {
+		entry := s.index.findNext(&next, &keys[index])
+		if entry == nil {
+			return
+		}
+		if items == nil {
+			items = make([]batchItem, 0, len(keys)-index)
+		}
+		if owner == nil || owner.id != entry.segment {
+			owner = s.getSegment(entry.segment)
+		}
+		items = append(items, batchItem{entry.location, uint32(index), owner})
+	})
+	slices.SortFunc(items, func(a, b batchItem) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
+	return &batchReader{Store: s, keys: keys, level: level, unread: items}
+}
+
+// visitAll is ReadChunks with one buffer of bufferSize, or of one larger record, and without waiting for other readers.
+func (r *batchReader) visitAll(visit func(indexes []int, contents [][]byte) bool) {
+	for shouldContinue := true; shouldContinue && len(r.unread) > 0; {
+		current := r.readChunk(bufferSize)
+		shouldContinue = r.visitChunk(current, visit)
+		releaseBuffer(current.buffer)
+	}
+}
+
+// takeSpan returns the first of items, and those after it that lie close together within maxBytes.
+func takeSpan(items []batchItem, maxBytes int64) span {
+	count, covered := 1, items[0].getExtent()
+	for ; count < len(items) && items[count].owner == items[0].owner; count++ {
+		next := items[count].getExtent()
+		if int64(next.start)-int64(covered.end) > min(max(next.getLength(), minReadGap), maxReadGap) || int64(next.end-covered.start) > maxBytes {
+			break
+		}
+		covered.end = next.end
+	}
+	return span{extent: covered, items: items[:count]}
+}
+
+// readChunk reads the next unread item, and as many more as fit maxBytes. The caller releases the chunk's buffer.
+func (r *batchReader) readChunk(maxBytes int64) (filled chunk) {
+	byteCount, maxSpanBytes := int64(0), int64(bufferSize)
+	if r.level >= checkDevice {
+		maxSpanBytes = prefetchSpanBytes // No prefetch fills the disk's queue.
+	}
+	for len(r.unread) > 0 {
+		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount))
+		if byteCount > 0 && byteCount+next.getLength() > maxBytes {
+			break
+		}
+		filled.spans, r.unread, byteCount = append(filled.spans, next), r.unread[len(next.items):], byteCount+next.getLength()
+	}
+	r.batchReadBytes.Add(byteCount)
+	filled.buffer = acquireBuffer(byteCount)
+	remaining := *filled.buffer
+	for index := range filled.spans {
+		covered := &filled.spans[index]
+		covered.content, remaining = remaining[:covered.getLength()], remaining[covered.getLength():]
+	}
+	for spans := filled.spans; len(spans) > 0; {
+		spans = spans[r.readFirstSegment(spans):]
+	}
+	return filled
+}
+
+// visitChunk visits the intact records of current, in parts that fit the second-level cache if the records are small.
+func (r *batchReader) visitChunk(current chunk, visit func(indexes []int, contents [][]byte) bool) bool {
+	var byteCount int64
+	for index, covered := range current.spans {
+		for _, item := range covered.items {
+			key, end := r.keys[item.keyIndex], item.getExtent().end-covered.start
+			encoded := covered.content[item.offset-covered.start : end : end]
+			data, err := encoded[entryHeaderSize:], error(nil)
+			if !covered.isRead || item.isDamaged() || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
+				data, err = r.readRecord(key, r.level) // It follows a moved record, and updates the damage flag.
+			}
+			if err == nil {
+				r.indexes, r.contents = append(r.indexes, int(item.keyIndex)), append(r.contents, data)
+			}
+		}
+		if byteCount += covered.getLength(); index == len(current.spans)-1 || byteCount >= bufferSize*3/4 && len(r.indexes) >= minVisitCount {
+			if !visit(r.indexes, r.contents) {
+				return false
+			}
+			r.indexes, r.contents, byteCount = r.indexes[:0], r.contents[:0], 0
+		}
+	}
+	return true
+}
+
+// readFirstSegment reads those of spans that share the segment of the first, verifies its path, and returns their number.
+func (r *batchReader) readFirstSegment(spans []span) (count int) {
+	owner := spans[0].items[0].owner
+	for count < len(spans) && spans[count].items[0].owner == owner {
+		count++
+	}
+	// After an error, the records of a span are read one by one. A lost path is a sticky failure.
+	_ = r.files.useFile(owner, func(file vfs.File) error {
+		for index := range spans[:count] {
+			r.prefetchBeyond(spans[index])
+			spans[index].isRead = r.disk.read(file, spans[index].content, spans[index].start, r.level) == nil
+		}
+		return r.disk.fs.VerifyPath(owner.name)
+	})
+	return count
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+// disk runs the store's modifications, and stops them after a failure.
+type disk struct {
+	runtime                 sched.Runtime
+	fs                      *diskhealth.Monitor
+	account                 *quota.Account
+	writtenBytes, readBytes atomic.Int64
+}
+
+func (d *disk) getFailure() error { return wrapFailure(d.fs.GetFailure()) }
+
+func wrapFailure(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrFailed, cause)
+}
+
+// fail makes the first error that it is given sticky, and returns the sticky error.
+func (d *disk) fail(err error) error {
+	d.fs.Fail(err)
+	return d.getFailure()
+}
+
+// modify runs operation, unless the store has failed. Every error is sticky except a lack of space, resources or support.
+func (d *disk) modify(operation func() error) error {
+	if failure := d.getFailure(); failure != nil {
+		return failure
+	}
+	err := operation()
+	if err == nil || vfs.IsNoSpace(err) || diskhealth.IsResourceShortage(err) || errors.Is(err, errors.ErrUnsupported) {
+		return quota.WrapNoSpace(err)
+	}
+	return d.fail(err)
+}
+
+func (d *disk) create(name string) (file vfs.File, err error) {
+	err = d.modify(func() error {
+		file, err = d.fs.Create(name)
+		return err
+	})
+	return file, err
+}
+
+func (d *disk) read(file vfs.File, buffer []byte, offset uint32, level checkLevel) error {
+	readAt := file.ReadAt
+	if level >= checkDevice {
+		readAt = file.ReadUncached
+	}
+	count, err := readAt(buffer, int64(offset))
+	d.readBytes.Add(int64(count))
+	return err
+}
+
+func (d *disk) write(file vfs.File, content []byte, offset int64) error {
+	return d.modify(func() error {
+		count, err := file.WriteAt(content, offset)
+		d.writtenBytes.Add(int64(count))
+		return err
+	})
+}
+
+// truncate durably shortens file. Every error is sticky, because the bytes that remain would be taken for live entries.
+func (d *disk) truncate(file vfs.File, size int64) error {
+	if err := d.account.RetryWithReserve(func() error { return file.Truncate(size) }); err != nil { // Btrfs needs space to cut a file.
+		return d.fail(err)
+	}
+	return d.sync(file)
+}
+
+// sync makes file durable. Every error is sticky, because a second fsync could succeed without the lost data.
+func (d *disk) sync(file vfs.File) error {
+	if err := file.Sync(); err != nil {
+		return d.fail(err)
+	}
+	return d.getFailure()
+}
+
+func (d *disk) syncDirectory() error {
+	err := d.fs.SyncDirectory(directoryName)
+	if err != nil && !diskhealth.IsResourceShortage(err) {
+		return d.fail(err)
+	}
+	return err
+}
+
+// publish durably renames the temporary file of name to name. After an error that is not sticky, nothing has changed.
+func (d *disk) publish(name string) error {
+	if err := d.modify(func() error { return d.fs.Rename(name+temporarySuffix, name) }); err != nil {
+		return err
+	}
+	for {
+		err := d.syncDirectory()
+		if err == nil || errors.Is(err, ErrFailed) { // Otherwise the directory could not be opened, and no fsync has failed.
+			return err
+		}
+		sched.Sleep(d.runtime, minRetryDelay)
+	}
+}
+
+// remove unlinks name, which may be missing already.
+func (d *disk) remove(name string) error {
+	return d.modify(func() error {
+		if err := d.fs.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+}

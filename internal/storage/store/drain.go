@@ -1,0 +1,63 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// drain is the state of a source of a sort or merge. Nothing waits for the space of the copies that the job has moved,
+// so one unlink frees them when it ends, instead of a hole for each. Only removed records get holes meanwhile.
+type drain struct {
+	// holes has the whole blocks of removed records that are yet to be punched, in the order of their removal.
+	holes []extent
+	// remainderBytes is the data of removed records outside whole blocks.
+	remainderBytes int64
+}
+
+// movedCopy is the old copy of a record that the running sort or merge has moved. Keys that share a prefix only cost an early hole.
+type movedCopy struct {
+	keyPrefix uint32
+	location
+}
+
+func getShortPrefix(key *record.Key) uint32 { return uint32(getPrefix(key) >> 32) }
+
+// startDraining marks those of sources that have nothing to reclaim. The caller holds the mutex, as for every function below.
+func (s *Store) startDraining(sources []*segment) {
+	for _, source := range sources {
+		if source.drain == nil && s.getUnreclaimedBytes(source) == 0 {
+			source.drain = &drain{}
+		}
+	}
+}
+
+// reclaimFromDrains has the space of removed, and of its old copy, freed without waiting for the end of the sort or merge.
+func (s *Store) reclaimFromDrains(removed indexEntry, owner *segment) {
+	s.reclaimFromDrain(owner, removed.getExtent())
+	prefix := getShortPrefix(&removed.key)
+	index, _ := slices.BinarySearchFunc(s.movedCopies, prefix, func(moved movedCopy, prefix uint32) int { return cmp.Compare(moved.keyPrefix, prefix) })
+	for ; index < len(s.movedCopies) && s.movedCopies[index].keyPrefix == prefix; index++ {
+		moved := &s.movedCopies[index]
+		if source := s.getSegment(moved.segment); source != nil {
+			s.reclaimFromDrain(source, moved.getExtent())
+			moved.location = location{}
+		}
+	}
+}
+
+// reclaimFromDrain makes source an ordinary segment again if holes cannot free enough of its removed records.
+func (s *Store) reclaimFromDrain(source *segment, removed extent) {
+	draining := source.drain
+	if draining == nil {
+		return
+	}
+	draining.remainderBytes += removed.getLength()
+	if hole := removed.getWholeBlocks(); hole.getLength() > 0 {
+		draining.holes, draining.remainderBytes = append(draining.holes, hole), draining.remainderBytes-hole.getLength()
+	}
+	if s.isPunchUnsupported || draining.remainderBytes > int64(source.dataEnd)/wasteDivisor {
+		source.drain = nil
+	}
+}

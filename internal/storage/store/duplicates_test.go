@@ -1,0 +1,66 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
+)
+
+// countErasedDuplicates removes two records and stores them again before their space is freed. The store then starts
+// without its log, and once more with it. The result is the number of records that it then lacks.
+func countErasedDuplicates(t *testing.T, hasRoom bool) (erasedCount int) {
+	runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 4, 100_000)
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationPunchHole {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		// Each segment has one removed and one current copy, so that neither order of the segments prefers both current ones.
+		f.putEach(records[:2])
+		f.check(f.Put(quota.PriorityRepair, records[2:]))
+		f.remove(records[1:3])
+		f.putEach(records[2:3])
+		f.check(f.Put(quota.PriorityRepair, records[1:2]))
+		f.sleep(settleTime)
+		f.kill()
+		original := f.readFile(tombstoneLogName)
+		removeLog(f)
+		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+			if !hasRoom && operation == memfs.OperationCreate && strings.Contains(name, string(kindSorted)) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		f.check(f.open())
+		f.sleep(settleTime)
+		f.checkContent(records)
+		f.kill()
+		f.check(vfs.ReplaceFile(f.fs, tombstoneLogName, original))
+		f.check(f.open())
+		f.checkLoss("complete log", true)
+		erasedCount = len(records) - f.countReadable(records)
+	})
+	return erasedCount
+}
+
+func TestRestoredLogRemovesNoMovedDuplicate(t *testing.T) {
+	if count := countErasedDuplicates(t, true); count > 0 {
+		t.Errorf("%d records are missing, expected none", count)
+	}
+}
+
+func TestKnownBugRestoredLogRemovesAnUnmovedDuplicate(t *testing.T) {
+	var symptom error
+	if count := countErasedDuplicates(t, false); count > 0 {
+		symptom = fmt.Errorf("%d records are missing", count)
+	}
+	knownbug.Expect(t, "restored-log-removes-duplicate", symptom)
+}

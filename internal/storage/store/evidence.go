@@ -1,0 +1,35 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
+)
+
+// DiskCheck establishes that the records that ReadChunks returns after BeginDiskCheck are on a working disk,
+// in files that a restart would find. Neither follows from a read, which a read-only device or an unlinked file still serves.
+type DiskCheck struct {
+	store  *Store
+	ticket diskhealth.Ticket
+}
+
+// BeginDiskCheck must follow the arrival of the request that the check is for. It never blocks.
+func (s *Store) BeginDiskCheck() DiskCheck { return DiskCheck{s, s.disk.fs.TakeTicket()} }
+
+// StartProbe overlaps the write and fsync that Finish may need with the caller's reads. It never blocks.
+func (c DiskCheck) StartProbe() { c.store.disk.fs.StartProbe(c.ticket) }
+
+// Finish must follow the reads. It returns nil once a write from after BeginDiskCheck is durable and the store has not failed.
+func (c DiskCheck) Finish() error {
+	err := c.store.disk.fs.Confirm(c.ticket)
+	return cmp.Or(c.store.GetFailure(), err)
+}
+
+// VerifyDirectory returns an error if the store has failed, or if a restart would not find its directory. It costs one stat.
+func (s *Store) VerifyDirectory() error {
+	if err := s.GetFailure(); err != nil {
+		return err
+	}
+	_ = s.disk.fs.VerifyPath(tombstoneLogName) // The error is sticky.
+	return s.GetFailure()
+}

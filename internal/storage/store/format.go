@@ -1,0 +1,297 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+const (
+	directoryName = "store"
+	// The format version is the name of an empty file, so that no damaged byte can alter it.
+	formatPrefix  = "format-"
+	formatVersion = 3
+	// gaplessVersion is the format without gap records, which Open upgrades.
+	gaplessVersion = 2
+	// uncatalogedVersion is the format without a catalog, which Open upgrades.
+	uncatalogedVersion = 1
+	tombstoneLogName   = directoryName + "/tombstones"
+	probeName          = directoryName + "/probe"
+	temporarySuffix    = ".tmp"
+
+	// An entry is checksum (8 bytes), size (4), CRC-32C of the data (4), key, data.
+	entryHeaderSize = 16 + record.KeySize
+	maxEntrySize    = entryHeaderSize + record.MaxSize
+	// A footer block is checksum (8 bytes), end of the segment's data (4), item count (4), items.
+	footerHeaderSize = 16
+	// A footer item is key, offset (4 bytes), size (4).
+	footerItemSize      = record.KeySize + 8
+	footerItemsPerBlock = (vfs.BlockSize - footerHeaderSize) / footerItemSize
+	// A tombstone is checksum (8 bytes), salt (8), start (4), end (4). The other log records have the same size.
+	tombstoneSize = 24
+	// maxFileSize keeps every offset, rounded up to a block, within 32 bits.
+	maxFileSize = 1<<32 - vfs.BlockSize
+)
+
+var (
+	byteOrder   = binary.LittleEndian
+	crc32cTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// salt is the random name of a segment. Every checksum in the segment depends on it and on the checksum's
+// offset, so that record bytes, even a copy of a segment, never pass for an entry or a footer.
+type salt uint64
+
+// segmentKind is the order of a segment's entries, and the extension of its file.
+type segmentKind string
+
+const (
+	kindArrival segmentKind = "arrival" // no order
+	kindBulk    segmentKind = "bulk"    // batches, each in key order
+	kindSorted  segmentKind = "sorted"  // key order
+)
+
+func formatMarkerName(version int) string {
+	return path.Join(directoryName, formatPrefix+strconv.Itoa(version))
+}
+
+func formatSegmentName(salt salt, kind segmentKind) string {
+	return fmt.Sprintf("%s/%016x.%s", directoryName, salt, kind)
+}
+
+// parseSegmentName is the inverse of formatSegmentName, and returns false for any other name.
+func parseSegmentName(name string) (salt, segmentKind, bool) {
+	digits, extension, _ := strings.Cut(path.Base(name), ".")
+	value, _ := strconv.ParseUint(digits, 16, 64) // The comparison with name rejects malformed digits.
+	kind := segmentKind(extension)
+	isKnown := kind == kindArrival || kind == kindBulk || kind == kindSorted
+	return salt(value), kind, isKnown && formatSegmentName(salt(value), kind) == name
+}
+
+// computeChecksum returns the checksum that belongs in the first 8 bytes of structure, which lies at offset.
+func (s salt) computeChecksum(structure []byte, offset uint32) uint64 {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(uint64(s) + uint64(offset))
+	_, _ = digest.Write(structure[8:]) // Digest.Write never returns an error.
+	return digest.Sum64()
+}
+
+func (s salt) writeChecksum(structure []byte, offset uint32) {
+	byteOrder.PutUint64(structure, s.computeChecksum(structure, offset))
+}
+
+func (s salt) hasValidChecksum(structure []byte, offset uint32) bool {
+	return byteOrder.Uint64(structure) == s.computeChecksum(structure, offset)
+}
+
+func (s salt) appendEntryHeader(buffer []byte, offset uint32, stored record.Record) []byte {
+	buffer = byteOrder.AppendUint64(buffer, 0)
+	buffer = byteOrder.AppendUint32(buffer, uint32(len(stored.Data)))
+	buffer = byteOrder.AppendUint32(buffer, crc32.Checksum(stored.Data, crc32cTable))
+	buffer = append(buffer, stored.Key[:]...)
+	s.writeChecksum(buffer[len(buffer)-entryHeaderSize:], offset)
+	return buffer
+}
+
+// parseEntryHeader returns the key and size in the header at the start of encoded, and false if it is not one.
+func (s salt) parseEntryHeader(encoded []byte, offset uint32) (record.Key, uint32, bool) {
+	size := byteOrder.Uint32(encoded[8:])
+	if !mayBeEntryHeader(encoded) || !s.hasValidChecksum(encoded[:entryHeaderSize], offset) {
+		return record.Key{}, 0, false
+	}
+	return record.Key(encoded[16:]), size, true
+}
+
+// mayBeEntryHeader is the part of parseEntryHeader that computes no checksum.
+func mayBeEntryHeader(encoded []byte) bool {
+	return byteOrder.Uint32(encoded[8:]) <= record.MaxSize && byteOrder.Uint64(encoded) != 0
+}
+
+// isIntactEntry reports whether encoded, which has the length of the expected entry, is that entry.
+func (s salt) isIntactEntry(encoded []byte, expected indexEntry) bool {
+	return s.isMatchingHeader(encoded, expected, crc32.Checksum(encoded[entryHeaderSize:], crc32cTable))
+}
+
+// isMatchingHeader reports whether encoded starts with the header of the expected entry, whose data has dataChecksum.
+func (s salt) isMatchingHeader(encoded []byte, expected indexEntry, dataChecksum uint32) bool {
+	key, size, isValid := s.parseEntryHeader(encoded, expected.offset)
+	return isValid && key == expected.key && size == expected.getSize() && byteOrder.Uint32(encoded[12:]) == dataChecksum
+}
+
+// encodeFooter returns the footer that lists entries, which ascend by offset, and the span of data that each block lists.
+func (s salt) encodeFooter(entries []indexEntry, dataEnd uint32) (footer []byte, spans []extent) {
+	footer = make([]byte, (len(entries)+footerItemsPerBlock-1)/footerItemsPerBlock*vfs.BlockSize)
+	for position := 0; len(entries) > 0; position += vfs.BlockSize {
+		listed := entries[:min(len(entries), footerItemsPerBlock)]
+		block := byteOrder.AppendUint32(footer[position:position+8], dataEnd)
+		block = byteOrder.AppendUint32(block, uint32(len(listed)))
+		for _, entry := range listed {
+			block = byteOrder.AppendUint32(byteOrder.AppendUint32(append(block, entry.key[:]...), entry.offset), entry.getSize())
+		}
+		s.writeChecksum(block[:vfs.BlockSize], uint32(vfs.RoundUp(int64(dataEnd)))+uint32(position))
+		entries, spans = entries[len(listed):], append(spans, getSpan(listed))
+	}
+	return footer, spans
+}
+
+// getSpan returns the extent from the first of entries to the last, which is empty if there are none.
+func getSpan(entries []indexEntry) extent {
+	if len(entries) == 0 {
+		return extent{}
+	}
+	return extent{entries[0].offset, entries[len(entries)-1].getExtent().end}
+}
+
+// parseFooterHeader returns the end of the segment's data, and false if block, at offset, is not a footer block.
+func (s salt) parseFooterHeader(block []byte, offset uint32) (dataEnd uint32, isValid bool) {
+	dataEnd = byteOrder.Uint32(block[8:])
+	return dataEnd, dataEnd <= offset && byteOrder.Uint32(block[12:]) <= footerItemsPerBlock && s.hasValidChecksum(block, offset)
+}
+
+// appendFooterItems appends the items of a valid block that lie after the last of entries and before dataEnd.
+func appendFooterItems(entries []indexEntry, block []byte, dataEnd uint32) []indexEntry {
+	for index := range int(byteOrder.Uint32(block[12:])) {
+		item := block[footerHeaderSize+index*footerItemSize:]
+		offset, size := byteOrder.Uint32(item[record.KeySize:]), byteOrder.Uint32(item[record.KeySize+4:])
+		if size <= record.MaxSize && offset >= getSpan(entries).end && int64(offset)+entryHeaderSize+int64(size) <= int64(dataEnd) {
+			entries = append(entries, indexEntry{record.Key(item), location{offset: offset, sizeAndFlags: size}})
+		}
+	}
+	return entries
+}
+
+// logRecordKind is added to the seed of a log record's checksum.
+type logRecordKind uint32
+
+const (
+	logTombstone  logRecordKind = iota // start, end
+	logSegment                         // flags, end of the entries
+	logComplete                        // no values: the catalog lists every segment that the store should have
+	logTornGap                         // start, end
+	logLostGap                         // start, end
+	logGeneration                      // the high and the low 32 bits
+)
+
+// The flags of a catalog entry.
+const (
+	sealedFlag = 1 << iota
+	recoveredFlag
+)
+
+func appendLogRecord(buffer []byte, kind logRecordKind, owner salt, first, second uint32) []byte {
+	buffer = byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, 0), uint64(owner))
+	buffer = byteOrder.AppendUint32(byteOrder.AppendUint32(buffer, first), second)
+	owner.writeChecksum(buffer[len(buffer)-tombstoneSize:], uint32(kind))
+	return buffer
+}
+
+func appendExtents(buffer []byte, kind logRecordKind, owner salt, extents extentSet) []byte {
+	for _, current := range extents {
+		buffer = appendLogRecord(buffer, kind, owner, current.start, current.end)
+	}
+	return buffer
+}
+
+func appendCatalogEntry(buffer []byte, owner salt, entry catalogEntry) []byte {
+	if !entry.isListed {
+		return buffer
+	}
+	var flags uint32
+	if entry.isSealed {
+		flags |= sealedFlag
+	}
+	if entry.isRecovered {
+		flags |= recoveredFlag
+	}
+	return appendLogRecord(buffer, logSegment, owner, flags, entry.dataEnd)
+}
+
+// logContent is the intact records of the tombstone log.
+type logContent struct {
+	tombstones map[salt][]extent
+	// correctedTombstones had one damaged byte. They remove nothing, because an earlier version may have indexed their records again.
+	correctedTombstones map[salt][]extent
+	tornGaps, lostGaps  map[salt][]extent
+	catalog             map[salt]catalogEntry
+	isComplete          bool
+	generations         generationsByID
+	// isUncataloged marks the readable log of a store of uncatalogedVersion, in which the absence of a catalog shows no loss.
+	isUncataloged bool
+	// hasReadError reports that a part of the log is left out, and may be readable later.
+	hasReadError bool
+}
+
+func (c logContent) getTombstones(owner salt) extentSet {
+	return extentSet{}.add(c.tombstones[owner]...)
+}
+
+func (c logContent) getGaps(owner salt) gapSet {
+	return gapSet{extentSet{}.add(c.tornGaps[owner]...), extentSet{}.add(c.lostGaps[owner]...)}
+}
+
+// getExplainedData returns the data of owner whose absence is no new loss.
+func (c logContent) getExplainedData(owner salt) extentSet {
+	return c.getTombstones(owner).add(c.correctedTombstones[owner]...).add(c.getGaps(owner).getExtents()...)
+}
+
+// showsLoss reports whether the log is incomplete, or owner has lost data or its catalog entry. A segment that is appended to is cataloged first.
+func (c logContent) showsLoss(owner salt) bool {
+	return c.hasReadError || !c.isComplete || !c.catalog[owner].isListed || len(c.lostGaps[owner]) > 0
+}
+
+// mayLackTombstones reports whether the footer of owner can list removed entries: a tombstone is damaged,
+// or the file was put back after a checkpoint had dropped its records.
+func (c logContent) mayLackTombstones(owner salt) bool {
+	return len(c.correctedTombstones[owner]) > 0 || c.isComplete && !c.catalog[owner].isListed
+}
+
+func parseLog(log []byte) logContent {
+	content := logContent{
+		tombstones: map[salt][]extent{}, correctedTombstones: map[salt][]extent{},
+		tornGaps: map[salt][]extent{}, lostGaps: map[salt][]extent{}, catalog: map[salt]catalogEntry{},
+	}
+	for correctionCount := 0; len(log) >= tombstoneSize; log = log[tombstoneSize:] {
+		encoded := log[:tombstoneSize]
+		if content.addRecord(encoded, content.tombstones) || byteOrder.Uint64(encoded) == 0 || correctionCount == maxCorrectionCount {
+			continue
+		}
+		correctionCount++
+		if corrected := correctLogRecord(encoded); corrected != nil {
+			content.addRecord(corrected, content.correctedTombstones)
+		}
+	}
+	return content
+}
+
+// addRecord returns false if encoded is invalid. It adds a tombstone to tombstones.
+func (c *logContent) addRecord(encoded []byte, tombstones map[salt][]extent) bool {
+	owner, first, second := salt(byteOrder.Uint64(encoded[8:])), byteOrder.Uint32(encoded[16:]), byteOrder.Uint32(encoded[20:])
+	kind, isValid := findLogRecordKind(encoded)
+	switch {
+	case !isValid:
+	case kind == logTombstone:
+		tombstones[owner] = append(tombstones[owner], extent{first, second})
+	case kind == logTornGap:
+		c.tornGaps[owner] = append(c.tornGaps[owner], extent{first, second})
+	case kind == logLostGap:
+		c.lostGaps[owner] = append(c.lostGaps[owner], extent{first, second})
+	case kind == logSegment:
+		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first&sealedFlag != 0, isRecovered: first&recoveredFlag != 0, dataEnd: second})
+	case kind == logGeneration:
+		if c.generations == nil {
+			c.generations = generationsByID{}
+		}
+		c.generations[second] = max(c.generations[second], uint64(first)<<32|uint64(second))
+	default:
+		c.isComplete = true
+	}
+	return isValid
+}

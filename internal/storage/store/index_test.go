@@ -1,0 +1,91 @@
+package store
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+func TestIndexMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	drawKey := func() record.Key { // Many keys share their first 8 bytes.
+		return record.Key{0: byte(random.IntN(8)), 20: byte(random.IntN(32)), 31: byte(random.IntN(32))}
+	}
+	var actual index
+	expected := map[record.Key]indexEntry{}
+	for step := range 200_000 {
+		entry := indexEntry{drawKey(), location{sizeAndFlags: random.Uint32N(record.MaxSize + 1)}}
+		old, isPresent := expected[entry.key]
+		var previous indexEntry
+		var wasPresent bool
+		if isGrowing := step/50_000%2 == 0; isGrowing && random.IntN(4) > 0 {
+			previous, wasPresent = actual.put(entry)
+			expected[entry.key] = entry
+		} else {
+			previous, wasPresent = actual.remove(entry.key)
+			delete(expected, entry.key)
+		}
+		if previous != old || wasPresent != isPresent {
+			t.Fatalf("step %d: previous entry = %v, %t, expected %v, %t", step, previous, wasPresent, old, isPresent)
+		}
+		if bounds := (record.Range{First: drawKey(), Last: drawKey()}); step%1000 == 0 && bounds.IsValid() {
+			keys := slices.DeleteFunc(slices.SortedFunc(maps.Keys(expected), record.Key.Compare), func(key record.Key) bool { return !bounds.Contains(key) })
+			var visited []indexEntry
+			actual.visitRange(bounds, func(entry *indexEntry) bool {
+				visited = append(visited, *entry)
+				return true
+			})
+			count, bytes := actual.countRange(bounds)
+			if !slices.EqualFunc(visited, keys, func(entry indexEntry, key record.Key) bool { return entry == expected[key] }) || count != int64(len(keys)) || bytes != sumSizes(visited) {
+				t.Fatalf("step %d: visited %d and counted %d entries, expected %d", step, len(visited), count, len(keys))
+			}
+		}
+	}
+	for key := range expected {
+		actual.remove(key)
+	}
+	if len(actual.pages) != 0 || actual.count != 0 || actual.bytes != 0 {
+		t.Errorf("empty index has %d pages, %d entries and %d bytes", len(actual.pages), actual.count, actual.bytes)
+	}
+}
+
+func TestIndexPagesStayFull(t *testing.T) {
+	records := makeEqualRecords(1, 100_000, 8)
+	for name, ordered := range map[string][]record.Record{"random": records, "ascending": sortRecords(records)} {
+		var actual index
+		for _, current := range ordered {
+			actual.put(indexEntry{key: current.Key})
+		}
+		if bytesPerRecord := len(actual.pages) * 16384 / len(records); bytesPerRecord > 56 {
+			t.Errorf("%s order takes %d bytes per record, expected at most 56", name, bytesPerRecord)
+		}
+	}
+}
+
+func TestExtentSetMatchesBitmap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	toBitmap := func(extents ...extent) (bitmap uint64) {
+		for _, current := range extents {
+			bitmap |= 1<<current.end - 1<<current.start
+		}
+		return bitmap
+	}
+	drawExtents := func(count int) (extents []extent) {
+		for range count {
+			start := random.Uint32N(50)
+			extents = append(extents, extent{start, start + 1 + random.Uint32N(12)})
+		}
+		return extents
+	}
+	for range 10_000 {
+		first, second, probe := drawExtents(random.IntN(6)), drawExtents(random.IntN(6)), drawExtents(1)[0]
+		difference, expected := extentSet{}.add(first...).subtract(extentSet{}.add(second...)), toBitmap(first...)&^toBitmap(second...)
+		common := expected & toBitmap(probe)
+		if toBitmap(difference...) != expected || difference.covers(probe) != (common == toBitmap(probe)) || difference.overlaps(probe) != (common != 0) {
+			t.Fatalf("%v minus %v = %v, probed with %v", first, second, difference, probe)
+		}
+	}
+}

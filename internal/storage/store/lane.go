@@ -1,0 +1,189 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+type laneID int
+
+// Each lane has its own file and fsync, so that no class of writes waits for another.
+const (
+	laneClientSmall laneID = iota
+	laneClientLarge        // client batches with a large record
+	laneRepair             // repair batches that are small or scattered among stored keys
+	laneBulk               // dense batches
+	// Ranges that the node has gained have their own arrival segments, which then die together.
+	laneGainedSmall
+	laneGainedLarge
+	laneCount
+)
+
+// A group commit takes no further request at these sizes. An upload's fsync waits in the disk's queue for a whole bulk group.
+const (
+	maxArrivalGroupBytes = 16 << 20
+	maxBulkGroupBytes    = 3 << 20
+)
+
+// laneRequest appends records or, if there are none, seals the open segment.
+type laneRequest struct {
+	records     []record.Record
+	storedBytes int64 // reserved by the caller, and charged to the segment on success
+
+	signal sched.Signal
+	isDone bool
+	err    error
+}
+
+// lane appends to one segment at a time by group commit: the request at the head of the queue writes for those behind it.
+type lane struct {
+	store *Store
+	kind  segmentKind
+	// prefillBytes is that of the lane's writers.
+	prefillBytes int64
+	// writer is nil without an open segment. It belongs to the request at the head of the queue.
+	writer *segmentWriter
+
+	mutex sync.Mutex // protects queue
+	queue []*laneRequest
+}
+
+func (l *lane) seal() { _ = l.submit(&laneRequest{}) } // A segment without a footer is scanned at the next Open.
+
+func (l *lane) submit(request *laneRequest) error {
+	l.mutex.Lock()
+	if l.queue = append(l.queue, request); len(l.queue) > 1 {
+		request.signal = l.store.runtime.NewSignal()
+		l.mutex.Unlock()
+		if request.signal.Wait(sched.Forever); request.isDone {
+			return request.err
+		}
+		l.mutex.Lock()
+	}
+	count, maxGroupBytes := 0, int64(maxArrivalGroupBytes)
+	if l.kind == kindBulk {
+		maxGroupBytes = maxBulkGroupBytes
+	}
+	for bytes := int64(0); count < len(l.queue) && bytes < maxGroupBytes; count++ {
+		bytes += l.queue[count].storedBytes
+	}
+	group := slices.Clone(l.queue[:count])
+	l.mutex.Unlock()
+
+	err := l.commitGroup(group)
+
+	l.mutex.Lock()
+	if l.queue = slices.Delete(l.queue, 0, count); len(l.queue) > 0 {
+		l.queue[0].signal.Notify()
+	}
+	l.mutex.Unlock()
+	for _, follower := range group[1:] {
+		follower.isDone, follower.err = true, err
+		follower.signal.Notify()
+	}
+	return err
+}
+
+func (l *lane) commitGroup(group []*laneRequest) (err error) {
+	var records []record.Record
+	var storedBytes int64
+	shouldSeal := false
+	for _, request := range group {
+		records, storedBytes = append(records, request.records...), storedBytes+request.storedBytes
+		shouldSeal = shouldSeal || len(request.records) == 0
+	}
+	if len(records) > 0 {
+		var isFull bool
+		isFull, err = l.appendRecords(records, storedBytes)
+		shouldSeal = shouldSeal || isFull
+	}
+	if shouldSeal && l.writer != nil {
+		l.sealSegment()
+	}
+	return err
+}
+
+func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull bool, err error) {
+	s := l.store
+	if err = s.checkWritable(); err == nil && l.writer == nil {
+		err = l.openSegment()
+	}
+	if err == nil {
+		err = l.writer.writeRecords(records)
+	}
+	if err != nil {
+		return false, err
+	}
+	target, entries, now := l.writer.segment, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
+	s.mutex.Lock()
+	followsPause := target.dataEnd == 0 || now.Sub(target.lastWriteAt) >= idleTimeout/2
+	target.dataEnd, target.lastWriteAt = l.writer.getEnd(), now
+	target.chargedBytes += storedBytes
+	s.mutex.Unlock()
+	s.updateInBatches(len(entries), func(index int) {
+		if replaced, isReplacement := s.indexCopy(entries[index]); isReplacement {
+			s.discardCopy(replaced.location)
+		}
+	})
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rewriteCreditBytes += int64(rewritesPerWrite * float64(storedBytes))
+	if followsPause {
+		s.rewriteSignal.Notify()
+	}
+	// Open scans the unsealed segments, so their size follows that of the store.
+	unitBytes := s.options.SegmentBytes
+	maxBytes := min(max(s.index.bytes/256, unitBytes), 8*unitBytes)
+	if l.kind == kindBulk {
+		s.activity.recordTransfer(now)
+		return int64(target.dataEnd) >= max(maxBytes, 4*unitBytes), nil
+	}
+	s.activity.recordUpload(now, storedBytes, s.options.getBurstBytes())
+	return target.smallBytes >= unitBytes || int64(target.dataEnd) >= max(maxBytes, 8*storedBytes), nil
+}
+
+func (l *lane) openSegment() error {
+	s := l.store
+	created := s.drawSegment(l.kind)
+	file, err := s.disk.create(created.name)
+	if err != nil {
+		return err
+	}
+	if err := s.disk.syncDirectory(); err != nil {
+		_ = file.Close() // The next Open removes the empty file.
+		return err
+	}
+	// The data and the footer are each rounded up to a block.
+	created.state, created.lane, created.chargedBytes = stateAppending, l, edgeBytes+l.prefillBytes
+	s.account.Release(-created.chargedBytes)
+	s.mutex.Lock()
+	s.addSegment(created)
+	s.mutex.Unlock()
+	l.writer = &segmentWriter{disk: s.disk, file: file, segment: created, prefillBytes: l.prefillBytes}
+	if err := s.FlushCatalog(); err != nil {
+		l.sealSegment()
+		return err
+	}
+	return nil
+}
+
+func (l *lane) sealSegment() {
+	s, sealed := l.store, l.writer.segment
+	s.mutex.RLock()
+	dead := sealed.dead.extents
+	s.mutex.RUnlock()
+	spans, err := l.writer.writeFooter(dead) // A failure other than a full disk is sticky, and the entries are durable anyway.
+	_ = l.writer.file.Close()
+	l.writer = nil
+	s.mutex.Lock()
+	sealed.state, sealed.lane, sealed.footerSpans = stateSealed, nil, spans
+	if err == nil {
+		s.setCharge(sealed, sealed.computeFileBytes()-sealed.punchedBytes)
+	}
+	s.mutex.Unlock()
+	s.notifyTasks()
+}

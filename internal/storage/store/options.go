@@ -1,0 +1,56 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+)
+
+const (
+	defaultSegmentBytes = 8 << 20
+	minSegmentBytes     = 16 << 10
+	maxSegmentBytes     = 64 << 20
+	defaultMaxOpenFiles = 256
+)
+
+// Options tunes a Store. The zero value is the default.
+type Options struct {
+	// ArrivalOrder never sorts or merges, so a node that never prunes writes each byte once. It is off because a proof
+	// then takes a seek per record. Turn it on only for comparisons: see journal/decisions/sequential-layout.md.
+	ArrivalOrder bool `toml:"arrival_order"`
+	// SegmentBytes is the amount of small records at which an arrival segment is sealed, 8 MiB by default.
+	// The other sizes of the layout scale with it.
+	SegmentBytes int64 `toml:"segment_bytes"`
+	// MaxOpenFiles is the most idle segment files kept open for reading, 256 by default.
+	MaxOpenFiles int `toml:"max_open_files"`
+	// MinGeneration is an earlier result of GetGeneration. A store that has not continued from it reports a loss.
+	MinGeneration uint64 `toml:"-"`
+}
+
+func (o Options) applyDefaults() (Options, error) {
+	o.SegmentBytes, o.MaxOpenFiles = cmp.Or(o.SegmentBytes, defaultSegmentBytes), cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles)
+	if o.SegmentBytes < minSegmentBytes || o.SegmentBytes > maxSegmentBytes {
+		return o, fmt.Errorf("store option segment_bytes is %d, expected %d to %d", o.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+	}
+	if o.MaxOpenFiles < 0 {
+		return o, fmt.Errorf("store option max_open_files is %d, expected a positive value", o.MaxOpenFiles)
+	}
+	return o, nil
+}
+
+// getSeekBytes returns the least that reading consecutive keys should transfer per seek.
+func (o Options) getSeekBytes() int64 { return o.SegmentBytes / 2 }
+
+// getBurstBytes returns the uploads per idleTimeout that count as a burst.
+func (o Options) getBurstBytes() int64 { return o.SegmentBytes * 3 / 8 }
+
+// getMinBulkBytes returns the smallest batch that is written to a bulk segment.
+func (o Options) getMinBulkBytes() int64 { return o.SegmentBytes / 128 }
+
+// getPrefillBytes returns the most zeros that follow the entries of an open segment of small uploads.
+func (o Options) getPrefillBytes() int64 { return max(o.SegmentBytes/128, edgeBytes) }
+
+// getMinSortBytes returns the least amount that is worth sorting.
+func (o Options) getMinSortBytes() int64 { return o.SegmentBytes / 8 }
+
+// getMaxUnsortedBytes returns the amount of unsorted small records at which sorting no longer waits for a pause.
+func (o Options) getMaxUnsortedBytes() int64 { return 32 * o.SegmentBytes }

@@ -1,0 +1,237 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+)
+
+func TestDamagedByteLosesOnlyItsRecord(t *testing.T) {
+	const recordCount, recordSize = 2*footerItemsPerBlock + 1, 20
+	const dataEnd = recordCount * (entryHeaderSize + recordSize)
+	for _, isSealed := range []bool{false, true} {
+		runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+			records := makeEqualRecords(1, recordCount, recordSize)
+			if f.putEach(records); isSealed {
+				f.check(f.Close())
+			}
+			f.kill()
+			original, name := f.fs, f.listSegments()[0]
+			content, err := vfs.ReadFile(f.fs, name)
+			f.check(err)
+			for offset := int64(0); offset < int64(len(content)); offset += 37 {
+				f.fs = original.Clone()
+				f.flipByte(name, offset)
+				f.check(f.open())
+				expectedCount := recordCount
+				if offset < dataEnd {
+					expectedCount--
+				}
+				if count := f.countReadable(records); count != expectedCount {
+					t.Errorf("sealed %t, damage at offset %d: %d records are readable, expected %d", isSealed, offset, count, expectedCount)
+				}
+				f.kill()
+			}
+		})
+	}
+}
+
+func TestTruncatedOrMissingSegmentLosesOnlyItsRecords(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		first, second := makeEqualRecords(1, 10, 1000), makeEqualRecords(2, 10, 1000)
+		f.putEach(first)
+		name := f.listSegments()[0]
+		f.restart()
+		f.putEach(second)
+		f.modifyFile(name, func(file vfs.File) error { return file.Truncate(5*(entryHeaderSize+1000) + 500) })
+		f.restart()
+		f.checkContent(slices.Concat(first[:5], second))
+		f.kill()
+		f.check(f.fs.Remove(name))
+		f.check(f.open())
+		f.checkContent(second)
+	})
+}
+
+func TestEntriesInsideRecordBytesAreNotRecovered(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		removed := makeEqualRecords(1, 5, 100)
+		f.putEach(removed)
+		name := f.listSegments()[0]
+		content, err := vfs.ReadFile(f.fs, name)
+		f.check(err)
+		content = content[:len(removed)*(entryHeaderSize+100)] // Zeros follow.
+		kept := makeEqualRecords(2, 1, 100)
+		f.putEach(append([]record.Record{record.New(content)}, kept...))
+		f.remove(removed)
+		f.kill()
+		f.flipByte(name, int64(len(content))) // The scan now has to search the copy of the segment for a header.
+		f.check(f.open())
+		f.checkContent(kept)
+	})
+}
+
+func TestDamagedTombstoneAffectsOnlyItsRecord(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 6, 100)
+		f.putEach(records)
+		firstOffset := f.log.size
+		f.remove([]record.Record{records[0], records[2], records[4]})
+		f.flipByte(tombstoneLogName, firstOffset+tombstoneSize+17)
+		f.restart()
+		f.checkContent([]record.Record{records[1], records[2], records[3], records[5]})
+	})
+}
+
+func TestReadErrorDuringRecoveryDestroysNothing(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 100, 1000)
+		f.putEach(records)
+		f.kill()
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.check(f.open())
+		f.sleep(settleTime)
+		f.checkContent(nil)
+		f.fs.SetInterceptor(nil)
+		f.restart()
+		f.checkContent(records)
+	})
+}
+
+func TestSealedSegmentOpensWithoutScan(t *testing.T) {
+	runWithStore(t, Options{SegmentBytes: maxSegmentBytes}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 20, 1<<20)
+		f.putEach(records)
+		f.remove(records[5:8])
+		f.restart()
+		f.kill()
+		counts := f.countOperations()
+		f.check(f.open())
+		if counts[memfs.OperationRead] > 4 || counts[memfs.OperationWrite] > 0 {
+			t.Errorf("Open made operations %v, expected only reads of the tombstones and the footer", counts)
+		}
+		f.checkContent(slices.Concat(records[:5], records[8:]))
+	})
+}
+
+// TestRemovalSurvivesCrashAtEverySync stops a removal, and the compaction and checkpoint that follow it, before each
+// fsync. After a kill, what recovery found must survive a power loss. After a power loss, a commit must hold.
+func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 3*minCheckpointBytes/tombstoneSize, 8)
+		f.putEach(records)
+		records = sortRecords(records)
+		removed, kept := records[:len(records)/2], records[len(records)/2:]
+		var snapshots []*memfs.FS
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSync || operation == memfs.OperationSyncDirectory {
+				snapshots = append(snapshots, f.fs.Clone())
+			}
+			return nil
+		})
+		f.remove(removed)
+		uncommittedCount := len(snapshots)
+		if f.sleep(settleTime); f.log.size != tombstoneSize*int64(2+len(f.segments)) {
+			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog and the generation", f.log.size)
+		}
+		for index, snapshot := range snapshots {
+			for attempt := range 40 {
+				f.kill()
+				if f.fs = snapshot.Clone(); attempt < 4 {
+					f.check(f.open())
+					f.restart()
+				} else if index >= uncommittedCount {
+					f.fs.Crash()
+					f.check(f.open())
+				} else {
+					continue
+				}
+				if count := f.GetStats().RecordCount; count != int64(len(kept)) {
+					t.Errorf("fsync %d, attempt %d: %d records, expected %d", index, attempt, count, len(kept))
+				}
+			}
+		}
+	})
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		f.kill()
+		f.check(f.fs.Rename(formatMarkerName(formatVersion), "store/format-99"))
+		for _, err := range []error{f.open(), ListIntactKeys(f.fs, nil)} {
+			if err == nil || !strings.Contains(err.Error(), "format version 99") {
+				t.Errorf("error = %v, expected one that names format version 99", err)
+			}
+		}
+	})
+}
+
+func TestListIntactKeysVerifiesHashes(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := sortRecords(makeEqualRecords(1, listBatchCount+10, 8))
+		f.check(f.Put(quota.PriorityRepair, append([]record.Record{{Key: record.Key{7}, Data: []byte("wrong key")}}, records...)))
+		f.kill()
+		var listed []record.Key
+		f.check(ListIntactKeys(f.fs, func(key record.Key) error {
+			listed = append(listed, key)
+			return nil
+		}))
+		if !slices.Equal(listed, getKeys(records)) {
+			t.Errorf("ListIntactKeys returned %d keys that differ from the %d expected", len(listed), len(records))
+		}
+	})
+}
+
+// FuzzSegmentParser requires the entries and dead extents of any file to partition its data. With shouldSign it gives
+// every block a valid footer checksum, so that the fuzzer reaches the code behind the checksum.
+func FuzzSegmentParser(f *testing.F) {
+	const testSalt salt = 42
+	var data []byte
+	var entries []indexEntry
+	for _, stored := range makeRecords(1, 0, 5, 300) {
+		entries = append(entries, indexEntry{stored.Key, location{offset: uint32(len(data)), sizeAndFlags: uint32(len(stored.Data))}})
+		data = append(testSalt.appendEntryHeader(data, uint32(len(data)), stored), stored.Data...)
+	}
+	footer, _ := testSalt.encodeFooter(entries, uint32(len(data)))
+	f.Add(data, []byte(nil), false, uint32(0), uint32(0))
+	f.Add(data, bytes.TrimRight(footer, "\x00"), true, uint32(48), uint32(101))
+	f.Fuzz(func(t *testing.T, data, footer []byte, shouldSign bool, deadStart, deadEnd uint32) {
+		file := slices.Clone(data)
+		if len(footer) > 0 {
+			file = append(append(file, make([]byte, -len(file)&(vfs.BlockSize-1))...), footer...)
+			file = append(file, make([]byte, -len(file)&(vfs.BlockSize-1))...)
+		}
+		for offset := int(vfs.RoundUp(int64(len(data)))); shouldSign && offset < len(file); offset += vfs.BlockSize {
+			testSalt.writeChecksum(file[offset:offset+vfs.BlockSize], uint32(offset))
+		}
+		parser, tombstones := segmentParser{file: bytes.NewReader(file), salt: testSalt}, extentSet{}.add(extent{deadStart, deadEnd})
+		content := parser.parse(uint32(len(file)), tombstones, nil)
+		coveredBytes, end := content.dead.getLength(), uint32(0)
+		for _, entry := range content.entries {
+			span := entry.getExtent()
+			if span.start < end || span.end > content.dataEnd || tombstones.overlaps(span) || content.dead.overlaps(span) {
+				t.Fatalf("entry %v overlaps another, a dead extent, or the end %d", span, content.dataEnd)
+			}
+			if len(content.footerSpans) == 0 && !testSalt.isIntactEntry(file[span.start:span.end], entry) {
+				t.Fatalf("scanned entry %v is not intact", span)
+			}
+			coveredBytes, end = coveredBytes+span.getLength(), span.end
+		}
+		if coveredBytes != int64(content.dataEnd) || int(content.dataEnd) > len(file) {
+			t.Fatalf("entries and dead extents cover %d bytes, data ends at %d, file at %d", coveredBytes, content.dataEnd, len(file))
+		}
+		parseLog(file)
+	})
+}

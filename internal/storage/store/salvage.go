@@ -1,0 +1,242 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+// A salvage file has the bytes of a segment's lost gaps, so that the segment can be freed. The store never removes one.
+// It is a sequence of offset in the segment (4 bytes), length (4) and data. The parts that are left out are zeros.
+//
+// Invariant: a lost gap becomes dead space only after its salvage file is durable.
+const salvagePrefix = directoryName + "/lost-"
+
+var (
+	errRestored      = errors.New("a restored file has entries that are not indexed")
+	errUnreadableGap = errors.New("a lost gap is unreadable")
+)
+
+// salvageState is the progress of a segment's salvage in this process. Except for isRestored, only the reclaimer writes it.
+type salvageState struct {
+	isComplete bool
+	// isRestored reports that checkLostData has found an entry.
+	isRestored bool
+	// retryAt is zero until an attempt has failed.
+	retryAt sched.Instant
+	backoff sched.Backoff
+}
+
+// hasUnsalvagedData reports whether g has restored entries, or lost data that no salvage has covered. The caller holds the mutex.
+func (g *segment) hasUnsalvagedData() bool {
+	return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 && !g.salvage.isComplete || g.salvage.isRestored
+}
+
+// checkLostData returns an error unless the lost data of source, and the file after its dataEnd, still have no intact entry. The operator may have
+// restored the file since Open, and only the next Open indexes such entries.
+func (s *Store) checkLostData(source *segment) (err error) {
+	s.mutex.RLock()
+	lost, isRestored := source.gaps.lost.add(source.truncated.gaps.lost...), source.salvage.isRestored
+	dataEnd, removed := source.dataEnd, source.truncated.tombstones
+	s.mutex.RUnlock()
+	if len(lost) == 0 && !source.mayBeTruncated {
+		return nil
+	} else if isRestored {
+		return errRestored
+	}
+	file, err := s.disk.fs.Open(source.name) // A cached handle would not show a replaced file.
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	size := uint32(min(info.Size, maxFileSize))
+	tail := extentSet{}.append(extent{dataEnd, size}).subtract(removed)
+	lost = lost.subtract(extentSet{}.append(extent{size, maxFileSize})) // The parser reads zeros there, which could complete a truncated entry.
+	parser := segmentParser{file: file, salt: source.salt}
+	for _, gap := range lost.add(tail...) {
+		parser.hasReadError = false
+		if parser.scan(gap); parser.hasReadError && lost.overlaps(gap) { // An unreadable footer keeps no file.
+			return errUnreadableGap
+		}
+	}
+	if len(parser.entries) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	source.salvage.isRestored = true
+	return errRestored
+}
+
+// HasRestoredData reports whether a file that was put back since Open is known to need the next Open. It never blocks.
+func (s *Store) HasRestoredData() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.hasUnknownSegment.Load() || slices.ContainsFunc(s.segments, func(current *segment) bool { return current.salvage.isRestored })
+}
+
+// CheckRestoredData looks for segment files and entries that Open did not find, and returns an error if that fails or HasRestoredData holds.
+// A segment that is created or unlinked meanwhile can count as restored until the next call.
+func (s *Store) CheckRestoredData() error {
+	names, err := listDirectory(s.disk.fs)
+	if err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	s.hasUnknownSegment.Store(slices.ContainsFunc(names, func(name string) bool {
+		_, _, isSegment := parseSegmentName(name)
+		return isSegment && !slices.ContainsFunc(s.segments, func(current *segment) bool { return current.name == name })
+	}))
+	// The reloader indexes the entries of a segment with unreadable data.
+	readable := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return len(current.unreadable) > 0 })
+	if s.mutex.RUnlock(); s.HasRestoredData() {
+		return errRestored
+	}
+	for _, current := range readable {
+		if err := s.checkLostData(current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findMissingData returns the losses other than mere read errors. It must precede the background tasks.
+func (s *Store) findMissingData() []string {
+	return slices.DeleteFunc(s.ListLosses(), func(loss string) bool {
+		return slices.ContainsFunc(s.segments, func(current *segment) bool {
+			return len(current.unreadable) > 0 && len(current.truncated.gaps.lost) == 0 && strings.HasPrefix(loss, current.name)
+		})
+	})
+}
+
+// ListMissingData returns the elements of ListLosses that only a restored file can undo. The caller must not modify them.
+func (s *Store) ListMissingData() []string { return s.missingData }
+
+// needsSalvage reports whether the lost gaps of g keep its file from being unlinked or compacted. Until then they stay
+// in the segment, where a resumed copy can complete them. The caller holds the mutex.
+func (s *Store) needsSalvage(g *segment) bool {
+	return g.hasUnsalvagedData() && len(g.unreadable) == 0 &&
+		(g.dead.bytes+g.gaps.lost.getLength() == int64(g.dataEnd) || s.isPunchUnsupported && s.getExcessWaste(g) > 0)
+}
+
+// salvageSegments salvages the segments that need it, and returns the time until the next retry.
+func (s *Store) salvageSegments() time.Duration {
+	var due []*segment
+	s.mutex.RLock()
+	for _, current := range s.segments {
+		if s.needsSalvage(current) {
+			due = append(due, current)
+		}
+	}
+	s.mutex.RUnlock()
+	timeout := sched.Forever
+	for _, current := range due {
+		if s.runtime.Now() >= current.salvage.retryAt {
+			s.salvageSegment(current)
+		}
+		if !current.salvage.isComplete {
+			timeout = min(timeout, max(0, current.salvage.retryAt.Sub(s.runtime.Now())))
+		}
+	}
+	return timeout
+}
+
+// salvageSegment adds the lost gaps of source to its dead space or, after a read error or without room, schedules a retry.
+func (s *Store) salvageSegment(source *segment) {
+	lost := source.gaps.lost // It is constant in a segment without unreadable data.
+	if s.checkLostData(source) != nil || s.files.useFile(source, func(file vfs.File) error { return s.writeSalvageFile(file, source.salt, lost) }) != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		source.salvage.backoff.First, source.salvage.backoff.Max = time.Second, maxReloadDelay
+		source.salvage.retryAt = s.runtime.Now().Add(source.salvage.backoff.NextDelay())
+		return
+	}
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	s.mutex.Lock()
+	source.salvage.isComplete = true
+	source.pendingDeadBytes += lost.getLength()
+	s.isCheckpointDue = true // The log may lack a gap that the reloader has found.
+	s.mutex.Unlock()
+	s.addDeadExtents(source, lost)
+	s.notifyTasks()
+}
+
+// writeSalvageFile durably stores the data of source in lost, unless it is all zeros.
+// The name depends on the content, so a repetition after a crash adds no file, and replaces none with other data.
+func (s *Store) writeSalvageFile(source vfs.File, owner salt, lost extentSet) error {
+	digest, sizeBytes := xxhash.New(), int64(0)
+	err := encodeLostData(source, lost, func(encoded []byte) error {
+		sizeBytes += int64(len(encoded))
+		_, err := digest.Write(encoded)
+		return err
+	})
+	if err != nil || sizeBytes == 0 {
+		return err
+	}
+	spareBytes := (&rewriter{Store: s}).measureSpareBytes(s.account.GetAvailableBytes(quota.PriorityReserve))
+	if sizeBytes > max(minOutputBytes, spareBytes) {
+		return fmt.Errorf("%w: a salvage file needs %d bytes, and %d are spare", quota.ErrFull, sizeBytes, spareBytes)
+	}
+	name := fmt.Sprintf("%s%016x-%016x", salvagePrefix, owner, digest.Sum64())
+	previous, _ := s.disk.fs.Stat(name) // The quota has counted nothing if this fails.
+	var output vfs.File
+	err = s.account.RetryWithReserve(func() (err error) {
+		output, err = s.replaceFile(name, sizeBytes, func(file vfs.File) error {
+			var offset int64
+			return encodeLostData(source, lost, func(encoded []byte) error {
+				offset += int64(len(encoded))
+				return cmp.Or(s.checkWritable(), s.disk.write(file, encoded, offset-int64(len(encoded))))
+			})
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.account.Release(previous.AllocatedBytes - vfs.RoundUp(sizeBytes))
+	return output.Close()
+}
+
+// encodeLostData calls visit with the consecutive parts of the salvage file for lost, which may extend beyond the end of source.
+func encodeLostData(source io.ReaderAt, lost extentSet, visit func(encoded []byte) error) error {
+	parser := segmentParser{file: source}
+	var encoded []byte
+	for _, gap := range lost {
+		for gap.getLength() > 0 {
+			content := parser.read(extent{gap.start, gap.start + uint32(min(gap.getLength(), bufferSize))})
+			if parser.hasReadError {
+				return errUnreadableGap
+			}
+			for encoded = encoded[:0]; len(content) > 0; {
+				part := content[:min(len(content), int(vfs.BlockSize-gap.start%vfs.BlockSize))]
+				if bytes.Count(part, []byte{0}) < len(part) {
+					encoded = append(byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, gap.start), uint32(len(part))), part...)
+				}
+				content, gap.start = content[len(part):], gap.start+uint32(len(part))
+			}
+			if err := visit(encoded); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

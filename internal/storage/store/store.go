@@ -1,0 +1,352 @@
+// Package store keeps records in append-only segment files, with a sorted index in memory. docs/storage.md gives the format.
+//
+// Invariants:
+//   - The index holds only durable copies, so a Put that finds an intact copy has nothing to wait for.
+//   - Every data byte of a segment belongs to an indexed entry, to a pending removal, to a tombstone, or to a gap.
+//   - Space is freed only under a durable tombstone, in a torn write, or in a gap that a salvage file has. A tombstone names a segment and offsets, never a key.
+//   - Only a committed removal or another durable copy yields a tombstone. What a scan fails to find never does.
+//   - A copy that another replaces gets its tombstone only once the other is durable.
+//   - A footer is written only after the entries that it lists are durable.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+var (
+	// ErrNotFound reports a key that is not in the index.
+	ErrNotFound = errors.New("record is not stored")
+	// ErrDamaged reports a stored copy that is unreadable or fails its checksum.
+	ErrDamaged = errors.New("stored record is damaged")
+	// ErrFailed reports that a modification in the data directory failed, or that a file in use was lost.
+	// The store then only reads, until it is opened again.
+	ErrFailed = errors.New("store has failed")
+
+	errClosed = errors.New("store is closed")
+)
+
+const (
+	// lockBatchCount is the most index lookups or updates made in one hold of the mutex.
+	lockBatchCount = 128
+	// scanBatchCount is the most consecutive index entries visited in one hold of the mutex.
+	scanBatchCount = 4096
+)
+
+// Stats is a snapshot of a store's counters.
+type Stats struct {
+	// RecordCount and RecordBytes cover the indexed records, DamagedCount of which are damaged.
+	// DamagedCount also counts each of ListLosses once, until AcknowledgeLosses.
+	RecordCount, RecordBytes, DamagedCount int64
+	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
+	// The copies that a sort or merge has moved count as PendingRewriteBytes instead, until their records are removed.
+	UnreclaimedBytes int64
+	// PendingRewriteBytes is the data that is due to be sorted or merged, and has room for that. It may be on disk twice.
+	PendingRewriteBytes int64
+	// PendingWriteBytes is the space of the records that Put is writing, and has not indexed yet.
+	PendingWriteBytes int64
+	// WrittenBytes is every byte of segments and tombstones written since Open, and ReadBytes every byte read after it.
+	WrittenBytes, ReadBytes int64
+	// BatchReadBytes is the part of ReadBytes for proofs, hand-off, rewrites and checks, as opposed to client reads.
+	BatchReadBytes int64
+	// CompactedBytes is the part of WrittenBytes that was copied to free space.
+	CompactedBytes int64
+	// Failure wraps ErrFailed. It is sticky, except while a write or fsync is only hung.
+	Failure error
+}
+
+// Store is a crash-safe set of records. It is safe for concurrent use.
+type Store struct {
+	runtime  sched.Runtime
+	account  *quota.Account
+	options  Options
+	disk     *disk
+	files    *fileCache
+	lanes    [laneCount]lane
+	log      tombstoneLog
+	throttle atomic.Pointer[func(bytes int, isCompaction bool)]
+	// streamMutex is held while a large batch fills a buffer.
+	streamMutex                            sched.Mutex
+	pendingRewriteBytes, pendingWriteBytes atomic.Int64
+	batchReadBytes                         atomic.Int64
+	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
+	hasServedRequest atomic.Bool
+
+	isClosed, areReadErrorsPermanent atomic.Bool
+	// missingData is constant after Open.
+	missingData []string
+	// hasUnknownSegment reports that the latest CheckRestoredData listed a segment file that is not in segments.
+	hasUnknownSegment                                                      atomic.Bool
+	tasks                                                                  *sched.TaskGroup
+	reclaimSignal, rewriteSignal, catalogSignal, reloadSignal, closeSignal sched.Signal
+
+	mutex         sync.RWMutex // protects the fields below and the mutable fields of every segment
+	index         index
+	damagedKeys   map[record.Key]struct{}
+	segments      []*segment // ascending by id
+	lastSegmentID segmentID
+	// queuedTombstones are not yet durable.
+	queuedTombstones []location
+	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
+	unlinkedBytes    int64
+	unfinishedOutput unfinishedOutput
+	movedCopies      []movedCopy // ascending by key
+	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
+	losses                         []string
+	isLossPending, isCheckpointDue bool
+	// generation is written with the log's mutex held.
+	generation atomic.Uint64
+	// openID is the ID in the generations that this Store writes, and ancestors has those of earlier Opens. Both are constant after Open.
+	openID    uint32
+	ancestors []uint64
+	// removalsEndedAt is the latest call of EndRemovals.
+	removalsEndedAt sched.Instant
+	activity        activity
+	ranges          keyRanges
+	// getOutgoingKeys returns the keys that are surplus or about to be. It is nil before SetFutureRanges.
+	getOutgoingKeys func() record.RangeSet
+	// layoutVersion changes whenever a rewrite adds a segment or the reclaimer frees space.
+	layoutVersion uint64
+	// rewriteCreditBytes is what sorting and merging have left of their write budget.
+	rewriteCreditBytes int64
+	compactedBytes     int64
+	footerCacheBytes   int64
+	// leftovers has the charge of each temporary file whose unlink has failed, by final name.
+	leftovers           map[string]int64
+	isPunchUnsupported  bool
+	isCompactionBlocked bool
+}
+
+func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) *Store {
+	monitor := diskhealth.Wrap(runtime, fs)
+	s := &Store{
+		runtime: runtime, account: account, options: options,
+		disk:          &disk{runtime: runtime, fs: monitor, account: account},
+		files:         &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
+		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
+		streamMutex:   sched.NewMutex(runtime),
+		tasks:         sched.NewTaskGroup(runtime, 5),
+		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
+		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
+		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
+	}
+	for id := range s.lanes {
+		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
+	}
+	s.lanes[laneBulk].kind, s.isPunchUnsupported = kindBulk, !fs.CanPunchHoles()
+	if !s.isPunchUnsupported { // A filesystem that keeps the blocks of a hole also keeps those of overwritten zeros.
+		s.lanes[laneClientSmall].prefillBytes = options.getPrefillBytes()
+	}
+	return s
+}
+
+// Open recovers or creates the store in the directory "store" of fs, and starts its background tasks.
+// Everything that it finds is durable when it returns. An existing store opens on a full disk.
+func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) (*Store, error) {
+	options, err := options.applyDefaults()
+	if err != nil {
+		return nil, err
+	}
+	s, err := recoverStore(runtime, fs, account, options)
+	if err != nil {
+		return nil, fmt.Errorf("open store: %w", quota.WrapNoSpace(err))
+	}
+	s.layoutVersion, s.rewriteCreditBytes = 1, s.computeBacklogCredit()
+	s.activity.recordTransfer(runtime.Now()) // A node that returns is about to be challenged.
+	s.missingData = s.findMissingData()
+	s.tasks.Go(s.runReclaimer)
+	s.tasks.Go(s.runRewriter)
+	s.tasks.Go(s.runCataloger)
+	s.tasks.Go(s.runReloader)
+	if len(s.losses) > 0 {
+		s.tasks.Go(s.verifyAllRecords)
+	}
+	return s, nil
+}
+
+// Close stops the background tasks and writes the footers of the open segments, which shortens the next Open.
+// A store that is never closed loses nothing.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	s.notifyTasks()
+	s.catalogSignal.Notify()
+	s.reloadSignal.Notify()
+	s.closeSignal.Notify()
+	s.tasks.Wait()
+	for id := range s.lanes {
+		s.lanes[id].seal()
+	}
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	_ = s.appendToLog() // The next Open catalogs whatever it finds.
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() error {
+	s.files.closeAll()
+	if s.log.file == nil {
+		return nil
+	}
+	return s.log.file.Close()
+}
+
+func (s *Store) notifyTasks() {
+	s.reclaimSignal.Notify()
+	s.rewriteSignal.Notify()
+}
+
+// checkWritable returns an error if the store has failed or is closed.
+func (s *Store) checkWritable() error {
+	if s.isClosed.Load() {
+		return errClosed
+	}
+	return s.disk.getFailure()
+}
+
+// SetThrottle installs a function that background rewrites call before each chunk of I/O. It may block.
+func (s *Store) SetThrottle(throttle func(bytes int, isCompaction bool)) { s.throttle.Store(&throttle) }
+
+// Has reports whether key is indexed, even if damaged. It never blocks.
+func (s *Store) Has(key record.Key) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.find(key) != nil
+}
+
+// AppendEntries appends at most limit entries of bounds to destination, in ascending order. It never blocks.
+// It is not a snapshot: a key that is stored or removed during the call may or may not appear.
+func (s *Store) AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry {
+	if limit > 0 {
+		if limit > cap(destination)-len(destination)+1 {
+			count, _ := s.CountRange(bounds)
+			destination = slices.Grow(destination, int(min(count, int64(limit))))
+		}
+		s.scanIndex(bounds, func(entry *indexEntry) bool {
+			destination = append(destination, record.Entry{Key: entry.key, Size: entry.getSize(), Damaged: entry.isDamaged()})
+			limit--
+			return limit > 0
+		})
+	}
+	return destination
+}
+
+// scanIndex calls visit, with the mutex held for reading, for the entries of bounds in ascending order until it returns false.
+func (s *Store) scanIndex(bounds record.Range, visit func(*indexEntry) bool) {
+	for hasMore := bounds.IsValid(); hasMore; {
+		hasMore = false
+		visitedCount := 0
+		s.mutex.RLock()
+		s.index.visitRange(bounds, func(entry *indexEntry) bool {
+			if visitedCount++; visitedCount > scanBatchCount {
+				bounds.First, hasMore = entry.key, true
+				return false
+			}
+			return visit(entry)
+		})
+		s.mutex.RUnlock()
+	}
+}
+
+// CountRange returns the number and total size of the indexed records in bounds. It never blocks.
+func (s *Store) CountRange(bounds record.Range) (count, bytes int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.index.countRange(bounds)
+}
+
+// ListDamaged returns the lowest keys, at most limit, whose copies the latest read has found damaged.
+func (s *Store) ListDamaged(limit int) []record.Key {
+	s.mutex.RLock()
+	keys := slices.Collect(maps.Keys(s.damagedKeys))
+	s.mutex.RUnlock()
+	slices.SortFunc(keys, record.Key.Compare)
+	return keys[:max(0, min(limit, len(keys)))]
+}
+
+// GetFailure returns Stats.Failure in constant time. It never blocks.
+func (s *Store) GetFailure() error {
+	return cmp.Or(s.disk.getFailure(), wrapFailure(s.disk.fs.CheckHung()))
+}
+
+// GetStats returns the current counters, in time linear in the number of segments. It never blocks.
+func (s *Store) GetStats() Stats {
+	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), ReadBytes: s.disk.readBytes.Load(), BatchReadBytes: s.batchReadBytes.Load(), Failure: s.GetFailure()}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
+	stats.UnreclaimedBytes = s.unlinkedBytes + s.unfinishedOutput.removedBytes + s.getObsoleteLogBytes()
+	if s.isLossPending {
+		stats.DamagedCount += int64(len(s.losses))
+	}
+	for _, current := range s.segments {
+		stats.UnreclaimedBytes += s.getUnreclaimedBytes(current)
+	}
+	for _, chargedBytes := range s.leftovers {
+		stats.UnreclaimedBytes += chargedBytes
+	}
+	stats.PendingRewriteBytes, stats.PendingWriteBytes, stats.CompactedBytes = s.pendingRewriteBytes.Load(), s.pendingWriteBytes.Load(), s.compactedBytes
+	if stats.PendingRewriteBytes == 0 { // Otherwise the rewrites have made the cache obsolete.
+		stats.UnreclaimedBytes += s.getObsoleteFooterBytes()
+	}
+	return stats
+}
+
+// updateInBatches calls update for each index below count, with the mutex held, and lets readers in between batches.
+func (s *Store) updateInBatches(count int, update func(index int)) {
+	runInBatches(&s.mutex, count, update)
+}
+
+func runInBatches(lock sync.Locker, count int, visit func(index int)) {
+	for start := 0; start < count; start += lockBatchCount {
+		lock.Lock()
+		for index := start; index < min(count, start+lockBatchCount); index++ {
+			visit(index)
+		}
+		lock.Unlock()
+	}
+}
+
+// indexCopy makes entry the indexed copy of its key, and returns any copy that it replaces. The caller holds the mutex.
+func (s *Store) indexCopy(entry indexEntry) (replaced indexEntry, isReplacement bool) {
+	if replaced, isReplacement = s.index.put(entry); isReplacement {
+		s.countCopy(replaced, -1)
+	}
+	s.countCopy(entry, 1)
+	return replaced, isReplacement
+}
+
+// countCopy updates the counters for a copy that enters the index (sign 1) or leaves it (sign -1). The caller holds the mutex.
+func (s *Store) countCopy(entry indexEntry, sign int64) {
+	owner := s.getSegment(entry.segment)
+	switch bytes := sign * entry.getExtent().getLength(); {
+	case entry.isDamaged() && sign > 0:
+		owner.pinnedCount++
+		owner.damagedCount++
+		s.damagedKeys[entry.key] = struct{}{}
+	case entry.isDamaged():
+		owner.pinnedCount--
+		owner.damagedCount--
+		delete(s.damagedKeys, entry.key)
+	case entry.isLarge():
+		owner.pinnedCount += sign
+		owner.liveCount, owner.largeBytes = owner.liveCount+sign, owner.largeBytes+bytes
+	default:
+		owner.liveCount, owner.smallBytes = owner.liveCount+sign, owner.smallBytes+bytes
+	}
+	if sign > 0 {
+		owner.includeKey(entry.key)
+	}
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"errors"
+	"hash/crc32"
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
+)
+
+func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
+	const entrySize = entryHeaderSize + 2000
+	flipByte := func(offset int64) func(*fixture, string) {
+		return func(f *fixture, name string) { f.flipByte(name, offset) }
+	}
+	clearBytes := func(start, end int64) func(*fixture, string) {
+		return func(f *fixture, name string) {
+			f.modifyFile(name, func(file vfs.File) error {
+				_, err := file.WriteAt(make([]byte, end-start), start)
+				return err
+			})
+		}
+	}
+	for name, testCase := range map[string]struct {
+		damage func(f *fixture, segmentName string)
+		isLoss bool
+	}{
+		"first header":       {flipByte(9), true},
+		"data in the middle": {flipByte(entrySize + 100), true},
+		"last header":        {flipByte(3 * entrySize), true},
+		"last byte":          {flipByte(4*entrySize - 1), true},
+		"torn header":        {clearBytes(3*entrySize, 3*entrySize+sectorSize), false},
+		"torn data":          {clearBytes(3*entrySize+entryHeaderSize, 3*entrySize+sectorSize), false},
+		"short file":         {func(f *fixture, name string) { f.truncateFile(name, 4*entrySize-1) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+				f.putEach(makeRecords(1, slices.Repeat([]int{entrySize - entryHeaderSize}, 4)...))
+				f.kill()
+				testCase.damage(f, f.listSegments()[0])
+				for _, stage := range []string{"first start", "second start"} {
+					f.restart()
+					f.checkLoss(stage, testCase.isLoss)
+				}
+				f.AcknowledgeLosses()
+				f.sleep(settleTime)
+				f.restart()
+				if f.checkLoss("acknowledged", false); f.GetStats().RecordCount != 3 {
+					t.Errorf("RecordCount = %d, expected 3", f.GetStats().RecordCount)
+				}
+			})
+		})
+	}
+}
+
+func TestOneDamagedByteBesideBlankSectorsIsNoTornWrite(t *testing.T) {
+	const offset = 100
+	original := slices.Concat(makeRecords(1, 1000)[0].Data, make([]byte, 3000), []byte{1}, make([]byte, 1000))
+	for name, testCase := range map[string]struct {
+		change   func(data []byte)
+		expected bool
+	}{
+		"first byte":                {func(data []byte) { data[0] ^= 0xff }, true},
+		"one of the zeros":          {func(data []byte) { data[2000] = 1 }, true},
+		"last byte":                 {func(data []byte) { data[len(data)-1] = 0x80 }, true},
+		"lost sector":               {func(data []byte) { clear(data[:sectorSize-offset]) }, false},
+		"lost sector with one byte": {func(data []byte) { data[4000] = 0 }, false},
+	} {
+		data := slices.Clone(original)
+		testCase.change(data)
+		if actual := isDamagedData(data, offset, record.ComputeKey(original), crc32.Checksum(original, crc32cTable)); actual != testCase.expected {
+			t.Errorf("%s: isDamagedData = %t, expected %t", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestKnownBugTruncationOfTheLastUploadIsNoLoss(t *testing.T) {
+	var symptom error
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 2, 2000)
+		f.putEach(records)
+		f.kill()
+		f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
+		f.restart()
+		if f.checkContent(records[:1]); len(f.ListLosses()) == 0 {
+			symptom = errors.New("an acknowledged record is missing, and ListLosses is empty")
+		}
+	})
+	knownbug.Expect(t, "truncated-last-upload", symptom)
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/testing/vfstest"
+)
+
+// overwriteInImage zeroes each occurrence of pattern below the page cache of volume, and returns their number.
+func overwriteInImage(t *testing.T, volume *vfstest.Volume, sizeBytes int, pattern []byte) (count int) {
+	file, err := os.OpenFile(volume.ImagePath, os.O_RDWR, 0)
+	requireNoError(t, err)
+	image, err := unix.Mmap(int(file.Fd()), 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	requireNoError(t, err)
+	for rest := image; bytes.Contains(rest, pattern); count++ {
+		rest = rest[bytes.Index(rest, pattern):]
+		clear(rest[:len(pattern)])
+	}
+	requireNoError(t, errors.Join(unix.Munmap(image), file.Close()))
+	return count
+}
+
+func TestPageCacheHidesNoDamageOnRealFilesystems(t *testing.T) {
+	for typeName, sizeBytes := range map[string]int{"ext4": 128 << 20, "xfs": 320 << 20, "btrfs": 256 << 20} {
+		t.Run(typeName, func(t *testing.T) {
+			volume := vfstest.Mount(t, typeName, int64(sizeBytes))
+			s, records := openRealStore(t, volume.Path, Options{ArrivalOrder: true}), makeEqualRecords(1, len(deviceChecks), 20_000)
+			requireNoError(t, s.Put(quota.PriorityClient, records))
+			for name, isIntact := range deviceChecks {
+				stored := records[:1]
+				isIntactBefore := isIntact(s, stored)
+				requireRecords(t, s, stored)
+				count := overwriteInImage(t, volume, sizeBytes, stored[0].Data[10_000:10_016])
+				if isIntactAfter := isIntact(s, stored); count == 0 || !isIntactBefore || isIntactAfter {
+					t.Errorf("%s: the copy is intact before %d overwrites: %t, and after them: %t; expected true and false", name, count, isIntactBefore, isIntactAfter)
+				}
+				records = records[1:]
+			}
+		})
+	}
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+)
+
+// deviceChecks report whether the store still takes its copy of stored for intact.
+var deviceChecks = map[string]func(s *Store, stored []record.Record) bool{
+	"proof": func(s *Store, stored []record.Record) (isIntact bool) {
+		s.ReadChunks(getKeys(stored), visitEach(func(int, []byte) { isIntact = true }))
+		return isIntact
+	},
+	"duplicate receipt": func(s *Store, stored []record.Record) bool {
+		writtenBytes := s.GetStats().WrittenBytes
+		panicOnError(s.Put(quota.PriorityClient, stored))
+		return s.GetStats().WrittenBytes < writtenBytes+int64(len(stored[0].Data))
+	},
+	"scrub": func(s *Store, stored []record.Record) bool {
+		s.VerifyBatch(getKeys(stored))
+		_, err := s.Get(stored[0].Key) // The cached pages must not clear the flag.
+		return !errors.Is(err, ErrDamaged)
+	},
+}
+
+func TestPageCacheHidesNoBadBlock(t *testing.T) {
+	for name, isIntact := range deviceChecks {
+		t.Run(name, func(t *testing.T) {
+			for _, size := range []int{20_000, record.MaxSize} {
+				runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+					records := makeRecords(1, size)
+					f.putEach(records)
+					isIntactBefore := isIntact(f.Store, records)
+					f.fs.SetBlockUnreadable(f.listSegments()[0], 10_000, true)
+					f.checkContent(records)
+					if isIntactAfter := isIntact(f.Store, records); !isIntactBefore || isIntactAfter {
+						t.Errorf("size %d: the copy is intact before the damage: %t, and after it: %t; expected true and false", size, isIntactBefore, isIntactAfter)
+					}
+					f.check(f.GetFailure())
+				})
+			}
+		})
+	}
+}

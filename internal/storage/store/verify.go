@@ -1,0 +1,78 @@
+package store
+
+import (
+	"crypto/sha256"
+	"hash/crc32"
+
+	"github.com/fenwick-commons/fenwick/internal/core/batchhash"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// VerifyBatch compares the SHA-256 of each stored copy of keys, as the device has it, with its key, and sets or clears its damage flag. It also checks
+// the paths of the node's open files. It reads a record that exceeds bufferSize in parts, to keep an idle node small.
+func (s *Store) VerifyBatch(keys []record.Key) {
+	var small, suspects []record.Key
+	for _, key := range keys {
+		s.mutex.RLock()
+		entry, owner := s.findCopy(key)
+		s.mutex.RUnlock()
+		switch {
+		case owner == nil:
+		case entry.getExtent().getLength() <= bufferSize:
+			small = append(small, key)
+		case entry.isDamaged() || !s.isIntactInParts(owner, entry):
+			suspects = append(suspects, key)
+		}
+	}
+	hasher := batchhash.NewSHA256()
+	s.newBatchReader(small, checkDevice).visitAll(func(indexes []int, contents [][]byte) bool {
+		for position, sum := range hasher.ComputeSums(contents) {
+			if key := small[indexes[position]]; record.Key(sum) != key {
+				suspects = append(suspects, key)
+			}
+		}
+		return true
+	})
+	for _, key := range suspects {
+		_, _ = s.readRecord(key, checkHash) // It tells a damaged copy from one that was moved or removed, and flags it.
+	}
+	_ = s.disk.fs.VerifyOpenFiles() // The error is sticky.
+}
+
+// verifyAllRecords follows a loss, which can mean that the log is older than the segments, as in a backup of a running node.
+// The footers then list entries that were punched out, and a copy of a file need not keep its holes.
+func (s *Store) verifyAllRecords() {
+	var entries []record.Entry
+	for remainder, hasMore := record.FullRange, true; hasMore && s.checkWritable() == nil; {
+		entries = s.AppendEntries(entries[:0], remainder, scanBatchCount)
+		keys, byteCount := record.TakeBatch(entries, moveSyncBytes)
+		if len(keys) == 0 {
+			return
+		}
+		if throttle := s.throttle.Load(); throttle != nil {
+			(*throttle)(byteCount, false)
+		}
+		startedAt := s.runtime.Now()
+		s.VerifyBatch(keys)
+		sched.Sleep(s.runtime, s.runtime.Now().Sub(startedAt)) // The catch-up needs the disk too.
+		remainder, hasMore = remainder.After(keys[len(keys)-1])
+	}
+}
+
+func (s *Store) isIntactInParts(owner *segment, entry indexEntry) (isIntact bool) {
+	useBuffer(bufferSize, func(buffer []byte) {
+		var header [entryHeaderSize]byte
+		var checksum uint32
+		hash := sha256.New()
+		err := s.readAt(owner, header[:], entry.offset, checkDevice)
+		for offset, end := entry.offset+entryHeaderSize, entry.getExtent().end; offset < end && err == nil; offset += bufferSize {
+			part := buffer[:min(end-offset, bufferSize)]
+			err = s.readAt(owner, part, offset, checkDevice)
+			checksum = crc32.Update(checksum, crc32cTable, part)
+			hash.Write(part)
+		}
+		isIntact = err == nil && owner.salt.isMatchingHeader(header[:], entry, checksum) && record.Key(hash.Sum(nil)) == entry.key
+	})
+	return isIntact
+}

@@ -1,0 +1,135 @@
+package tree
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	chunker "github.com/ipfs/boxo/chunker"
+	"github.com/ipfs/boxo/ipld/merkledag"
+	"github.com/ipfs/boxo/ipld/unixfs"
+	"github.com/ipfs/boxo/ipld/unixfs/importer/balanced"
+	"github.com/ipfs/boxo/ipld/unixfs/importer/helpers"
+	unixfsio "github.com/ipfs/boxo/ipld/unixfs/io"
+	"github.com/ipfs/go-cid"
+	ipld "github.com/ipfs/go-ipld-format"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// The parameters of "ipfs add --cid-version=1". Changing one changes CIDs, so boxo's defaults are not relied on.
+const (
+	ChunkBytes         = 256 << 10
+	fileLinkCount      = 174
+	shardThresholdSize = 256 << 10
+	shardLinkCount     = 256
+)
+
+// maxDepth bounds the nesting of directories, in Import so that Export accepts whatever it stores.
+const maxDepth = 256
+
+// Importer converts files and directories to records.
+type Importer struct {
+	// Store receives every block, children before their parent, and may receive a block twice. It may keep the bytes.
+	Store func(cid.Cid, record.Record) error
+	// SkipEntry, unless nil, reports whether to leave out the directory entry at path.
+	SkipEntry func(path string) bool
+}
+
+// Import stores the file or directory at path and returns its CID. It follows a symbolic link only at path itself.
+// It holds one chunk, and the entries of the directories on the current path, in memory.
+func (i Importer) Import(ctx context.Context, path string) (cid.Cid, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return cid.Undef, err
+	}
+	entryType := info.Mode().Type()
+	if !info.IsDir() {
+		entryType = 0 // A pipe that the caller names is read like a regular file.
+	}
+	root, err := i.importEntry(ctx, path, entryType, 0)
+	if err != nil {
+		return cid.Undef, err
+	}
+	return root.Cid(), nil
+}
+
+func (i Importer) importEntry(ctx context.Context, path string, entryType fs.FileMode, depth int) (ipld.Node, error) {
+	if depth > maxDepth {
+		return nil, fmt.Errorf("%q is nested deeper than the limit of %d directories", path, maxDepth)
+	}
+	service := &blockService{store: i.Store}
+	switch entryType {
+	case 0:
+		return importFile(service, path)
+	case fs.ModeDir:
+		return i.importDirectory(ctx, service, path, depth)
+	case fs.ModeSymlink:
+		return importSymlink(ctx, service, path)
+	}
+	return nil, fmt.Errorf("%q has mode %v, expected a regular file, a directory or a symbolic link", path, entryType)
+}
+
+func importFile(service *blockService, path string) (ipld.Node, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	parameters := helpers.DagBuilderParams{Dagserv: service, Maxlinks: fileLinkCount, RawLeaves: true, CidBuilder: merkledag.V1CidPrefix()}
+	builder, err := parameters.New(chunker.NewSizeSplitter(file, ChunkBytes))
+	if err != nil {
+		return nil, err
+	}
+	return balanced.Layout(builder)
+}
+
+func importSymlink(ctx context.Context, service *blockService, path string) (ipld.Node, error) {
+	target, err := os.Readlink(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := unixfs.SymlinkData(target)
+	if err != nil {
+		return nil, err
+	}
+	node := merkledag.NodeWithData(data)
+	if err := node.SetCidBuilder(merkledag.V1CidPrefix()); err != nil {
+		return nil, err
+	}
+	return node, service.Add(ctx, node)
+}
+
+func (i Importer) importDirectory(ctx context.Context, service *blockService, path string, depth int) (ipld.Node, error) {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := unixfsio.NewDirectory(service, unixfsio.WithCidBuilder(merkledag.V1CidPrefix()),
+		unixfsio.WithMaxHAMTFanout(shardLinkCount), unixfsio.WithSizeEstimationMode(unixfsio.SizeEstimationLinks))
+	if err != nil {
+		return nil, err
+	}
+	directory.SetHAMTShardingSize(shardThresholdSize)
+	for _, entry := range entries {
+		// filepath.Join would resolve a ".." in path lexically, which is wrong after a symbolic link.
+		childPath := strings.TrimSuffix(path, "/") + "/" + entry.Name()
+		if i.SkipEntry != nil && i.SkipEntry(childPath) {
+			continue
+		}
+		child, err := i.importEntry(ctx, childPath, entry.Type(), depth+1)
+		if err != nil {
+			return nil, err
+		}
+		if err := directory.AddChild(ctx, entry.Name(), child); err != nil {
+			return nil, err
+		}
+	}
+	node, err := directory.GetNode()
+	if err != nil {
+		return nil, err
+	}
+	return node, service.Add(ctx, node)
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+// runOnQuietNetwork runs script on a converged network with short links, whose entry nodes use path.
+func runOnQuietNetwork(t *testing.T, path replication.WritePath, script func(*simulation)) {
+	t.Helper()
+	result := runScript(1, Options{}, func(s *simulation) {
+		s.startRound()
+		s.createNetwork()
+		s.network.Conditions, s.tuning.Replication.WritePath = simnet.Conditions{Delay: time.Millisecond, Jitter: time.Millisecond}, path
+		for _, m := range s.impair(s.members...) {
+			s.stopNode(m, false)
+			s.startNode(m)
+		}
+		s.checkConvergence()
+		s.sleep(6 * s.networkFile.DepartureTimeout())
+		script(s)
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
+func TestPeriodicComparisonFindsARecordThatOneMemberHolds(t *testing.T) {
+	// While the holder's summaries are lost, comparisons reach a quorum without it. They must not count as exhaustive.
+	for _, lossTimeoutCount := range []time.Duration{0, 6} {
+		runOnQuietNetwork(t, replication.WritePathFanout, func(s *simulation) {
+			tracked, timeout := s.createRecord(), s.networkFile.DepartureTimeout()
+			holder, lossEnd := s.listNearest(tracked.Key, s.members)[0], s.scheduler.Now()+lossTimeoutCount*timeout
+			holder.run.process.Go(func() { s.writeRecord(holder, tracked) })
+			s.filterPackets((lossTimeoutCount+3)*timeout, func(packet *simnet.Packet) {
+				method := getMethod(packet)
+				packet.IsDropped = method == wire.MethodWrite || method == wire.MethodHintRepair ||
+					method == wire.MethodSummarize && s.membersByKey[packet.To] == holder && packet.Request == nil && s.scheduler.Now() < lossEnd
+			})
+			if holders := s.listHolders(tracked.Key); len(holders) != groupSize {
+				t.Errorf("after summaries were lost for %d departure timeouts, the record is on %v, expected %d members", lossTimeoutCount, holders, groupSize)
+			}
+		})
+	}
+}
+
+func TestForwardedWriteDoesNotWaitForASilentForwarder(t *testing.T) {
+	const maxLatency = 150 * time.Millisecond // Noticing a stall takes 200 ms.
+	runOnQuietNetwork(t, replication.WritePathForward, func(s *simulation) {
+		tracked, startedAt := s.createRecord(), s.scheduler.Now()
+		entry := s.listNearest(tracked.Key, s.members)[groupSize]
+		entry.run.process.Go(func() { s.writeRecord(entry, tracked) })
+		var forwarders []identity.PublicKey
+		s.filterPackets(time.Second, func(packet *simnet.Packet) {
+			if len(forwarders) == 0 && getMethod(packet) == wire.MethodWrite {
+				forwarders = append(forwarders, packet.To)
+			}
+			packet.IsDropped = slices.Contains(forwarders, packet.To)
+		})
+		if latency := tracked.savedAt - startedAt; tracked.savedAt == 0 || latency > maxLatency {
+			t.Errorf("write from %v was acknowledged at %v, expected within %v", startedAt, tracked.savedAt, maxLatency)
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+// displaceHolder returns a holder of the saved record that two newcomers have displaced, so that one departure does not return it
+// to the group. Its challenges fail until removeFilters.
+func (f *guardFixture) displaceHolder() *member {
+	pruner := f.nearest[groupSize-1]
+	f.limitResponders(wire.MethodChallenge, pruner)
+	f.joinAtKey()
+	f.joinAtKey()
+	f.sleep(settleDuration)
+	return pruner
+}
+
+func (f *guardFixture) requireDeletion(pruner *member, isExpected bool) {
+	startedAt := f.scheduler.Now()
+	// A comparison from an earlier view can fetch the record again between two polls.
+	isDeleted := f.waitUntil(2*settleDuration, 10*time.Millisecond, func() bool {
+		return !pruner.disk.keys[f.saved.Key] || pruner.missingSince[f.saved.Key] >= startedAt
+	})
+	f.require(isDeleted == isExpected, "isDeleted = %t on %v, expected %t", isDeleted, pruner, isExpected)
+}
+
+// voteInTransientView returns pruner to the group for just long enough to give a vote of kind.
+func (f *guardFixture) voteInTransientView(pruner *member, kind voteKind) {
+	newcomers := f.nearest[:2]
+	for _, newcomer := range newcomers {
+		f.announceState(newcomer, identity.StateLeaving, pruner)
+	}
+	f.requireVote(pruner, true, kind)
+	for _, newcomer := range newcomers {
+		f.announceState(newcomer, identity.StateActive, pruner)
+	}
+}
+
+func TestAuditIsCheckedAtDeletion(t *testing.T) {
+	for _, testCase := range []struct {
+		name string
+		// interrupt runs while pruner, which has its proofs, writes the intent.
+		interrupt  func(f *guardFixture, pruner *member)
+		isExpected bool
+	}{
+		{"no change", func(f *guardFixture, _ *member) { f.sleep(f.networkFile.ProofLifetime() / 2) }, true},
+		{"proofs expire", func(f *guardFixture, _ *member) { f.sleep(f.networkFile.ProofLifetime()) }, false},
+		{"group changes", func(f *guardFixture, pruner *member) { f.announceState(f.nearest[0], identity.StateLeaving, pruner) }, false},
+		{"pruner retains the key", func(f *guardFixture, pruner *member) {
+			f.callThrough(pruner, func(*member, *trackedRecord) {
+				err := pruner.run.node.ApplyRevocations([]identity.Member{identity.NewRevocation(f.authority, pruner.certificate)})
+				f.require(err == nil, "ApplyRevocations: %v", err)
+			}, nil)
+		}, false},
+		{"pruner gives a proof", func(f *guardFixture, pruner *member) { f.voteInTransientView(pruner, proofVote) }, false},
+		{"pruner gives a receipt", func(f *guardFixture, pruner *member) { f.voteInTransientView(pruner, duplicateReceiptVote) }, false},
+	} {
+		runGuardTest(t, testCase.name, guardMemberCount, func(f *guardFixture) {
+			pruner := f.displaceHolder()
+			release := f.blockDisk(pruner, prunelog.Directory, f.removeFilters, memfs.OperationSync)
+			f.limitResponders(wire.MethodChallenge, pruner)
+			f.dropGossip()
+			testCase.interrupt(f, pruner)
+			release()
+			f.requireDeletion(pruner, testCase.isExpected)
+		})
+	}
+}
+
+func TestDeletionNeedsSixValidProofs(t *testing.T) {
+	for name, alter := range map[string]func(*wire.ChallengeReply) transport.Message{
+		"refusal": func(*wire.ChallengeReply) transport.Message { return wire.StatusRefused.NewReply() },
+		"invalid signature": func(reply *wire.ChallengeReply) transport.Message {
+			reply.Signature[0] ^= 1
+			return wire.Encode(wire.StatusOK, reply)
+		},
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			pruner := f.displaceHolder()
+			isAltered := map[*member]bool{f.nearest[0]: true, f.nearest[1]: true}
+			f.removeFilters()
+			f.addFilter(wire.MethodChallenge, func(packet *simnet.Packet, sender, _ *member) {
+				if reply, err := wire.Decode[wire.ChallengeReply](packet.Message); packet.Request != nil && err == nil && isAltered[sender] {
+					packet.Message = alter(reply)
+				}
+			})
+			f.requireDeletion(pruner, false)
+			isAltered[f.nearest[0]] = false
+			f.checkConvergence()
+		})
+	}
+}
+
+func TestEachAuditDrawsNewNonce(t *testing.T) {
+	runGuardTest(t, "retry after expiry", guardMemberCount, func(f *guardFixture) {
+		pruner := f.nearest[groupSize-1]
+		release := f.blockDisk(pruner, prunelog.Directory, func() { f.joinAtKey() }, memfs.OperationSync)
+		f.sleep(f.networkFile.ProofLifetime())
+		nonceCount := len(f.challenges)
+		release()
+		f.requireDeletion(pruner, true)
+		f.require(len(f.challenges) > nonceCount, "%v repeated a nonce", pruner)
+	})
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+// waitForActiveCount fails the script unless each of observers comes to have expected active members.
+func (s *simulation) waitForActiveCount(observers []*member, expected int) {
+	if !s.waitUntil(6*s.networkFile.DepartureTimeout(), 100*time.Millisecond, func() bool {
+		return !slices.ContainsFunc(observers, func(m *member) bool { return m.run.node.GetStatus().ActiveMemberCount != expected })
+	}) {
+		s.fail(checkScript, "not all of %v have %d active members", observers, expected)
+	}
+}
+
+// evictInBothDirections has the 16 members around a close group and its 2 neighbors evict those, unknown to the 23 others, and acknowledge a write.
+// They then stop, and the others evict them and replace them on the panels of the group.
+func (s *simulation) evictInBothDirections(shouldRestart bool) {
+	const founderCount, sideCount, evictedCount = 48, 8, groupSize + 2
+	ring := placement.SpreadPositions(founderCount)
+	var signers, others []int
+	for index := range ring {
+		if index >= 2*sideCount+evictedCount {
+			others = append(others, index)
+		} else if index < sideCount || index >= sideCount+evictedCount {
+			signers = append(signers, index)
+		}
+	}
+	for index := range ring {
+		if slices.Contains(signers, index) || slices.Contains(others, index) {
+			s.redrawPosition(ring, index, others, 11, panelSize)
+		} else {
+			s.redrawPosition(ring, index, signers, 11, panelSize)
+		}
+	}
+	s.startNetworkAt(ring, time.Minute)
+	group, isSigner := s.members[sideCount:][:evictedCount], func(m *member) bool { return slices.Contains(signers, m.index) }
+	s.callThrough(s.members[0], s.writeRecord, s.createRecordNear(group[1:][:groupSize]))
+	s.sleep(2 * s.networkFile.LeaseDuration())
+	s.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+		isHeartbeatOrReply := packet.Request != nil || wire.Method(packet.Message.Kind) <= wire.MethodHeartbeat
+		return isSigner(sender) != isSigner(receiver) && (slices.Contains(group, sender) || slices.Contains(group, receiver) || !isHeartbeatOrReply)
+	})
+	s.waitForActiveCount(s.selectMembers(isSigner), founderCount-evictedCount)
+	tracked := s.createRecordNear(group[1:][:groupSize])
+	if s.callThrough(s.members[0], s.writeRecord, tracked); tracked.savedAt == 0 {
+		s.fail(checkScript, "the successors of the group did not acknowledge the write")
+	}
+	for _, m := range s.selectMembers(isSigner) {
+		s.stopNode(m, false)
+	}
+	s.sleep(time.Second)
+	// Only the close group compares. The retries of all other members would take most of the run time.
+	s.dropPackets(func(packet *simnet.Packet, sender, _ *member) bool {
+		return packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodSummarize && !slices.Contains(group[1:][:groupSize], sender)
+	})
+	if s.waitForActiveCount(group, founderCount-len(signers)); shouldRestart {
+		for _, m := range group {
+			s.callThrough(m, func(m *member, _ *trackedRecord) { _ = m.run.node.SaveState() }, nil)
+		}
+		s.restartMembers(group)
+	}
+	s.sleep(s.networkFile.LeaseDuration())
+	s.callThrough(group[0], s.readRecord, tracked)
+	s.restartAfter(0, s.selectMembers(isSigner)...)
+	s.sleep(2 * time.Second)
+	s.round.filters = nil
+	s.checkConvergence()
+}
+
+func TestEvictionsInBothDirectionsGiveNoAbsentVote(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 48 members")
+	}
+	runPlan(t, "no restart", 1, (*simulation).evictInBothDirections, false)
+	runPlan(t, "restart", 1, (*simulation).evictInBothDirections, true)
+}
+
+// loseHalfOfTheNetwork makes a random half of 100 members unreachable for 3 departure timeouts, during which one member dies.
+func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
+	const founderCount = 100
+	s.startNetworkAt(placement.SpreadPositions(founderCount), 2*time.Minute)
+	for range founderCount {
+		s.callThrough(s.members[0], s.writeRecord, s.createRecord())
+	}
+	s.sleep(2 * s.networkFile.LeaseDuration())
+	indexes := s.random.Perm(founderCount)[:founderCount/2]
+	unreachable := s.selectMembers(func(m *member) bool { return slices.Contains(indexes, m.index) })
+	if s.separateMembers(indexes); isPowerLoss {
+		for _, m := range unreachable {
+			s.stopNode(m, true)
+		}
+	}
+	countVoters := func() int {
+		return len(s.selectMembers(func(m *member) bool { return !slices.Contains(indexes, m.index) && m.isVoting() }))
+	}
+	if s.waitUntil(3*s.networkFile.DepartureTimeout(), time.Second, func() bool { return countVoters() < founderCount/2*8/10 }) {
+		s.fail(checkScript, "%d of %d reachable members vote, expected at least 80%%", countVoters(), founderCount/2)
+	}
+	s.logEvent("%d of %d reachable members vote", countVoters(), founderCount/2)
+	s.wipeDisk(unreachable[0])
+	unreachable[0].isRetired, s.round.filters = true, nil
+	for _, m := range unreachable {
+		s.startNode(m)
+	}
+	healedAt := s.scheduler.Now()
+	listNotVoting := func() []*member {
+		return s.selectMembers(func(m *member) bool { return m.isStaying() && !m.isVoting() })
+	}
+	if !s.waitUntil(s.networkFile.LeaseDuration(), 100*time.Millisecond, func() bool { return s.hasLossAlarm() || len(listNotVoting()) == 0 }) {
+		s.fail(checkScript, "%v do not vote one lease duration after the heal", listNotVoting())
+	}
+	s.logEvent("every member votes %v after the heal", s.scheduler.Now()-healedAt)
+	// A restarted disk may be a snapshot, so the dead member may have had the last copy if it and the restarted members are a write quorum.
+	isLossPossible := false
+	for offset := range groupSize {
+		isLossPossible = isLossPossible || isPowerLoss && len(slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+			return (index-unreachable[0].index+offset+founderCount)%founderCount >= groupSize
+		})) >= writeQuorum
+	}
+	if !isLossPossible && s.waitUntil(2*s.networkFile.DepartureTimeout(), 500*time.Millisecond, s.hasLossAlarm) {
+		s.fail(checkScript, "a member has a possible-loss alarm after the heal")
+	}
+	s.checkConvergence()
+}
+
+func TestHalfOfANetworkKeepsVoting(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 100 members")
+	}
+	runPlan(t, "partition", 1, (*simulation).loseHalfOfTheNetwork, false)
+	runPlan(t, "power loss", 1, (*simulation).loseHalfOfTheNetwork, true)
+}

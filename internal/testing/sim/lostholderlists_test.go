@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+)
+
+// wipeFullNewcomers has waves of full newcomers displace holders to behind the 14 nearest members, and wipes the last wave.
+// It returns that wave, and a saved record that no newcomer has had.
+func (f *guardFixture) wipeFullNewcomers(holders []*member, waveCount int) (wiped []*member, lacking *trackedRecord) {
+	newcomers, lacking := f.joinFullWaves(f.saveDenseRecords(), waveCount, len(holders))
+	f.require(f.readThrough(f.members[0], lacking.Key) == nil, "%.8s is unreadable before the loss of the disks", lacking.Key)
+	wiped = newcomers[len(newcomers)-len(holders):]
+	for _, m := range wiped {
+		f.wipeDisk(m)
+	}
+	return wiped, lacking
+}
+
+func (f *guardFixture) startAndWaitForVotes(group []*member) {
+	for _, m := range group {
+		f.startNode(m)
+	}
+	f.require(f.waitUntil(time.Minute, 10*time.Millisecond, func() bool {
+		return !slices.ContainsFunc(group, func(m *member) bool { return !m.isVoting() })
+	}), "not all of %v vote after a minute", group)
+	f.sleep(settleDuration)
+}
+
+// The holders are silent at first: a node that learns of one before it has the whole table sees its exit, and so names it.
+func TestEmptiedGroupFindsDistantHolders(t *testing.T) {
+	for name, capacityBytes := range map[string]int64{"with space": defaultCapacityBytes, "without space": denseRecordSize} {
+		runGuardTest(t, name, groupSize, func(f *guardFixture) {
+			holders := f.joinAtOffsets(24, groupSize, defaultCapacityBytes)
+			group, lacking := f.wipeFullNewcomers(holders, 3)
+			for _, m := range group {
+				m.capacityBytes = capacityBytes
+			}
+			f.isolateMembers(holders)
+			f.startAndWaitForVotes(group)
+			f.require(f.requestSummary(group[0], lacking.Key).Report.Disk != voting.DiskComplete, "%v has completed the cell without its holders", group[0])
+
+			f.removeFilters()
+			f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
+			f.sleep(4 * f.networkFile.DepartureTimeout())
+			err := f.readThrough(f.members[1], lacking.Key)
+			f.require(err == nil, "the read of a saved record returned %v", err)
+			if unwritten := lacking.Key; capacityBytes == defaultCapacityBytes {
+				f.require(group[0].disk.keys[lacking.Key], "%v has space, but has not received %.8s", group[0], lacking.Key)
+				unwritten[len(unwritten)-1]++
+				err = f.readThrough(f.members[1], unwritten)
+				f.require(errors.Is(err, api.ErrNotFound), "the read of an unwritten key returned %v, expected %v", err, api.ErrNotFound)
+			}
+		})
+	}
+}
+
+// See journal/bugs/emptied-group-forgets-distant-holders.md.
+func TestKnownBugRestoredGroupForgetsDistantHolders(t *testing.T) {
+	runKnownBug(t, "emptied-group-forgets-distant-holders", groupSize, func(f *guardFixture) error {
+		restored := slices.Concat(f.joinAtOffsets(-4, 1, defaultCapacityBytes), f.joinAtOffsets(0, 2, defaultCapacityBytes))
+		var snapshots []*memfs.FS
+		f.sleep(f.networkFile.DepartureTimeout())
+		for _, m := range restored {
+			snapshots = append(snapshots, m.disk.fs.CloneDurable())
+		}
+		holders := f.joinAtOffsets(24, 4, defaultCapacityBytes)
+		wiped, lacking := f.wipeFullNewcomers(holders, 4)
+		for index, m := range restored {
+			f.restoreSnapshot(m, snapshots[index])
+		}
+		f.isolateMembers(holders)
+		f.startAndWaitForVotes(slices.Concat(restored, wiped))
+		f.removeFilters()
+		f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
+		f.sleep(settleDuration)
+		f.inspectSyncedDisks()
+		copies := f.listHolders(lacking.Key)
+		f.require(len(copies) >= len(holders), "%.8s is on %v, expected all of %v", lacking.Key, copies, holders)
+
+		// checkAbsentVote would end the run before the read returns.
+		delete(f.recordsByKey, lacking.Key)
+		err := f.readThrough(f.members[1], lacking.Key)
+		if errors.Is(err, api.ErrNotFound) {
+			return fmt.Errorf("a saved record is on %v, and its read returned: %w", copies, err)
+		}
+		f.require(err == nil || errors.Is(err, api.ErrUnavailable), "the read returned %v", err)
+		return nil
+	})
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// evictAndRepairMember destroys m, and returns once the others have evicted it and converged.
+func (f *guardFixture) evictAndRepairMember(m *member) {
+	f.destroyMember(m)
+	f.setActive(m, false)
+	f.waitForEvictions(f.getFarthest(), []*member{m})
+	f.sleep(settleDuration)
+	f.checkConvergence()
+}
+
+// restartAfterGroupTurnover evicts and repairs a member that is not a founder. 7 newcomers then replace its group, 4 founders leave, and all restart.
+// Without shouldPullTombstones, the newcomers lack the tombstone at the restart, as in an upgrade from release 42cce5c.
+func (f *guardFixture) restartAfterGroupTurnover(shouldPullTombstones bool) error {
+	timeout, founders := f.networkFile.DepartureTimeout(), f.nearest
+	// A member that restarts with an empty store has no history, which would raise the same alarm.
+	for range 40 {
+		f.callThrough(f.nearest[0], f.writeRecord, f.createRecord())
+	}
+	destroyed := f.joinAtKey()
+	f.sleep(settleDuration)
+	f.evictAndRepairMember(destroyed)
+	f.sleep(4 * timeout)
+	if !shouldPullTombstones {
+		f.dropAllRequests(wire.MethodCompareTombstones)
+	}
+	for range groupSize {
+		f.joinAtKey()
+	}
+	f.sleep(settleDuration)
+	f.askToLeave(founders[:4])
+	for _, leaver := range founders[:4] {
+		f.requireDeparture(leaver, 5*time.Minute, true)
+		f.setActive(leaver, false)
+	}
+	f.sleep(4 * timeout)
+	for _, m := range f.getGroup() {
+		hasTombstone := f.getKnownState(m, destroyed) == identity.StateDeparted
+		f.require(hasTombstone == shouldPullTombstones, "%v has the tombstone of %v: %t, expected %t", m, destroyed, hasTombstone, shouldPullTombstones)
+	}
+	err := f.describeUndecidedRead(destroyed)
+	f.require(err == nil, "before the restart: %v", err)
+	f.removeFilters()
+	f.restartAndSettle(f.nearest...)
+	return f.describeUndecidedRead(destroyed)
+}
+
+func TestRestartOfNewcomersWithAnOldTombstoneRaisesNoAlarm(t *testing.T) {
+	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
+		err := f.restartAfterGroupTurnover(true)
+		f.require(err == nil, "%v", err)
+	})
+}
+
+func TestKnownBugUpgradedNewcomersLackAnOldTombstone(t *testing.T) {
+	runKnownBug(t, "upgraded-newcomers-lack-a-tombstone", groupSize, func(f *guardFixture) error { return f.restartAfterGroupTurnover(false) })
+}
+
+// writeVersion2Table replaces the member table and its log on the stopped m by a table in the format of release edc7aa7.
+// That has the same members and complete keys, and the positions in unsettled as its list of recent evictions.
+func (f *guardFixture) writeVersion2Table(m *member, unsettled []placement.Position) {
+	const (
+		tableName, logName           = membershipDirectory + "/table", membershipDirectory + "/log"
+		formatVersion, logLengthSize = 2, 4
+	)
+	table, err := vfs.ReadFile(m.disk.fs, tableName)
+	requireSuccess(err)
+	log, err := vfs.ReadFile(m.disk.fs, logName)
+	requireSuccess(err)
+	encodedStates := [][]byte{table}
+	for len(log) > 0 {
+		end := logLengthSize + binary.BigEndian.Uint32(log)
+		encodedStates, log = append(encodedStates, log[logLengthSize:end]), log[end:]
+	}
+	var members []cbor.RawMessage
+	var ledger voting.Saved
+	for _, encoded := range encodedStates {
+		var state struct {
+			Members []cbor.RawMessage `cbor:"1,keyasint"`
+			Ledger  voting.Saved      `cbor:"14,keyasint"`
+		}
+		requireSuccess(cbor.Unmarshal(encoded[1:len(encoded)-crc32.Size], &state))
+		members, ledger = append(members, state.Members...), state.Ledger
+	}
+	f.require(len(ledger.PreviouslyComplete) > 0, "%v has saved no complete keys", m)
+	encoded, err := cbor.Marshal(struct {
+		Members     []cbor.RawMessage    `cbor:"1,keyasint"`
+		Established record.RangeSet      `cbor:"2,keyasint"`
+		Unsettled   []placement.Position `cbor:"4,keyasint,omitempty"`
+	}{members, ledger.PreviouslyComplete, unsettled})
+	requireSuccess(err)
+	content := append([]byte{formatVersion}, encoded...)
+	requireSuccess(m.disk.fs.Remove(logName))
+	requireSuccess(vfs.ReplaceFile(m.disk.fs, tableName, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))))
+}
+
+// upgradeAfterRepairedEviction evicts and repairs a member, and restarts all others with tables of release edc7aa7.
+// With isUnsettled those list the eviction, as they do for 3 departure timeouts after it.
+func (f *guardFixture) upgradeAfterRepairedEviction(isUnsettled bool) error {
+	destroyed := f.nearest[0]
+	f.evictAndRepairMember(destroyed)
+	f.require(!f.hasLossAlarm(), "the eviction of %v alone raised a possible-loss alarm", destroyed)
+	var unsettled []placement.Position
+	if isUnsettled {
+		unsettled = append(unsettled, destroyed.certificate.Position)
+	}
+	for _, m := range f.nearest {
+		f.stopNode(m, false)
+		f.writeVersion2Table(m, unsettled)
+	}
+	f.restartAndSettle(f.nearest...)
+	f.sleep(3 * f.networkFile.DepartureTimeout())
+	return f.describeUndecidedRead(destroyed)
+}
+
+func TestUpgradeAfterASettledEvictionRaisesNoAlarm(t *testing.T) {
+	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
+		err := f.upgradeAfterRepairedEviction(false)
+		f.require(err == nil, "%v", err)
+	})
+}
+
+func TestKnownBugUpgradeSoonAfterARepairedEviction(t *testing.T) {
+	runKnownBug(t, "upgrade-soon-after-an-eviction", groupSize+3, func(f *guardFixture) error { return f.upgradeAfterRepairedEviction(true) })
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+const panelSize = 16
+
+// listPanel returns the indexes in ring of the panel of ring[subject], as docs/protocol.md defines it.
+func listPanel(ring []placement.Position, subject int) (panel []int) {
+	for point := range byte(panelSize) {
+		key, nearest := sha256.Sum256(append(ring[subject][:], point+1)), -1
+		for index, position := range ring {
+			if index != subject && !slices.Contains(panel, index) && (nearest < 0 || placement.IsNearer(key, position, ring[nearest])) {
+				nearest = index
+			}
+		}
+		panel = append(panel, nearest)
+	}
+	return panel
+}
+
+// redrawPosition changes the low bytes of ring[subject], which select its panel, until between minCount and maxCount of that panel are in side.
+func (s *simulation) redrawPosition(ring []placement.Position, subject int, side []int, minCount, maxCount int) {
+	for ; ; s.operator.FillRandom(ring[subject][8:]) {
+		count := len(slices.DeleteFunc(listPanel(ring, subject), func(index int) bool { return !slices.Contains(side, index) }))
+		if minCount <= count && count <= maxCount {
+			return
+		}
+	}
+}
+
+type oneSidedGrowth struct {
+	// waveSize newcomers start at the same time.
+	waveSize int
+	// shouldRestart restarts the growing side after each wave.
+	shouldRestart bool
+}
+
+// growUntilSplit cuts off 7 of 22 founders: 5 of one close group, and 2 others. Each has the other 6 in its panel, so they keep their leases.
+// The other side admits newcomers around those 2, which replace them in the panels. Then each side writes, and the other one reads.
+func (s *simulation) growUntilSplit(plan oneSidedGrowth) {
+	const founderCount, newcomerCount = 22, 12
+	stale, ring := []int{1, 2, 3, 4, 5, 11, 16}, placement.SpreadPositions(founderCount)
+	for index := range newcomerCount {
+		position := ring[stale[5+index%2]]
+		binary.BigEndian.PutUint16(position[:], binary.BigEndian.Uint16(position[:])+uint16((index/4+1)*(index/2%2*2-1)))
+		ring = append(ring, position)
+	}
+	for index := range ring {
+		if slices.Contains(stale, index) {
+			s.redrawPosition(ring[:founderCount], index, stale, 6, 6)
+		} else {
+			s.redrawPosition(ring[:max(founderCount, index+1)], index, stale, 0, 4)
+		}
+	}
+	s.startNetworkAt(ring[:founderCount], time.Minute)
+	isGrowing, timeout := func(m *member) bool { return !slices.Contains(stale, m.index) }, s.networkFile.DepartureTimeout()
+	s.separateMembers(stale)
+	for wave := range slices.Chunk(ring[founderCount:], plan.waveSize) {
+		for _, position := range wave {
+			s.startNode(s.admitMember(position))
+		}
+		if s.sleep(timeout / 4); plan.shouldRestart {
+			s.restartMembers(s.selectMembers(isGrowing))
+		}
+	}
+	s.sleep(3 * timeout)
+	s.writeAndReadAcrossPartition()
+}
+
+// separateMembers cuts the members at indexes off from all others, including those that join later.
+func (s *simulation) separateMembers(indexes []int) {
+	s.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+		return slices.Contains(indexes, sender.index) != slices.Contains(indexes, receiver.index)
+	})
+}
+
+// writeAndReadAcrossPartition writes to the group of the first 7 members through each of the first 2, reads through the other, and heals the partition.
+// No voting member may be evicted in the view of the first one.
+func (s *simulation) writeAndReadAcrossPartition() {
+	for _, m := range s.selectMembers((*member).isVoting) {
+		if (&guardFixture{simulation: s}).getKnownState(s.members[0], m) == identity.StateDeparted {
+			s.fail(checkScript, "%v votes, although it is evicted on the other side", m)
+		}
+	}
+	for _, entries := range [][2]int{{0, 1}, {1, 0}} {
+		tracked := s.createRecordNear(s.members[:groupSize])
+		s.callThrough(s.members[entries[0]], s.writeRecord, tracked)
+		s.callThrough(s.members[entries[1]], s.readRecord, tracked)
+	}
+	s.round.filters = nil
+	s.checkConvergence()
+}
+
+func TestJoinsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
+	runPlan(t, "small waves", 1, (*simulation).growUntilSplit, oneSidedGrowth{waveSize: 4})
+	runPlan(t, "one wave and a restart", 1, (*simulation).growUntilSplit, oneSidedGrowth{waveSize: 12, shouldRestart: true})
+}
+
+// evictSupporters cuts off 12 of 28 founders. Five of one close group have the other 11 in their panels, which is a lease without any leased grant.
+// The remaining 7 have no lease and are evicted, so that members of the majority replace them in the panels of the five.
+func (s *simulation) evictSupporters(shouldRestart bool) {
+	stale, ring := []int{1, 2, 3, 4, 5, 9, 12, 15, 18, 20, 23, 25}, placement.SpreadPositions(28)
+	for index := range ring {
+		if slices.Contains(stale[:writeQuorum], index) {
+			s.redrawPosition(ring, index, stale, 11, 11)
+		} else {
+			s.redrawPosition(ring, index, stale, 0, 5)
+		}
+	}
+	s.startNetworkAt(ring, time.Minute)
+	s.sleep(2 * s.networkFile.LeaseDuration())
+	s.separateMembers(stale)
+	if s.sleep(2 * s.networkFile.DepartureTimeout()); shouldRestart {
+		s.restartMembers(s.selectMembers(func(m *member) bool { return !slices.Contains(stale, m.index) }))
+	}
+	s.sleep(3 * s.networkFile.DepartureTimeout())
+	s.writeAndReadAcrossPartition()
+}
+
+func TestEvictionsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
+	runPlan(t, "no restart", 1, (*simulation).evictSupporters, false)
+	runPlan(t, "restart", 1, (*simulation).evictSupporters, true)
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed       = flag.Uint64("sim.first", 1, "first seed")
+	seedCount       = flag.Uint64("sim.count", 0, "number of seeds; the default is 300, or 8 with -short")
+	maxFailureCount = flag.Int("sim.failures", 10, "number of failed seeds after which to stop")
+	selectedCheck   = flag.String("sim.check", "", "name of the only check whose failures count towards -sim.failures")
+	ringCount       = flag.Int("sim.rings", 0, "ring count of every seed; by default it depends on the seed")
+	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
+	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
+)
+
+var forcedFaults []string
+
+func init() {
+	flag.Func("sim.fault", "name of a fault to add to every round; may be repeated", func(name string) error {
+		forcedFaults = append(forcedFaults, name)
+		return nil
+	})
+}
+
+func getSeedCount() uint64 {
+	if testing.Short() {
+		return cmp.Or(*seedCount, 8)
+	}
+	return cmp.Or(*seedCount, 300)
+}
+
+func TestSeeds(t *testing.T) { runSeeds(t, getSeedCount(), *ringCount) }
+
+// TestDefaultRingCount runs the first seeds on the ring count of a new network. Each costs about 8 seeds of TestSeeds.
+func TestDefaultRingCount(t *testing.T) { runSeeds(t, max(getSeedCount()/20, 1), 32) }
+
+func runSeeds(t *testing.T, count uint64, ringCount int) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap of most seeds is a few megabytes.
+	var (
+		nextIndex   atomic.Uint64
+		workers     sync.WaitGroup
+		mutex       sync.Mutex // protects totals and exemptSeeds
+		exemptSeeds = map[exemption][]uint64{}
+		totals      = map[string]int{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < count; index = nextIndex.Add(1) - 1 {
+				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults, RingCount: ringCount})
+				mutex.Lock()
+				for name, count := range result.Counts {
+					totals[name] += count
+				}
+				totals["sum of trace hashes"] += int(result.TraceHash >> 40)
+				for used := range maxExemptionRates {
+					if result.Counts[string(used)] > 0 {
+						exemptSeeds[used] = append(exemptSeeds[used], *firstSeed+index)
+						t.Logf("seed %d: %s", *firstSeed+index, used)
+					}
+				}
+				if totals["seeds"]++; result.Violation != nil {
+					t.Errorf("seed %d: %v", *firstSeed+index, result.Violation)
+					if *selectedCheck == "" || result.Violation.Check == Check(*selectedCheck) {
+						totals["failed seeds"]++
+					}
+					if totals["failed seeds"] >= *maxFailureCount {
+						nextIndex.Store(count)
+					}
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%12d %s", totals[name], name)
+	}
+	if len(forcedFaults) == 0 {
+		for used, maxRate := range maxExemptionRates {
+			if ceiling := computeExemptionCeiling(maxRate, totals["seeds"]); len(exemptSeeds[used]) > ceiling {
+				t.Errorf("check of the ceiling failed: seeds %v used the %s, expected at most %d", exemptSeeds[used], used, ceiling)
+			}
+		}
+	}
+	if t.Failed() {
+		t.Logf("replay a seed with: go test ./internal/testing/sim -v -run TestReplay -sim.rings %d -sim.seed SEED", ringCount)
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if *replaySeed == 0 {
+		t.Skip("-sim.seed is not set")
+	}
+	if result := Run(*replaySeed, Options{ForcedFaults: forcedFaults, RingCount: *ringCount, Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}

@@ -1,0 +1,90 @@
+# Measuring returns and joins of full-size records
+
+## Problem
+
+The benchmarks used small records in memory, so they could not show why a real node needed 6 hours to reclaim. The measurement had to run the first release unchanged, on one machine and on many.
+
+## Emulation
+
+A slow filesystem interface inside the daemon could not run edc7aa7, and would hide readahead, the journal and fragmentation. So each node gets real ext4 on a loop device, whose requests a FUSE server delays as a disk head would,
+and a network namespace, whose packets cross a switch that delays and drops them. The page cache is emptied whenever a disk has moved a tenth of its data.
+
+| edc7aa7, `return`, 20 nodes | MB/s freed | kB per seek or operation | Read p99, ms | Upload p99, ms |
+| --- | --- | --- | --- | --- |
+| Capped VMs, 7.6 GB each | 35 | 331 to 529 | 2,682 | 6,351; one failed |
+| Emulated, 1 GB each | 19.4, 23.3, 22.5 | 420, 390, 410 | 1,443, 1,388, 1,254 | 2,745, 3,868, 2,457 |
+
+The bytes per seek agree. The emulated rate is lower, probably because edc7aa7's paced start weighs more at 1 GB. For the new code the two agree within 8%.
+Emulated latencies are lower, because a client's bytes do not cross the node's link there.
+
+Alternating with those runs, c100874 freed 109.6, 114.5 and 113.5 MB/s at 4.33, 4.24 and 4.28 MB per seek, with read p99 of 651, 694 and 698 ms and upload p99 of 976, 1,650 and 1,154 ms.
+In `home` it used 83.5, 91.2 and 90.3% of the link against 35.7, 30.6 and 33.9%, with upload p99 of 1,578, 1,231 and 1,219 ms.
+
+## Separate machines
+
+[docs/benchmarks.md](../../docs/benchmarks.md) has the limits. One preload of 468,000 records served all runs on 80 machines, each with another returner, so the stores grew by 1% per run.
+For each run the nodes restarted with `hour` = 2m for the eviction and repair, and again with 1h for the measurement. The final check read back a sample of 1 GB.
+
+| Commit | Returner | Seconds | MB/s | Read p99, ms | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| dd3276b | | 13.0 | 625 | 1,205 | Void: [large reads](read-connections.md) |
+| 64c61d1 | 7 | 13.9 | 596 | 1,005 | Void. Starting the process from a cold disk took 2.5 s |
+| 64c61d1 | 33 | 13.2 | 644 | 948 | Void: my script restarted the nodes during the final check |
+| 8e3e887 | 60 | 13.1 | 648 | 929 | Valid |
+| 8a09f1b | 20 | 14.0 | 613 | 895 | Valid |
+| 8a09f1b | 47 | 14.0 | 634 | 971 | Valid |
+| 8a09f1b | 77 | 14.9 | 600 | 923 | Valid, but under 610. It wrote 0.21 bytes per byte freed, probably in sorts |
+| 8a09f1b, `--impaired` | 73 | 53.8 | 164 | 975 | Valid |
+
+In the impaired run the proofs were 99% done after 13 s, and the last record was deleted after 25 s. One healthy node then reported 56 to 91 MB as unreclaimed.
+I took that for the store's wait before it compacts large records, [wrongly](sorts-during-returns.md). Sorts ran during that return, and wrote 0.64 bytes per byte freed.
+
+## Each change's share
+
+| Build | Machines | MB/s |
+| --- | --- | --- |
+| edc7aa7 | 20 | 35 |
+| [Sequential reads](sequential-layout.md), [the audit pipeline](prune-pipeline.md) and [no pacing](fast-return.md), one ring | 20 | 110, 122 |
+| Also [32 rings](rings.md) | 80 | 600 to 634 |
+
+With one ring a return involves 15 disks however many machines there are. Rings without sequential reads were not measured.
+[Deferred repair](deferred-repair.md) does not change this benchmark, which waits for the repair: it avoids the surplus of shorter outages.
+
+## Runs that I spoiled
+
+- I let several nodes return in one preparation, to save time. Their ranges overlap, so that does not measure one return.
+- I first measured with `hour` = 2m. Proofs then expire before a hard disk has finished them.
+- Twice my script was late: once for the prompt to start the returner, and once (returner 3 at 8a09f1b) for the start of the benchmark. Neither run has a result.
+- Returners 66 and 56 have no result either. My fixed schedule started the first before the stores had finished sorting, and was already in the past for the second.
+
+## The series at 1c66dc2
+
+The same limits, on new VMs. A simulator campaign ran on them at idle priority, and was stopped on the measured machines from before each arrival; it overlapped parts of the baselines.
+The preload ran unthrottled with that campaign, and 18 of its 80 parts ended with a 503 from groups with several slow VMs. I repeated their ends. The caps were lifted during each eviction and repair.
+
+| Returner | Missed, MB | Fetched after 4, 6, 8 and 10 s | Hand-off, s | Total, s | Over the roofline | MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11 | 89.8 | 12, 36, 59, 82 | 12.2 | 12.9 | 1.76 | 619 |
+| 30 | 94.6 | 15, 30, 47, 70 | 13.8 | 14.4 | 1.82 | 554 |
+| 52 | 75.3 | 19, 40, 64, 75 | 10.7 | 11.5 | 1.82 | 704 |
+| 72, `--impaired` | 72.3 | 10, 31, 53, 72 | 11.1 | 20.3 | 3.18 | 388 |
+
+I expected 680 MB/s from [the store's readahead](readahead.md). The disks are no longer the limit: 91 to 94% was freed after 10.7 s in each plain run. The time now follows the missed bytes.
+The earlier series also freed 8.6 to 8.9 GB per run and this one 8.0, which weighs the fixed costs more.
+
+The slowest run spent 1.5 s on the start and 0.6 until its first step. It then fetched only 7 to 8 MB/s for 6 s, and became active 0.9 s after it had all but 1 MB.
+Those first pieces are the smallest, from many sources on cold connections. Whether the node's window or its 10 ms of queue held them back was not traced, and I tried no change.
+
+**The impaired run is bound by the returner's disk, by arithmetic.** The other nodes had finished their proofs after 13 s, and those were 1.63 GB short of six for each freed byte.
+That remainder is the returner's share, as the sixth prover wherever a group has the paused or the slow member. Deletions went on at 100 MB/s on about 25 nodes until 20 s.
+Taking those cells over first would start that disk sooner, but it needs 11 s even at its cap.
+
+| Other run | Seconds | Read p99; up to 64 KiB, ms | The same before the event | Verdict |
+| --- | --- | --- | --- | --- |
+| `return --rings 1`, 20 of 4 GB | 27.9 | 692; 354 | 625; 269 | Valid. 2.16 bytes written per byte uploaded |
+| `home`, one newcomer | 120.0 | 843; 450 | 735; 472 | Valid |
+| `home`, wave of 16 | 113.1 | 895; 502 | 1,161; 559 | Void |
+| The same on other VMs | 112.0 | 627; 345 | 581; 343 | Valid |
+
+I repeated the wave because its baseline was already over the bounds, and 5 of its 20 founders ran simulator seeds at half the usual speed or less. [hand-off-yield.md](hand-off-yield.md) has a wave's profile.
+Joins read 8.7 to 8.9 bytes per byte freed in the background, against [7.67 under emulation](join-reads.md). Proofs account for 6.01 to 6.04; the rest was not attributed.

@@ -1,29 +1,0 @@
-# K74: missing keys get 503 until a revocation
-
-- **Found by** a tester, a model that did not write the code, at 42cce5c. **Open.**
-- **Symptom.** If a member is destroyed while 4 others of its group restart, are evicted or leave, unwritten keys of that group get 503, with a possible-loss alarm, until the authority revokes it. Saved records stay readable.
-- **Tests.** Each is expected to fail, and also requires that the revocation ends both. [faulty-holders.md](faulty-holders.md) has the shares.
-
-| The other 4 | Test | Is there a safe rule? |
-| --- | --- | --- |
-| Restart (84%) | `TestKnownBugRestartWithOneMemberMissing` | No: `TestRestartsAreIndistinguishableFromRollbacks`. |
-| Leave (12%) | `TestKnownBugLeaversBesideADestroyedMember` | Not with today's departure record, which is the same after the loss of a disk. A signed statement of the verified ranges might give one. It was not built. |
-| Are evicted and return (4%) | `TestKnownBugReturnersBesideADestroyedMember` | Not with today's reports. With a further one, unknown. |
-| Are one more destroyed member and 3 empty disks, within about 2 s of the evictions | `TestKnownBugEmptyDisksJustAfterTwoEvictions` | Not while successors may lie. |
-
-## The histories that a node cannot tell apart
-
-The group is A to G, and A is silent and evicted. In the first history of each pair nothing was written, so 404 is right. In the second, A to E saved a record that F and G missed, and A is only switched off, so 404 is wrong.
-
-| Case | First history | Second history | What the asker has in both |
-| --- | --- | --- | --- |
-| Restarts | B to E lose power. | B to E are restored from snapshots before the write. | The same disks and messages. |
-| Leaves | B to E prune everything with proofs, and depart. | B to E are restored from such snapshots, prune what they have, and depart. | 4 departure records, and no summary of a leaver. |
-| Returns | B to E are cut off and evicted, and return. | B to E are also restored from such snapshots while they are away. | 4 suspect sources with a higher incarnation. |
-| Just after evictions | B is evicted too. Its and A's successors complete the cell, and C to E are emptied before F and G have compared. | The same, but the successors lie. | 2 complete members without the record, 2 entrants and 5 faulty holders. |
-
-A leaver or returner knows itself whether it has restarted, so a further statement could separate the second and third pair. The group compares within 2 s of the start of a leave, so the second needs comparisons to fail until all 4 have left.
-
-**Attempt for returners.** With returners trusted, the third test gets its 404. To check the argument against that, a script cut off a group, let its successors save a record, evicted those, wiped the next 7 and let the first group return.
-None of the 10 seeds that completed the set-up gave a wrong 404, so the argument is not confirmed. But the script has one order in which the returners learn of the evictions, and the safety argument would need every order.
-Without that proof the node cannot tell, and the 503 stays.

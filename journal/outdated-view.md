@@ -1,33 +1,0 @@
-# Open: members can vote in an outdated view
-
-**Found by** the model that fixed [K4](k4-emptied-founders-start-a-network.md) and [K5](k5-old-table-revives-members.md), as the remainder of each. 42cce5c has both.
-
-## Snapshots of one time
-
-Members that are 2/3 of their old panels are all restored from snapshots of one time, and reach no other member. They take leases, complete their cells and answer 404 for later records, until any other member reaches them.
-
-**No fix exists.** Let those members have been the whole network at time T. In one history they lose power at T and start later. In the other the network grows, they are restored to T, and start at the same later time behind a partition.
-Their disks, clocks and messages are equal in both. The first must end in votes and 404 without an operator, so the second does.
-
-| Option | Why it fails |
-| --- | --- |
-| Refuse a table that is old by the wall clock | Both histories have the same gap. |
-| Compare inode numbers or change times | A block-level snapshot keeps them, and a copied directory changes them. See [progress-mark.md](progress-mark.md). |
-| Wait for a probe before the first lease | The partition drops it. Without a partition, the probes of evicted members already end the state within a lease duration. |
-| Ask the authority at each start of the whole network | It may be offline, and every power loss would need it. |
-
-`TestKnownBugSnapshotsOfOneTimeVoteInTheirView` is expected to fail. An operator avoids the case by deleting `membership/` from a restored directory, which makes its table lost.
-
-## Departures that were forgotten before the upgrade
-
-Earlier releases dropped tombstones after 30 days. A table from before then has those members as active, and spreads them. They give no votes, so they cost availability until they are evicted, or revoked if they are over a third.
-
-**No safe fix was found.** No node has any record of the departure, and the member's own record is validly signed. The same record from the same sender is what a node gets about a newcomer that it has missed.
-
-| Option | Why it fails |
-| --- | --- |
-| Ignore an active member that the receiver's panel does not know | A newcomer is confirmed by its groups and the affected members only. Others would stay in a view without it, and the sender's table would differ for good. |
-| Discard a table of an earlier release that is over 30 days old | A quiet network does not rewrite its tables, and one that was off for a month has none newer. Every table could be discarded at the upgrade, and nobody would get a lease. |
-| Accept such a member only once it answers | A silent newcomer may hold receipts. Leaving it out of its groups permits a wrong 404, which is worse. |
-
-`TestKnownBugOldTableRevivesAForgottenMember` is expected to fail. Departures after the upgrade are never forgotten.
