@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that show an open bug. The README's known issues name each of them.
+// Package knownbug marks the tests that show an open bug. docs/known-issues.md names each of them.
 //
 // Such a test checks its set-up with t.Fatal as usual, so a failed set-up fails the test. It passes only the symptom to Expect.
 package knownbug
@@ -15,7 +15,7 @@ type testReporter interface {
 func Expect(t testReporter, id string, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Fatalf("known bug %s did not show: if it is fixed, assert the correct behaviour here and remove it from the README's known issues", id)
+		t.Fatalf("known bug %s did not show: if it is fixed, assert the correct behaviour here and remove it from docs/known-issues.md", id)
 	} else {
 		t.Skipf("expected failure, known bug %s: %v", id, symptom)
 	}
