@@ -109,7 +109,7 @@ func TestVerifiersAgree(t *testing.T) {
 		t.Fatal(err)
 	}
 	networkPath := createNetworkFile(t)
-	script := filepath.Join("..", "..", "tools", "verify_prune_log.py")
+	script := filepath.Join("..", "..", "..", "tools", "verify_prune_log.py")
 	if _, err := os.ReadFile(script); err != nil { // reading the script makes the test cache depend on it
 		t.Fatal(err)
 	}
