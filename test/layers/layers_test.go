@@ -35,8 +35,6 @@ var allowedImports = map[string][]string{
 // pendingImports has the upward import that each of these packages has yet to lose.
 var pendingImports = map[string]string{
 	"internal/storage/prunelog": "client",
-
-	"internal/peer/wire": "internal/rules/voting",
 }
 
 // getLayer returns the layer of packagePath, which is relative to the module root.

@@ -3,11 +3,11 @@ package wire
 import (
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 // BucketCount is the number of digests that summarize a member table.
@@ -231,7 +231,7 @@ const (
 	// MaxRangeCount bounds the ranges in a request for keys, and in a hint.
 	MaxRangeCount = 256
 	// MaxTenureCount bounds the former holders, and the evictions, in a report.
-	MaxTenureCount = voting.MaxFormerHolderCount
+	MaxTenureCount = cellreport.MaxFormerHolderCount
 )
 
 // Summarize asks for the answers to Queries.
@@ -290,7 +290,7 @@ type SummaryAnswer struct {
 	_ struct{} `cbor:",toarray"`
 	// Agrees reports that the replier has the requested group for the whole range, has saved the evictions behind it, and has had a lease since its start.
 	Agrees    bool
-	Report    voting.Report
+	Report    cellreport.Report
 	DiskEpoch DiskEpoch
 	// IsDeferred reports that the replier lacks the older records of the range.
 	IsDeferred bool
@@ -315,12 +315,12 @@ type SummaryAnswer struct {
 
 // IsWholeCopy reports whether the replier counts as a copy of the range. A complete member that is full does not.
 func (a *SummaryAnswer) IsWholeCopy() bool {
-	return a.Report.Disk == voting.DiskComplete && !a.LacksSpace
+	return a.Report.Disk == cellreport.DiskComplete && !a.LacksSpace
 }
 
 // HasValidReport reports whether Report is within the limits, and is about keys.
 func (a *SummaryAnswer) HasValidReport(keys record.Range) bool {
-	return a.Report.Disk <= voting.DiskComplete && a.Report.UnverifiedKeys.IsValid() && len(a.Report.UnverifiedKeys) <= 1 &&
+	return a.Report.Disk <= cellreport.DiskComplete && a.Report.UnverifiedKeys.IsValid() && len(a.Report.UnverifiedKeys) <= 1 &&
 		a.Report.PartialHistory.IsValid() && len(a.Report.PartialHistory) <= 1 &&
 		max(len(a.Report.FormerHolders), len(a.Report.Nearby.Evicted)+len(a.Report.Nearby.Returned)) <= MaxTenureCount &&
 		a.Report.FormerHolders.IsValid(keys)

@@ -110,14 +110,14 @@ func (c *cellSync) splitUndecidedCell(verdict voting.Verdict) []record.Range {
 		return nil
 	}
 	// With verdict the node would adopt those holders for keys in which it has resolved them.
-	parts := c.ownReport.SplitByHistory(c.cell.Range)
+	parts := voting.SplitByHistory(&c.ownReport, c.cell.Range)
 	if parts == nil {
 		parts = c.standing.Ledger.SplitByCopies(c.cell.Range)
 	}
 	// The histories of the other sources are worth no delay of a catch-up, and no repeated wait for a silent member.
 	if len(c.answers) == len(c.asked) && c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
 		for index := 0; parts == nil && index < len(c.answers); index++ {
-			parts = c.answers[index].answer.Report.SplitByHistory(c.cell.Range)
+			parts = voting.SplitByHistory(&c.answers[index].answer.Report, c.cell.Range)
 		}
 	}
 	return parts
@@ -382,7 +382,7 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 		adopted = slices.DeleteFunc(c.adoptable, func(named voting.NamedHolder) bool { return !c.isCredible(named.Tenure) })
 	}
 	if finished.LacksOnlySpace {
-		adopted = adopted.SelectRecoverable(s.newPresenceFinder(keys))
+		adopted = voting.SelectRecoverable(adopted, s.newPresenceFinder(keys))
 	}
 	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)

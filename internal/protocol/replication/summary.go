@@ -145,7 +145,7 @@ func (s *Service) answerQuery(sender *identity.Member, query *wire.SummaryQuery)
 		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, IsCorrupt: isCorrupt, Parts: s.summarizeParts(query), DiskEpoch: s.Membership.GetDiskEpoch()}
 	}
 	standing, report := s.buildReport(query.Range)
-	if report.LimitFormerHolders(s.newPresenceFinder(query.Range)) {
+	if voting.LimitFormerHolders(&report, s.newPresenceFinder(query.Range)) {
 		report.Nearby = standing.ListNearbyEvictions(query.Range, wire.MaxTenureCount)
 	}
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)

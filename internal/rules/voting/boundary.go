@@ -4,7 +4,7 @@ import "github.com/fenwick-commons/fenwick/internal/core/record"
 
 // SplitByHistory divides cell at the bounds of PartialHistory, and returns nil if that has no bound inside cell.
 // A departure merges cells, and a history accounts for an evicted holder only in a comparison whose keys it covers.
-func (r *Report) SplitByHistory(cell record.Range) []record.Range {
+func SplitByHistory(r *Report, cell record.Range) []record.Range {
 	return splitRange(cell, r.PartialHistory)
 }
 

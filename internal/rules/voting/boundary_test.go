@@ -19,7 +19,7 @@ func TestSplitByHistoryKeepsEveryKey(t *testing.T) {
 		"first keys": {record.RangeSet{record.Span(record.Key{1}, record.Key{3})}, 2},
 		"inner keys": {record.RangeSet{record.Span(record.Key{3}, record.Key{4})}, 3},
 	} {
-		parts := (&Report{PartialHistory: testCase.history}).SplitByHistory(cell)
+		parts := SplitByHistory(&Report{PartialHistory: testCase.history}, cell)
 		if len(parts) != testCase.expectedCount || parts != nil && !slices.Equal(record.RangeSet(nil).Add(parts...), record.RangeSet{cell}) {
 			t.Errorf("%s: the parts are %v, expected %d whose union is %v", name, parts, testCase.expectedCount, cell)
 		}

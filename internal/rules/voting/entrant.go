@@ -74,7 +74,7 @@ func (l *Ledger) listEntrants(keys record.Range) (positions []placement.Position
 // Only its own report says that an entrant has the records from before its entry, so it dismisses no holder.
 func (s *Survey) isEntrant(position placement.Position) bool {
 	return slices.ContainsFunc(s.Sources, func(source Source) bool {
-		return slices.Contains(source.Report.Entrants, position) && len(source.Report.listContinuousKeys(s.Keys)) > 0
+		return slices.Contains(source.Report.Entrants, position) && len(source.listContinuousKeys(s.Keys)) > 0
 	})
 }
 

@@ -92,7 +92,7 @@ func TestSelectRecoverable(t *testing.T) {
 		tenure := Tenure{Position: placement.Position{byte(index >> 8), byte(index)}}
 		presences[tenure], holders = presence, append(holders, NamedHolder{Tenure: tenure, Keys: record.FullRange})
 	}
-	actual := holders.SelectRecoverable(func(tenure Tenure) Presence { return presences[tenure] })
+	actual := SelectRecoverable(holders, func(tenure Tenure) Presence { return presences[tenure] })
 	if expected := slices.Concat(holders[1:][:MaxFormerHolderCount-presentCount], holders[len(holders)-presentCount:]); !slices.Equal(actual, expected) {
 		t.Errorf("the %d selected holders are not the first evicted ones and the %d present ones, in that order", len(actual), presentCount)
 	}

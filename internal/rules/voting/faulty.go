@@ -16,7 +16,8 @@ type faultyHolder struct {
 
 // listContinuousKeys returns the keys of cell in whose group the source has been, with an intact disk, since a complete comparison.
 // Unlike StateComplete, that outlasts a lapse of the lease, during which members may have displaced the source without its knowledge.
-func (r *Report) listContinuousKeys(cell record.Range) record.RangeSet {
+func (s *Source) listContinuousKeys(cell record.Range) record.RangeSet {
+	r := &s.Report
 	switch {
 	case r.Disk == DiskSuspect:
 		return nil
@@ -44,7 +45,7 @@ func (s *Survey) containsWriteQuorum(faulty []faultyHolder) bool {
 			}
 		}
 		for index := range s.Sources {
-			for _, keys := range s.Sources[index].Report.listContinuousKeys(s.Keys) {
+			for _, keys := range s.Sources[index].listContinuousKeys(s.Keys) {
 				if clipPart(&part, keys) && s.Group.Contains(s.Sources[index].Position) {
 					continuous = append(continuous, s.Sources[index].Position)
 				}

@@ -7,16 +7,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
 
-// NearbyEvictions is what a source's member table says about the evictions near a cell.
-// It outlasts the ledgers that name those members as former holders, which can be lost with the disks of a whole group.
-type NearbyEvictions struct {
-	_ struct{} `cbor:",toarray"`
-	// Evicted has the members that have not returned, left or been revoked.
-	Evicted []Tenure
-	// Returned has the members that have returned and are not active yet. They change no group, so the asker may not know of them.
-	Returned []placement.Position
-}
-
 // accountsFor reports whether the source has had the records of evicted, or names it as a former holder.
 func (s *Source) accountsFor(evicted Tenure) bool {
 	return s.Report.Disk == DiskComplete || s.Report.HasHistory && slices.ContainsFunc(s.Report.Nearby.Evicted, func(known Tenure) bool {

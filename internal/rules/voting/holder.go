@@ -14,60 +14,13 @@ import (
 // typicalHolderCount is the capacity of the lists that are built on the stack.
 const typicalHolderCount = 16
 
-// Tenure names a member up to one of its incarnations.
-type Tenure struct {
-	_           struct{} `cbor:",toarray"`
-	Position    placement.Position
-	Incarnation uint64
-}
-
-// NamedHolder is a former holder in a Report.
-type NamedHolder struct {
-	_      struct{} `cbor:",toarray"`
-	Tenure Tenure
-	// Keys spans the keys that it held in the cell. Cells merge when groups change, so those may be only a part.
-	Keys record.Range
-}
-
-// HolderList has one element for each member, in ascending order of position.
-type HolderList []NamedHolder
-
-// IsValid reports whether l has the order that its methods assume, and names only valid parts of keys.
-func (l HolderList) IsValid(keys record.Range) bool {
-	for index := range l {
-		if overlap, overlaps := l[index].Keys.Intersect(keys); !overlaps || overlap != l[index].Keys || index > 0 && l[index-1].Tenure.Position.Compare(l[index].Tenure.Position) >= 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// FindHolder returns the member at position, or nil.
-func (l HolderList) FindHolder(position placement.Position) *NamedHolder {
-	if index, found := sort.Find(len(l), func(index int) int { return position.Compare(l[index].Tenure.Position) }); found {
-		return &l[index]
-	}
-	return nil
-}
-
 // appendHolder adds next, whose position is not below any in holders, and modifies holders as append does.
 func appendHolder(holders HolderList, next *NamedHolder) HolderList {
 	if len(holders) == 0 || holders[len(holders)-1].Tenure.Position != next.Tenure.Position {
 		return append(holders, *next)
 	}
-	holders[len(holders)-1].extendTo(next)
+	holders[len(holders)-1].ExtendTo(next)
 	return holders
-}
-
-// extendTo makes h include the tenure and the keys of other, which names the same member.
-func (h *NamedHolder) extendTo(other *NamedHolder) {
-	h.Tenure.Incarnation = max(h.Tenure.Incarnation, other.Tenure.Incarnation)
-	if record.IsLess(&other.Keys.First, &h.Keys.First) {
-		h.Keys.First = other.Keys.First
-	}
-	if record.IsLess(&h.Keys.Last, &other.Keys.Last) {
-		h.Keys.Last = other.Keys.Last
-	}
 }
 
 // mergeHolders adds additions to holders, which it modifies as append does.
@@ -76,7 +29,7 @@ func mergeHolders(holders, additions HolderList) HolderList {
 	for ; len(additions) > 0 && index < len(holders); index++ {
 		switch known, added := &holders[index], &additions[0]; {
 		case known.Tenure.Position == added.Tenure.Position:
-			known.extendTo(added)
+			known.ExtendTo(added)
 			additions = additions[1:]
 		case added.Tenure.Position.Compare(known.Tenure.Position) < 0:
 			holders, additions = slices.Insert(holders, index, *added), additions[1:]

@@ -6,9 +6,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// MaxFormerHolderCount is the most former holders that peers accept in a Report.
-const MaxFormerHolderCount = 256
-
 // holderOverflow has the keys whose former holders the node has dropped without fetching their records.
 // Its reports there are those of an emptied disk, which has lost the same list. Its votes do not depend on that list.
 type holderOverflow struct {
@@ -33,7 +30,7 @@ func (l *Ledger) updateOverflow(finished Comparison) (isChanged bool) {
 
 // SelectRecoverable returns up to MaxFormerHolderCount of l that are not PresenceGone. Evicted holders get the room that present ones leave.
 // Unlike a gone holder, these may have the last copy of a record, and be too far from the cell to count as nearby members.
-func (l HolderList) SelectRecoverable(findPresence func(Tenure) Presence) HolderList {
+func SelectRecoverable(l HolderList, findPresence func(Tenure) Presence) HolderList {
 	var present, evicted HolderList
 	for _, named := range l {
 		if presence := findPresence(named.Tenure); presence == PresenceMember {
@@ -49,11 +46,11 @@ func (l HolderList) SelectRecoverable(findPresence func(Tenure) Presence) Holder
 }
 
 // LimitFormerHolders makes r acceptable to peers, and reports whether that has changed it. The source then counts as a faulty holder in place of the omitted ones.
-func (r *Report) LimitFormerHolders(findPresence func(Tenure) Presence) (isChanged bool) {
+func LimitFormerHolders(r *Report, findPresence func(Tenure) Presence) (isChanged bool) {
 	if len(r.FormerHolders) <= MaxFormerHolderCount {
 		return false
 	}
-	r.FormerHolders = r.FormerHolders.SelectRecoverable(findPresence)
+	r.FormerHolders = SelectRecoverable(r.FormerHolders, findPresence)
 	r.MarkLostRecord()
 	return true
 }

@@ -8,43 +8,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// Disk is what a source knows about its own copies of a cell.
-type Disk uint8
-
-// The claims about a disk, in ascending order of strength.
-const (
-	// DiskSuspect may lack records for which the source has voted.
-	DiskSuspect Disk = iota
-	// DiskUnverified is DiskSuspect where the source is a former holder. Otherwise no record depends on its tenures before its restart or its last exit.
-	DiskUnverified
-	// DiskIntact has every record for which the source has voted and that it has not pruned.
-	DiskIntact
-	// DiskComplete is DiskIntact in StateComplete.
-	DiskComplete
-)
-
-// Report is a source's state in a cell, from just before it listed its keys.
-type Report struct {
-	_    struct{} `cbor:",toarray"`
-	Disk Disk
-	// UnverifiedKeys spans the keys to which DiskUnverified applies.
-	UnverifiedKeys record.RangeSet
-	FormerHolders  HolderList
-	// HasUnreadableData reports that the disk may have records that the source cannot list yet. Ledger.BuildReport leaves it to the caller.
-	HasUnreadableData bool
-	// Nearby is empty with DiskComplete. Ledger.BuildReport leaves it to the caller.
-	Nearby NearbyEvictions
-	// HasHistory reports that the source has completed the cell with this disk, so FormerHolders has all of Nearby.Evicted whose records it may lack.
-	HasHistory bool
-	// PartialHistory is at most one range for which that holds, if it does not for the whole cell.
-	PartialHistory record.RangeSet
-	// Entrants has the members that have entered the group since the source last completed the cell.
-	Entrants []placement.Position
-}
-
-// MarkLostRecord corrects the report of a source that lacks a record which it may have had. Its comparisons then vouch for no evicted holder.
-func (r *Report) MarkLostRecord() { r.Disk, r.HasHistory, r.PartialHistory = DiskSuspect, false, nil }
-
 // Source is a member with the asker's group for the cell, all of whose keys there the asker has stored or marked as unfetchable.
 type Source struct {
 	Position placement.Position
