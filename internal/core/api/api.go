@@ -144,6 +144,8 @@ type Status struct {
 
 	Counters     Counters      `json:"counters"`
 	BlockedCells []BlockedCell `json:"blocked_cells"`
+	// PeerCallCounts has the number of requests sent to peers, by method.
+	PeerCallCounts map[string]int64 `json:"peer_call_counts,omitempty"`
 	// Alarms are conditions that need an operator, such as a failed disk or possible data loss.
 	Alarms []string `json:"alarms"`
 }

@@ -26,6 +26,9 @@ const (
 	orderedClientCount     = 1024
 	// maxFullFraction leaves each group of one ring a write quorum.
 	maxFullFraction = 0.25
+	// After the faults, a wait lasts at most recoveryHourCount scaled hours, which is four times the promise, or minRecoveryTimeout if that is longer.
+	recoveryHourCount  = 2
+	minRecoveryTimeout = 4 * time.Minute
 )
 
 // Churn runs a wide cluster under continuous departures, joins and pauses.
@@ -132,7 +135,9 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 		return err
 	}
 	_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
-		nodes := c.listRunning()
+		nodes, timeout := c.listRunning(), b.getRecoveryTimeout()
+		ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %v", timeout))
+		defer cancel()
 		_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronizedOrDeferred, checkVoting, requireMemberCount(len(nodes)), checkReclaimed))
 		if err == nil {
 			s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
@@ -144,6 +149,10 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 	}
 	_, err = s.readMissingKeys(ctx, "final_", b.getMissingReadRate(), func() error { return sleep(ctx, b.Duration/20) })
 	return errors.Join(err, c.checker.finishLoad())
+}
+
+func (b Churn) getRecoveryTimeout() time.Duration {
+	return max(recoveryHourCount*b.Hour, minRecoveryTimeout)
 }
 
 // checkSynchronizedOrDeferred accepts deferred cells, which are no surplus. The final verification waits for their copies.
@@ -191,6 +200,7 @@ func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 	injector := startFaults(ctx, c, b, full)
 	peakCounts := make([]float64, int(math.Ceil(b.Duration.Seconds()/b.Hour.Seconds())))
 	prunedCounts := map[placement.Position]int64{} // the latest of each node, departed ones included
+	printedStatuses, printedAt := initialStatuses, measuredFrom
 	for startedAt, sampleIndex := time.Now(), 0; time.Since(startedAt) < b.Duration; sampleIndex++ {
 		hourIndex := min(int(time.Since(startedAt)/b.Hour), len(peakCounts)-1)
 		statuses := sampleStatuses(injector.ctx, c.listRunning(), min(b.Hour/30, b.Duration-time.Since(startedAt)))
@@ -204,11 +214,16 @@ func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 		surplusCount := sumActivity(nil, statuses).surplusCount
 		peakCounts[hourIndex] = max(peakCounts[hourIndex], surplusCount)
 		if sampleIndex%5 == 0 {
-			s.printProgress("scaled hour %d: %d nodes running, %d voting, %.0f surplus records", hourIndex+1, len(statuses),
-				len(slices.DeleteFunc(slices.Clone(statuses), func(status api.Status) bool { return !status.Voting })), surplusCount)
+			s.printProgress("scaled hour %d: %d nodes running, %d voting, %.0f surplus records; calls per node and second: %v",
+				hourIndex+1, len(statuses),
+				len(slices.DeleteFunc(slices.Clone(statuses), func(status api.Status) bool { return !status.Voting })), surplusCount,
+				computeCallRates(printedStatuses, processes.latest, b.NodeCount, time.Since(printedAt)))
+			printedStatuses, printedAt = slices.Clone(processes.latest), time.Now()
 		}
 	}
-	err = injector.stopFaults()
+	s.report.addCallRates(computeCallRates(initialStatuses, processes.latest, b.NodeCount, time.Since(measuredFrom)))
+	s.printProgress("ending the faults")
+	err = injector.stopFaults(min(s.options.Timeout, b.getRecoveryTimeout()))
 	for index, peakCount := range peakCounts {
 		s.report.Add(fmt.Sprintf("hour_%d_peak_surplus_count", index+1), peakCount)
 	}

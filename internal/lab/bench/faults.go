@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -31,6 +33,7 @@ type faultInjector struct {
 	// ctx ends when faults must stop. Undoing a fault uses runContext, which lasts longer.
 	ctx, runContext context.Context
 	cancel          context.CancelFunc
+	cancelRun       context.CancelCauseFunc
 	tasks           *errgroup.Group
 
 	departureCount, pauseCount atomic.Int64
@@ -42,7 +45,8 @@ type faultInjector struct {
 }
 
 func startFaults(ctx context.Context, c *cluster, sizes Churn, full []*node) *faultInjector {
-	injector := &faultInjector{cluster: c, sizes: sizes, full: full, runContext: ctx, candidates: c.listRunning(), random: rand.New(rand.NewPCG(c.session.options.Seed, 0))}
+	injector := &faultInjector{cluster: c, sizes: sizes, full: full, candidates: c.listRunning(), random: rand.New(rand.NewPCG(c.session.options.Seed, 0))}
+	injector.runContext, injector.cancelRun = context.WithCancelCause(ctx)
 	ctx, injector.cancel = context.WithCancel(ctx)
 	injector.tasks, injector.ctx = errgroup.WithContext(ctx)
 	for range int(math.Round(sizes.PausedFraction * float64(sizes.NodeCount))) {
@@ -54,10 +58,15 @@ func startFaults(ctx context.Context, c *cluster, sizes Churn, full []*node) *fa
 	return injector
 }
 
-// stopFaults resumes the paused nodes, and restarts those that are due to return.
-func (f *faultInjector) stopFaults() error {
+// stopFaults resumes the paused nodes, and restarts those that are due to return. It cancels the starts that take longer than timeout.
+func (f *faultInjector) stopFaults(timeout time.Duration) error {
 	f.cancel()
-	return f.tasks.Wait()
+	timer := time.AfterFunc(timeout, func() { f.cancelRun(fmt.Errorf("timeout of %v", timeout)) })
+	defer timer.Stop()
+	if err := f.tasks.Wait(); err != nil {
+		return fmt.Errorf("inject and end the faults: %w", errors.Join(context.Cause(f.runContext), err))
+	}
+	return nil
 }
 
 func drawPauseMinutes(random *rand.Rand) float64 {

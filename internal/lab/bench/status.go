@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,6 +83,10 @@ func (s *session) waitUntil(ctx context.Context, goal string, nodes []*node, isM
 		}
 		return err
 	}
+	describeShortfall := func(index int) error {
+		laggingCount := len(slices.DeleteFunc(slices.Clone(shortfalls), func(err error) bool { return err == nil }))
+		return fmt.Errorf("%s: %w (%d of %d nodes lag)", nodes[index].name, shortfalls[index], laggingCount, len(nodes))
+	}
 	progressAt := time.Now().Add(progressInterval)
 	for visitNodes(nodes, maxParallelCalls, checkNode) != nil {
 		for index, current := range nodes {
@@ -94,10 +99,10 @@ func (s *session) waitUntil(ctx context.Context, goal string, nodes []*node, isM
 					err = checkProcess(current.pid)
 				}
 				if err != nil {
-					return nil, fmt.Errorf("wait until %s: %w: %s: %w", goal, err, current.name, shortfalls[index])
+					return nil, fmt.Errorf("wait until %s: %w: %w", goal, err, describeShortfall(index))
 				}
 				if time.Now().After(progressAt) {
-					s.printProgress("waiting until %s: %s: %v", goal, current.name, shortfalls[index])
+					s.printProgress("waiting until %s: %v", goal, describeShortfall(index))
 					progressAt = time.Now().Add(progressInterval)
 				}
 			}

@@ -95,6 +95,7 @@ type Client struct {
 	stableAddresses map[identity.PublicKey][]string
 
 	sentBytes, receivedBytes atomic.Int64
+	callCounts               [1 << 8]atomic.Int64 // by wire.Method
 	localUsage               [transport.ClassCount]localUsage
 
 	mutex sync.Mutex // protects the fields below and those of peers
@@ -198,6 +199,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 	sentAt sched.Instant, timeout time.Duration, done func(Reply),
 ) {
 	c.sentBytes.Add(measureMessage(request))
+	c.callCounts[request.Kind].Add(1)
 	target := transport.Peer{PublicKey: peer.Certificate.PublicKey, Addresses: c.listAddresses(peer)}
 	method, requestBodySize := wire.Method(request.Kind), len(request.Body) // The callback must not keep the body in memory.
 	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {

@@ -76,6 +76,10 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		sendLabeled("progress_done_bytes", "Finished part of an activity in progress.", "activity", string(progress.Activity), float64(progress.DoneBytes))
 		sendLabeled("progress_remaining_bytes", "Remaining part of an activity in progress.", "activity", string(progress.Activity), float64(progress.TotalBytes-progress.DoneBytes))
 	}
+	calls := prometheus.NewDesc("fenwick_peer_calls_total", "Requests sent to peers.", []string{"method"}, nil)
+	for method, count := range status.PeerCallCounts {
+		output <- prometheus.MustNewConstMetric(calls, counter, float64(count), method)
+	}
 	for _, metric := range []struct {
 		name      string
 		valueType prometheus.ValueType

@@ -34,6 +34,7 @@ func (n *Node) collectStatus() api.Status {
 	status.Counters = api.Counters{DiskReadBytes: stored.ReadBytes, DiskWrittenBytes: stored.WrittenBytes, CompactedBytes: stored.CompactedBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
 	status.Counters.BatchReadBytes = stored.BatchReadBytes
 	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
+	status.PeerCallCounts = n.client.GetCallCounts()
 	n.prune.AddStatus(&status)
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
 	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)

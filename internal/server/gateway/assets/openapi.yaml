@@ -375,6 +375,7 @@ components:
         pending_rewrite_bytes: *count
         pending_write_bytes: *count
         counters: {type: object, description: Totals since the process started., additionalProperties: *count}
+        peer_call_counts: {type: object, description: Requests sent to peers since the process started by method., additionalProperties: *count}
         alarms: {type: array, items: {type: string}}
         blocked_cells:
           type: array

@@ -1,0 +1,24 @@
+package wire
+
+import "strconv"
+
+var methodNames = map[Method]string{
+	MethodPing: "ping", MethodHeartbeat: "heartbeat", MethodGossip: "gossip", MethodCompareMembers: "compare_members",
+	MethodCompareTombstones: "compare_tombstones", MethodEvict: "evict", MethodExcludeLeases: "exclude_leases",
+	MethodWrite: "write", MethodWritePart: "write_part", MethodGatherPart: "gather_part",
+	MethodRead: "read", MethodReadPart: "read_part", MethodReadFirstPart: "read_first_part", MethodDigestParts: "digest_parts",
+	MethodSummarize: "summarize", MethodList: "list", MethodFetch: "fetch", MethodFetchPart: "fetch_part",
+	MethodReleaseBatch: "release_batch", MethodReadClock: "read_clock", MethodHintRepair: "hint_repair",
+	MethodOfferRecords: "offer_records", MethodHandOverRecord: "hand_over_record",
+	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
+	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
+	MethodListLog: "list_log", MethodReadLog: "read_log", MethodKeepLog: "keep_log", MethodOfferLog: "offer_log",
+}
+
+// String returns the label of m in metrics, such as "read_part", or "method_99" if methodNames lacks it.
+func (m Method) String() string {
+	if name, isNamed := methodNames[m]; isNamed {
+		return name
+	}
+	return "method_" + strconv.Itoa(int(m))
+}
