@@ -6,6 +6,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
@@ -40,4 +41,23 @@ func (c *Client) IsDown(peer *identity.Member) bool {
 	defer c.mutex.Unlock()
 	health := c.peers[peer.Certificate.PublicKey]
 	return health != nil && health.downAt != 0 && c.runtime.Now() >= health.downAt
+}
+
+// WaitForRecovery waits for each stalled one of peers until it answers a ping, or has left requests unanswered for maxSilence.
+// A peer that stays silent therefore costs that wait once, and not once per call.
+func (c *Client) WaitForRecovery(peers []*identity.Member, maxSilence time.Duration) {
+	replies, pendingCount := sched.NewQueue[Reply](c.runtime), 0
+	for _, peer := range peers {
+		c.mutex.Lock()
+		health, now := c.getHealth(peer), c.runtime.Now()
+		isOverdue, timeout := health.isOverdue(now), health.waitingSince.Add(maxSilence).Sub(now)
+		c.mutex.Unlock()
+		if isOverdue && timeout > 0 {
+			c.Send(peer, transport.ClassControl, wire.MethodPing.NewRequest(), timeout, replies.Push)
+			pendingCount++
+		}
+	}
+	for range pendingCount {
+		replies.Pop(sched.Forever)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -39,6 +40,8 @@ type checkedRecord struct {
 	result api.CopyCheck
 	// needsChallenge is true from a successful read until a round in a group that all of its members agree on.
 	needsChallenge bool
+	// stalledHolders are the members that the latest round did not wait for.
+	stalledHolders []*identity.Member
 }
 
 // copyCheck is one call of CheckCopies.
@@ -56,10 +59,9 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 	s.Runtime.FillRandom(c.nonce[:])
 	c.readRecords(readRecord)
 	c.refreshHolders(s.Membership.GetStanding().View)
-	delays := sched.Backoff{First: firstCheckRetryDelay, Max: checkRoundTimeout}
-	for passCount := 1; c.challengeGroups(s.Membership.GetStanding().View) && passCount < maxCheckPassCount && c.mayStartRound(); passCount++ {
-		sched.Sleep(s.Runtime, delays.NextDelay())
-	}
+	c.challengeUntilAgreed()
+	c.waitForStalledHolders()
+	c.challengeUntilAgreed()
 	results := make([]api.CopyCheck, len(keys))
 	for index, key := range keys {
 		results[index] = c.findRecord(key).result
@@ -136,6 +138,28 @@ func (c *copyCheck) refreshHolders(view *membership.View) {
 	c.service.Client.RefreshStalled(view.GetMembers(slices.Compact(holders)))
 }
 
+// challengeUntilAgreed repeats challengeGroups while the members disagree about a group.
+func (c *copyCheck) challengeUntilAgreed() {
+	s, delays := c.service, sched.Backoff{First: firstCheckRetryDelay, Max: checkRoundTimeout}
+	for passCount := 1; c.challengeGroups(s.Membership.GetStanding().View) && passCount < maxCheckPassCount && c.mayStartRound(); passCount++ {
+		sched.Sleep(s.Runtime, delays.NextDelay())
+	}
+}
+
+// waitForStalledHolders gives each stalled holder checkRoundTimeout to answer. Afterwards, only the records of those that did need a challenge.
+// It waits for all of them together, because a wait in each round would add up to minutes.
+func (c *copyCheck) waitForStalledHolders() {
+	var holders []*identity.Member
+	for _, current := range c.records {
+		holders = append(holders, current.stalledHolders...)
+	}
+	slices.SortFunc(holders, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
+	c.service.Client.WaitForRecovery(slices.Compact(holders), min(checkRoundTimeout, checkRoundStartTimeout-c.getElapsed()))
+	for index, current := range c.records {
+		c.records[index].needsChallenge = slices.ContainsFunc(current.stalledHolders, func(holder *identity.Member) bool { return !c.service.isStalled(holder) })
+	}
+}
+
 // challengeGroups challenges the groups in view of the records that need it, and reports whether any still does.
 func (c *copyCheck) challengeGroups(view *membership.View) bool {
 	tasks := sched.NewTaskGroup(c.service.Runtime, checkConcurrency)
@@ -169,6 +193,12 @@ func (c *copyCheck) challengeBatch(surveyed *survey, batch []record.Key, byteCou
 		// A round neither challenges nor awaits a stalled member, which ends as a spare.
 		return p.isUnfinished && p.state != stateReplied || p.state == stateSpare && !c.service.Client.IsDown(p.member)
 	})
+	var stalledHolders []*identity.Member
+	for _, current := range r.provers {
+		if current.isStalled && current.state != stateReplied {
+			stalledHolders = append(stalledHolders, current.member)
+		}
+	}
 	for index, key := range batch {
 		result, receiptCount := api.CopyCheck{Key: key, Provers: []placement.Position{}, UnfinishedCount: unfinishedCount}, 0
 		for _, received := range r.provers {
@@ -186,7 +216,8 @@ func (c *copyCheck) challengeBatch(surveyed *survey, batch []record.Key, byteCou
 			result.Error = textTimeout
 		}
 		current := c.findRecord(key)
-		if current.needsChallenge = isDisputed; result.Error == "" || !current.result.Saved {
+		current.needsChallenge, current.stalledHolders = isDisputed, stalledHolders
+		if result.Error == "" || !current.result.Saved {
 			current.result = result
 		}
 	}

@@ -144,3 +144,25 @@ func TestCheckCountsDownHoldersAsMissingCopies(t *testing.T) {
 	n.scheduler.RunFor(rpc.DownTimeout)
 	n.expectCheckCounts("after a pause of rpc.DownTimeout", 3, 0)
 }
+
+func TestCheckWaitsForAPausedHolderOnce(t *testing.T) {
+	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	n.addCellSurplus(1)
+	entry, holder := n.nodes[quorum.GroupSize], n.nodes[0]
+	for _, duration := range []time.Duration{1500 * time.Millisecond, checkRoundTimeout - 500*time.Millisecond} {
+		holder.process.Pause()
+		entry.process.Go(func() {
+			sched.Sleep(entry.Runtime, duration)
+			holder.process.Resume()
+		})
+		n.expectCheckCounts("with a pause of "+duration.String(), quorum.GroupSize, 0)
+	}
+	holder.process.Pause()
+	for _, maxDuration := range []time.Duration{checkRoundTimeout + time.Second, time.Second} {
+		startedAt := n.scheduler.Now()
+		n.checkSurplus(func(int) time.Duration { return 0 })
+		if duration := n.scheduler.Now() - startedAt; duration > maxDuration {
+			t.Errorf("the check took %v during a long pause, expected at most %v", duration, maxDuration)
+		}
+	}
+}
