@@ -79,7 +79,7 @@ type Assessment struct {
 	Problems []Problem  `json:"problems"`
 	Progress []Progress `json:"progress"`
 	Version  string     `json:"version"`
-	// FreedBytes is the record bytes pruned, across restarts.
+	// FreedBytes is the record bytes pruned whose space the filesystem has got back, across restarts.
 	FreedBytes int64 `json:"freed_bytes"`
 	// SurplusAgeSeconds is for how long this process has had its oldest surplus.
 	SurplusAgeSeconds int64 `json:"surplus_age_seconds"`

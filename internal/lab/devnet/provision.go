@@ -61,8 +61,11 @@ func (c *Cluster) admitNodes(state *manifest, drafts []draft, members []api.Memb
 	for index, admission := range issued {
 		drafts[index].Position, drafts[index].RingPrefixes, certificates[admission.PublicKey] = admission.Position, admission.RingPrefixes, admission.Certificate
 	}
+	hasCachedReads := !state.IsDistributed && datadir.CheckDeviceReads(c.getPath()) != nil
 	return runParallel(drafts, func(node draft) error {
-		if err := datadir.Create(c.getPath(node.Name), node.key, state.buildConfig(node.entry), node.Tuning); err != nil {
+		config := state.buildConfig(node.entry)
+		config.Debug.AllowCachedProofs = hasCachedReads
+		if err := datadir.Create(c.getPath(node.Name), node.key, config, node.Tuning); err != nil {
 			return err
 		}
 		if !state.IsDistributed {

@@ -62,6 +62,8 @@ const (
 	StatusUnknownPeer
 	// StatusIncomplete reports that the peer could not assemble a scattered record.
 	StatusIncomplete
+	// StatusCannotProve reports that the filesystem of the peer may serve a read from a cache.
+	StatusCannotProve
 	// StatusNoReply is never sent. It stands for a request that ended in a transport error.
 	StatusNoReply
 )
@@ -72,7 +74,7 @@ var statusTexts = [...]string{
 	StatusViewMismatch: "has a different member table", StatusNotVoting: "has no lease or is catching up",
 	StatusBusy: "busy", StatusFull: "disk is full", StatusDiskFailed: "disk has failed", StatusRefused: "refused",
 	StatusMalformed: "malformed message", StatusUnknownPeer: "does not know this node", StatusNoReply: "not responding",
-	StatusIncomplete: "has not received the whole record",
+	StatusIncomplete: "has not received the whole record", StatusCannotProve: "gives no proofs on its filesystem",
 }
 
 // String describes the peer that returned s.

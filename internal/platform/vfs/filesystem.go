@@ -9,6 +9,10 @@ import (
 const (
 	typeBtrfs = "btrfs"
 	typeZFS   = "zfs"
+	typeExt4  = "ext2/ext3/ext4"
+	typeXFS   = "xfs"
+	typeAPFS  = "apfs"
+	typeTmpfs = "tmpfs"
 )
 
 const (
@@ -22,7 +26,7 @@ var ErrUnsuitable = errors.New("a node cannot keep its promises on this filesyst
 // findKnownDefect returns the reason, which no system call reveals, for which a filesystem of typeName is unsuitable, or nil.
 func findKnownDefect(typeName string) error {
 	switch typeName {
-	case "tmpfs", "ramfs":
+	case typeTmpfs, "ramfs":
 		return errors.New("its files do not survive a restart of the machine")
 	case "vfat", "msdos", "exfat":
 		return errors.New("it has no journal, so a power loss can destroy synced files")
@@ -33,7 +37,7 @@ func findKnownDefect(typeName string) error {
 }
 
 // CheckFilesystem returns an error that wraps ErrUnsuitable and names typeName, the type of filesystem,
-// unless that keeps synced files and reserves preallocated space. It creates and removes one file in the root.
+// unless that keeps synced files, reserves preallocated space and reads its device. It creates and removes one file in the root.
 func CheckFilesystem(filesystem FS, typeName string) error {
 	defect := findKnownDefect(typeName)
 	if defect == nil {
@@ -46,10 +50,13 @@ func CheckFilesystem(filesystem FS, typeName string) error {
 			return err
 		}
 	}
-	if defect == nil || IsNoSpace(defect) {
+	if defect == nil {
+		return filesystem.CheckDeviceReads()
+	}
+	if IsNoSpace(defect) {
 		return defect
 	}
-	return fmt.Errorf("%w, %s: %w; use ext4, XFS, btrfs or APFS", ErrUnsuitable, typeName, defect)
+	return newUnsuitableError(typeName, defect)
 }
 
 func findDefect(filesystem FS, file File) error {

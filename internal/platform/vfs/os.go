@@ -18,6 +18,7 @@ type OS struct {
 	rootInfo fs.FileInfo
 	typeName string
 	readOnly bool
+	capabilities
 }
 
 // NewOS returns the FS at the existing directory root.
@@ -42,21 +43,12 @@ func openOS(directory string, readOnly bool) (*OS, error) {
 	if !readOnly {
 		spareDescriptors.enable()
 	}
-	return &OS{root: root, rootInfo: rootInfo, typeName: typeName, readOnly: readOnly}, nil
+	assumed := deriveCapabilities(typeName, measurement{})
+	return &OS{root: root, rootInfo: rootInfo, typeName: typeName, readOnly: readOnly, capabilities: assumed}, nil
 }
 
 // GetTypeName returns the type of the filesystem, such as "btrfs".
 func (o *OS) GetTypeName() string { return o.typeName }
-
-// GetFreeBytes implements FS.
-func (o *OS) GetFreeBytes() (int64, error) {
-	var status syscall.Statfs_t
-	err := syscall.Statfs(o.root.Name(), &status)
-	return int64(status.Bavail * uint64(status.Bsize)), err
-}
-
-// CanPunchHoles implements FS. Btrfs frees an extent, and ZFS a record, only once no byte of it is in use.
-func (o *OS) CanPunchHoles() bool { return o.typeName != typeBtrfs && o.typeName != typeZFS }
 
 // Close releases the root directory. Open files stay usable.
 func (o *OS) Close() error { return o.root.Close() }
@@ -180,6 +172,20 @@ type osFile struct {
 func (f osFile) Close() error {
 	defer spareDescriptors.refill()
 	return f.File.Close()
+}
+
+func (f osFile) PunchHole(offset, length int64) error {
+	return markUnsupported(f.punchHole(offset, length))
+}
+
+func (f osFile) Allocate(size int64) error { return markUnsupported(f.allocateSpace(size)) }
+
+// markUnsupported adds errors.ErrUnsupported to the other errors with which filesystems reject an optional operation with valid arguments.
+func markUnsupported(err error) error {
+	if errors.Is(err, syscall.ENOTTY) || errors.Is(err, syscall.EINVAL) {
+		return fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
+	}
+	return err
 }
 
 func (f osFile) Stat() (FileInfo, error) { return f.fs.convertInfo(f.File.Stat()) }

@@ -14,20 +14,30 @@ func readTypeName(directory string) (string, error) {
 	return unix.ByteSliceToString(status.Fstypename[:]), err
 }
 
+// GetFreeBytes implements FS. On macOS, f_bsize is the unit of the block counts.
+func (o *OS) GetFreeBytes() (int64, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(o.root.Name(), &status)
+	return int64(status.Bavail * uint64(status.Bsize)), err
+}
+
+// isReadSubmitted returns false, because macOS does not count the block requests of a thread.
+func (osFile) isReadSubmitted(bool) bool { return false }
+
 // SyncFreedSpace implements FS.
 func (*OS) SyncFreedSpace() error { return nil }
 
 // ReserveMetadata does nothing, because APFS and HFS+ take metadata from the same blocks as data.
 func (osFile) ReserveMetadata(int64) error { return nil }
 
-func (f osFile) PunchHole(offset, length int64) error {
+func (f osFile) punchHole(offset, length int64) error {
 	return f.runSystemCall("punch hole", func(descriptor int) error {
 		// The layout of fpunchhole_t is a prefix of that of fstore_t.
 		return unix.FcntlFstore(uintptr(descriptor), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: offset, Length: length})
 	})
 }
 
-func (f osFile) Allocate(size int64) error {
+func (f osFile) allocateSpace(size int64) error {
 	info, err := f.Stat()
 	if err != nil || info.Size >= size {
 		return err

@@ -10,8 +10,8 @@ import (
 const accessTimeFlag = unix.O_NOATIME
 
 const (
-	typeExt4 = "ext2/ext3/ext4"
-	typeXFS  = "xfs"
+	typeFUSE    = "fuse"
+	typeOverlay = "overlay"
 
 	zfsMagic = 0x2fc12fc1
 	// btrfsExtentBytes bounds a preallocated extent on btrfs, where a truncation returns only whole extents.
@@ -22,9 +22,9 @@ const (
 
 var typeNames = map[uint32]string{
 	unix.EXT4_SUPER_MAGIC: typeExt4, unix.XFS_SUPER_MAGIC: typeXFS, unix.BTRFS_SUPER_MAGIC: typeBtrfs, zfsMagic: typeZFS,
-	unix.TMPFS_MAGIC: "tmpfs", unix.RAMFS_MAGIC: "ramfs", unix.MSDOS_SUPER_MAGIC: "vfat", unix.EXFAT_SUPER_MAGIC: "exfat",
+	unix.TMPFS_MAGIC: typeTmpfs, unix.RAMFS_MAGIC: "ramfs", unix.MSDOS_SUPER_MAGIC: "vfat", unix.EXFAT_SUPER_MAGIC: "exfat",
 	unix.NFS_SUPER_MAGIC: "nfs", unix.CIFS_SUPER_MAGIC: "cifs", unix.SMB2_SUPER_MAGIC: "smb", unix.V9FS_MAGIC: "9p",
-	unix.FUSE_SUPER_MAGIC: "fuse", unix.OVERLAYFS_SUPER_MAGIC: "overlay", unix.ECRYPTFS_SUPER_MAGIC: "ecryptfs",
+	unix.FUSE_SUPER_MAGIC: typeFUSE, unix.OVERLAYFS_SUPER_MAGIC: typeOverlay, unix.ECRYPTFS_SUPER_MAGIC: "ecryptfs",
 }
 
 func readTypeName(directory string) (string, error) {
@@ -34,8 +34,9 @@ func readTypeName(directory string) (string, error) {
 }
 
 // SyncFreedSpace implements FS. Btrfs frees blocks when it commits a transaction, by default every 30 s.
+// It may be the upper layer of an overlay.
 func (o *OS) SyncFreedSpace() error {
-	if o.typeName != typeBtrfs {
+	if o.typeName != typeBtrfs && (o.typeName != typeOverlay || o.hasInodeLimit()) {
 		return nil
 	}
 	root, err := o.openEntry(".", unix.O_RDONLY)
@@ -44,6 +45,12 @@ func (o *OS) SyncFreedSpace() error {
 	}
 	defer root.Close()
 	return root.runSystemCall("syncfs", unix.Syncfs)
+}
+
+// hasInodeLimit returns false for btrfs, also below an overlay, which reports the counts of its upper layer.
+func (o *OS) hasInodeLimit() bool {
+	var status unix.Statfs_t
+	return unix.Statfs(o.root.Name(), &status) == nil && status.Files > 0
 }
 
 func (f osFile) Sync() error {
@@ -79,13 +86,13 @@ func (f osFile) giveAdvice(offset, length int64, advice int) {
 	_ = f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) }) // A failure only costs speed.
 }
 
-func (f osFile) PunchHole(offset, length int64) error {
+func (f osFile) punchHole(offset, length int64) error {
 	return f.runSystemCall("punch hole", func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
 }
 
-func (f osFile) Allocate(size int64) error {
+func (f osFile) allocateSpace(size int64) error {
 	stepBytes := size
 	if f.fs.typeName == typeBtrfs {
 		stepBytes = btrfsExtentBytes

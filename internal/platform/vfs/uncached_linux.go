@@ -19,10 +19,13 @@ const maxFolioBytes = 2 << 20
 // directBuffers holds *[]byte values of any size.
 var directBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// ReadUncached uses O_DIRECT on a descriptor of its own, because the flag would also apply to the other users of f.
 func (f osFile) ReadUncached(buffer []byte, offset int64) (int, error) {
-	// Other filesystems refuse O_DIRECT, or silently use the cache, as btrfs does for compressed and inline extents.
-	if f.fs.typeName != typeExt4 && f.fs.typeName != typeXFS {
+	return f.readDirect(buffer, offset, f.fs.needsEviction)
+}
+
+// readDirect uses O_DIRECT on a descriptor of its own, because the flag would also apply to the other users of f.
+func (f osFile) readDirect(buffer []byte, offset int64, shouldEvict bool) (int, error) {
+	if shouldEvict {
 		start := offset &^ (maxFolioBytes - 1)
 		f.giveAdvice(start, (offset+int64(len(buffer))-start+maxFolioBytes)&^(maxFolioBytes-1), unix.FADV_DONTNEED)
 	}

@@ -42,6 +42,8 @@ type FS interface {
 	SyncDirectory(directory string) error
 	// CanPunchHoles returns false if the filesystem may accept a hole and keep its blocks. It never blocks.
 	CanPunchHoles() bool
+	// CheckDeviceReads returns an error that wraps ErrUnsuitable if File.ReadUncached may be served by a cache. It never blocks.
+	CheckDeviceReads() error
 	// GetFreeBytes returns the space that the filesystem reports as available to an ordinary user.
 	GetFreeBytes() (int64, error)
 	// SyncFreedSpace returns once the filesystem counts the blocks of unlinked and closed files as free.

@@ -54,8 +54,13 @@ func checkFiles(t *testing.T, filesystem vfs.FS) {
 	requireNoError(t, errors.Join(err, file.Sync(), file.PunchHole(vfs.BlockSize, 2*vfs.BlockSize), file.Truncate(3*vfs.BlockSize+1), file.Sync()))
 	byName, err := filesystem.Stat("file")
 	requireNoError(t, err)
-	if info, err := file.Stat(); info != byName || info.Size != 3*vfs.BlockSize+1 || info.AllocatedBytes != 2*vfs.BlockSize {
-		t.Errorf("Stat = %+v, %v, expected 2 allocated blocks and %+v", info, err, byName)
+	info, err := file.Stat()
+	hasExpectedBlocks := info.AllocatedBytes == 2*vfs.BlockSize
+	if !filesystem.CanPunchHoles() {
+		hasExpectedBlocks = info.AllocatedBytes >= 4*vfs.BlockSize
+	}
+	if info != byName || info.Size != 3*vfs.BlockSize+1 || !hasExpectedBlocks {
+		t.Errorf("Stat = %+v, %v, expected %+v, with 2 allocated blocks or, without holes, at least 4", info, err, byName)
 	}
 	requireNoError(t, errors.Join(file.Allocate(4*vfs.BlockSize), filesystem.Remove("file")))
 	clear(expected[vfs.BlockSize : 3*vfs.BlockSize])

@@ -74,6 +74,8 @@ func (s *Service) checkStanding(keys record.Range, id placement.GroupID) (placem
 		return nil, wire.StatusViewMismatch
 	case s.Store.GetFailure() != nil:
 		return nil, wire.StatusDiskFailed
+	case s.Store.CheckDeviceReads() != nil:
+		return nil, wire.StatusCannotProve
 	case !standing.MayVote(s.Runtime.Now(), keys):
 		return nil, wire.StatusNotVoting
 	default:

@@ -51,6 +51,7 @@ type recordStore interface {
 	VerifyBatch(keys []record.Key)
 	BeginDiskCheck() store.DiskCheck
 	GetFailure() error
+	CheckDeviceReads() error
 	Remove(keys []record.Key) *store.Removal
 	EndRemovals()
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/server/gateway"
 	"github.com/fenwick-commons/fenwick/internal/server/node"
@@ -83,7 +82,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("gateway.listen: %w", err)
 	}
-	filesystem, err := vfs.NewOS(options.DataDirectory)
+	filesystem, err := openFilesystem(options.DataDirectory, config.Debug, logger)
 	if err != nil {
 		return err
 	}

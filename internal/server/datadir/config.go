@@ -63,6 +63,9 @@ type DebugConfig struct {
 	// PartitionFile lets a test cut links between nodes. It is off because it only does harm in production,
 	// and only devnet sets it. See journal/decisions/devnet.md.
 	PartitionFile string `toml:"partition_file"`
+	// AllowCachedProofs lets a node give proofs on a filesystem whose reads may come from a cache. It is off because other nodes
+	// could then delete the last copies of a record. Only devnet sets it. See journal/bugs/k80-filesystem-capabilities.md.
+	AllowCachedProofs bool `toml:"allow_cached_proofs"`
 }
 
 // NewConfig returns the default configuration. Capacity has no default.

@@ -11,12 +11,22 @@ func CheckFilesystem(path string) error {
 	if err := CreateEmpty(path); err != nil {
 		return err
 	}
+	return inspectFilesystem(path, func(measured *vfs.OS) error { return vfs.CheckFilesystem(measured, measured.GetTypeName()) })
+}
+
+// CheckDeviceReads returns an error that wraps vfs.ErrUnsuitable if a node below the existing directory path could give no proofs.
+func CheckDeviceReads(path string) error { return inspectFilesystem(path, (*vfs.OS).CheckDeviceReads) }
+
+// inspectFilesystem measures the filesystem of the directory path, and leaves no file there.
+func inspectFilesystem(path string, check func(measured *vfs.OS) error) error {
 	filesystem, err := vfs.NewOS(path)
 	if err != nil {
 		return err
 	}
 	defer filesystem.Close()
-	if err := vfs.CheckFilesystem(filesystem, filesystem.GetTypeName()); err != nil {
+	filesystem.MeasureCapabilities()
+	_ = filesystem.Remove(vfs.SampleFileName) // It is missing if the directory is not writable.
+	if err := check(filesystem); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -45,8 +45,10 @@ type totals struct {
 	earlier savedTotals
 
 	saveLock sched.Mutex // protects the file
-	mutex    sync.Mutex  // protects current
+	mutex    sync.Mutex  // protects the fields below
 	current  savedTotals
+	// reclaimedBytes is the part of current.FreedBytes that the filesystem has got back. It never falls.
+	reclaimedBytes int64
 }
 
 // loadTotals starts from zero if the file is missing or invalid.
@@ -77,7 +79,8 @@ func (t *totals) update(status *api.Status) (freedBytes int64) {
 		t.current = next
 		t.changed.Notify()
 	}
-	return t.current.FreedBytes
+	t.reclaimedBytes = max(t.reclaimedBytes, t.current.FreedBytes-status.UnreclaimedBytes)
+	return t.reclaimedBytes
 }
 
 func (t *totals) runSaves() {

@@ -39,3 +39,13 @@ func TestUnreadableLogIsComparedOnlyOnceItHasBeenRead(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreclaimedBytesAreNotFreed(t *testing.T) {
+	s := New(Config{Runtime: sched.System{}, FS: memfs.New(1)}, &fakeLog{}, false)
+	for _, step := range []struct{ unreclaimedBytes, expected int64 }{{1100, 0}, {400, 600}, {0, 1000}, {300, 1000}} {
+		status := api.Status{UnreclaimedBytes: step.unreclaimedBytes, Counters: api.Counters{PrunedBytes: 1000}}
+		if actual := s.totals.update(&status); actual != step.expected {
+			t.Errorf("%d of 1000 pruned bytes are freed with %d unreclaimed, expected %d", actual, step.unreclaimedBytes, step.expected)
+		}
+	}
+}

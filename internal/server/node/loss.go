@@ -34,6 +34,9 @@ func (n *Node) listDiskAlarms() (alarms []string) {
 	} else if err := n.membership.GetSaveError(); err != nil {
 		alarms = append(alarms, fmt.Sprintf("the node cannot save its member table, which can delay joins, evictions and repairs: %v", err))
 	}
+	if err := n.store.CheckDeviceReads(); err != nil {
+		alarms = append(alarms, fmt.Sprintf("the node gives no proofs, because %v", err))
+	}
 	if losses := n.store.ListLosses(); len(losses) > 0 && n.membership.GetStanding().Ledger.HasSuspectKeys() {
 		alarms = append(alarms, fmt.Sprintf("the store has lost records, and is fetching them again: %s (lost files: %d)", losses[0], len(losses)))
 	}

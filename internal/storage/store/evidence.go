@@ -22,8 +22,11 @@ func (c DiskCheck) StartProbe() { c.store.disk.fs.StartProbe(c.ticket) }
 // Finish must follow the reads. It returns nil once a write from after BeginDiskCheck is durable and the store has not failed.
 func (c DiskCheck) Finish() error {
 	err := c.store.disk.fs.Confirm(c.ticket)
-	return cmp.Or(c.store.GetFailure(), err)
+	return cmp.Or(c.store.GetFailure(), err, c.store.CheckDeviceReads())
 }
+
+// CheckDeviceReads returns an error if no read is evidence on this filesystem, so that every DiskCheck fails. It never blocks.
+func (s *Store) CheckDeviceReads() error { return s.disk.fs.CheckDeviceReads() }
 
 // VerifyDirectory returns an error if the store has failed, or if a restart would not find its directory. It costs one stat.
 func (s *Store) VerifyDirectory() error {

@@ -82,6 +82,7 @@ func checkFreedSpace(t *testing.T, options Options) {
 		{"ext4", "nothing", func(*vfstest.Volume) {}, []string{"-b", "4096"}},
 		{"ext4", "blocks", (*vfstest.Volume).ExhaustBlocks, []string{"-b", "4096"}},
 		{"ext4", "inodes", (*vfstest.Volume).ExhaustInodes, []string{"-b", "4096", "-N", "128"}},
+		{"ext4", "nothing, with 64 KiB clusters", func(*vfstest.Volume) {}, []string{"-b", "4096", "-O", "bigalloc", "-C", "65536"}},
 		{"xfs", "nothing", func(*vfstest.Volume) {}, nil},
 		{"xfs", "blocks", (*vfstest.Volume).ExhaustBlocks, nil},
 		{"btrfs", "nothing", func(*vfstest.Volume) {}, nil},

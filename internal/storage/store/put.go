@@ -54,6 +54,9 @@ func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing
 	for index := range records {
 		keys[index] = records[index].Key
 	}
+	if s.CheckDeviceReads() != nil {
+		keys = nil // Only a new copy justifies a receipt.
+	}
 	if len(keys) == 1 && s.Has(keys[0]) {
 		check.StartProbe()
 	}

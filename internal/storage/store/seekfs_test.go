@@ -85,6 +85,8 @@ func (s *seekFS) forgetInodes() {
 	}
 }
 
+func (*seekFS) CheckDeviceReads() error { return nil }
+
 func (s *seekFS) CanPunchHoles() bool { return s.canPunchHoles }
 
 func (s *seekFS) Create(name string) (vfs.File, error) {

@@ -20,6 +20,8 @@ func requireNoError(t testing.TB, err error) {
 func openRealStore(t testing.TB, directory string, options Options) *Store {
 	fs, err := vfs.NewOS(directory)
 	requireNoError(t, err)
+	fs.MeasureCapabilities()
+	fs.AllowCachedReads() // The temporary directory can be on any filesystem.
 	account, err := quota.Open(fs, 32<<30)
 	requireNoError(t, err)
 	s, err := Open(sched.System{}, fs, account, options)

@@ -45,3 +45,16 @@ func TestPageCacheHidesNoDamageOnRealFilesystems(t *testing.T) {
 		})
 	}
 }
+
+// Btrfs keeps a short file in its metadata, whose cache no read bypasses.
+func TestMetadataCacheHidesNoDamageOnBtrfs(t *testing.T) {
+	const sizeBytes = 256 << 20
+	volume := vfstest.Mount(t, "btrfs", sizeBytes)
+	s, records := openRealStore(t, volume.Path, Options{}), makeRecords(1, 1000)
+	requireNoError(t, s.Put(quota.PriorityClient, records))
+	requireNoError(t, s.disk.fs.SyncFreedSpace())
+	if overwriteInImage(t, volume, sizeBytes, records[0].Data[500:516]) == 0 {
+		t.Fatal("the image does not contain the record")
+	}
+	s.ReadChunks(getKeys(records), visitEach(func(int, []byte) { t.Error("ReadChunks returned a record that the device has lost") }))
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
 // deviceChecks report whether the store still takes its copy of stored for intact.
@@ -44,4 +45,22 @@ func TestPageCacheHidesNoBadBlock(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCachedReadsAreNoEvidence(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		f.fs.DisableDeviceReads()
+		records := makeRecords(1, 20_000)
+		f.putEach(records)
+		if err := f.BeginDiskCheck().Finish(); !errors.Is(err, vfs.ErrUnsuitable) {
+			t.Errorf("DiskCheck.Finish = %v, expected ErrUnsuitable", err)
+		}
+		if deviceChecks["duplicate receipt"](f.Store, records) {
+			t.Error("Put of a duplicate relied on the stored copy, expected a new one")
+		}
+		f.checkContent(records)
+		f.remove(records)
+		f.sleep(settleTime)
+		checkSpace(t, f.Store, f.fs, f.capacityBytes)
+	})
 }

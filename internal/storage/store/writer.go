@@ -28,6 +28,9 @@ func (w *segmentWriter) writeRecords(records []record.Record) error {
 	oldCount, oldEnd := len(w.entries), w.getEnd()
 	err := w.writeEntries(records)
 	if err == nil {
+		err = w.padShortFile()
+	}
+	if err == nil {
 		w.prefill(int64(w.getEnd() - oldEnd))
 		err = w.disk.sync(w.file)
 	}
@@ -39,6 +42,16 @@ func (w *segmentWriter) writeRecords(records []record.Record) error {
 		}
 	}
 	return err
+}
+
+// padShortFile extends the file beyond one block on a filesystem that may be btrfs.
+// That keeps a shorter file in its metadata, whose cache no read bypasses.
+func (w *segmentWriter) padShortFile() error {
+	if w.disk.fs.CanPunchHoles() || max(int64(w.getEnd()), w.prefilledEnd) > vfs.BlockSize {
+		return nil
+	}
+	w.prefilledEnd = 2 * vfs.BlockSize
+	return w.disk.modify(func() error { return w.file.Truncate(w.prefilledEnd) })
 }
 
 // prefill writes zeros ahead after a small append that has grown the file. The next appends then change neither the file's size

@@ -165,6 +165,7 @@ func (f *file) read(buffer []byte, offset int64, usesCache bool) (count int, err
 		if len(available) == 0 {
 			return nil
 		}
+		usesCache = usesCache || f.fs.hasOnlyCachedReads
 		endIndex, err := f.fs.loadBlocks(f.inode, offset/vfs.BlockSize, vfs.RoundUp(offset+int64(len(available)))/vfs.BlockSize, usesCache)
 		available = available[:max(0, min(int64(len(available)), endIndex*vfs.BlockSize-offset))]
 		for count < len(available) {

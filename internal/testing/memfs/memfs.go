@@ -53,6 +53,8 @@ type FS struct {
 	entries        map[string]*inode
 	durableEntries map[string]*inode
 	pendingChanges []entryChange
+
+	hasOnlyCachedReads bool
 }
 
 // entryChange atomically removes oldName and links newName to target. Either name may be empty.

@@ -1,7 +1,26 @@
 package memfs
 
+import "github.com/fenwick-commons/fenwick/internal/platform/vfs"
+
 // CanPunchHoles implements vfs.FS.
 func (*FS) CanPunchHoles() bool { return true }
+
+// CheckDeviceReads implements vfs.FS.
+func (m *FS) CheckDeviceReads() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hasOnlyCachedReads {
+		return vfs.ErrUnsuitable
+	}
+	return nil
+}
+
+// DisableDeviceReads makes ReadUncached use the page cache, as a FUSE filesystem may.
+func (m *FS) DisableDeviceReads() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasOnlyCachedReads = true
+}
 
 // GetFreeBytes implements vfs.FS.
 func (m *FS) GetFreeBytes() (int64, error) {
