@@ -229,6 +229,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K77: three unexplained results](bugs/k77-unexplained-results.md)
 - [K78: missed throughput targets (open)](bugs/k78-throughput.md)
 - [K79: the documents contradicted each other in 13 places](bugs/k79-contradictions.md)
+- [K80, K81, K89, K92: the node assumed what its filesystem could do](bugs/k80-filesystem-capabilities.md)
 - [K28: the first burst of comparisons, and full rounds of heartbeats](bugs/k28-first-burst.md)
 - [Abandoned reservations filled every relay](bugs/abandoned-reservations.md)
 - [A hand-over spent its allowance on records that the network had](bugs/allowance-spent-on-redundant-records.md)
