@@ -396,7 +396,6 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Members without IPv4 outvoted a working IPv4 address](bugs/testers-without-ipv4-outvote-an-address.md)
 - [A tied eviction dispute was never resolved](bugs/tied-eviction-dispute.md)
 - [Too many or too long `peers.advertise` entries made the node's record invalid](bugs/too-many-advertised-addresses.md)
-- [A truncated copy of a second leave under 42cce5c passes the audit (open)](bugs/truncated-copy-of-a-second-leave.md)
 - [Truncated logs that 42cce5c kept for others passed the audit](bugs/truncated-log-without-a-manifest.md)
 - [Recovery forgot what a truncated file lacked](bugs/truncated-tail-forgotten.md)
 - [A segment that was truncated in a record's trailing zeros counted as put back](bugs/truncated-zeros-count-as-restored.md)

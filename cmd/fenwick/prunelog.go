@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/cli/logaudit"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
@@ -128,7 +129,7 @@ func newPruneLogFetchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		mirror, err := prunelog.OpenMirror(arguments[0])
+		mirror, err := logaudit.OpenMirror(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -136,7 +137,7 @@ func newPruneLogFetchCommand() *cobra.Command {
 			err = fetchAllLogs(command, mirror, gatewayClient)
 		} else {
 			err = mirror.Fetch(command.Context(), status.Position, gatewayClient)
-			err = errors.Join(err, prunelog.CheckNodeLog(command.Context(), gatewayClient, status.Position))
+			err = errors.Join(err, logaudit.CheckNodeLog(command.Context(), gatewayClient, status.Position))
 		}
 		result := mirror.GetResult()
 		_, printErr := fmt.Fprintf(command.OutOrStdout(), "files downloaded %d (%s), unchanged %d\n",
@@ -160,7 +161,7 @@ func waitForGatewayLease(ctx context.Context, gateway *client.Client) error {
 	}
 }
 
-func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *client.Client) error {
+func fetchAllLogs(command *cobra.Command, mirror *logaudit.Mirror, gateway *client.Client) error {
 	failureCount := 0
 	reportFailure := func(err error) {
 		command.PrintErrln(err)
@@ -178,14 +179,8 @@ func fetchAllLogs(command *cobra.Command, mirror *prunelog.Mirror, gateway *clie
 	for _, position := range census.Outdated {
 		command.PrintErrf("notice: node %s was evicted or revoked, so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)
 	}
-	for _, position := range census.Unmarked {
-		command.PrintErrf("notice: node %s has departed and no member keeps its log; an earlier version fetched the copy, and did not record whether it is complete\n", position)
-	}
 	for _, position := range census.Unconfirmed {
 		command.PrintErrf("notice: node %s was not asked, because the gateway does not list it and too few members confirm its eviction\n", position)
-	}
-	if census.UnverifiableCount > 0 {
-		command.PrintErrf("notice: %d leavers handed over their logs with an earlier version, whose copies do not show whether they are complete\n", census.UnverifiableCount)
 	}
 	if failureCount > 0 {
 		return fmt.Errorf("the copy is incomplete: %d failures are listed above", failureCount)

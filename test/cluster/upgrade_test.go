@@ -94,7 +94,13 @@ func TestUpgradeFromRelease(t *testing.T) {
 				})
 			}
 			logs := t.TempDir()
-			runCommand(t, "prune-log", "fetch", "--all", "--gateway", evicted.Gateway, logs)
+			fetchArguments := []string{"prune-log", "fetch", "--all", "--gateway", evicted.Gateway, logs}
+			if release == "42cce5c" { // Its leaver handed over no manifest.
+				requireFailure(t, "without a manifest", fetchArguments...)
+				requireFailure(t, "incomplete: 1 failures", fetchArguments...)
+			} else {
+				runCommand(t, fetchArguments...)
+			}
 			runCommand(t, "prune-log", "verify", "--network", cluster.GetNetworkPath(), logs)
 		})
 	}

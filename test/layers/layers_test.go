@@ -32,11 +32,6 @@ var allowedImports = map[string][]string{
 	"testing":  {"core", "platform", "rules", "storage", "peer", "protocol", "server", "client", "cli"},
 }
 
-// pendingImports has the upward import that each of these packages has yet to lose.
-var pendingImports = map[string]string{
-	"internal/storage/prunelog": "client",
-}
-
 // getLayer returns the layer of packagePath, which is relative to the module root.
 func getLayer(packagePath string) string {
 	layer, _, _ := strings.Cut(strings.TrimPrefix(packagePath, "internal/"), "/")
@@ -76,7 +71,7 @@ func TestPackagesImportOnlyLowerLayers(t *testing.T) {
 		}
 		for _, importPath := range imports {
 			imported, isInModule := strings.CutPrefix(importPath, modulePrefix)
-			if isInModule && pendingImports[packagePath] != imported && getLayer(imported) != layer && !slices.Contains(allowed, getLayer(imported)) {
+			if isInModule && getLayer(imported) != layer && !slices.Contains(allowed, getLayer(imported)) {
 				t.Errorf("%s imports %s, expected only the layers %v", packagePath, imported, allowed)
 			}
 		}

@@ -8,7 +8,7 @@ func init() {
 		{"a leave needs no administration token", detectByTest("server/gateway", "TestLeaveNeedsAdminToken"), []edit{
 			{"server/gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},
 		}},
-		{"a second chain is valid", detectByTest("storage/prunelog", "TestFetchAndVerifyNameNodeThatDiscardsItsLog"), []edit{
+		{"a second chain is valid", detectByTest("cli/logaudit", "TestFetchAndVerifyNameNodeThatDiscardsItsLog"), []edit{
 			{"storage/prunelog/chain.go", "v.chainStarts[position] = file.name", ""},
 		}},
 	})

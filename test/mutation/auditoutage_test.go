@@ -1,12 +1,12 @@
 package mutation
 
 func init() {
-	byArchive, byOutage := detectByTest("storage/prunelog", "TestKeptCopyHidesNoArchivedFile"), detectByTest("storage/prunelog", "TestOutageAccusesNoNode")
+	byArchive, byOutage := detectByTest("cli/logaudit", "TestKeptCopyHidesNoArchivedFile"), detectByTest("cli/logaudit", "TestOutageAccusesNoNode")
 	registerMutations("audit outage", []mutation{
-		{"superseded copy counts as served", byArchive, []edit{{"storage/prunelog/fetch.go", "servedIDs[:len(servedIDs)-1]", "servedIDs"}}},
-		{"superseded copy of equal size is not examined", byArchive, []edit{{"storage/prunelog/networklog.go", "case len(candidates) > 0 && !l.isCurrent[name]", "case false && !l.isCurrent[name]"}}},
-		{"failed listing is a discarded log", byOutage, []edit{{"storage/prunelog/fetchall.go", "case remote.hasUnlistedCopy:", "case false:"}}},
-		{"shortened file counts as outdated", detectByTest("storage/prunelog", "TestOwnFileThatIsShorterThanAKeptCopyIsReported"), []edit{{"storage/prunelog/networklog.go", "l.isOutdated(name, local) && ", ""}}},
+		{"superseded copy counts as served", byArchive, []edit{{"cli/logaudit/fetch.go", "servedIDs[:len(servedIDs)-1]", "servedIDs"}}},
+		{"superseded copy of equal size is not examined", byArchive, []edit{{"cli/logaudit/assembledlog.go", "case len(candidates) > 0 && !l.isCurrent[name]", "case false && !l.isCurrent[name]"}}},
+		{"failed listing is a discarded log", byOutage, []edit{{"cli/logaudit/fetchall.go", "case remote.hasUnlistedCopy:", "case false:"}}},
+		{"shortened file counts as outdated", detectByTest("cli/logaudit", "TestOwnFileThatIsShorterThanAKeptCopyIsReported"), []edit{{"cli/logaudit/assembledlog.go", "l.isOutdated(name, local) && ", ""}}},
 		{"zeros complete a truncated entry", detectByTest("storage/store", "TestTruncationInTrailingZerosIsNoRestoredFile"), []edit{{"storage/store/salvage.go", "extent{size, maxFileSize}", "extent{size, size}"}}},
 	})
 }

@@ -8,8 +8,8 @@ func init() {
 		{"departure without a manifest", detectByTest("testing/sim", "TestLeaverHandsOverItsLog/after refusals"), []edit{
 			{"server/logkeeper/handover.go", "isFinished || announced.copyCount > 0", "announced.copyCount >= 0"},
 		}},
-		{"partial copy passes", detectByTest("storage/prunelog", "TestFetchAllReportsPartialCopyOfLeaversLog"), []edit{
-			{"storage/prunelog/networklog.go", "missingErr == nil && !isFound[file] &&", "false && !isFound[file] &&"},
+		{"partial copy passes", detectByTest("cli/logaudit", "TestFetchAllReportsPartialCopyOfLeaversLog"), []edit{
+			{"cli/logaudit/assembledlog.go", "missingErr == nil && !isFound[file] &&", "false && !isFound[file] &&"},
 		}},
 		{"one sender fills the allowance", detectByTest("server/logkeeper", "TestOneSenderLeavesSpaceForOthers"), []edit{
 			{"server/logkeeper/allowance.go", " - shareBytes/freeShareDivisor", ""},

@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("keptcopies", []mutation{
-		{"truncated copy without a manifest passes", detectByTest("storage/prunelog", "TestTruncatedCopyWithoutManifestIsIncomplete"), []edit{
-			{"storage/prunelog/fetchall.go", "err = remote.checkLastFile()", ""},
+		{"copy without a manifest passes", detectByTest("cli/logaudit", "TestCopyWithoutManifestFailsTheFetch"), []edit{
+			{"cli/logaudit/fetchall.go", "errors.Join(err, ErrNoManifest)", "err"},
 		}},
 		{"copies share a directory", detectByTest("server/logkeeper", "TestForkedLogsAreStoredSeparatelyInOrderOfLeave"), []edit{
 			{"server/logkeeper/service.go", "if log.ID != (record.Key{}) {", "if false {"},
@@ -17,29 +17,29 @@ func init() {
 		{"read error ends the transfer", detectByTest("testing/sim", "TestUnreadableLogFileBlocksNoOtherFile"), []edit{
 			{"server/logkeeper/handover.go", "io.ErrUnexpectedEOF)))\n\t\t\t\tbreak", "io.ErrUnexpectedEOF)))\n\t\t\t\treturn nil, readErr"},
 		}},
-		{"earlier leave passes as the last", detectByTest("storage/prunelog", "TestFetchAllComparesCopiesWithManifests"), []edit{
-			{"storage/prunelog/networklog.go", "l.lastLeave.incarnation >= l.node.marker.incarnation", "true"},
+		{"earlier leave passes as the last", detectByTest("cli/logaudit", "TestFetchAllComparesCopiesWithManifests"), []edit{
+			{"cli/logaudit/assembledlog.go", "l.lastLeave.incarnation >= l.node.marker.incarnation", "true"},
 		}},
-		{"digests are ignored", detectByTest("storage/prunelog", "TestFetchAllComparesCopiesWithManifests"), []edit{
-			{"storage/prunelog/networklog.go", "record.ComputeKey(content[:expected.Size]) == expected.Digest", "true"},
+		{"digests are ignored", detectByTest("cli/logaudit", "TestFetchAllComparesCopiesWithManifests"), []edit{
+			{"cli/logaudit/assembledlog.go", "record.ComputeKey(content[:expected.Size]) == expected.Digest", "true"},
 		}},
-		{"earlier manifests are ignored", detectByTest("storage/prunelog", "TestFetchAllComparesCopiesWithManifests"), []edit{
-			{"storage/prunelog/networklog.go", "= selectRequiredFiles(announced, latest)", "= selectRequiredFiles(latest, latest)"},
+		{"earlier manifests are ignored", detectByTest("cli/logaudit", "TestFetchAllComparesCopiesWithManifests"), []edit{
+			{"cli/logaudit/assembledlog.go", "= selectRequiredFiles(announced, latest)", "= selectRequiredFiles(latest, latest)"},
 		}},
-		{"torn tail counts as intact", detectByTest("storage/prunelog", "TestFetchAllComparesCopiesWithManifests"), []edit{
-			{"storage/prunelog/networklog.go", "best != nil && best.validSize == best.size", "best != nil"},
+		{"torn tail counts as intact", detectByTest("cli/logaudit", "TestFetchAllComparesCopiesWithManifests"), []edit{
+			{"cli/logaudit/assembledlog.go", "best.IsIntact && best.ValidSize == len(content)", "best.IsIntact"},
 		}},
-		{"unlisted leaver is ignored", detectByTest("storage/prunelog", "TestMirrorRecordsStateOfUnlistedNode"), []edit{
-			{"storage/prunelog/fetchall.go", "hasLeft: earlier.kind != markerExcluded", "hasLeft: false"},
+		{"unlisted leaver is ignored", detectByTest("cli/logaudit", "TestMirrorRecordsStateOfUnlistedNode"), []edit{
+			{"cli/logaudit/fetchall.go", "hasLeft: earlier.kind != markerExcluded", "hasLeft: false"},
 		}},
-		{"failed download leaves a gap", detectByTest("storage/prunelog", "TestFailedDownloadFromEarlierLeaveLeavesNoGap"), []edit{
-			{"storage/prunelog/fetch.go", "errors.Is(err, errPredecessorsSkipped)", "false"},
+		{"failed download leaves a gap", detectByTest("cli/logaudit", "TestFailedDownloadFromEarlierLeaveLeavesNoGap"), []edit{
+			{"cli/logaudit/fetch.go", "errors.Is(err, errPredecessorsSkipped)", "false"},
 		}},
 		{"unmounted log is empty", detectByTest("server/logkeeper", "TestUnmountedLogIsNotListedAsEmpty"), []edit{
 			{"server/logkeeper/service.go", "listErr != nil || slices.Contains(current, name)", "listErr != nil && slices.Contains(current, name)"},
 		}},
-		{"errors of evicted members are ignored", detectByTest("storage/prunelog", "TestEvictedMemberWithFailedDiskIsReported"), []edit{
-			{"storage/prunelog/fetchall.go", "&& isUnanswered(err)", "&& err != nil"},
+		{"errors of evicted members are ignored", detectByTest("cli/logaudit", "TestEvictedMemberWithFailedDiskIsReported"), []edit{
+			{"cli/logaudit/fetchall.go", "&& isUnanswered(err)", "&& err != nil"},
 		}},
 	})
 }

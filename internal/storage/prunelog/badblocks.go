@@ -21,7 +21,7 @@ const (
 // readForRecovery returns the content of source, with zeros for the blocks that count as damaged, and whether there are any.
 // Btrfs reports a flipped bit as a read error. Any error that may yet be transient is returned.
 func (l *Log) readForRecovery(source source) (content []byte, hasBadBlocks bool, err error) {
-	content, err = source.readPrefix(maxFileSize + 1)
+	content, err = source.readPrefix(MaxFileSize + 1)
 	elapsed := l.runtime.Now().Sub(l.openInstant)
 	if err == nil || elapsed < badBlockTimeout || errors.Is(err, fs.ErrPermission) || diskhealth.IsResourceShortage(err) {
 		return content, false, err
@@ -44,7 +44,7 @@ func readBlocks(filesystem vfs.FS, name string) (content []byte, goodCount, badC
 	if err != nil {
 		return nil, 0, 1
 	}
-	content = make([]byte, min(info.Size, maxFileSize+1))
+	content = make([]byte, min(info.Size, MaxFileSize+1))
 	for block := range slices.Chunk(content, vfs.BlockSize) {
 		for range blockReadCount {
 			if _, err = file.ReadUncached(block, int64(goodCount+badCount)*vfs.BlockSize); err == nil {

@@ -28,7 +28,7 @@ func BenchmarkLog(b *testing.B) {
 		appendAll()
 		directory, totalSize := b.TempDir(), 0
 		for index, current := range must(findFSSources(fs)) {
-			content := must(current.readPrefix(maxFileSize))
+			content := must(current.readPrefix(MaxFileSize))
 			writeFile(b, fmt.Sprintf("%s/%d.log", directory, index), content)
 			totalSize += len(content)
 		}

@@ -23,7 +23,7 @@ const (
 type header struct {
 	network identity.PublicKey
 	pruner  identity.Certificate
-	id      fileID
+	id      FileID
 	// deletionCount is the number of confirmed deletions in all earlier files of the chain.
 	deletionCount int64
 	// version is from the preamble.
@@ -62,7 +62,7 @@ func (d *decoder) readCertificate() (certificate identity.Certificate) {
 
 func (h header) encode() []byte {
 	body := appendCertificate(slices.Clone(h.network[:]), h.pruner)
-	body = byteOrder.AppendUint32(byteOrder.AppendUint64(body, uint64(h.id.chain)), h.id.index)
+	body = byteOrder.AppendUint32(byteOrder.AppendUint64(body, uint64(h.id.Chain)), h.id.Index)
 	return byteOrder.AppendUint64(body, uint64(h.deletionCount))
 }
 
@@ -74,7 +74,7 @@ func decodeHeader(body []byte) (header, error) {
 	fields := decoder{body}
 	fields.readInto(decoded.network[:])
 	decoded.pruner = fields.readCertificate()
-	decoded.id = fileID{chain: chainID(fields.readUint64()), index: fields.readUint32()}
+	decoded.id = FileID{Chain: ChainID(fields.readUint64()), Index: fields.readUint32()}
 	decoded.deletionCount = int64(fields.readUint64())
 	return decoded, nil
 }

@@ -50,20 +50,20 @@ func (v *verification) checkFileLink(file *parsedFile) {
 	first, previous, id := &file.entries[0], v.previous, file.header.id
 	report := func(format string, arguments ...any) { v.problems.add(file.newProblem(first, format, arguments...)) }
 	switch {
-	case previous == nil || previous.header.id.chain != id.chain || previous.header.pruner != file.header.pruner:
+	case previous == nil || previous.header.id.Chain != id.Chain || previous.header.pruner != file.header.pruner:
 		v.report.ChainCount++
 		position := file.header.pruner.Position
 		if other, exists := v.chainStarts[position]; exists {
 			report("node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing", position, other)
 		}
 		v.chainStarts[position] = file.name
-		if id.index > 0 {
-			v.addNotice(NoticeEarlierFiles, file, 0, int(id.index))
+		if id.Index > 0 {
+			v.addNotice(NoticeEarlierFiles, file, 0, int(id.Index))
 		} else if first.previousHash != (entryHash{}) || file.header.deletionCount != 0 {
 			report("file 0 of a chain has previous hash %x and %d earlier deletions, expected zero", first.previousHash, file.header.deletionCount)
 		}
-	case id.index != previous.header.id.index+1:
-		report("files %d to %d of the chain are missing after %s", previous.header.id.index+1, id.index-1, previous.name)
+	case id.Index != previous.header.id.Index+1:
+		report("files %d to %d of the chain are missing after %s", previous.header.id.Index+1, id.Index-1, previous.name)
 	case !previous.isSealed:
 		v.problems.add(previous.unsealed)
 	case first.previousHash != previous.hash:

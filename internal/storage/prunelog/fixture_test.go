@@ -121,12 +121,6 @@ func logBatch(log *Log, intent Intent) error {
 	return reservation.AppendOutcome(newFullBitmap(len(intent.Keys)), testTime.Add(time.Second))
 }
 
-func forceRotation(log *Log) error {
-	log.admissionLock.Lock()
-	defer log.admissionLock.Unlock()
-	return log.rotateFile()
-}
-
 func verifyFS(fs vfs.FS) (Report, error) {
 	return VerifyFS(context.Background(), fs, VerifyOptions{Network: testNetwork})
 }

@@ -40,8 +40,8 @@ const (
 	entryPrefixSize = 4 + 1 + 4 + 8 + 8 + sha256.Size
 	entryOverhead   = entryPrefixSize + signatureSize + checksumSize
 	maxEntrySize    = 1 << 20
-	// maxFileSize bounds a reader's memory. The writer rotates at rotationSize, far below it.
-	maxFileSize = 64 << 20
+	// MaxFileSize bounds a reader's memory. The writer rotates at rotationSize, far below it.
+	MaxFileSize = 64 << 20
 )
 
 // ErrUnsupportedVersion reports a file in a format that this build does not know.
@@ -60,32 +60,37 @@ const (
 
 type entryHash = [sha256.Size]byte
 
-// chainID is drawn at random for each new log, so that a node that lost its disk starts a distinguishable chain.
-type chainID uint64
+// ChainID is drawn at random for each new log, so that a node that lost its disk starts a distinguishable chain.
+type ChainID uint64
 
-// fileID identifies a file among those of all nodes.
-type fileID struct {
-	chain chainID
-	index uint32
+// FileID identifies a file among those of all nodes.
+type FileID struct {
+	Chain ChainID
+	Index uint32
 }
 
 var fileNamePattern = regexp.MustCompile(`^([0-9]{10})-([0-9a-f]{16})\.log$`)
 
-func (id fileID) formatName() string {
-	return fmt.Sprintf("%010d-%016x.log", id.index, uint64(id.chain))
+// GetSuccessor returns the ID of the next file of the chain.
+func (id FileID) GetSuccessor() FileID { return FileID{Chain: id.Chain, Index: id.Index + 1} }
+
+// FormatName returns the name that a node gives to the file.
+func (id FileID) FormatName() string {
+	return fmt.Sprintf("%010d-%016x.log", id.Index, uint64(id.Chain))
 }
 
 // IsFileName reports whether name is one that a node gives to a file of its log.
 func IsFileName(name string) bool { return fileNamePattern.MatchString(name) }
 
-func parseFileName(name string) (fileID, bool) {
+// ParseFileName is the inverse of FileID.FormatName.
+func ParseFileName(name string) (FileID, bool) {
 	match := fileNamePattern.FindStringSubmatch(name)
 	if match == nil {
-		return fileID{}, false
+		return FileID{}, false
 	}
 	index, indexErr := strconv.ParseUint(match[1], 10, 32)
 	chain, chainErr := strconv.ParseUint(match[2], 16, 64)
-	return fileID{chain: chainID(chain), index: uint32(index)}, indexErr == nil && chainErr == nil
+	return FileID{Chain: ChainID(chain), Index: uint32(index)}, indexErr == nil && chainErr == nil
 }
 
 // entry is one signed element of a chain.

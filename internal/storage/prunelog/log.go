@@ -54,7 +54,7 @@ type Log struct {
 type tail struct {
 	// file is the unsealed file id. If it is nil, id is the next file to create.
 	file vfs.File
-	id   fileID
+	id   FileID
 	// createdUptime is the uptime in the header of file.
 	createdUptime time.Duration
 	size          int64

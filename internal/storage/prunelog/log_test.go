@@ -83,7 +83,7 @@ func (m *machine) requireExactQuota() {
 
 func (m *machine) listIndexes() (indexes []uint32) {
 	for _, id := range must(listFileIDs(m.fs)) {
-		indexes = append(indexes, id.index)
+		indexes = append(indexes, id.Index)
 	}
 	return indexes
 }
@@ -208,7 +208,7 @@ func TestCrashesKeepEveryAcknowledgedEntry(t *testing.T) {
 					isConfirmed[intent.Nonce] = err == nil
 				}
 				if err == nil && random.IntN(4) == 0 {
-					err = forceRotation(log)
+					err = log.StartNextFile()
 				}
 				return err
 			}
@@ -293,7 +293,7 @@ func TestDamageDoesNotStopTheLogAndStaysDetectable(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			m := newMachine(t, 1)
-			requireNoError(t, errors.Join(m.logBatch(10), forceRotation(m.log), m.logBatch(10), m.logBatch(10)))
+			requireNoError(t, errors.Join(m.logBatch(10), m.log.StartNextFile(), m.logBatch(10), m.logBatch(10)))
 			m.stop(false)
 			m.flipByte(testCase.offset)
 			m.start()
@@ -320,7 +320,7 @@ func TestDamageDoesNotStopTheLogAndStaysDetectable(t *testing.T) {
 
 func TestOpenRefusesANewerFormat(t *testing.T) {
 	m := newMachine(t, 1)
-	requireNoError(t, vfs.ReplaceFile(m.fs, fileID{}.formatPath(), encodePreamble(formatVersion+1)))
+	requireNoError(t, vfs.ReplaceFile(m.fs, FileID{}.formatPath(), encodePreamble(formatVersion+1)))
 	if _, err := Open(m.process, m.fs, m.log.account, testNetwork.Authority, testPruner.key, testPruner.certificate); !errors.Is(err, ErrUnsupportedVersion) {
 		t.Errorf("Open() = %v, expected ErrUnsupportedVersion", err)
 	}
@@ -328,7 +328,7 @@ func TestOpenRefusesANewerFormat(t *testing.T) {
 
 func TestANewIdentityStartsItsOwnChain(t *testing.T) {
 	m := newMachine(t, 1)
-	requireNoError(t, errors.Join(m.logBatch(5), forceRotation(m.log)))
+	requireNoError(t, errors.Join(m.logBatch(5), m.log.StartNextFile()))
 	for round := range 2 {
 		m.stop(false)
 		m.process = m.scheduler.NewProcess("readmitted")
@@ -357,7 +357,7 @@ func TestRetentionIsConfigurable(t *testing.T) {
 func TestRetentionFollowsRunningTimeOnly(t *testing.T) {
 	m := newMachine(t, 1)
 	m.process.StepWallClock(-1000 * day)
-	requireNoError(t, errors.Join(m.logBatch(5), forceRotation(m.log)))
+	requireNoError(t, errors.Join(m.logBatch(5), m.log.StartNextFile()))
 	m.process.StepWallClock(2000 * day)
 	m.scheduler.RunFor(45*day + time.Minute)
 	m.stop(true)

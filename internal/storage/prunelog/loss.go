@@ -27,7 +27,7 @@ func (l *Log) CountLostDeletions() (int64, error) {
 	l.writeLock.Unlock()
 	storedCount, err := expectedCount, error(nil)
 	if info, statErr := l.fs.Stat(current.id.formatPath()); expectedCount > 0 && (statErr != nil || info.Size < current.size || l.lacksLastMarker(current)) {
-		if storedCount, err = l.countStoredDeletions(current.id.chain); err != nil {
+		if storedCount, err = l.countStoredDeletions(current.id.Chain); err != nil {
 			return 0, err
 		}
 	}
@@ -50,17 +50,17 @@ func (l *Log) lacksLastMarker(current tail) bool {
 }
 
 // countStoredDeletions returns the count of the newest file of chain that has a valid header.
-func (l *Log) countStoredDeletions(chain chainID) (int64, error) {
+func (l *Log) countStoredDeletions(chain ChainID) (int64, error) {
 	ids, err := listFileIDs(l.fs)
 	for _, id := range slices.Backward(ids) {
-		if id.chain != chain {
+		if id.Chain != chain {
 			continue
 		}
-		content, err := newFSSource(l.fs, id).readPrefix(maxFileSize)
+		content, err := newFSSource(l.fs, id).readPrefix(MaxFileSize)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return 0, err
 		}
-		if file, err := parseFile(id.formatName(), content); err == nil {
+		if file, err := parseFile(id.FormatName(), content); err == nil {
 			return file.countDeletions(), nil
 		}
 	}

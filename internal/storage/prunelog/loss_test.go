@@ -3,6 +3,8 @@ package prunelog
 import (
 	"os"
 	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
 func TestZeroedTailOfTheOpenLogIsALoss(t *testing.T) {
@@ -20,6 +22,30 @@ func TestZeroedTailOfTheOpenLogIsALoss(t *testing.T) {
 		writeFile(t, path, content)
 		if actual, err := log.CountLostDeletions(); actual != step.expected || err != nil {
 			t.Errorf("CountLostDeletions() = %d, %v with zeros from offset %d, expected %d", actual, err, step.offset, step.expected)
+		}
+	}
+}
+
+func TestOpenLogCountsLostDeletions(t *testing.T) {
+	m := newMachine(t, 1)
+	requireNoError(t, m.logBatch(2))
+	requireNoError(t, m.log.StartNextFile())
+	requireNoError(t, m.logBatch(3))
+	ids := must(listFileIDs(m.fs))
+	shortened := must(vfs.ReadFile(m.fs, ids[1].formatPath()))
+	requireNoError(t, m.logBatch(4))
+	for _, step := range []struct {
+		change   func() error
+		expected int64
+	}{
+		{func() error { return nil }, 0},
+		{func() error { return vfs.ReplaceFile(m.fs, ids[1].formatPath(), shortened) }, 4},
+		{func() error { return m.fs.Remove(ids[1].formatPath()) }, 7},
+		{func() error { return m.fs.Remove(ids[0].formatPath()) }, 9},
+	} {
+		requireNoError(t, step.change())
+		if actual, err := m.log.CountLostDeletions(); actual != step.expected || m.log.GetLostCount() != actual || err != nil {
+			t.Errorf("CountLostDeletions() = %d, %v, expected %d", actual, err, step.expected)
 		}
 	}
 }

@@ -19,10 +19,10 @@ func (l *Log) recoverTail() error {
 	if err != nil {
 		return err
 	}
-	var foreignChains []chainID
-	var unreadableIDs []fileID // newest first
+	var foreignChains []ChainID
+	var unreadableIDs []FileID // newest first
 	for _, id := range slices.Backward(ids) {
-		if slices.Contains(foreignChains, id.chain) {
+		if slices.Contains(foreignChains, id.Chain) {
 			continue
 		}
 		source := newFSSource(l.fs, id)
@@ -39,33 +39,33 @@ func (l *Log) recoverTail() error {
 		case err != nil || file.header.id != id:
 			unreadableIDs = append(unreadableIDs, id)
 		case file.header.network != l.network || file.header.pruner != l.certificate.WithoutRings():
-			foreignChains = append(foreignChains, id.chain)
+			foreignChains = append(foreignChains, id.Chain)
 		default:
 			l.openUptime = file.getLastEntry().uptime
 			l.deletionCount.Store(file.countDeletions())
 			if hasBadBlocks { // They may hide the end of the file, and could fail an append.
 				unreadableIDs = append(unreadableIDs, id)
 			}
-			if !l.skipUnreadableFiles(unreadableIDs, func(chain chainID) bool { return chain == id.chain }) {
+			if !l.skipUnreadableFiles(unreadableIDs, func(chain ChainID) bool { return chain == id.Chain }) {
 				_ = l.recordFailure(l.resumeFile(file, content)) // A node with a failing disk starts and reports GetFailure.
 			}
 			return nil
 		}
 	}
-	if !l.skipUnreadableFiles(unreadableIDs, func(chain chainID) bool { return !slices.Contains(foreignChains, chain) }) {
+	if !l.skipUnreadableFiles(unreadableIDs, func(chain ChainID) bool { return !slices.Contains(foreignChains, chain) }) {
 		var random [8]byte
 		l.runtime.FillRandom(random[:])
-		l.tail.id.chain = chainID(byteOrder.Uint64(random[:]))
+		l.tail.id.Chain = ChainID(byteOrder.Uint64(random[:]))
 	}
 	return nil
 }
 
 // skipUnreadableFiles continues the chain after the first of ids that isOwnChain accepts, and reports whether there
 // is one. That file is left as it is, and its successor's previous hash is zero, so verification keeps reporting it.
-func (l *Log) skipUnreadableFiles(ids []fileID, isOwnChain func(chainID) bool) bool {
-	index := slices.IndexFunc(ids, func(id fileID) bool { return isOwnChain(id.chain) })
+func (l *Log) skipUnreadableFiles(ids []FileID, isOwnChain func(ChainID) bool) bool {
+	index := slices.IndexFunc(ids, func(id FileID) bool { return isOwnChain(id.Chain) })
 	if index >= 0 {
-		l.tail.id = fileID{chain: ids[index].chain, index: ids[index].index + 1}
+		l.tail.id = ids[index].GetSuccessor()
 	}
 	return index >= 0
 }

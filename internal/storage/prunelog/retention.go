@@ -15,14 +15,14 @@ const DefaultRetention = 90 * 24 * time.Hour
 func (l *Log) SetRetention(retention time.Duration) { l.retention.Store(int64(retention)) }
 
 // removeExpiredFiles removes, oldest first, each file of chain that precedes a header older than the retention.
-func (l *Log) removeExpiredFiles(chain chainID) error {
+func (l *Log) removeExpiredFiles(chain ChainID) error {
 	ids, err := listFileIDs(l.fs)
 	if err != nil {
 		return err
 	}
-	var predecessors []fileID
+	var predecessors []FileID
 	for _, id := range ids {
-		if id.chain != chain {
+		if id.Chain != chain {
 			continue
 		}
 		// A file with a damaged header says nothing about the age of its predecessors; a later header does.
@@ -43,7 +43,7 @@ func (l *Log) removeExpiredFiles(chain chainID) error {
 }
 
 // removeFile syncs the directory after each removal, so that a crash cannot leave a gap in the chain.
-func (l *Log) removeFile(id fileID) error {
+func (l *Log) removeFile(id FileID) error {
 	file, err := l.fs.Open(id.formatPath())
 	if err != nil {
 		return err

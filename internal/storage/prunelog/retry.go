@@ -13,7 +13,7 @@ func (l *Log) tryRecovery() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.readFailure = nil; l.tail.id == (fileID{}) {
+	if l.readFailure = nil; l.tail.id == (FileID{}) {
 		l.readFailure, l.failure = l.failure, nil
 	}
 	l.recoveredCount, l.isRecovered = l.GetDeletionCount(), l.readFailure == nil

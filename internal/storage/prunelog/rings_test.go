@@ -48,7 +48,7 @@ func TestEachFileStatesAnAssignmentOncePerRun(t *testing.T) {
 	for seed := range 6 {
 		switch seed {
 		case 2:
-			requireNoError(t, forceRotation(log))
+			requireNoError(t, log.StartNextFile())
 		case 4:
 			log = openTwoRingLog(root)
 		}

@@ -19,7 +19,7 @@ const (
 	maintenanceInterval = time.Hour
 )
 
-func (id fileID) formatPath() string { return path.Join(Directory, id.formatName()) }
+func (id FileID) formatPath() string { return path.Join(Directory, id.FormatName()) }
 
 // admitIntent assigns an intent of size bytes to the current file, which stays unsealed until finishIntent.
 func (l *Log) admitIntent(size int) error {
@@ -53,19 +53,24 @@ func (l *Log) hasOpenIntents() bool {
 
 // runMaintenance seals a file that is older than rotationAge, and removes the files that are past retention.
 func (l *Log) runMaintenance() error {
-	l.admissionLock.Lock()
 	l.writeLock.Lock()
 	current := l.tail
 	l.writeLock.Unlock()
 	var err error
 	if current.file != nil && l.GetUptime()-current.createdUptime >= rotationAge {
-		err = l.rotateFile()
+		err = l.StartNextFile()
 	}
-	l.admissionLock.Unlock()
-	return errors.Join(err, l.removeExpiredFiles(current.id.chain))
+	return errors.Join(err, l.removeExpiredFiles(current.id.Chain))
 }
 
-// rotateFile seals the current file, if there is one, and creates the next. The caller holds admissionLock.
+// StartNextFile seals the current file, if there is one, once its intents have their outcomes, and creates the next.
+func (l *Log) StartNextFile() error {
+	l.admissionLock.Lock()
+	defer l.admissionLock.Unlock()
+	return l.rotateFile()
+}
+
+// rotateFile is StartNextFile for a caller that holds admissionLock.
 func (l *Log) rotateFile() error {
 	for l.hasOpenIntents() {
 		l.drained.Wait(sched.Forever)
@@ -95,7 +100,7 @@ func (l *Log) rotateFile() error {
 // closeSealedFile makes the marker after the seal durable, so that a file with a successor never has a torn tail.
 func (l *Log) closeSealedFile() error {
 	err := errors.Join(l.tail.file.Sync(), l.tail.file.Close())
-	l.tail = tail{id: fileID{chain: l.tail.id.chain, index: l.tail.id.index + 1}, hash: l.tail.hash}
+	l.tail = tail{id: l.tail.id.GetSuccessor(), hash: l.tail.hash}
 	l.admittedSize = 0
 	return l.recordFailure(err)
 }

@@ -15,7 +15,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
-var errFileTooLarge = fmt.Errorf("the file exceeds the limit of %d bytes", maxFileSize)
+// ErrFileTooLarge reports a file of more than MaxFileSize bytes.
+var ErrFileTooLarge = fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileSize)
 
 // source is a log file on the operating system's filesystem or on a vfs.FS.
 type source struct {
@@ -43,7 +44,7 @@ func newOSSource(name string) source {
 	}}
 }
 
-func newFSSource(filesystem vfs.FS, id fileID) source {
+func newFSSource(filesystem vfs.FS, id FileID) source {
 	return source{name: id.formatPath(), open: func() (readerAtCloser, int64, error) {
 		file, err := filesystem.Open(id.formatPath())
 		if err != nil {
@@ -80,14 +81,14 @@ func (s source) readHeader() (entry, header, error) {
 }
 
 func (s source) parseContent(content []byte) (*parsedFile, error) {
-	if len(content) > maxFileSize {
-		return nil, errFileTooLarge
+	if len(content) > MaxFileSize {
+		return nil, ErrFileTooLarge
 	}
 	return parseFile(s.name, content)
 }
 
 func (s source) readFile() (*parsedFile, error) {
-	content, err := s.readPrefix(maxFileSize + 1)
+	content, err := s.readPrefix(MaxFileSize + 1)
 	if err != nil {
 		return nil, err
 	}
@@ -95,14 +96,14 @@ func (s source) readFile() (*parsedFile, error) {
 }
 
 // listFileIDs returns the files in Directory, which may not exist, in ascending order of index.
-func listFileIDs(filesystem vfs.FS) ([]fileID, error) {
+func listFileIDs(filesystem vfs.FS) ([]FileID, error) {
 	names, err := filesystem.List(Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var ids []fileID
+	var ids []FileID
 	for _, name := range names {
-		if id, ok := parseFileName(name); ok {
+		if id, ok := ParseFileName(name); ok {
 			ids = append(ids, id)
 		}
 	}
@@ -160,7 +161,7 @@ func walkFiles(sources []source, report func(Problem), visit func(longest *parse
 	// A chain belongs to its pruner, so that a node cannot invalidate another's log by copying its chain ID.
 	type ownedID struct {
 		pruner identity.Certificate
-		fileID
+		FileID
 	}
 	copies := map[ownedID][]source{}
 	var ids []ownedID
@@ -176,7 +177,7 @@ func walkFiles(sources []source, report func(Problem), visit func(longest *parse
 		}
 	}
 	slices.SortFunc(ids, func(a, b ownedID) int {
-		return cmp.Or(cmp.Compare(a.chain, b.chain), slices.Compare(appendCertificate(nil, a.pruner), appendCertificate(nil, b.pruner)), cmp.Compare(a.index, b.index))
+		return cmp.Or(cmp.Compare(a.Chain, b.Chain), slices.Compare(appendCertificate(nil, a.pruner), appendCertificate(nil, b.pruner)), cmp.Compare(a.Index, b.Index))
 	})
 	for _, id := range ids {
 		var longest *parsedFile

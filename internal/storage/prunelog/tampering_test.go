@@ -46,7 +46,7 @@ func newDraft() *draft {
 	for fileIndex := range log.files {
 		log.headers[fileIndex] = header{
 			network: testNetwork.Authority, pruner: testPruner.certificate,
-			id: fileID{chain: 7, index: uint32(fileIndex)}, deletionCount: int64(3 * draftKeyCount * fileIndex),
+			id: FileID{Chain: 7, Index: uint32(fileIndex)}, deletionCount: int64(3 * draftKeyCount * fileIndex),
 		}
 		for batchIndex := range 3 {
 			intent := newIntent(3*fileIndex+batchIndex, draftKeyCount)
@@ -101,7 +101,7 @@ func (l signedLog) writeTo(t testing.TB, directory string) string {
 	requireNoError(t, os.MkdirAll(directory, 0o755))
 	for index, parts := range l {
 		if parts != nil {
-			writeFile(t, filepath.Join(directory, fileID{chain: 7, index: uint32(index)}.formatName()), bytes.Join(parts, nil))
+			writeFile(t, filepath.Join(directory, FileID{Chain: 7, Index: uint32(index)}.FormatName()), bytes.Join(parts, nil))
 		}
 	}
 	return directory
@@ -201,7 +201,7 @@ func listTamperingCases() []tamperingCase {
 		{"signed by another node", func(d *draft) { d.signer = testOutsider.key }, nil, 1, 3, "the pruner's signature does not match"},
 		{"self-admitted pruner", func(d *draft) { d.headers[0].pruner.Signature[0] ^= 1 }, nil, 0, 0, "not signed by this network's authority"},
 		{"another network", func(d *draft) { d.headers[1].network = foreignKey.Public() }, nil, 1, 0, "belongs to network"},
-		{"second chain", func(d *draft) { d.headers[2].id.chain++ }, nil, 2, 0, "has another chain"},
+		{"second chain", func(d *draft) { d.headers[2].id.Chain++ }, nil, 2, 0, "has another chain"},
 		{"first file with earlier deletions", func(d *draft) { d.headers[0].deletionCount = 1 }, nil, 0, 0, "expected zero"},
 
 		{"batch removed", nil, func(log signedLog) { log[1] = slices.Delete(log[1], 1+3, 1+5) }, 1, 5, "expected entry 3 here"},
@@ -250,7 +250,7 @@ func TestVerifyTamperedLog(t *testing.T) {
 				requireNoError(t, err)
 				return
 			}
-			expectedFile := filepath.Join(directory, fileID{chain: 7, index: uint32(testCase.expectedFile)}.formatName())
+			expectedFile := filepath.Join(directory, FileID{Chain: 7, Index: uint32(testCase.expectedFile)}.FormatName())
 			if err == nil || !slices.ContainsFunc(report.Problems, func(problem Problem) bool {
 				return problem.File == expectedFile && int(problem.Entry) == testCase.expectedEntry && strings.Contains(problem.Reason, testCase.expectedReason)
 			}) {

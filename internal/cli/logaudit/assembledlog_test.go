@@ -1,4 +1,4 @@
-package prunelog
+package logaudit
 
 import (
 	"encoding/json"
@@ -11,7 +11,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 // auditedNetwork is testPruner and the members that keep its log.
@@ -19,7 +19,7 @@ type auditedNetwork struct {
 	// pruner has the state of testPruner, and ownDirectory its log while it is present.
 	pruner       client.Member
 	ownDirectory string
-	// keptDirectories has the copy of each keeper. The listing of an empty path fails.
+	// keptDirectories has the copy of each keeper, in order of incarnation. The listing of an empty path fails.
 	keptDirectories []string
 	missingCount    int64
 }
@@ -31,11 +31,13 @@ var (
 
 // fetchAll fetches the network's logs into directory, and returns the reported failures.
 func (n auditedNetwork) fetchAll(t *testing.T, directory string) (census Census, reported error) {
-	n.pruner.Position = testPruner.certificate.Position
+	n.pruner.Position, n.pruner.Incarnation = testPruner.certificate.Position, uint64(max(0, len(n.keptDirectories)-1))
+	incarnations := map[string]uint64{}
 	members, directories := []client.Member{n.pruner}, map[string]string{n.pruner.Position.String(): n.ownDirectory}
 	for index, kept := range n.keptDirectories {
 		position := placement.Position{31: byte(index)}
 		members, directories[position.String()] = append(members, client.Member{Position: position, State: client.StateActive}), kept
+		incarnations[position.String()] = uint64(index)
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("/v1/members", func(w http.ResponseWriter, _ *http.Request) {
@@ -54,6 +56,7 @@ func (n auditedNetwork) fetchAll(t *testing.T, directory string) (census Census,
 			}
 			if isKept {
 				listing.ExpectedFiles, listing.MissingCount = listing.Files, n.missingCount
+				listing.Incarnation = new(incarnations[r.PathValue("position")])
 			}
 		}
 		must(w.Write(must(json.Marshal(listing))))
@@ -113,7 +116,7 @@ func TestIntactKeptCopyReplacesDamagedOne(t *testing.T) {
 	intact, damaged, mirror := newDraft().sign().writeTo(t, t.TempDir()), newDraft().sign().writeTo(t, t.TempDir()), t.TempDir()
 	path := listFiles(damaged)[1]
 	content := must(os.ReadFile(path))
-	content[headerEnd+100] ^= 1
+	content[firstIntentOffset] ^= 1
 	writeFile(t, path, content)
 	for _, kept := range [][]string{{damaged, intact}, {intact, damaged}, {"", intact}} {
 		auditedNetwork{pruner: leftPruner, keptDirectories: kept}.requireAudit(t, t.TempDir(), 9)
@@ -135,30 +138,6 @@ func TestLeaversMissingDeletionsAreReported(t *testing.T) {
 	}
 }
 
-func TestOpenLogCountsLostDeletions(t *testing.T) {
-	m := newMachine(t, 1)
-	requireNoError(t, m.logBatch(2))
-	requireNoError(t, forceRotation(m.log))
-	requireNoError(t, m.logBatch(3))
-	ids := must(listFileIDs(m.fs))
-	shortened := must(vfs.ReadFile(m.fs, ids[1].formatPath()))
-	requireNoError(t, m.logBatch(4))
-	for _, step := range []struct {
-		change   func() error
-		expected int64
-	}{
-		{func() error { return nil }, 0},
-		{func() error { return vfs.ReplaceFile(m.fs, ids[1].formatPath(), shortened) }, 4},
-		{func() error { return m.fs.Remove(ids[1].formatPath()) }, 7},
-		{func() error { return m.fs.Remove(ids[0].formatPath()) }, 9},
-	} {
-		requireNoError(t, step.change())
-		if actual, err := m.log.CountLostDeletions(); actual != step.expected || m.log.GetLostCount() != actual || err != nil {
-			t.Errorf("CountLostDeletions() = %d, %v, expected %d", actual, err, step.expected)
-		}
-	}
-}
-
 func TestVanishedLogOfLeaverIsReported(t *testing.T) {
 	mirror := writeLogAtLeave(t)
 	if _, reported := (auditedNetwork{pruner: leftPruner}).fetchAll(t, mirror); !errors.Is(reported, ErrDiscarded) {
@@ -173,29 +152,19 @@ func TestVanishedLogOfLeaverIsReported(t *testing.T) {
 }
 
 func TestForkedLogShowsBothBranches(t *testing.T) {
-	m, mirror, served := newMachine(t, 1), t.TempDir(), t.TempDir()
-	gateway := serveDirectory(t, served)
-	logAndFetch := func() {
-		requireNoError(t, m.logBatch(1))
-		id := must(listFileIDs(m.fs))[0]
-		writeFile(t, filepath.Join(served, id.formatName()), must(vfs.ReadFile(m.fs, id.formatPath())))
-		if _, err := fetchLog(t, testPruner, gateway, mirror); err != nil && !errors.Is(err, ErrRewritten) {
+	mirror := t.TempDir()
+	for _, seeds := range [][]int{{0}, {0, 1}, {0, 2}, {0, 2, 3}, {0, 2, 3, 4}} {
+		served := newDraft()
+		served.seeds[0] = seeds
+		_, err := fetchLog(t, testPruner, serveDirectory(t, signedLog{served.sign()[0][:2+2*len(seeds)]}.writeTo(t, t.TempDir())), mirror)
+		if err != nil && !errors.Is(err, ErrRewritten) {
 			t.Fatal(err)
 		}
 	}
-	logAndFetch()
-	backup := m.fs.Clone()
-	logAndFetch()
-	m.stop(false)
-	m.fs = backup
-	m.start()
-	for range 3 {
-		logAndFetch()
-	}
 	deletionCount := 0
-	err := ReadDeletions([]string{mirror}, func(Deletion) error { deletionCount++; return nil })
-	if err == nil || deletionCount != 5 || len(listFiles(mirror)) != 2 {
-		t.Errorf("ReadDeletions visited %d deletions in %v and returned %v, expected 5 in 2 files and the contradiction", deletionCount, listFiles(mirror), err)
+	err := prunelog.ReadDeletions([]string{mirror}, func(prunelog.Deletion) error { deletionCount++; return nil })
+	if err == nil || deletionCount != 5*draftKeyCount || len(listFiles(mirror)) != 2 {
+		t.Errorf("ReadDeletions visited %d deletions in %v and returned %v, expected 5 batches in 2 files and the contradiction", deletionCount, listFiles(mirror), err)
 	}
 }
 

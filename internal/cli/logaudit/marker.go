@@ -1,18 +1,16 @@
-package prunelog
+package logaudit
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
@@ -75,35 +73,4 @@ func (m *Mirror) saveMarker(next marker) error {
 		}
 	}
 	return nil
-}
-
-// hasLeaveDeletions reports whether the newest file with a batch that the mirror has of position has a deletion as only a leaver or a joiner makes.
-// A leaver deletes every record that it holds, so a copy without one was fetched before the leave.
-func (m *Mirror) hasLeaveDeletions(position placement.Position) bool {
-	paths := m.earlierPaths[position]
-	for _, id := range slices.SortedFunc(maps.Keys(paths), func(a, b fileID) int { return cmp.Or(cmp.Compare(b.index, a.index), cmp.Compare(a.chain, b.chain)) }) {
-		file, err := newOSSource(paths[id]).readFile()
-		if err != nil {
-			return false
-		}
-		if batches, _ := file.decodeBatches(); len(batches) > 0 { // Verify reports the invalid ones.
-			return hasNearerDeletion(batches)
-		}
-	}
-	return false
-}
-
-// hasNearerDeletion reports whether countNearerDeletions is positive for any of batches, which are those of one file.
-func hasNearerDeletion(batches []*batch) bool {
-	stated := map[identity.Certificate]identity.Certificate{}
-	return slices.ContainsFunc(batches, func(current *batch) bool {
-		for _, party := range current.assigned {
-			stated[party.WithoutRings()] = party
-		}
-		parties := current.intent.listParties(current.file.header.pruner)
-		for index, party := range parties {
-			parties[index] = cmp.Or(stated[party], party)
-		}
-		return current.countNearerDeletions(parties) > 0
-	})
 }

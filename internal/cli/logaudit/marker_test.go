@@ -1,20 +1,11 @@
-package prunelog
+package logaudit
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
 )
-
-// writeLogWithLeave returns a directory without markers. In the last batch of its log, the pruner is nearer to the keys than a member of the group.
-func writeLogWithLeave(t *testing.T) string {
-	log := newDraft()
-	setGroup(log.files[2][4].intent, testPruner, append(testGroup[:6:6], newTestNode(0xa0)))
-	return log.sign().writeTo(t, t.TempDir())
-}
 
 func TestLeaverWithOnlyAMarkerNeedsAKeptLog(t *testing.T) {
 	leaver := client.Member{State: client.StateDeparted, Incarnation: 2}
@@ -50,34 +41,18 @@ func TestEmptyManifestDoesNotExcuseFetchedDeletions(t *testing.T) {
 	}
 }
 
-func TestDepartedNodeInMirrorWithoutMarkers(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		mirror   string
-		pruner   *client.Member
-		expected error
-	}{
-		"fetched after the leave began": {writeLogWithLeave(t), &leftPruner, nil},
-		"fetched before the leave":      {writeLogAtLeave(t), &leftPruner, ErrDiscarded},
-		"unlisted":                      {writeLogAtLeave(t), nil, nil},
-	} {
-		for range 2 {
-			census, reported := fetchKeptCopies(t, testCase.mirror, testCase.pruner)
-			if !errors.Is(reported, testCase.expected) || (len(census.Unmarked) == 1) != (reported == nil) {
-				t.Errorf("%s: the fetch reported %v with %+v, expected %v and otherwise a notice", name, reported, census, testCase.expected)
-			}
+func TestDepartedNodeWithoutMarkerNeedsAKeptLog(t *testing.T) {
+	for _, pruner := range []*client.Member{&leftPruner, nil} {
+		if _, reported := fetchKeptCopies(t, writeLogAtLeave(t), pruner); !errors.Is(reported, ErrDiscarded) {
+			t.Errorf("with the record %v, the fetch reported %v, expected ErrDiscarded", pruner, reported)
 		}
 	}
 }
 
 func TestFetchOfOneNodeMarksItsLogAsPending(t *testing.T) {
 	mirror := t.TempDir()
-	_, err := fetchLog(t, testPruner, serveDirectory(t, writeLogWithLeave(t)), mirror)
-	requireNoError(t, err)
+	must(fetchLog(t, testPruner, serveDirectory(t, t.TempDir()), mirror))
 	if _, reported := fetchKeptCopies(t, mirror, &leftPruner); !errors.Is(reported, ErrDiscarded) {
 		t.Errorf("the fetch reported %v, expected ErrDiscarded", reported)
-	}
-	requireNoError(t, os.Remove(must(filepath.Glob(filepath.Join(mirror, string(markerPending)+"*"+testPruner.certificate.Position.String()+"*")))[0]))
-	if _, reported := fetchKeptCopies(t, mirror, &leftPruner); reported != nil {
-		t.Errorf("without the marker the fetch reported %v, expected nothing", reported)
 	}
 }

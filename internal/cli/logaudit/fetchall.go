@@ -1,4 +1,4 @@
-package prunelog
+package logaudit
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,10 +17,15 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 // ErrIncomplete reports that a leaver has handed over only a part of its log.
 var ErrIncomplete = errors.New("the log was not handed over completely")
+
+// ErrNoManifest reports that the kept copies of a log cannot show where it ends.
+var ErrNoManifest = errors.New("the log was handed over by an earlier version, without a manifest, so its copies may be incomplete; " +
+	"verify the prune-log directory on the disk of the node")
 
 // memberConcurrency is the number of members that FetchAll reads at a time.
 const memberConcurrency = 32
@@ -29,11 +33,8 @@ const memberConcurrency = 32
 // maxListingRoundCount ends the requests of FetchAll if the gateway's table grows during each round of them.
 const maxListingRoundCount = 8
 
-// FetchAll asks at most MaxEvictedCount evicted members, because each one that has stopped can cost evictedTimeout.
-const (
-	MaxEvictedCount = 256
-	evictedTimeout  = 10 * time.Second
-)
+// evictedTimeout is the time that an evicted member has to answer.
+const evictedTimeout = 10 * time.Second
 
 // Census counts the nodes of a call of FetchAll.
 type Census struct {
@@ -43,10 +44,6 @@ type Census struct {
 	AbsentCount int
 	// Outdated has the evicted or revoked nodes that did not answer, and whose logs are in the mirror or are kept from an earlier leave. Their later deletions are only on their disks.
 	Outdated []placement.Position
-	// UnverifiableCount is the leavers whose kept copies have no incarnation, and so may be partial or from an earlier leave.
-	UnverifiableCount int
-	// Unmarked has the departed nodes whose logs only an earlier version has fetched, and no member keeps. Those copies may be incomplete.
-	Unmarked []placement.Position
 	// Unconfirmed has the nodes that were not asked, because the gateway lacks them and too few members have their evictions.
 	Unconfirmed []placement.Position
 }
@@ -95,7 +92,6 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		listed[members[index].Position] = &members[index].Member
 	}
 	slices.SortFunc(positions, placement.Position.Compare)
-	var unverifiableCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
 	for _, position := range slices.Compact(positions) {
@@ -106,16 +102,10 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			census.Outdated = append(census.Outdated, position)
 		case len(node.copies) > 0:
 			census.LeaverCount++
-		case node.hasLeft && len(m.markers[position]) == 0 && (!node.isListed || m.hasLeaveDeletions(position)):
-			census.Unmarked = append(census.Unmarked, position)
-			continue
 		}
 		group.Go(func() error {
-			remote := &networkLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
+			remote := &assembledLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
 			next, err := m.fetchNode(ctx, remote)
-			if node.hasLeft && remote.isListed && !remote.lastLeave.hasIncarnation {
-				unverifiableCount.Add(1)
-			}
 			if err != nil {
 				report(node.describeFailure(err))
 			}
@@ -125,9 +115,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			return ctx.Err()
 		})
 	}
-	err = group.Wait()
-	census.UnverifiableCount = int(unverifiableCount.Load())
-	return census, cmp.Or(err, ctx.Err())
+	return census, cmp.Or(group.Wait(), ctx.Err())
 }
 
 // auditedNode is a node whose log is in the mirror or on a member.
@@ -174,7 +162,7 @@ func (n auditedNode) describeFailure(err error) error {
 }
 
 // fetchNode fetches the copies of remote, and returns the next marker of its node.
-func (m *Mirror) fetchNode(ctx context.Context, remote *networkLog) (next marker, err error) {
+func (m *Mirror) fetchNode(ctx context.Context, remote *assembledLog) (next marker, err error) {
 	node := remote.node
 	next = node.marker
 	if node.isListed {
@@ -184,8 +172,11 @@ func (m *Mirror) fetchNode(ctx context.Context, remote *networkLog) (next marker
 		err = m.fetchFiles(ctx, next.position, remote)
 		err = errors.Join(err, remote.listErr, remote.checkVersions(ctx))
 	}
-	if err == nil && !node.hasOwnCopy() && !remote.lastLeave.hasIncarnation {
-		err = remote.checkLastFile()
+	if remote.isListed && !node.hasOwnCopy() && !remote.lastLeave.hasIncarnation {
+		if next.kind == markerFinal { // An earlier version accepted such copies.
+			next.kind = markerPending
+		}
+		return next, errors.Join(err, ErrNoManifest)
 	}
 	switch {
 	case !node.hasLeft:
@@ -207,12 +198,12 @@ func isExcluded(member client.Member) bool {
 	return member.State == client.StateRevoked || member.EvictedSecondsAgo != nil
 }
 
-// selectRecentlyEvicted returns the MaxEvictedCount members that were evicted last. One may still run, with a failed disk or too little space to return.
+// selectRecentlyEvicted returns the prunelog.MaxEvictedCount members that were evicted last. One may still run, with a failed disk or too little space to return.
 func selectRecentlyEvicted(members []client.Member) map[placement.Position]bool {
 	evicted := slices.DeleteFunc(slices.Clone(members), func(member client.Member) bool { return member.EvictedSecondsAgo == nil })
 	slices.SortFunc(evicted, func(a, b client.Member) int { return cmp.Compare(*a.EvictedSecondsAgo, *b.EvictedSecondsAgo) })
 	selected := map[placement.Position]bool{}
-	for _, member := range evicted[:min(len(evicted), MaxEvictedCount)] {
+	for _, member := range evicted[:min(len(evicted), prunelog.MaxEvictedCount)] {
 		selected[member.Position] = true
 	}
 	return selected

@@ -1,4 +1,4 @@
-package prunelog
+package logaudit
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 // errSuperseded reports a file that only an earlier leave handed over, and that does not connect to the later files: the node continued
@@ -25,8 +26,8 @@ var errPredecessorsSkipped = errors.New("the preceding files of this earlier lea
 // unknownSize equals the size of no local file, and so forces a download.
 const unknownSize = -1
 
-// networkLog is one pruner's log, put together from its own files and from the copies that other members keep.
-type networkLog struct {
+// assembledLog is one pruner's log, put together from its own files and from the copies that other members keep.
+type assembledLog struct {
 	gateway *client.Client
 	mirror  *Mirror
 	node    auditedNode
@@ -70,7 +71,7 @@ func (r leaveRank) isBefore(other leaveRank) bool {
 	return cmp.Or(cmp.Compare(r.incarnation, other.incarnation), cmp.Compare(r.lastName, other.lastName)) < 0
 }
 
-func (l *networkLog) rankListing(listing client.PruneLogListing) (rank leaveRank) {
+func (l *assembledLog) rankListing(listing client.PruneLogListing) (rank leaveRank) {
 	if listing.Incarnation != nil {
 		return leaveRank{hasIncarnation: true, incarnation: min(*listing.Incarnation, l.maxIncarnation)}
 	}
@@ -80,24 +81,25 @@ func (l *networkLog) rankListing(listing client.PruneLogListing) (rank leaveRank
 	return rank
 }
 
-// hasLastLeave reports whether a listed copy may be from the pruner's last known incarnation.
-func (l *networkLog) hasLastLeave() bool {
-	return l.isListed && (!l.lastLeave.hasIncarnation || l.lastLeave.incarnation >= l.node.marker.incarnation)
+// hasLastLeave reports whether a listed copy has a manifest of the pruner's last known incarnation. Nothing else shows where
+// the log of a leaver ends, because every prefix of a log is valid.
+func (l *assembledLog) hasLastLeave() bool {
+	return l.lastLeave.hasIncarnation && l.lastLeave.incarnation >= l.node.marker.incarnation
 }
 
 // selectRequiredFiles returns the files of announced that a mirror must have. latest has the pruner's own files, or else those of its last leave.
 // Only a file that precedes all of latest in the same chain may have expired or been archived.
 func selectRequiredFiles(announced, latest []client.PruneLogFile) []client.PruneLogFile {
-	firstIndexes := map[chainID]uint32{}
+	firstIndexes := map[prunelog.ChainID]uint32{}
 	for _, file := range latest {
-		id, isValid := parseFileName(file.Name)
-		if firstIndex, exists := firstIndexes[id.chain]; isValid && (!exists || id.index < firstIndex) {
-			firstIndexes[id.chain] = id.index
+		id, isValid := prunelog.ParseFileName(file.Name)
+		if firstIndex, exists := firstIndexes[id.Chain]; isValid && (!exists || id.Index < firstIndex) {
+			firstIndexes[id.Chain] = id.Index
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(announced), func(file client.PruneLogFile) bool {
-		id, isValid := parseFileName(file.Name)
-		return !isValid || id.index < firstIndexes[id.chain]
+		id, isValid := prunelog.ParseFileName(file.Name)
+		return !isValid || id.Index < firstIndexes[id.Chain]
 	})
 }
 
@@ -110,7 +112,7 @@ func startsWithFile(content []byte, expected client.PruneLogFile) bool {
 }
 
 // ListPruneLogFiles returns the pruner's own version of each file, or else the longest.
-func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error) {
+func (l *assembledLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFile, error) {
 	l.candidates, l.isCurrent, l.isDownloaded = map[string][]candidate{}, map[string]bool{}, map[string]bool{}
 	var missingCount int64
 	var announced, latest []client.PruneLogFile
@@ -165,12 +167,12 @@ func (l *networkLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLogFi
 
 func (c candidate) getPriority() int64 {
 	if c.address.Kept == nil {
-		return maxFileSize + 1
+		return prunelog.MaxFileSize + 1
 	}
-	return min(c.size, maxFileSize)
+	return min(c.size, prunelog.MaxFileSize)
 }
 
-func (l *networkLog) addCandidates(address client.PruneLogAddress, listing client.PruneLogListing) {
+func (l *assembledLog) addCandidates(address client.PruneLogAddress, listing client.PruneLogListing) {
 	l.isListed = true
 	expected := map[string]client.PruneLogFile{}
 	for _, file := range slices.Concat(listing.Files, listing.ExpectedFiles) {
@@ -182,41 +184,41 @@ func (l *networkLog) addCandidates(address client.PruneLogAddress, listing clien
 }
 
 // considerEarlierFiles changes files so that the mirror keeps what is newer than an outdated copy, and replaces a damaged copy.
-func (l *networkLog) considerEarlierFiles(files map[string]client.PruneLogFile) {
+func (l *assembledLog) considerEarlierFiles(files map[string]client.PruneLogFile) {
 	mayBeOutdated := !l.node.hasOwnCopy() && (!l.node.hasLeft || !l.hasLastLeave() || l.hasUnlistedCopy)
 	paths := l.mirror.earlierPaths[l.node.marker.position]
 	for id, path := range paths {
-		name := id.formatName()
+		name := id.FormatName()
 		candidates := l.candidates[name]
 		switch info, err := os.Stat(path); {
 		case err != nil:
 		case mayBeOutdated && info.Size() > files[name].Size:
 			files[name] = client.PruneLogFile{Name: name, Size: info.Size()}
-		case len(candidates) > 0 && !l.isCurrent[name] && l.hasSuccessor(id) && paths[fileID{id.chain, id.index + 1}] == "":
+		case len(candidates) > 0 && !l.isCurrent[name] && l.hasSuccessor(id) && paths[id.GetSuccessor()] == "":
 			files[name] = client.PruneLogFile{Name: name, Size: unknownSize} // Only a download shows whether the copy is superseded.
 		case len(candidates) > 0 && candidates[0].address.Kept != nil:
-			if file, err := newOSSource(path).readFile(); err != nil || len(file.damage) > 0 || file.validSize < file.size {
+			if prunelog.HasInvalidBytes(path) {
 				files[name] = client.PruneLogFile{Name: name, Size: unknownSize}
 			}
 		}
 	}
 }
 
-func (l *networkLog) downloadCandidate(ctx context.Context, source candidate) ([]byte, error) {
+func (l *assembledLog) downloadCandidate(ctx context.Context, source candidate) ([]byte, error) {
 	var download limitedBuffer
 	err := l.gateway.DownloadMemberPruneLogFile(ctx, source.address, source.expected.Name, &download)
 	return download.content, err
 }
 
 // DownloadPruneLogFile writes the one of the longest copies that has the most intact bytes. If all are damaged, it writes the first, for Verify to report.
-func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) (err error) {
+func (l *assembledLog) DownloadPruneLogFile(ctx context.Context, name string, destination io.Writer) (err error) {
 	defer func() { l.isDownloaded[name] = err == nil }()
 	candidates := l.candidates[name]
 	if candidates[0].address.Kept == nil {
 		return l.gateway.DownloadMemberPruneLogFile(ctx, candidates[0].address, name, destination)
 	}
 	var content []byte
-	var best *parsedFile
+	var best prunelog.Condition
 	var failure error
 	for _, next := range candidates {
 		if next.size < candidates[0].size {
@@ -226,24 +228,24 @@ func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, dest
 		if failure = cmp.Or(failure, err); err != nil {
 			continue
 		}
-		if file := parseIntactFile(download); file != nil && (best == nil || file.validSize > best.validSize) {
-			content, best = download, file
+		if condition := prunelog.InspectContent(download); condition.ValidSize > best.ValidSize {
+			content, best = download, condition
 		} else if content == nil {
 			content = download
 		}
-		if best != nil && best.validSize == best.size {
+		if best.IsIntact && best.ValidSize == len(content) {
 			failure = nil
 			break
 		}
 	}
-	id, _ := parseFileName(name)
+	id, _ := prunelog.ParseFileName(name)
 	isFromEarlierLeave := !l.isCurrent[name] && l.hasSuccessor(id)
 	switch {
 	case failure != nil && isFromEarlierLeave:
 		return fmt.Errorf("%w: %w", errPredecessorsSkipped, failure)
 	case failure != nil:
 		return failure
-	case isFromEarlierLeave && (best == nil || !best.isSealed() || l.candidates[fileID{id.chain, id.index + 1}.formatName()] == nil):
+	case isFromEarlierLeave && (!best.IsSealed || l.candidates[id.GetSuccessor().FormatName()] == nil):
 		return errSuperseded
 	}
 	_, err = destination.Write(content)
@@ -252,7 +254,7 @@ func (l *networkLog) DownloadPruneLogFile(ctx context.Context, name string, dest
 
 // checkVersions compares the mirror, after a fetch, with every manifest. It saves each kept version of a file that has entries
 // which the mirror lacks, and returns ErrRewritten for it. It returns ErrIncomplete if it finds no copy of a required version.
-func (l *networkLog) checkVersions(ctx context.Context) (err error) {
+func (l *assembledLog) checkVersions(ctx context.Context) (err error) {
 	required := map[string][]client.PruneLogFile{}
 	for _, file := range l.required {
 		required[file.Name] = append(required[file.Name], file)
@@ -260,12 +262,12 @@ func (l *networkLog) checkVersions(ctx context.Context) (err error) {
 	var missingErr error
 	for _, name := range slices.Sorted(maps.Keys(l.isCurrent)) {
 		kept := slices.DeleteFunc(slices.Clone(l.candidates[name]), func(next candidate) bool { return next.address.Kept == nil })
-		id, ok := parseFileName(name)
+		id, ok := prunelog.ParseFileName(name)
 		if !ok || len(kept)+len(required[name]) == 0 {
 			continue
 		}
 		path := l.mirror.findPath(l.node.marker.position, id)
-		local, _ := newOSSource(path).readPrefix(maxFileSize) // An unreadable file has none of the versions.
+		local, _ := prunelog.ReadContent(path) // An unreadable file has none of the versions.
 		isFound := map[client.PruneLogFile]bool{}
 		for _, next := range kept {
 			if isFound[next.expected] = isFound[next.expected] || startsWithFile(local, next.expected); isFound[next.expected] || local == nil {
@@ -278,9 +280,9 @@ func (l *networkLog) checkVersions(ctx context.Context) (err error) {
 			}
 			if l.isOutdated(name, local) && bytes.HasPrefix(content, local) {
 				continue // The fetch has reported its failure, and the next one extends the file.
-			} else if hasFurtherEntries(content, local) {
+			} else if prunelog.HasFurtherEntries(content, local) {
 				err = errors.Join(err, saveBranch(path, content))
-			} else if parseIntactFile(local) == nil {
+			} else if !prunelog.InspectContent(local).IsIntact {
 				continue
 			}
 			isFound[next.expected] = startsWithFile(content, next.expected)
@@ -294,58 +296,16 @@ func (l *networkLog) checkVersions(ctx context.Context) (err error) {
 	return errors.Join(err, missingErr)
 }
 
-// checkLastFile returns ErrIncomplete if the mirror's copy of lastLeave.lastName shows that a hand-over without a manifest stopped early.
-// The last file of a leaver has no torn tail, and no seal, because a node creates the next file with each seal.
-func (l *networkLog) checkLastFile() error {
-	id, isValid := parseFileName(l.lastLeave.lastName)
-	if !isValid {
-		return nil
-	}
-	content, err := newOSSource(l.mirror.findPath(l.node.marker.position, id)).readPrefix(maxFileSize)
-	if err != nil {
-		return fmt.Errorf("read %s: %w", l.lastLeave.lastName, err)
-	}
-	candidates, successorPath := l.candidates[l.lastLeave.lastName], l.mirror.earlierPaths[l.node.marker.position][fileID{id.chain, id.index + 1}]
-	if successorPath != "" || len(candidates) == 0 || int64(len(content)) > candidates[0].size {
-		return nil // The mirror has later entries from the node itself.
-	}
-	if file, err := parseFile("", content); err == nil && (file.validSize < file.size || file.isSealed()) { // Verify reports an invalid header.
-		return fmt.Errorf("%w: the copy ends with %s, within an entry or with a seal; the rest may be only on the disk of the node", ErrIncomplete, l.lastLeave.lastName)
-	}
-	return nil
-}
-
 // isOutdated reports whether local, the mirror's file name, is shorter than a version that the fetch has not obtained.
-func (l *networkLog) isOutdated(name string, local []byte) bool {
+func (l *assembledLog) isOutdated(name string, local []byte) bool {
 	return !l.isDownloaded[name] && int64(len(local)) < l.candidates[name][0].size
 }
 
-// hasFurtherEntries reports whether content and local are intact files of one pruner, and content has committed entries that local lacks.
-func hasFurtherEntries(content, local []byte) bool {
-	file, other := parseIntactFile(content), parseIntactFile(local)
-	return file != nil && other != nil && file.header.pruner.PublicKey == other.header.pruner.PublicKey &&
-		!bytes.HasPrefix(local, content[:max(0, file.committedSize-len(commitMarker))])
-}
-
-func (l *networkLog) hasSuccessor(id fileID) bool {
+func (l *assembledLog) hasSuccessor(id prunelog.FileID) bool {
 	for name := range l.candidates {
-		if other, ok := parseFileName(name); ok && other.chain == id.chain && other.index > id.index {
+		if other, ok := prunelog.ParseFileName(name); ok && other.Chain == id.Chain && other.Index > id.Index {
 			return true
 		}
 	}
 	return false
-}
-
-// parseIntactFile returns nil unless every entry of content has its checksum and the signature of the pruner that the header names.
-func parseIntactFile(content []byte) *parsedFile {
-	file, err := parseFile("", content)
-	if err != nil || len(file.damage) > 0 {
-		return nil
-	}
-	for index := range file.entries {
-		if item := &file.entries[index]; !file.header.pruner.PublicKey.Verify(buildEntryMessage(item.computeHash()), item.signature) {
-			return nil
-		}
-	}
-	return file
 }

@@ -1,4 +1,4 @@
-package prunelog
+package logaudit
 
 import (
 	"encoding/json"
@@ -35,7 +35,7 @@ func TestFetchDetectsAForkOfEqualSize(t *testing.T) {
 	// Each fork replaces one batch in the second of 3 files.
 	signFork := func(seed int) signedLog {
 		forked := newDraft()
-		*forked.files[1][4].intent = newIntent(seed, draftKeyCount)
+		forked.seeds[1][2] = seed
 		return forked.sign()
 	}
 	for _, fetchesAll := range []bool{false, true} {

@@ -1,4 +1,4 @@
-package prunelog
+package logaudit
 
 import (
 	"encoding/json"
@@ -10,10 +10,11 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 func TestFetchAllReportsPartialCopyOfLeaversLog(t *testing.T) {
-	first, second := fileID{chain: 7}.formatName(), fileID{chain: 7, index: 1}.formatName()
+	first, second := prunelog.FileID{Chain: 7}.FormatName(), prunelog.FileID{Chain: 7, Index: 1}.FormatName()
 	whole := []client.PruneLogFile{{Name: first, Size: 30}, {Name: second, Size: 20}}
 	for _, testCase := range []struct {
 		name string
@@ -42,7 +43,7 @@ func TestFetchAllReportsPartialCopyOfLeaversLog(t *testing.T) {
 								return
 							}
 						}
-						reply = client.PruneLogListing{Files: testCase.copies[index], ExpectedFiles: whole}
+						reply = client.PruneLogListing{Files: testCase.copies[index], ExpectedFiles: whole, Incarnation: new(uint64)}
 					}
 				}
 				must(w.Write(must(json.Marshal(reply))))

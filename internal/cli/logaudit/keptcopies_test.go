@@ -1,4 +1,4 @@
-package prunelog
+package logaudit
 
 import (
 	"bytes"
@@ -7,12 +7,13 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 // keptCopy is the result of one leave of testPruner. The download of a file with failingName fails.
@@ -22,13 +23,15 @@ type keptCopy struct {
 	failingName string
 }
 
-func formatDraftName(index uint32) string { return fileID{chain: 7, index: index}.formatName() }
+func formatDraftName(index uint32) string {
+	return prunelog.FileID{Chain: 7, Index: index}.FormatName()
+}
 
 func newKeptCopy(incarnation uint64, log signedLog) keptCopy {
 	kept := keptCopy{manifest: client.PruneLogListing{Incarnation: &incarnation}, files: map[string][]byte{}}
 	for _, entries := range log {
 		content := bytes.Join(entries, nil)
-		name := must(parseFile("", content)).header.id.formatName()
+		name := findFileName(content)
 		kept.files[name] = content
 		kept.manifest.ExpectedFiles = append(kept.manifest.ExpectedFiles, client.PruneLogFile{Name: name, Size: int64(len(content)), Digest: record.ComputeKey(content)})
 	}
@@ -78,8 +81,8 @@ func fetchKeptCopies(t *testing.T, directory string, pruner *client.Member, copi
 
 func TestFetchAllComparesCopiesWithManifests(t *testing.T) {
 	log, forkedDraft, otherDraft := newDraft().sign(), newDraft(), newDraft()
-	*forkedDraft.files[2][4].intent = newIntent(100, draftKeyCount)
-	otherDraft.headers[0].id.chain = 8
+	forkedDraft.seeds[2][2] = 100
+	otherDraft.chain = 8
 	first, last, forked := newKeptCopy(1, log[:1]), newKeptCopy(2, log), newKeptCopy(1, forkedDraft.sign())
 	zeroed, unreadable := newKeptCopy(2, log), newKeptCopy(2, log)
 	content := zeroed.files[formatDraftName(2)]
@@ -109,7 +112,7 @@ func TestFetchAllComparesCopiesWithManifests(t *testing.T) {
 			for range 2 {
 				_, reported := fetchKeptCopies(t, mirror, &client.Member{State: client.StateDeparted, Incarnation: 2}, testCase.copies...)
 				deletionCount := 0
-				readErr := ReadDeletions([]string{mirror}, func(Deletion) error { deletionCount++; return nil })
+				readErr := prunelog.ReadDeletions([]string{mirror}, func(prunelog.Deletion) error { deletionCount++; return nil })
 				if !errors.Is(reported, testCase.expected) || deletionCount != testCase.expectedBatchCount*draftKeyCount {
 					t.Fatalf("the fetch reported %v and saved %d deletions (error %v), expected %v and %d batches", reported, deletionCount, readErr, testCase.expected, testCase.expectedBatchCount)
 				}
@@ -152,15 +155,6 @@ func TestFailedDownloadFromEarlierLeaveLeavesNoGap(t *testing.T) {
 	requireNoError(t, err)
 }
 
-func TestCopyWithoutManifestGetsANotice(t *testing.T) {
-	current := newKeptCopy(0, newDraft().sign())
-	for expectedCount, kept := range []keptCopy{current, {files: current.files}} {
-		if census, reported := fetchKeptCopies(t, t.TempDir(), &leftPruner, kept); reported != nil || census.UnverifiableCount != expectedCount {
-			t.Errorf("the fetch reported %v with %+v, expected UnverifiableCount %d", reported, census, expectedCount)
-		}
-	}
-}
-
 func TestEvictedMemberWithFailedDiskIsReported(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/members" {
@@ -176,79 +170,48 @@ func TestEvictedMemberWithFailedDiskIsReported(t *testing.T) {
 	}
 }
 
-func TestTruncatedCopyWithoutManifestIsIncomplete(t *testing.T) {
+func TestCopyWithoutManifestFailsTheFetch(t *testing.T) {
 	log := newDraft().sign()
-	tornFiles, lastName := newKeptCopy(0, log).files, formatDraftName(uint32(len(log)-1))
-	tornFiles[lastName] = tornFiles[lastName][:headerEnd+entryOverhead]
-	for name, files := range map[string]map[string][]byte{"within an entry": tornFiles, "between files": newKeptCopy(0, log[:len(log)-1]).files} {
-		mirror := t.TempDir()
-		for range 2 {
-			if _, reported := fetchKeptCopies(t, mirror, &leftPruner, keptCopy{files: files}); !errors.Is(reported, ErrIncomplete) {
-				t.Errorf("%s: the fetch reported %v, expected %v", name, reported, ErrIncomplete)
-			}
-		}
-		if _, reported := fetchKeptCopies(t, mirror, &leftPruner, keptCopy{files: files}, keptCopy{files: newKeptCopy(0, log).files}); reported != nil {
-			t.Errorf("%s: the fetch reported %v, although another copy is complete", name, reported)
-		}
-	}
-}
-
-func TestRevocationDoesNotHideATruncatedCopy(t *testing.T) {
-	log, revoked := newDraft().sign(), client.Member{State: client.StateRevoked}
-	truncated, earlierLeave := keptCopy{files: newKeptCopy(0, log[:1]).files}, keptCopy{files: newKeptCopy(0, signedLog{log[0], log[1][:1+2]}).files}
-	if _, reported := fetchKeptCopies(t, t.TempDir(), &revoked, truncated); !errors.Is(reported, ErrIncomplete) {
-		t.Errorf("the fetch reported %v, expected %v", reported, ErrIncomplete)
-	}
-	for _, kept := range []keptCopy{truncated, earlierLeave} {
-		mirror := t.TempDir()
-		for _, next := range []keptCopy{newKeptCopy(0, log[:2]), kept} {
-			if _, reported := fetchKeptCopies(t, mirror, &revoked, next); reported != nil {
-				t.Errorf("the fetch reported %v, although the mirror has later entries than the copy", reported)
-			}
-		}
-	}
-}
-
-// See journal/bugs/truncated-log-without-a-manifest.md.
-func TestKnownBugCopyTruncatedBetweenEntriesPasses(t *testing.T) {
-	log, mirror := newDraft().sign(), t.TempDir()
-	truncated := keptCopy{files: newKeptCopy(0, signedLog{log[0], log[1][:1+2]}).files}
-	_, reported := fetchKeptCopies(t, mirror, &leftPruner, truncated)
-	if reported != nil && !errors.Is(reported, ErrIncomplete) {
-		t.Fatalf("the fetch reported %v, expected nil or %v", reported, ErrIncomplete)
-	}
-	var symptom error
-	if reported == nil {
-		symptom = errors.New("the fetch accepted a copy without a manifest that lacks the last entries")
-	}
-	knownbug.Expect(t, "truncated-log-without-a-manifest", symptom)
-}
-
-// See journal/bugs/truncated-copy-of-a-second-leave.md.
-func TestKnownBugTruncatedCopyOfASecondLeavePasses(t *testing.T) {
-	log := newDraft().sign()
-	earlier, truncated := newKeptCopy(0, signedLog{log[0], log[1][:1+2]}), keptCopy{files: newKeptCopy(0, log[:1]).files}
+	stripManifest := func(log signedLog) keptCopy { return keptCopy{files: newKeptCopy(0, log).files} }
+	firstLeave, torn := signedLog{log[0], log[1][:1+2]}, stripManifest(log)
+	torn.files[formatDraftName(2)] = torn.files[formatDraftName(2)][:firstIntentOffset]
+	revoked, secondLeaver := client.Member{State: client.StateRevoked}, client.Member{State: client.StateDeparted, Incarnation: 2}
 	for name, testCase := range map[string]struct {
 		pruner         client.Member
 		mirrored, kept []keptCopy
 	}{
-		"longer mirror of a revoked node": {pruner: client.Member{State: client.StateRevoked}, mirrored: []keptCopy{earlier}},
-		"longer copy of the first leave":  {pruner: client.Member{State: client.StateDeparted, Incarnation: 2}, kept: []keptCopy{{files: earlier.files}}},
+		"whole":                           {leftPruner, nil, []keptCopy{stripManifest(log)}},
+		"truncated within an entry":       {leftPruner, nil, []keptCopy{torn}},
+		"truncated between entries":       {leftPruner, nil, []keptCopy{stripManifest(firstLeave)}},
+		"truncated between files":         {leftPruner, nil, []keptCopy{stripManifest(log[:2])}},
+		"revoked node":                    {revoked, nil, []keptCopy{stripManifest(log[:1])}},
+		"longer mirror of a revoked node": {revoked, []keptCopy{newKeptCopy(0, firstLeave)}, []keptCopy{stripManifest(log[:1])}},
+		"longer copy of the first leave":  {secondLeaver, nil, []keptCopy{stripManifest(firstLeave), stripManifest(log[:1])}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if _, reported := fetchKeptCopies(t, t.TempDir(), &testCase.pruner, truncated); !errors.Is(reported, ErrIncomplete) {
-				t.Fatalf("the fetch of only the truncated copy reported %v, expected %v", reported, ErrIncomplete)
-			}
 			mirror := t.TempDir()
 			for _, kept := range testCase.mirrored {
 				_, reported := fetchKeptCopies(t, mirror, &testCase.pruner, kept)
 				requireNoError(t, reported)
 			}
-			var symptom error
-			if _, reported := fetchKeptCopies(t, mirror, &testCase.pruner, append(testCase.kept, truncated)...); reported == nil {
-				symptom = errors.New("the fetch reported no failure, although neither the mirror nor a member has the log's last file")
+			for range 2 {
+				_, reported := fetchKeptCopies(t, mirror, &testCase.pruner, testCase.kept...)
+				if !errors.Is(reported, ErrNoManifest) || len(listFiles(mirror)) < len(testCase.kept[0].files) {
+					t.Errorf("the fetch reported %v and saved %v, expected ErrNoManifest and every kept file", reported, listFiles(mirror))
+				}
 			}
-			knownbug.Expect(t, "truncated-second-leave", symptom)
+			_, reported := fetchKeptCopies(t, mirror, &testCase.pruner, append(testCase.kept, newKeptCopy(2, log))...)
+			requireNoError(t, reported)
 		})
+	}
+}
+
+func TestFinalMarkerOfACopyWithoutManifestIsReset(t *testing.T) {
+	mirror, kept := t.TempDir(), keptCopy{files: newKeptCopy(0, newDraft().sign()).files}
+	writeFile(t, filepath.Join(mirror, marker{kind: markerFinal, position: testPruner.certificate.Position}.formatName()), nil)
+	_, listedErr := fetchKeptCopies(t, mirror, &leftPruner, kept)
+	_, expiredErr := fetchKeptCopies(t, mirror, &leftPruner)
+	if !errors.Is(listedErr, ErrNoManifest) || !errors.Is(expiredErr, ErrDiscarded) {
+		t.Errorf("the fetches reported %v and %v, expected ErrNoManifest and ErrDiscarded", listedErr, expiredErr)
 	}
 }

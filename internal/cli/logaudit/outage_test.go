@@ -1,4 +1,4 @@
-package prunelog
+package logaudit
 
 import (
 	"errors"

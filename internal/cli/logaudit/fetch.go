@@ -1,4 +1,5 @@
-package prunelog
+// Package logaudit copies the logs of a network's nodes to an auditor's directory, through one gateway.
+package logaudit
 
 import (
 	"bytes"
@@ -19,6 +20,7 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 // Ways in which a node's log can contradict an earlier copy.
@@ -46,7 +48,7 @@ type FetchResult struct {
 type Mirror struct {
 	directory string
 	// earlierPaths has the files that existed when the mirror was opened.
-	earlierPaths map[placement.Position]map[fileID]string
+	earlierPaths map[placement.Position]map[prunelog.FileID]string
 	// markers has the markers that existed then.
 	markers map[placement.Position][]marker
 
@@ -59,7 +61,7 @@ func OpenMirror(directory string) (*Mirror, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	m := &Mirror{directory: directory, earlierPaths: map[placement.Position]map[fileID]string{}, markers: map[placement.Position][]marker{}}
+	m := &Mirror{directory: directory, earlierPaths: map[placement.Position]map[prunelog.FileID]string{}, markers: map[placement.Position][]marker{}}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if parsed, ok := parseMarker(entry.Name()); ok {
@@ -69,11 +71,11 @@ func OpenMirror(directory string) (*Mirror, error) {
 		if filepath.Ext(path) != ".log" || strings.Contains(entry.Name(), conflictInfix) {
 			continue
 		}
-		if _, decoded, err := newOSSource(path).readHeader(); err == nil { // Verify reports the other files.
-			if m.earlierPaths[decoded.pruner.Position] == nil {
-				m.earlierPaths[decoded.pruner.Position] = map[fileID]string{}
+		if pruner, id, err := prunelog.IdentifyFile(path); err == nil { // Verify reports the other files.
+			if m.earlierPaths[pruner] == nil {
+				m.earlierPaths[pruner] = map[prunelog.FileID]string{}
 			}
-			m.earlierPaths[decoded.pruner.Position][decoded.id] = path
+			m.earlierPaths[pruner][id] = path
 		}
 	}
 	return m, err
@@ -90,7 +92,7 @@ func (m *Mirror) GetResult() FetchResult {
 // has fetched before: it saves a contradicting file beside the copy, and after the other files returns ErrRewritten or ErrDiscarded.
 func (m *Mirror) Fetch(ctx context.Context, position placement.Position, remote Remote) error {
 	var markerErr error
-	if len(m.markers[position]) == 0 { // FetchAll takes files without a marker for those of an earlier version.
+	if len(m.markers[position]) == 0 { // FetchAll then expects the log of this node, even if it has no file yet.
 		markerErr = m.saveMarker(m.getMarker(position))
 	}
 	if err := errors.Join(markerErr, m.fetchFiles(ctx, position, remote)); err != nil {
@@ -104,20 +106,20 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 	if err != nil {
 		return err
 	}
-	var servedIDs []fileID
+	var servedIDs []prunelog.FileID
 	var conflicts error
-	isSuperseded, failureCount := map[chainID]bool{}, 0
+	isSuperseded, failureCount := map[prunelog.ChainID]bool{}, 0
 	// A file may be forked unless a later one agrees with the mirror. Only a node's own listing has a digest; checkVersions compares kept copies.
 	hasDigest := slices.ContainsFunc(files, func(file client.PruneLogFile) bool { return file.Digest != record.Key{} })
-	mayBeForked := map[chainID]bool{}
+	mayBeForked := map[prunelog.ChainID]bool{}
 	for _, file := range slices.Backward(files) {
 		// The node chooses the names, so only well-formed ones become paths.
-		id, ok := parseFileName(file.Name)
-		if !ok || isSuperseded[id.chain] {
+		id, ok := prunelog.ParseFileName(file.Name)
+		if !ok || isSuperseded[id.Chain] {
 			continue
 		}
 		servedIDs = append(servedIDs, id)
-		if !mayBeForked[id.chain] && matchesListing(m.earlierPaths[position][id], file) {
+		if !mayBeForked[id.Chain] && matchesListing(m.earlierPaths[position][id], file) {
 			m.mutex.Lock()
 			m.result.UnchangedCount++
 			m.mutex.Unlock()
@@ -125,10 +127,10 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 		}
 		var download limitedBuffer
 		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); errors.Is(err, errSuperseded) {
-			isSuperseded[id.chain], servedIDs = true, servedIDs[:len(servedIDs)-1]
+			isSuperseded[id.Chain], servedIDs = true, servedIDs[:len(servedIDs)-1]
 			continue
 		} else if err != nil {
-			isSuperseded[id.chain] = errors.Is(err, errPredecessorsSkipped)
+			isSuperseded[id.Chain] = errors.Is(err, errPredecessorsSkipped)
 			conflicts = errors.Join(conflicts, fmt.Errorf("download %s: %w", file.Name, err))
 			if failureCount++; failureCount == maxDownloadFailureCount || ctx.Err() != nil {
 				return conflicts
@@ -137,7 +139,7 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 		}
 		failureCount = 0
 		err := m.saveCopy(position, id, download.content)
-		mayBeForked[id.chain] = hasDigest && (errors.Is(err, ErrRewritten) || m.earlierPaths[position][id] == "")
+		mayBeForked[id.Chain] = hasDigest && (errors.Is(err, ErrRewritten) || m.earlierPaths[position][id] == "")
 		if conflicts = errors.Join(conflicts, err); err != nil && !errors.Is(err, ErrRewritten) {
 			return conflicts
 		}
@@ -153,22 +155,22 @@ func matchesListing(path string, listed client.PruneLogFile) bool {
 	} else if listed.Digest == (record.Key{}) {
 		return true
 	}
-	content, err := newOSSource(path).readPrefix(maxFileSize)
+	content, err := prunelog.ReadContent(path)
 	return err == nil && startsWithFile(content, listed)
 }
 
 // checkContinuation returns ErrDiscarded unless served is one chain, and has the newest file of each chain in earlier.
-func checkContinuation(earlier, served []fileID) (err error) {
-	if index := slices.IndexFunc(served, func(id fileID) bool { return id.chain != served[0].chain }); index >= 0 {
-		err = fmt.Errorf("%w: %s and %s are of different chains", ErrDiscarded, served[0].formatName(), served[index].formatName())
+func checkContinuation(earlier, served []prunelog.FileID) (err error) {
+	if index := slices.IndexFunc(served, func(id prunelog.FileID) bool { return id.Chain != served[0].Chain }); index >= 0 {
+		err = fmt.Errorf("%w: %s and %s are of different chains", ErrDiscarded, served[0].FormatName(), served[index].FormatName())
 	}
-	newestIndexes := map[chainID]uint32{}
+	newestIndexes := map[prunelog.ChainID]uint32{}
 	for _, id := range earlier {
-		newestIndexes[id.chain] = max(newestIndexes[id.chain], id.index)
+		newestIndexes[id.Chain] = max(newestIndexes[id.Chain], id.Index)
 	}
 	for _, chain := range slices.Sorted(maps.Keys(newestIndexes)) {
-		if newest := (fileID{chain, newestIndexes[chain]}); !slices.Contains(served, newest) {
-			err = errors.Join(err, fmt.Errorf("%w: the node no longer has %s, its newest file at an earlier fetch", ErrDiscarded, newest.formatName()))
+		if newest := (prunelog.FileID{Chain: chain, Index: newestIndexes[chain]}); !slices.Contains(served, newest) {
+			err = errors.Join(err, fmt.Errorf("%w: the node no longer has %s, its newest file at an earlier fetch", ErrDiscarded, newest.FormatName()))
 		}
 	}
 	return err
@@ -177,32 +179,31 @@ func checkContinuation(earlier, served []fileID) (err error) {
 const conflictInfix = ".conflict-"
 
 // saveCopy writes content as the file id of the node at position, unless that would discard a committed entry.
-func (m *Mirror) saveCopy(position placement.Position, id fileID, content []byte) error {
+func (m *Mirror) saveCopy(position placement.Position, id prunelog.FileID, content []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.result.DownloadedCount++
 	m.result.DownloadedBytes += int64(len(content))
 	path := m.findPath(position, id)
-	local, err := newOSSource(path).readPrefix(maxFileSize)
+	local, err := prunelog.ReadContent(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
-	// Entries after the last commit marker may be lost in a power failure, so they need not match.
-	if file, err := parseFile(path, local); err == nil && !bytes.HasPrefix(content, local[:max(0, file.committedSize-len(commitMarker))]) && !isRepairOf(file, content) {
+	if !prunelog.CanReplace(content, local) {
 		return saveBranch(path, content)
 	}
 	return renameio.WriteFile(path, content, 0o644)
 }
 
 // findPath returns the path of the file id of the node at position, which may not exist yet.
-func (m *Mirror) findPath(position placement.Position, id fileID) string {
+func (m *Mirror) findPath(position placement.Position, id prunelog.FileID) string {
 	if path, isEarlier := m.earlierPaths[position][id]; isEarlier {
 		return path
 	}
-	path := filepath.Join(m.directory, id.formatName())
+	path := filepath.Join(m.directory, id.FormatName())
 	// A node that copies another's chain ID must not displace that node's files.
-	if _, other, err := newOSSource(path).readHeader(); err == nil && other.pruner.Position != position {
-		return filepath.Join(m.directory, fmt.Sprintf("%s-%s", position, id.formatName()))
+	if pruner, _, err := prunelog.IdentifyFile(path); err == nil && pruner != position {
+		return filepath.Join(m.directory, fmt.Sprintf("%s-%s", position, id.FormatName()))
 	}
 	return path
 }
@@ -232,20 +233,12 @@ func saveConflict(path, conflictPath string, content []byte) error {
 	return err
 }
 
-// isRepairOf reports whether local is damaged, and content is an intact file that has each of its readable entries.
-func isRepairOf(local *parsedFile, content []byte) bool {
-	return len(local.damage) > 0 && len(content) >= local.size && parseIntactFile(content) != nil && !slices.ContainsFunc(local.entries, func(item entry) bool {
-		other, err := decodeEntry(content, item.offset)
-		return err != nil || other.signature != item.signature
-	})
-}
-
-// limitedBuffer is an io.Writer that refuses more than maxFileSize bytes.
+// limitedBuffer is an io.Writer that refuses more than prunelog.MaxFileSize bytes.
 type limitedBuffer struct{ content []byte }
 
 func (b *limitedBuffer) Write(data []byte) (int, error) {
-	if len(b.content)+len(data) > maxFileSize {
-		return 0, errFileTooLarge
+	if len(b.content)+len(data) > prunelog.MaxFileSize {
+		return 0, prunelog.ErrFileTooLarge
 	}
 	b.content = append(b.content, data...)
 	return len(data), nil
