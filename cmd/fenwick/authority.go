@@ -156,7 +156,7 @@ func newAdmitCommand() *cobra.Command {
 		if err := importMembers(command, issuer, members); err != nil {
 			return err
 		}
-		admissions, err := issuer.Admit(applicants)
+		admissions, err := issuer.Admit(command.Context(), applicants)
 		areAllFounders := true
 		for _, admission := range admissions {
 			areAllFounders = areAllFounders && slices.ContainsFunc(issuer.GetNetwork().Founders,

@@ -121,7 +121,7 @@ func (f *devnetFlags) newCreateCommand() *cobra.Command {
 	command.Flags().IntVar(&distribution.BasePort, "base-port", devnet.DefaultBasePort, "first TCP port; each node takes the next three, all below 16384")
 	command.RunE = func(*cobra.Command, []string) error {
 		options.Directory = f.directory
-		_, err := devnet.Create(options, distribution)
+		_, err := devnet.Create(command.Context(), options, distribution)
 		return err
 	}
 	return command

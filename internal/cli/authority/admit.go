@@ -2,10 +2,13 @@ package authority
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -23,6 +26,20 @@ type Applicant struct {
 	CapacityBytes int64
 }
 
+// checkExisting returns an error if the applicant asks for anything that its certificate does not give.
+func (a Applicant) checkExisting(network *identity.Network, certificate identity.Certificate) error {
+	if a.Position != nil && *a.Position != certificate.Position {
+		return fmt.Errorf("public key %s is already admitted at position %s", a.PublicKey, certificate.Position)
+	}
+	assignedCount, affordableCount := certificate.RingPrefixes.CountAssigned(), network.CountAffordableRings(a.CapacityBytes)
+	if a.CapacityBytes != 0 && affordableCount != assignedCount {
+		return fmt.Errorf("public key %s is already admitted on %d of %d rings, and a capacity of %s is for %d; "+
+			"a certificate cannot be changed, so let the node leave and admit a new key",
+			a.PublicKey, assignedCount, network.GetRingCount(), humanize.Bytes(uint64(a.CapacityBytes)), affordableCount)
+	}
+	return nil
+}
+
 const (
 	// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
 	pendingCertificateCount = 1000
@@ -35,8 +52,9 @@ const (
 )
 
 // Admit returns one admission per applicant, or an error and no new certificate. A key that is already admitted gets
-// its existing certificate. After ImportMembers, members that have left do not count for balance.
-func (a *Authority) Admit(applicants []Applicant) ([]identity.Admission, error) {
+// its existing certificate, or an error if it asks for another.
+// After ImportMembers, members that have left do not count for balance.
+func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identity.Admission, error) {
 	if err := a.requireLedger(); err != nil {
 		return nil, err
 	}
@@ -57,11 +75,15 @@ func (a *Authority) Admit(applicants []Applicant) ([]identity.Admission, error) 
 	for _, applicant := range applicants {
 		certificate, isAdmitted := issued[applicant.PublicKey]
 		switch {
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("no key was admitted: %w", context.Cause(ctx))
 		case isKeyRevoked[applicant.PublicKey] || isAdmitted && isRevoked[certificate.Position]:
 			return nil, fmt.Errorf("public key %s is revoked; the node needs a new key", applicant.PublicKey)
-		case isAdmitted && applicant.Position != nil && *applicant.Position != certificate.Position:
-			return nil, fmt.Errorf("public key %s is already admitted at position %s", applicant.PublicKey, certificate.Position)
-		case !isAdmitted:
+		case isAdmitted:
+			if err := applicant.checkExisting(a.network, certificate); err != nil {
+				return nil, err
+			}
+		default:
 			if certificate = a.issueCertificate(applicant, positions, planner); isUsed[certificate.Position] {
 				return nil, fmt.Errorf("position %s is already assigned to another key", certificate.Position)
 			}

@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -17,4 +19,35 @@ func TestFixedPositionAddsNoRing(t *testing.T) {
 			t.Errorf("position %s is on %d rings, expected %d with its own among them", position, actual, expected)
 		}
 	}
+}
+
+func TestAdmittedKeyGetsNoOtherCapacity(t *testing.T) {
+	directory, _ := createNetwork(t)
+	applicant := Applicant{PublicKey: derivePublicKey(20), CapacityBytes: standardBytes / 4}
+	expected := mustAdmitKey(t, directory, applicant, nil).Certificate
+	for _, applicant.CapacityBytes = range []int64{0, standardBytes / 4} {
+		if actual := mustAdmitKey(t, directory, applicant, nil).Certificate; actual != expected {
+			t.Errorf("capacity %d gave the certificate %+v, expected %+v", applicant.CapacityBytes, actual, expected)
+		}
+	}
+	for _, applicant.CapacityBytes = range []int64{standardBytes / 8, standardBytes} {
+		_, err := admitKey(t, directory, applicant, nil)
+		requireError(t, err, "already admitted on 2 of 8 rings")
+	}
+}
+
+func TestInterruptedAdmissionSavesNothing(t *testing.T) {
+	directory, _ := createNetwork(t)
+	authority, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = authority.Admit(ctx, []Applicant{{PublicKey: derivePublicKey(20)}})
+	if !errors.Is(errors.Join(err, authority.Close()), context.Canceled) {
+		t.Errorf("Admit() = %v, expected %v", err, context.Canceled)
+	}
+	// A saved certificate would conflict with this position.
+	mustAdmitKey(t, directory, Applicant{PublicKey: derivePublicKey(20), Position: &placement.Position{1}}, nil)
 }

@@ -26,6 +26,8 @@ import (
 const (
 	keyFile  = "authority.key"
 	lockFile = "authority.lock"
+	// defaultNotaryCount founders are the notaries of a new network.
+	defaultNotaryCount = 3
 )
 
 // Settings are the parameters of a new network. See identity.Network.
@@ -59,7 +61,7 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 	}
 	key, ringCount := identity.GenerateKey(), cmp.Or(settings.RingCount, placement.DefaultRingCount)
 	network := &identity.Network{
-		Version: identity.SelectNetworkVersion(ringCount), Authority: key.Public(), Hour: identity.Duration(settings.Hour), RingCount: ringCount,
+		Version: identity.CurrentNetworkVersion, Authority: key.Public(), Hour: identity.Duration(settings.Hour), RingCount: ringCount,
 		StandardCapacityBytes: settings.StandardCapacityBytes, RepairDelayBytes: cmp.Or(settings.RepairDelayBytes, identity.DefaultRepairDelayBytes),
 	}
 	if err := network.Validate(); err != nil {
@@ -83,6 +85,10 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 		}
 		network.Founders = append(network.Founders, member)
 		issued.Certificates = append(issued.Certificates, member.Certificate)
+	}
+	for _, founder := range founders[:defaultNotaryCount] {
+		notary := identity.Delegation{Role: identity.RoleNotary, PublicKey: founder.PublicKey, IssuedAt: time.Now().Unix()}
+		network.Statements = append(network.Statements, notary.Sign(key).ToStatement())
 	}
 	if err := datadir.CreateEmpty(directory); err != nil {
 		return nil, err

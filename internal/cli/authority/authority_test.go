@@ -50,7 +50,7 @@ func admitKey(t *testing.T, directory string, applicant Applicant, members []api
 	if _, err := authority.ImportMembers(members); err != nil {
 		return identity.Admission{}, err
 	}
-	admissions, err := authority.Admit([]Applicant{applicant})
+	admissions, err := authority.Admit(t.Context(), []Applicant{applicant})
 	if err != nil {
 		return identity.Admission{}, err
 	}
@@ -290,6 +290,6 @@ func TestRevokeIsAtomicAndRepeatable(t *testing.T) {
 	if saved, err := datadir.ReadNetwork(filepath.Join(directory, datadir.NetworkFile)); err != nil || len(saved.Revocations) != 1 {
 		t.Errorf("network file is %+v with error %v, expected one revocation", saved, err)
 	}
-	_, err = authority.Admit([]Applicant{{PublicKey: target.PublicKey}})
+	_, err = authority.Admit(t.Context(), []Applicant{{PublicKey: target.PublicKey}})
 	requireError(t, err, "is revoked")
 }

@@ -63,6 +63,6 @@ func TestUndeliveredRevocationsCount(t *testing.T) {
 	requireError(t, err, "would leave 6 active or joining members")
 
 	authority.ledger.Certificates = authority.ledger.Certificates[1:] // The ledger is older than the network file.
-	_, err = authority.Admit([]Applicant{{PublicKey: derivePublicKey(0)}})
+	_, err = authority.Admit(t.Context(), []Applicant{{PublicKey: derivePublicKey(0)}})
 	requireError(t, err, "is revoked")
 }

@@ -4,22 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
 const (
-	certificateDomain  = "fenwick certificate v1\x00"
-	ringPrefixesDomain = "fenwick ring prefixes v1\x00"
+	certificateDomain      = "fenwick certificate v1\x00"
+	termsCertificateDomain = "fenwick certificate v2\x00"
+	ringPrefixesDomain     = "fenwick ring prefixes v1\x00"
 )
 
 // ErrForeignCertificate reports a certificate that the network's authority did not sign.
 var ErrForeignCertificate = errors.New("certificate is not signed by this network's authority")
 
-// Certificate is the authority's binding of a node's public key to its position, which is its identity, and to its rings.
+// Certificate is an issuer's binding of a node's public key to its position, which is its identity, and to its rings.
+// The issuer is the authority or a registrar. Either way the authority's public key alone verifies it.
 type Certificate struct {
+	_         struct{}           `cbor:",toarray"`
 	PublicKey PublicKey          `json:"public_key"`
 	Position  placement.Position `json:"position"`
 	Signature Signature          `json:"signature"`
@@ -27,9 +30,11 @@ type Certificate struct {
 	// a prune log has them once per file and not in every intent.
 	RingPrefixes  placement.RingPrefixes `json:"ring_prefixes,omitzero"`
 	RingSignature Signature              `json:"ring_signature,omitzero"`
+	// Terms is empty in a certificate of version 1.
+	Terms Terms `json:"terms,omitzero"`
 }
 
-// IssueCertificate admits publicKey at position. In a network with several rings, AssignRings must follow.
+// IssueCertificate returns a certificate of version 1. In a network with several rings, AssignRings must follow.
 func IssueCertificate(authority PrivateKey, publicKey PublicKey, position placement.Position) Certificate {
 	certificate := Certificate{PublicKey: publicKey, Position: position}
 	certificate.Signature = authority.Sign(certificate.buildMessage(authority.Public()))
@@ -38,16 +43,24 @@ func IssueCertificate(authority PrivateKey, publicKey PublicKey, position placem
 
 // AssignRings returns c with prefixes, which are empty in a network with one ring.
 func (c Certificate) AssignRings(authority PrivateKey, prefixes placement.RingPrefixes) Certificate {
-	if c = c.WithoutRings(); prefixes != "" {
-		c.RingPrefixes = prefixes
-		c.RingSignature = authority.Sign(c.buildRingMessage(authority.Public()))
-	}
-	return c
+	return NewRootIssuer(authority).assignRings(c, prefixes)
 }
 
 // WithoutRings returns the part of c that Signature covers.
 func (c Certificate) WithoutRings() Certificate {
-	return Certificate{PublicKey: c.PublicKey, Position: c.Position, Signature: c.Signature}
+	return Certificate{PublicKey: c.PublicKey, Position: c.Position, Signature: c.Signature, Terms: c.Terms}
+}
+
+// GetIssuer returns the key that has signed c, which is a verified certificate of the network of authority.
+func (c Certificate) GetIssuer(authority PublicKey) PublicKey {
+	fields, _ := c.Terms.Parse()
+	return fields.getIssuer(authority)
+}
+
+// GetSerial returns the serial that the issuer has given c, or zero for version 1.
+func (c Certificate) GetSerial() uint64 {
+	fields, _ := c.Terms.Parse()
+	return fields.Serial
 }
 
 // GetRingPositions returns the node's position on each ring.
@@ -61,64 +74,38 @@ func (c Certificate) ToHolder() placement.Holder {
 }
 
 func (c Certificate) buildMessage(authority PublicKey) []byte {
-	return slices.Concat([]byte(certificateDomain), authority[:], c.PublicKey[:], c.Position[:])
+	domain := certificateDomain
+	if c.Terms != "" {
+		domain = termsCertificateDomain
+	}
+	return slices.Concat([]byte(domain), authority[:], c.PublicKey[:], c.Position[:], []byte(c.Terms))
 }
 
 func (c Certificate) buildRingMessage(authority PublicKey) []byte {
 	return slices.Concat([]byte(ringPrefixesDomain), authority[:], c.PublicKey[:], c.Position[:], []byte(c.RingPrefixes))
 }
 
-// Verify returns an error wrapping ErrForeignCertificate unless authority signed c.
+// Verify returns an error wrapping ErrForeignCertificate unless authority signed c, or a registrar within its delegation.
+// It reads no clock, so a certificate outlives that delegation.
 func (c Certificate) Verify(authority PublicKey) error {
-	if !authority.Verify(c.buildMessage(authority), c.Signature) {
+	fields, err := c.Terms.Parse()
+	if err == nil && fields.IsDelegated() {
+		err = errors.Join(
+			fields.Delegation.Verify(authority),
+			fields.Delegation.CheckAdmission(fields.Serial, time.Unix(fields.IssuedAt, 0)))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: position %s: %w", ErrForeignCertificate, c.Position, err)
+	}
+	issuer := fields.getIssuer(authority)
+	if !issuer.Verify(c.buildMessage(authority), c.Signature) {
 		return fmt.Errorf("%w: position %s, authority %s", ErrForeignCertificate, c.Position, authority)
 	}
-	if c != c.WithoutRings() && !authority.Verify(c.buildRingMessage(authority), c.RingSignature) {
+	if c != c.WithoutRings() && !issuer.Verify(c.buildRingMessage(authority), c.RingSignature) {
 		return fmt.Errorf("%w: ring prefixes of position %s, authority %s", ErrForeignCertificate, c.Position, authority)
 	}
 	return nil
 }
 
-// singleRingCertificate and multiRingCertificate are the CBOR forms of a Certificate. Their element counts tell them apart.
-type singleRingCertificate struct {
-	_         struct{} `cbor:",toarray"`
-	PublicKey PublicKey
-	Position  placement.Position
-	Signature Signature
-}
-
-type multiRingCertificate struct {
-	_             struct{} `cbor:",toarray"`
-	PublicKey     PublicKey
-	Position      placement.Position
-	Signature     Signature
-	RingPrefixes  placement.RingPrefixes
-	RingSignature Signature
-}
-
-// multiRingHead is the first byte of a CBOR array of 5 elements.
-const multiRingHead = 0x85
-
-// MarshalCBOR implements cbor.Marshaler.
-func (c Certificate) MarshalCBOR() ([]byte, error) {
-	if c.RingPrefixes == "" {
-		return cbor.Marshal(&singleRingCertificate{PublicKey: c.PublicKey, Position: c.Position, Signature: c.Signature})
-	}
-	return cbor.Marshal(&multiRingCertificate{
-		PublicKey: c.PublicKey, Position: c.Position, Signature: c.Signature, RingPrefixes: c.RingPrefixes, RingSignature: c.RingSignature,
-	})
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (c *Certificate) UnmarshalCBOR(data []byte) error {
-	if len(data) == 0 || data[0] != multiRingHead {
-		var decoded singleRingCertificate
-		err := cbor.Unmarshal(data, &decoded)
-		*c = Certificate{PublicKey: decoded.PublicKey, Position: decoded.Position, Signature: decoded.Signature}
-		return err
-	}
-	var decoded multiRingCertificate
-	err := cbor.Unmarshal(data, &decoded)
-	*c = Certificate{decoded.PublicKey, decoded.Position, decoded.Signature, decoded.RingPrefixes, decoded.RingSignature}
-	return err
-}
+// UnmarshalCBOR implements cbor.Unmarshaler, so that a file can have certificates with fewer fields.
+func (c *Certificate) UnmarshalCBOR(data []byte) error { return codec.Decode(data, c) }

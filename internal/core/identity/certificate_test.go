@@ -1,9 +1,9 @@
 package identity
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
@@ -37,7 +38,7 @@ func TestSignaturesCoverRingPrefixes(t *testing.T) {
 }
 
 func TestCertificateEncodings(t *testing.T) {
-	for _, expected := range []Certificate{singleRing, multiRing} {
+	for _, expected := range []Certificate{singleRing, multiRing, issueDelegated(testDelegation, testFields)} {
 		var fromCBOR, fromJSON Certificate
 		encodedCBOR, cborErr := cbor.Marshal(expected)
 		encodedJSON, jsonErr := json.Marshal(expected)
@@ -46,10 +47,35 @@ func TestCertificateEncodings(t *testing.T) {
 			t.Errorf("decoded %+v from CBOR and %+v from JSON with error %v, expected %+v", fromCBOR, fromJSON, err, expected)
 		}
 	}
-	// Member tables on disk have this encoding.
-	expected := slices.Concat([]byte{0x83, 0x58, 32}, singleRing.PublicKey[:], []byte{0x58, 32}, singleRing.Position[:], []byte{0x58, 64}, singleRing.Signature[:])
-	if actual, err := cbor.Marshal(singleRing); err != nil || !bytes.Equal(actual, expected) {
-		t.Errorf("certificate for one ring is %x with error %v, expected %x", actual, err, expected)
+}
+
+func TestRecordsOfReleasedTablesDecode(t *testing.T) {
+	fields := slices.Concat([]byte{0x58, 32}, singleRing.PublicKey[:], []byte{0x58, 32}, singleRing.Position[:], []byte{0x58, 64}, singleRing.Signature[:])
+	for certificate, encoded := range map[Certificate][]byte{
+		singleRing: slices.Concat([]byte{0x83}, fields),
+		multiRing:  slices.Concat([]byte{0x85}, fields, []byte{0x48}, []byte(multiRing.RingPrefixes), []byte{0x58, 64}, multiRing.RingSignature[:]),
+	} {
+		expected := NewFounder(testAuthority, certificate, nil)
+		encoded = slices.Concat([]byte{0x88}, encoded, []byte("\xf6\x00\x00\x66active\xf6\x58\x40"), expected.Signature[:], []byte{0xf6})
+		var actual Member
+		if err := cbor.Unmarshal(encoded, &actual); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
+		}
+	}
+}
+
+func TestExtensionIsSignedAndRelayed(t *testing.T) {
+	network := testAuthority.Public()
+	member := Member{Certificate: multiRing, Incarnation: 1, State: StateJoining, Extension: []byte("later")}.Sign(network, testKey)
+	var relayed Member
+	if err := errors.Join(codec.Decode(codec.Encode(&member), &relayed), relayed.Verify(network)); err != nil {
+		t.Fatal(err)
+	}
+	for _, extension := range []string{"", "other"} {
+		relayed.Extension = []byte(extension)
+		if err := relayed.Verify(network); !errors.Is(err, ErrInvalidMember) {
+			t.Errorf("Verify() = %v with the extension changed to %q, expected %v", err, extension, ErrInvalidMember)
+		}
 	}
 }
 
@@ -63,7 +89,9 @@ func TestValidateNetwork(t *testing.T) {
 		{1, 1, singleRing, ""},
 		{2, 2, multiRing, ""},
 		{1, 2, multiRing, "version 1, expected 2"},
-		{3, 2, multiRing, "supports up to 2"},
+		{3, 2, multiRing, ""},
+		{3, 1, singleRing, ""},
+		{4, 2, multiRing, "supports up to 3"},
 		{2, 3, multiRing, "power of two"},
 		{2, 2, singleRing, "is for a ring count of 1"},
 		{1, 0, multiRing, "is for a ring count of 2"},

@@ -14,12 +14,14 @@ import (
 const (
 	memberDomain          = "fenwick member v1\x00"
 	multiRingMemberDomain = "fenwick multi-ring member v1\x00"
+	extendedMemberDomain  = "fenwick extended member v1\x00"
 	evictionDomain        = "fenwick eviction v1\x00"
 
-	// MaxAddressCount, MaxAddressLength and MaxEvictionCount bound a member record.
+	// MaxAddressCount, MaxAddressLength, MaxEvictionCount and MaxExtensionSize bound a member record.
 	MaxAddressCount  = 16
 	MaxAddressLength = 256
 	MaxEvictionCount = 32
+	MaxExtensionSize = 1024
 )
 
 // ErrInvalidMember reports a member record that is malformed or wrongly signed.
@@ -58,6 +60,8 @@ type Member struct {
 	Signature Signature       `json:"signature"`
 	// Evictions, which Signature does not cover, mark this incarnation as departed.
 	Evictions []EvictionVote `json:"evictions,omitempty"`
+	// Extension has the signed fields that later releases add. This build verifies, saves and relays it unread.
+	Extension []byte `json:"extension,omitempty"`
 }
 
 // EvictionVote is a panel member's signature for the eviction of one incarnation of a member.
@@ -114,6 +118,10 @@ func (m *Member) buildMessage(authority PublicKey) []byte {
 	for _, reach := range m.Reach {
 		message = append(append(message, reach.First[:]...), reach.Last[:]...)
 	}
+	if len(m.Extension) > 0 {
+		prefix := binary.BigEndian.AppendUint32([]byte(extendedMemberDomain), uint32(len(m.Extension)))
+		return slices.Concat(prefix, m.Extension, message)
+	}
 	return message
 }
 
@@ -162,6 +170,8 @@ func (m *Member) findDefect() string {
 		return fmt.Sprintf("reach of %d ranges is not valid in state %s", len(m.Reach), m.State)
 	case len(m.Evictions) > MaxEvictionCount || len(m.Evictions) > 0 && m.State == StateRevoked:
 		return fmt.Sprintf("%d eviction votes are not valid in state %s", len(m.Evictions), m.State)
+	case len(m.Extension) > MaxExtensionSize:
+		return fmt.Sprintf("extension has %d bytes, expected at most %d", len(m.Extension), MaxExtensionSize)
 	}
 	return ""
 }

@@ -14,6 +14,8 @@ const (
 	NetworkFormatVersion = 1
 	// multiRingFormatVersion is that of a network with several, so that a build that would ignore ring_count refuses the file.
 	multiRingFormatVersion = 2
+	// CurrentNetworkVersion allows any ring count, statements, and certificates with terms.
+	CurrentNetworkVersion = 3
 
 	// DefaultRepairDelayBytes applies to a network file without repair_delay_bytes.
 	DefaultRepairDelayBytes = 250_000_000_000
@@ -46,6 +48,8 @@ type Network struct {
 	RepairDelayBytes int64    `json:"repair_delay_bytes,omitempty"`
 	Founders         []Member `json:"founders"`
 	Revocations      []Member `json:"revocations,omitempty"`
+	// Statements has the latest that the authority had signed when it wrote the file. Nodes learn of later ones from their peers.
+	Statements []Statement `json:"statements,omitempty"`
 }
 
 // ParseNetwork parses and validates a network file.
@@ -60,21 +64,26 @@ func ParseNetwork(content []byte) (*Network, error) {
 	if err := cmp.Or(verifyRecords(network.Authority, "founders", network.Founders), verifyRecords(network.Authority, "revocations", network.Revocations)); err != nil {
 		return nil, err
 	}
+	for index := range network.Statements {
+		if err := network.Statements[index].Verify(network.Authority); err != nil {
+			return nil, fmt.Errorf("network file: statements[%d] is not as the authority signed it; get an unedited copy of the file: %w", index, err)
+		}
+	}
 	return &network, nil
 }
 
 // Validate checks the version and the settings.
 func (n *Network) Validate() error {
 	switch ringErr := placement.CheckRingCount(n.GetRingCount()); {
-	case n.Version < NetworkFormatVersion || n.Version > multiRingFormatVersion:
-		return fmt.Errorf("network file has format version %d, this build supports up to %d", n.Version, multiRingFormatVersion)
+	case n.Version < NetworkFormatVersion || n.Version > CurrentNetworkVersion:
+		return fmt.Errorf("network file has format version %d, this build supports up to %d", n.Version, CurrentNetworkVersion)
 	case n.Authority == PublicKey{}:
 		return fmt.Errorf("network file has no %q field", "authority")
 	case time.Duration(n.Hour) < time.Second:
 		return fmt.Errorf("network file has hour %v, expected at least 1s", time.Duration(n.Hour))
 	case ringErr != nil:
 		return fmt.Errorf("network file: %w", ringErr)
-	case n.Version != SelectNetworkVersion(n.GetRingCount()):
+	case n.Version < CurrentNetworkVersion && n.Version != SelectNetworkVersion(n.GetRingCount()):
 		return fmt.Errorf("network file has format version %d, expected %d with ring_count %d", n.Version, SelectNetworkVersion(n.GetRingCount()), n.GetRingCount())
 	case n.StandardCapacityBytes < 0 || n.RepairDelayBytes < 0:
 		return fmt.Errorf("network file has standard_capacity_bytes %d and repair_delay_bytes %d, expected no negative value", n.StandardCapacityBytes, n.RepairDelayBytes)
@@ -87,7 +96,7 @@ func (n *Network) Validate() error {
 	return nil
 }
 
-// SelectNetworkVersion returns the format version of the file of a network with ringCount rings.
+// SelectNetworkVersion returns the oldest format version of the file of a network with ringCount rings.
 func SelectNetworkVersion(ringCount int) int {
 	if ringCount > 1 {
 		return multiRingFormatVersion

@@ -100,7 +100,7 @@ func (c *Cluster) createNodes(ctx context.Context, state *manifest, count int, o
 			drafts[index].Bootstrap = append(drafts[index].Bootstrap, p2p.FormatPeer(transport.Peer{PublicKey: contact.PublicKey, Addresses: []string{contact.PeerAddress}})...)
 		}
 	}
-	return state.Entries[len(state.Entries)-count:], c.admitNodes(state, drafts, fetchMembers(ctx, contacts))
+	return state.Entries[len(state.Entries)-count:], c.admitNodes(ctx, state, drafts, fetchMembers(ctx, contacts))
 }
 
 // fetchMembers returns the member table of the first of nodes that answers in time, or nil. It only improves balance.

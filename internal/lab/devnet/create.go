@@ -60,7 +60,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	state := &manifest{}
 	state.LocalHost, state.Ports = chooseLocalAddresses(options.NodeCount)
-	cluster, err := createCluster(state, options, Distribution{Hosts: []string{state.LocalHost}})
+	cluster, err := createCluster(ctx, state, options, Distribution{Hosts: []string{state.LocalHost}})
 	if err != nil {
 		return nil, err
 	}
@@ -76,15 +76,15 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 
 // Create writes the directory of a cluster that spans several machines, and starts nothing.
 // Each machine calls Start on its own copy of the directory.
-func Create(options Options, distribution Distribution) (*Cluster, error) {
+func Create(ctx context.Context, options Options, distribution Distribution) (*Cluster, error) {
 	ports := portRange{Next: cmp.Or(distribution.BasePort, DefaultBasePort), End: firstLocalPort}
 	if len(distribution.Hosts) == 0 || distribution.SpareCount < 0 || ports.Next < 1 {
 		return nil, fmt.Errorf("got %d hosts, %d spares and base port %d, expected at least one host and no negative value", len(distribution.Hosts), distribution.SpareCount, ports.Next)
 	}
-	return createCluster(&manifest{IsDistributed: true, Token: rand.Text(), Ports: ports}, options, distribution)
+	return createCluster(ctx, &manifest{IsDistributed: true, Token: rand.Text(), Ports: ports}, options, distribution)
 }
 
-func createCluster(state *manifest, options Options, distribution Distribution) (*Cluster, error) {
+func createCluster(ctx context.Context, state *manifest, options Options, distribution Distribution) (*Cluster, error) {
 	if options.NodeCount < quorum.GroupSize {
 		return nil, fmt.Errorf("node count is %d, expected at least %d, the size of a close group", options.NodeCount, quorum.GroupSize)
 	}
@@ -121,7 +121,7 @@ func createCluster(state *manifest, options Options, distribution Distribution) 
 	if err := errors.Join(textfile.WriteJSON(cluster.GetNetworkPath(), network, 0o644), partition.Write(cluster.getPath(partitionFile), nil)); err != nil {
 		return nil, err
 	}
-	if err := cluster.admitNodes(state, drafts, nil); err != nil {
+	if err := cluster.admitNodes(ctx, state, drafts, nil); err != nil {
 		return nil, err
 	}
 	return cluster, cluster.writeManifest(state)

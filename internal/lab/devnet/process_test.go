@@ -14,7 +14,7 @@ func createSleepingCluster(t *testing.T) *Cluster {
 	if err := os.WriteFile(binary, []byte("#!/bin/sh\nexec sleep 60\n"), 0o755); err != nil {
 		t.Fatal(err)
 	}
-	cluster, err := Create(Options{Directory: t.TempDir(), NodeCount: 7, NodeOptions: NodeOptions{Binary: binary}}, Distribution{Hosts: []string{"a.invalid", "b.invalid"}, SpareCount: 2})
+	cluster, err := Create(t.Context(), Options{Directory: t.TempDir(), NodeCount: 7, NodeOptions: NodeOptions{Binary: binary}}, Distribution{Hosts: []string{"a.invalid", "b.invalid"}, SpareCount: 2})
 	if err != nil {
 		t.Fatal(err)
 	}

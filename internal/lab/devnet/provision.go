@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -40,7 +41,7 @@ func (m *manifest) appendEntry(host string, options NodeOptions) (node draft, er
 }
 
 // admitNodes obtains the certificates of drafts and writes their data directories. members is a node's table, or nil.
-func (c *Cluster) admitNodes(state *manifest, drafts []draft, members []api.Member) error {
+func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draft, members []api.Member) error {
 	issuer, err := authority.Open(c.GetAuthorityDirectory())
 	if err != nil {
 		return err
@@ -53,7 +54,7 @@ func (c *Cluster) admitNodes(state *manifest, drafts []draft, members []api.Memb
 	for index, node := range drafts {
 		applicants[index] = authority.Applicant{PublicKey: node.PublicKey, Position: node.requestedPosition, Prefixes: node.requestedPrefixes, CapacityBytes: node.CapacityBytes}
 	}
-	issued, err := issuer.Admit(applicants)
+	issued, err := issuer.Admit(ctx, applicants)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
+const (
+	cborArrayType = 4
+	cborNull      = 0xf6
+)
+
 // everyListKind stands for the messages that do not exist yet: it has a list of each kind of type that Decode supports.
 type everyListKind struct {
 	_            struct{} `cbor:",toarray"`
@@ -46,7 +51,7 @@ func newEveryListKind() *everyListKind {
 func listSubstitutions(t *testing.T, item, replacement cbor.RawMessage) []cbor.RawMessage {
 	substitutions := []cbor.RawMessage{replacement}
 	var elements []cbor.RawMessage
-	if majorType(item[0]>>5) != cborArrayType || cbor.Unmarshal(item, &elements) != nil {
+	if item[0]>>5 != cborArrayType || cbor.Unmarshal(item, &elements) != nil {
 		return substitutions
 	}
 	for index, element := range elements {
@@ -123,21 +128,6 @@ func TestDecodeRestoresEveryListKind(t *testing.T) {
 		if _, err := Decode[everyListKind](transport.Message{Header: append(encoded, 0)[:size]}); (err == nil) != (size == len(encoded)) {
 			t.Errorf("Decode of %d bytes of a header of %d returned %v", size, len(encoded), err)
 		}
-	}
-}
-
-func TestUnboundedMessageTypesAreRefused(t *testing.T) {
-	for _, headerType := range []reflect.Type{
-		reflect.TypeFor[map[int]Summary](), reflect.TypeFor[[]any](), reflect.TypeFor[struct{ Members []identity.Member }](),
-	} {
-		t.Run(headerType.String(), func(t *testing.T) {
-			defer func() {
-				if recover() == nil {
-					t.Error("buildLayout accepted the type, expected a panic")
-				}
-			}()
-			buildLayout(headerType)
-		})
 	}
 }
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"golang.org/x/sync/semaphore"
 
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
@@ -20,7 +21,7 @@ func LimitDecoding(handler transport.Handler) transport.Handler {
 	budget := semaphore.NewWeighted(decodeBudgetBytes)
 	return func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 		if len(request.Header) > maxUnlimitedHeaderBytes && Method(request.Kind) <= MethodCompareMembers {
-			byteCount := int64(maxExpansionFactor * len(request.Header))
+			byteCount := int64(codec.MaxExpansionFactor * len(request.Header))
 			if !budget.TryAcquire(byteCount) {
 				return StatusBusy.NewReply()
 			}

@@ -1,4 +1,4 @@
-package wire
+package codec
 
 import (
 	"bytes"
@@ -9,43 +9,41 @@ import (
 	"reflect"
 	"unicode/utf8"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
-// The lists of a header may take maxExpansionFactor bytes of memory for each of its bytes, plus minBudgetBytes.
+// The lists of a value may take MaxExpansionFactor bytes of memory for each of its bytes, plus minBudgetBytes.
 const (
-	maxExpansionFactor = 8
+	MaxExpansionFactor = 8
 	minBudgetBytes     = 4096
 )
 
-// Decode parses the header of message. For every Header type it allocates in proportion to the input.
+// Decode parses data into target. For every Value type it allocates in proportion to data.
 //
 // cbor.Unmarshal does not: it allocates a whole element for each byte of a list, and an error for each invalid element.
 // Decode reads the lists within a budget, and stops at the first error.
-func Decode[Header any](message transport.Message) (*Header, error) {
-	var header Header
-	d := decoder{data: message.Header, budgetBytes: minBudgetBytes + maxExpansionFactor*uint64(len(message.Header))}
-	err := d.decodeValue(reflect.ValueOf(&header).Elem(), getLayout(reflect.TypeFor[Header]()))
+func Decode[Value any](data []byte, target *Value) error {
+	var zero Value
+	*target = zero
+	d := decoder{data: data, budgetBytes: minBudgetBytes + MaxExpansionFactor*uint64(len(data))}
+	err := d.decodeValue(reflect.ValueOf(target).Elem(), getLayout(reflect.TypeFor[Value]()))
 	if err == nil && len(d.data) > 0 {
 		err = fmt.Errorf("%d bytes follow the value", len(d.data))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("decode %v: %w", reflect.TypeFor[Header](), err)
+		return fmt.Errorf("decode %v: %w", reflect.TypeFor[Value](), err)
 	}
-	return &header, nil
+	return nil
 }
 
-// decoder has the remaining input and the remaining budget of one header.
+// decoder has the remaining input and the remaining budget of one value.
 type decoder struct {
 	data        []byte
 	budgetBytes uint64
 }
 
 // decodeValue fills the zero value target, whose type has targetLayout.
-func (d *decoder) decodeValue(target reflect.Value, targetLayout *layout) (err error) {
+func (d *decoder) decodeValue(target reflect.Value, targetLayout *layout) error {
 	if len(d.data) == 0 {
 		return io.ErrUnexpectedEOF
 	}
@@ -64,9 +62,6 @@ func (d *decoder) decodeValue(target reflect.Value, targetLayout *layout) (err e
 		return d.decodeText(target)
 	case layoutByteArray, layoutByteSlice, layoutBinary:
 		return d.decodeBytes(target, targetLayout.kind)
-	case layoutCustom:
-		d.data, err = cbor.UnmarshalFirst(d.data, target.Addr().Interface())
-		return err
 	case layoutPointer:
 		if err := d.chargeBudget(1, target.Type().Elem()); err != nil {
 			return err
@@ -134,18 +129,38 @@ func (d *decoder) decodeBytes(target reflect.Value, kind layoutKind) error {
 	}
 }
 
+// decodeFields leaves the fields that an older build has not sent at zero, and skips those that a newer one has added.
 func (d *decoder) decodeFields(target reflect.Value, fields []fieldLayout) error {
-	if count, err := d.readLength(cborArrayType); err != nil {
+	count, err := d.readLength(cborArrayType)
+	if err != nil {
 		return err
-	} else if count != len(fields) {
-		return fmt.Errorf("%v has %d fields, expected %d", target.Type(), count, len(fields))
 	}
-	for _, field := range fields {
+	for _, field := range fields[:min(count, len(fields))] {
 		if err := d.decodeValue(target.Field(field.index), field.layout); err != nil {
 			return err
 		}
 	}
-	return nil
+	return d.skipItems(count - len(fields))
+}
+
+// skipItems skips itemCount items of any type that Encode writes. It neither recurses nor allocates.
+func (d *decoder) skipItems(itemCount int) (err error) {
+	for ; itemCount > 0 && err == nil; itemCount-- {
+		if itemCount > len(d.data) {
+			return io.ErrUnexpectedEOF
+		}
+		switch itemType := majorType(d.data[0] >> 5); itemType {
+		case cborUnsignedType, cborNegativeType, cborSimpleType:
+			_, err = d.readHead(itemType)
+		case cborByteStringType, cborTextStringType:
+			_, err = d.readString(itemType)
+		default:
+			var elementCount int
+			elementCount, err = d.readLength(cborArrayType)
+			itemCount += elementCount
+		}
+	}
+	return err
 }
 
 func (d *decoder) decodeElements(target reflect.Value, element *layout) error {

@@ -1,4 +1,4 @@
-package wire
+package codec
 
 import (
 	"bytes"
@@ -8,21 +8,16 @@ import (
 	"math"
 	"reflect"
 	"sync"
-
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Encode returns the message of the given method or status with header. The bytes are those of cbor.Marshal, which is
-// slower: see journal/decisions/simulator-speed.md.
-func Encode[Kind Method | Status, Header any](kind Kind, header *Header) transport.Message {
+// Encode returns the bytes that cbor.Marshal would, which is slower: see journal/decisions/simulator-speed.md.
+func Encode[Value any](value *Value) []byte {
 	buffer := encodeBuffers.Get().(*[]byte)
 	defer encodeBuffers.Put(buffer)
-	*buffer = appendValue((*buffer)[:0], reflect.ValueOf(header).Elem(), getLayout(reflect.TypeFor[Header]()))
-	return transport.Message{Kind: uint8(kind), Header: bytes.Clone(*buffer)}
+	*buffer = appendValue((*buffer)[:0], reflect.ValueOf(value).Elem(), getLayout(reflect.TypeFor[Value]()))
+	return bytes.Clone(*buffer)
 }
 
 // appendValue appends the addressable value, whose type has valueLayout.
@@ -46,8 +41,6 @@ func appendValue(data []byte, value reflect.Value, valueLayout *layout) []byte {
 		return appendByteString(data, value.Bytes())
 	case layoutBinary:
 		return appendByteString(data, requireEncoded(value.Addr().Interface().(encoding.BinaryMarshaler).MarshalBinary()))
-	case layoutCustom:
-		return append(data, requireEncoded(value.Addr().Interface().(cbor.Marshaler).MarshalCBOR())...)
 	case layoutStruct:
 		data = appendHead(data, cborArrayType, uint64(len(valueLayout.fields)))
 		for _, field := range valueLayout.fields {
@@ -72,7 +65,7 @@ func appendValue(data []byte, value reflect.Value, valueLayout *layout) []byte {
 
 func requireEncoded(encoded []byte, err error) []byte {
 	if err != nil {
-		panic(fmt.Errorf("encode a message header: %w", err))
+		panic(fmt.Errorf("encode a value: %w", err))
 	}
 	return encoded
 }

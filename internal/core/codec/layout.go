@@ -1,12 +1,16 @@
-package wire
+// Package codec encodes peer messages and member records in a subset of CBOR, with each struct as the array of its fields.
+//
+// A released struct changes only by fields at its end. An older build skips those, and a newer one reads them as zero
+// if they are missing, so the zero value must mean the old behaviour. A build that passes a value on drops the fields
+// that it has skipped. A signed or relayed type therefore has a byte string for its later fields, such as
+// identity.Member.Extension, which every build keeps verbatim.
+package codec
 
 import (
 	"encoding"
 	"fmt"
 	"reflect"
 	"sync"
-
-	"github.com/fxamacker/cbor/v2"
 )
 
 // majorType is the top 3 bits of the first byte of a CBOR item (RFC 8949, section 3).
@@ -18,6 +22,8 @@ const (
 	cborByteStringType
 	cborTextStringType
 	cborArrayType
+	// cborSimpleType has the booleans and null.
+	cborSimpleType majorType = 7
 )
 
 const (
@@ -40,9 +46,8 @@ const (
 	// layoutByteArray is a byte string of the array's length, whatever methods the type has.
 	layoutByteArray
 	layoutByteSlice
-	// layoutBinary is the byte string of an encoding.BinaryMarshaler, and layoutCustom the item of a cbor.Marshaler.
+	// layoutBinary is the byte string of an encoding.BinaryMarshaler.
 	layoutBinary
-	layoutCustom
 	layoutPointer
 	// layoutList is a slice or an array.
 	layoutList
@@ -65,10 +70,10 @@ type fieldLayout struct {
 // layouts caches the *layout of each reflect.Type.
 var layouts sync.Map
 
-func getLayout(headerType reflect.Type) *layout {
-	cached, ok := layouts.Load(headerType)
+func getLayout(valueType reflect.Type) *layout {
+	cached, ok := layouts.Load(valueType)
 	if !ok {
-		cached, _ = layouts.LoadOrStore(headerType, buildLayout(headerType))
+		cached, _ = layouts.LoadOrStore(valueType, buildLayout(valueType))
 	}
 	return cached.(*layout)
 }
@@ -81,8 +86,6 @@ func buildLayout(valueType reflect.Type) *layout {
 		return &layout{kind: layoutByteArray}
 	case pointerType.Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]()):
 		return &layout{kind: layoutBinary}
-	case pointerType.Implements(reflect.TypeFor[cbor.Unmarshaler]()):
-		return &layout{kind: layoutCustom}
 	case kind == reflect.Bool:
 		return &layout{kind: layoutBool}
 	case zero.CanUint():
