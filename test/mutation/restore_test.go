@@ -18,8 +18,23 @@ func init() {
 		{"gaps are torn without a catalog", detectByTest("storage/store", propertyTest), []edit{
 			{"storage/store/gaps.go", "; !hasKnownLoss {", "; true {"},
 		}},
-		{"kept duplicate stays under a lost tombstone", detectByTest("storage/store", propertyTest), []edit{
-			{"storage/store/recover.go", "s.moveResolvedCopies(resolved)", "_ = resolved"},
+		{"superseded log removes records", detectByTest("storage/store", "TestRestoredLogRemovesNoDuplicate"), []edit{
+			{"storage/store/recover.go", "log.checkEpochs(s.epochs)", ""},
+		}},
+		{"superseded log is not replaced", detectByTest("storage/store", "TestRestoredLogRemovesNoCopyBehindADuplicateReceipt"), []edit{
+			{"storage/store/recover.go", "log.hasReadError || log.isSuperseded", "log.hasReadError"},
+		}},
+		{"stamp ignores the change time", detectByTest("storage/store", "TestFilledHolesUnderAnOlderLogAreNoCopies"), []edit{
+			{"storage/store/stamps.go", "uint64(info.ChangeTime)", "0"},
+		}},
+		{"stamp vouches for a damaged copy", detectByTest("storage/store", "TestLargeCopiedStoreCountsOnlyVerifiedRecords"), []edit{
+			{"storage/store/stamps.go", "+g.damagedCount", ""},
+		}},
+		{"mirror of another log is used", detectByTest("storage/store", "TestMirrorOfAnotherLogRestoresNothing"), []edit{
+			{"storage/store/mirror.go", "if !isMirrorOf(", "if false && !isMirrorOf("},
+		}},
+		{"end of an upload is not recorded", detectByTest("storage/store", "TestLossOfTheLastUploadAfterAKillIsReported"), []edit{
+			{"storage/store/lane.go", "l.recordEnd()", ""},
 		}},
 		{"lost gaps are logged late", detectByTest("storage/store", "TestUnpunchedTombstonesHideNoKnownHole"), []edit{
 			{"storage/store/gaps.go", ".lost)) > 0", ".lost)) < 0"},

@@ -39,8 +39,8 @@ func init() {
 		{"footer is trusted over holes", detectByTest("storage/store", "TestPunchedRecordsAreNoCopies/holes kept"), []edit{
 			{"storage/store/recover.go", "content.hasUnexplainedHoles(info)", "false"},
 		}},
-		{"no verification after a loss", detectByTest("storage/store", "TestFilledHolesAreFoundAfterALoss"), []edit{
-			{"storage/store/store.go", "s.tasks.Go(s.verifyAllRecords)", ""},
+		{"no verification of a large copy", detectByTest("storage/store", "TestLargeCopiedStoreCountsOnlyVerifiedRecords"), []edit{
+			{"storage/store/store.go", "s.tasks.Go(s.runVerifier)", ""},
 		}},
 		{"truncation without the reserve", detectByTest("storage/store", "TestRecoveryTruncatesWithTheReserve"), []edit{
 			{"storage/store/disk.go", "d.account.RetryWithReserve(func() error { return file.Truncate(size) })", "file.Truncate(size)"},

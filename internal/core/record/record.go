@@ -34,7 +34,7 @@ type Record struct {
 type Entry struct {
 	Key  Key
 	Size uint32
-	// Damaged reports that the stored bytes failed a checksum or could not be read.
+	// Damaged reports that the stored bytes failed a checksum, could not be read, or are in a replaced file and not verified yet.
 	Damaged bool
 }
 

@@ -55,7 +55,18 @@ func (s *session) seedStores(ctx context.Context, owner *node, nodes []*node, re
 		}
 		source = current
 	}
-	return nil
+	// A store verifies copied files. Those that are linked need that once, after the last link.
+	if err := s.useStore(ctx, source.dataDirectory, func(*store.Store) error { return nil }); err != nil {
+		return err
+	}
+	logPath := filepath.Join(storeDirectory, "tombstones")
+	log, err := os.ReadFile(filepath.Join(source.dataDirectory, logPath))
+	for _, current := range nodes {
+		if err == nil && current != owner {
+			err = renameio.WriteFile(filepath.Join(current.dataDirectory, logPath), log, 0o600)
+		}
+	}
+	return err
 }
 
 // useStore opens the store in dataDirectory, calls use, waits for the store's background rewrites and closes it.
@@ -77,7 +88,7 @@ func (s *session) useStore(ctx context.Context, dataDirectory string, use func(*
 	defer cancel()
 	// A merge is planned shortly after the rewrite that makes it necessary, so one idle reading is not enough.
 	for idleCount := 0; err == nil && idleCount < 10; err = sleep(ctx, pollInterval) {
-		if idleCount++; opened.GetStats().PendingRewriteBytes+opened.GetStats().UnreclaimedBytes > 0 {
+		if idleCount++; opened.GetStats().PendingRewriteBytes+opened.GetStats().UnreclaimedBytes > 0 || len(opened.ListUnverifiedKeys()) > 0 {
 			idleCount = 0
 		}
 	}

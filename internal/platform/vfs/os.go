@@ -200,7 +200,7 @@ func (o *OS) convertInfo(info fs.FileInfo, err error) (FileInfo, error) {
 	if !o.CanPunchHoles() {
 		allocatedBytes = max(allocatedBytes, RoundUp(info.Size()))
 	}
-	return FileInfo{ID: id, Size: info.Size(), AllocatedBytes: allocatedBytes}, nil
+	return FileInfo{ID: id, Size: info.Size(), AllocatedBytes: allocatedBytes, ChangeTime: getChangeTime(status)}, nil
 }
 
 // runSystemCall runs call on the file's descriptor, again after EINTR, and labels an error with operation.

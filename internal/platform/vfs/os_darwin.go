@@ -2,11 +2,14 @@ package vfs
 
 import (
 	"errors"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 const accessTimeFlag = 0
+
+func getChangeTime(status *syscall.Stat_t) int64 { return status.Ctimespec.Nano() }
 
 func readTypeName(directory string) (string, error) {
 	var status unix.Statfs_t

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"fmt"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,6 +27,8 @@ var typeNames = map[uint32]string{
 	unix.NFS_SUPER_MAGIC: "nfs", unix.CIFS_SUPER_MAGIC: "cifs", unix.SMB2_SUPER_MAGIC: "smb", unix.V9FS_MAGIC: "9p",
 	unix.FUSE_SUPER_MAGIC: typeFUSE, unix.OVERLAYFS_SUPER_MAGIC: typeOverlay, unix.ECRYPTFS_SUPER_MAGIC: "ecryptfs",
 }
+
+func getChangeTime(status *syscall.Stat_t) int64 { return status.Ctim.Nano() }
 
 func readTypeName(directory string) (string, error) {
 	var status unix.Statfs_t

@@ -84,6 +84,8 @@ type FileInfo struct {
 	Size int64
 	// AllocatedBytes is the space that the file occupies on disk. Holes count too, unless FS.CanPunchHoles.
 	AllocatedBytes int64
+	// ChangeTime advances with each modification of the file or its inode. No program can set it.
+	ChangeTime int64
 }
 
 // ReadFile returns the content of name.

@@ -94,6 +94,8 @@ var alarmKinds = []struct {
 		Advice: "Free space on its disk, or restart the node if the error has another cause. The alarm clears with the next save."}},
 	{"the node gives no proofs", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,
 		Advice: "Stop the node and move its data directory to such a filesystem, or let it leave. It still serves its records."}},
+	{"store files were copied", api.Problem{Code: CodeDamagedRecords, Health: api.HealthWarning,
+		Advice: "Leave it running. It reads each of those records once, and serves them meanwhile."}},
 	{"another process", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "Look for a running copy of this data directory. The alarm clears once that has stopped."}},
 	{"peers cannot connect", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "The alarm clears within 2 minutes once peers can connect."}},
 	{"is handing its records over", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,

@@ -59,6 +59,8 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 			}
 		}
 	}
+	unverified := n.store.ListUnverifiedKeys()
+	snapshot.Held, snapshot.PreviouslyHeld = snapshot.Held.Subtract(unverified), snapshot.PreviouslyHeld.Subtract(unverified)
 	snapshot.Pending = standing.Retained.Subtract(standing.Responsibility).Add(standing.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
 	return snapshot
 }

@@ -194,6 +194,8 @@ func (r *batchReader) visitChunk(current chunk, visit func(indexes []int, conten
 			data, err := encoded[entryHeaderSize:], error(nil)
 			if !covered.isRead || item.isDamaged() || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
 				data, err = r.readRecord(key, r.level) // It follows a moved record, and updates the damage flag.
+			} else {
+				r.setVerified(indexEntry{key, item.location})
 			}
 			if err == nil {
 				r.indexes, r.contents = append(r.indexes, int(item.keyIndex)), append(r.contents, data)

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,7 +116,11 @@ func TestFileThatIsPutBackIsIndexed(t *testing.T) {
 // loadVersion1 replaces the filesystem by a directory that release edc7aa7 wrote before it was killed, and returns its records.
 // It has a bulk, a sorted and an open arrival segment, and tombstones.
 func (f *fixture) loadVersion1() []record.Record {
-	const source = "testdata/format-1"
+	f.loadDirectory("testdata/format-1")
+	return slices.Delete(makeEqualRecords(1, 200, 100), 50, 70)
+}
+
+func (f *fixture) loadDirectory(source string) {
 	f.kill()
 	f.fs = memfs.New(2)
 	_, err := quota.Open(f.fs, f.capacityBytes)
@@ -128,7 +134,30 @@ func (f *fixture) loadVersion1() []record.Record {
 		f.check(err)
 		f.check(vfs.ReplaceFile(f.fs, path.Join(directoryName, entry.Name()), content))
 	}
-	return slices.Delete(makeEqualRecords(1, 200, 100), 50, 70)
+}
+
+// Release a6acd1e wrote the directory after a restart and a join, and listed its keys.
+func TestVersion3IsUpgraded(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		f.loadDirectory("testdata/format-3")
+		keys, err := os.ReadFile("testdata/format-3/keys")
+		f.check(err)
+		var records []record.Record
+		for number := 1; number <= 40; number++ {
+			if stored := record.New(fmt.Appendf(nil, "record %0200d", number)); strings.Contains(string(keys), stored.Key.String()) {
+				records = append(records, stored)
+			}
+		}
+		for range 2 {
+			f.restart()
+			f.checkLoss("upgrade", false)
+			if readBytes := f.GetStats().ReadBytes; readBytes > 0 {
+				t.Errorf("Open verified %d bytes, expected 0", readBytes)
+			}
+			f.checkContent(records)
+			f.readFile(formatMarkerName(formatVersion))
+		}
+	})
 }
 
 func TestVersion1IsUpgraded(t *testing.T) {
@@ -191,7 +220,7 @@ func TestCatalogOfManySegmentsCostsFewWrites(t *testing.T) {
 			records = append(records, stored)
 		}
 		f.check(f.open())
-		if limit := int64(segmentCount+100) * tombstoneSize; f.log.size > limit {
+		if limit := int64(2*segmentCount+100) * tombstoneSize; f.log.size > limit { // An entry and a stamp for each
 			t.Errorf("the log has %d bytes, expected at most %d", f.log.size, limit)
 		}
 		oldSize, added := f.log.size, makeEqualRecords(3, 1, 8)

@@ -2,12 +2,12 @@ package store
 
 import "bytes"
 
-// maxCorrectionCount bounds the search for corrections in one log, each of which takes 37,000 checksums.
+// maxCorrectionCount bounds the search for corrections in one log, each of which takes 49,000 checksums.
 const maxCorrectionCount = 256
 
 // findLogRecordKind returns false if encoded has the checksum of no kind.
 func findLogRecordKind(encoded []byte) (logRecordKind, bool) {
-	for kind := logTombstone; kind <= logGeneration; kind++ {
+	for kind := logTombstone; kind < logRecordKindCount; kind++ {
 		if salt(byteOrder.Uint64(encoded[8:])).hasValidChecksum(encoded, uint32(kind)) {
 			return kind, true
 		}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // countErasedDuplicates removes two records and stores them again before their space is freed. The store then starts
@@ -51,16 +49,29 @@ func countErasedDuplicates(t *testing.T, hasRoom bool) (erasedCount int) {
 	return erasedCount
 }
 
-func TestRestoredLogRemovesNoMovedDuplicate(t *testing.T) {
-	if count := countErasedDuplicates(t, true); count > 0 {
-		t.Errorf("%d records are missing, expected none", count)
+func TestRestoredLogRemovesNoDuplicate(t *testing.T) {
+	for _, hasRoom := range []bool{true, false} {
+		if count := countErasedDuplicates(t, hasRoom); count > 0 {
+			t.Errorf("hasRoom = %t: %d records are missing, expected none", hasRoom, count)
+		}
 	}
 }
 
-func TestKnownBugRestoredLogRemovesAnUnmovedDuplicate(t *testing.T) {
-	var symptom error
-	if count := countErasedDuplicates(t, false); count > 0 {
-		symptom = fmt.Errorf("%d records are missing", count)
-	}
-	knownbug.Expect(t, "restored-log-removes-duplicate", symptom)
+func TestRestoredLogRemovesNoCopyBehindADuplicateReceipt(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 100, 1000)
+		f.putEach(records)
+		f.remove(records[50:51])
+		f.kill()
+		original := f.readFile(tombstoneLogName)
+		removeLog(f)
+		f.check(f.open())
+		f.putEach(records[50:51])
+		f.kill()
+		f.check(vfs.ReplaceFile(f.fs, tombstoneLogName, original))
+		for range 2 {
+			f.restart()
+			f.checkContent(records)
+		}
+	})
 }

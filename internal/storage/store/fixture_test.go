@@ -67,7 +67,7 @@ func checkSpace(t *testing.T, s *Store, fs *memfs.FS, capacityBytes int64) {
 	if stats.UnreclaimedBytes != 0 {
 		t.Errorf("UnreclaimedBytes = %d at rest, expected 0", stats.UnreclaimedBytes)
 	}
-	liveBytes, chargedBytes := stats.RecordBytes+stats.RecordCount*getStoredBytes(0), s.log.chargedBytes+s.footerCacheBytes+measureSalvageFiles(fs)+vfs.BlockSize // with the probe file
+	liveBytes, chargedBytes := stats.RecordBytes+stats.RecordCount*getStoredBytes(0), s.log.chargedBytes+s.footerCacheBytes+measureSalvageFiles(fs)+2*vfs.BlockSize // with the probe and the ends file
 	limit := liveBytes + liveBytes/wasteDivisor + 2*minCheckpointBytes
 	for _, current := range s.segments {
 		limit += edgeBytes * (2 + current.pinnedCount + int64(len(current.footerSpans)/4))

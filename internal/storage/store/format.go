@@ -18,7 +18,9 @@ const (
 	directoryName = "store"
 	// The format version is the name of an empty file, so that no damaged byte can alter it.
 	formatPrefix  = "format-"
-	formatVersion = 3
+	formatVersion = 4
+	// stampedVersion is the first format with stamps, epochs, the mirror and the ends file.
+	stampedVersion = 4
 	// gaplessVersion is the format without gap records, which Open upgrades.
 	gaplessVersion = 2
 	// uncatalogedVersion is the format without a catalog, which Open upgrades.
@@ -178,6 +180,9 @@ const (
 	logTornGap                         // start, end
 	logLostGap                         // start, end
 	logGeneration                      // the high and the low 32 bits
+	logStamp                           // the high and the low 32 bits
+	logEpoch                           // no values: the epoch is in the field of the salt
+	logRecordKindCount
 )
 
 // The flags of a catalog entry.
@@ -217,16 +222,22 @@ func appendCatalogEntry(buffer []byte, owner salt, entry catalogEntry) []byte {
 // logContent is the intact records of the tombstone log.
 type logContent struct {
 	tombstones map[salt][]extent
-	// correctedTombstones had one damaged byte. They remove nothing, because an earlier version may have indexed their records again.
+	// correctedTombstones were damaged, or are from a superseded log. They remove nothing, because an earlier Open may have indexed their records again.
 	correctedTombstones map[salt][]extent
 	tornGaps, lostGaps  map[salt][]extent
 	catalog             map[salt]catalogEntry
 	isComplete          bool
 	generations         generationsByID
+	stamps              map[salt]fileStamp
+	epochs              []logEpochID
+	// isSuperseded reports that the file has tombstones, which are disabled, from before the current epoch.
+	isSuperseded bool
 	// isUncataloged marks the readable log of a store of uncatalogedVersion, in which the absence of a catalog shows no loss.
 	isUncataloged bool
 	// hasReadError reports that a part of the log is left out, and may be readable later.
 	hasReadError bool
+	// hasInvalidRecords reports that neither the mirror nor a correction has restored some record.
+	hasInvalidRecords bool
 }
 
 func (c logContent) getTombstones(owner salt) extentSet {
@@ -253,18 +264,26 @@ func (c logContent) mayLackTombstones(owner salt) bool {
 	return len(c.correctedTombstones[owner]) > 0 || c.isComplete && !c.catalog[owner].isListed
 }
 
-func parseLog(log []byte) logContent {
+// parseLog takes an invalid record of log from restored, which is a result of restoreLog or nil.
+func parseLog(log, restored []byte) logContent {
 	content := logContent{
 		tombstones: map[salt][]extent{}, correctedTombstones: map[salt][]extent{},
-		tornGaps: map[salt][]extent{}, lostGaps: map[salt][]extent{}, catalog: map[salt]catalogEntry{},
+		tornGaps: map[salt][]extent{}, lostGaps: map[salt][]extent{}, catalog: map[salt]catalogEntry{}, stamps: map[salt]fileStamp{},
 	}
-	for correctionCount := 0; len(log) >= tombstoneSize; log = log[tombstoneSize:] {
-		encoded := log[:tombstoneSize]
-		if content.addRecord(encoded, content.tombstones) || byteOrder.Uint64(encoded) == 0 || correctionCount == maxCorrectionCount {
+	for offset, correctionCount := 0, 0; offset+tombstoneSize <= len(log); offset += tombstoneSize {
+		encoded := log[offset:][:tombstoneSize]
+		if content.addRecord(encoded, content.tombstones) {
 			continue
 		}
-		correctionCount++
-		if corrected := correctLogRecord(encoded); corrected != nil {
+		var corrected []byte
+		if restored != nil && isValidLogRecord(restored[offset:][:tombstoneSize]) {
+			corrected = restored[offset:][:tombstoneSize]
+		} else if byteOrder.Uint64(encoded) != 0 && correctionCount < maxCorrectionCount {
+			corrected, correctionCount = correctLogRecord(encoded), correctionCount+1
+		}
+		if corrected == nil {
+			content.hasInvalidRecords = true
+		} else {
 			content.addRecord(corrected, content.correctedTombstones)
 		}
 	}
@@ -285,6 +304,10 @@ func (c *logContent) addRecord(encoded []byte, tombstones map[salt][]extent) boo
 		c.lostGaps[owner] = append(c.lostGaps[owner], extent{first, second})
 	case kind == logSegment:
 		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first&sealedFlag != 0, isRecovered: first&recoveredFlag != 0, dataEnd: second})
+	case kind == logStamp:
+		c.stamps[owner] = fileStamp(first)<<32 | fileStamp(second)
+	case kind == logEpoch:
+		c.epochs = append(c.epochs, logEpochID(owner))
 	case kind == logGeneration:
 		if c.generations == nil {
 			c.generations = generationsByID{}

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -9,13 +9,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // restoration is a store that has lost the tombstone of a punched record.
 type restoration struct {
 	damage     func(*fixture)
 	fillsHoles bool
+	// isInPlace keeps the inode of the segment.
+	isInPlace bool
 }
 
 func removeLog(f *fixture) { f.removeFile(tombstoneLogName) }
@@ -34,7 +35,7 @@ func (r restoration) start(f *fixture) (isListed func() bool) {
 	if r.damage(f); r.fillsHoles {
 		content, err := vfs.ReadFile(f.fs, name)
 		f.check(err)
-		f.check(vfs.ReplaceFile(f.fs, name, content))
+		f.restoreFile(fileDamage{name: name, end: int64(len(content)), original: content}, r.isInPlace)
 	}
 	f.check(f.open())
 	if !f.Has(records[1].Key) || !f.Has(records[3].Key) {
@@ -72,13 +73,46 @@ func TestFilledHolesAreFoundAfterALoss(t *testing.T) {
 }
 
 func TestFilledHolesUnderAnOlderLogAreNoCopies(t *testing.T) {
-	var symptom error
-	runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
-		if (restoration{damage: removeLastTombstone, fillsHoles: true}).start(f)() {
-			symptom = errors.New("the punched record is listed as intact after Open")
+	for _, isInPlace := range []bool{false, true} {
+		runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+			if (restoration{damage: removeLastTombstone, fillsHoles: true, isInPlace: isInPlace}).start(f)() {
+				t.Errorf("isInPlace = %t: the punched record is listed as intact after Open", isInPlace)
+			}
+		})
+	}
+}
+
+func TestLargeCopiedStoreCountsOnlyVerifiedRecords(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: 256 << 10}, testCapacityBytes, func(f *fixture) {
+		records := sortRecords(makeEqualRecords(1, 200, 100_000))
+		last := records[len(records)-1:]
+		f.putEach(records)
+		entry, owner := f.findCopy(last[0].Key)
+		f.check(f.Close())
+		f.kill()
+		for _, name := range f.listSegments() {
+			f.fs.ReplaceWithCopy(name)
+		}
+		f.applyDamage(fileDamage{kind: damageZeros, name: owner.name, start: int64(entry.offset), end: int64(entry.getExtent().end)})
+		countIntact := func() int {
+			entries := f.AppendEntries(nil, record.FullRange, len(records))
+			return len(slices.DeleteFunc(entries, func(entry record.Entry) bool { return entry.Damaged }))
+		}
+		f.check(f.open())
+		if count := countIntact(); count >= len(records)-1 || !f.ListUnverifiedKeys().Contains(last[0].Key) {
+			t.Errorf("%d records count after Open, and the unverified keys are %v, expected an unfinished verification", count, f.ListUnverifiedKeys())
+		}
+		f.sleep(time.Minute)
+		for _, stage := range []string{"verification", "restart"} {
+			if count := countIntact(); count != len(records)-1 || len(f.ListUnverifiedKeys()) > 0 {
+				t.Errorf("%d records count after the %s, with the unverified keys %v, expected %d and none", count, stage, f.ListUnverifiedKeys(), len(records)-1)
+			}
+			f.restart()
+		}
+		if readBytes := f.GetStats().ReadBytes; readBytes > 2*owner.computeFileBytes() {
+			t.Errorf("a later Open verified %d bytes, expected only the damaged segment", readBytes)
 		}
 	})
-	knownbug.Expect(t, "live-backup-holes", symptom)
 }
 
 func TestRecoveryTruncatesWithTheReserve(t *testing.T) {

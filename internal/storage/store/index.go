@@ -19,6 +19,8 @@ const (
 	minPageCount       = pageCapacity / 4
 
 	damagedFlag = 1 << 31
+	// unverifiedFlag marks a copy that only the footer of a replaced or modified file vouches for.
+	unverifiedFlag = 1 << 30
 	// largeRecordSize is the size from which a record has its own lane, and is worth a hole of its own.
 	largeRecordSize = 64 << 10
 )
@@ -30,9 +32,10 @@ type location struct {
 	sizeAndFlags uint32
 }
 
-func (l location) getSize() uint32 { return l.sizeAndFlags &^ damagedFlag }
-func (l location) isDamaged() bool { return l.sizeAndFlags&damagedFlag != 0 }
-func (l location) isLarge() bool   { return l.getSize() >= largeRecordSize }
+func (l location) getSize() uint32    { return l.sizeAndFlags &^ (damagedFlag | unverifiedFlag) }
+func (l location) isUnverified() bool { return l.sizeAndFlags&unverifiedFlag != 0 }
+func (l location) isDamaged() bool    { return l.sizeAndFlags&damagedFlag != 0 }
+func (l location) isLarge() bool      { return l.getSize() >= largeRecordSize }
 
 // getExtent returns the bytes of the entry, header included.
 func (l location) getExtent() extent {

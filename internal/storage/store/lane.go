@@ -41,6 +41,7 @@ type laneRequest struct {
 // lane appends to one segment at a time by group commit: the request at the head of the queue writes for those behind it.
 type lane struct {
 	store *Store
+	id    laneID
 	kind  segmentKind
 	// prefillBytes is that of the lane's writers.
 	prefillBytes int64
@@ -117,6 +118,7 @@ func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull
 	if err != nil {
 		return false, err
 	}
+	l.recordEnd()
 	target, entries, now := l.writer.segment, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
 	s.mutex.Lock()
 	followsPause := target.dataEnd == 0 || now.Sub(target.lastWriteAt) >= idleTimeout/2
@@ -177,10 +179,11 @@ func (l *lane) sealSegment() {
 	dead := sealed.dead.extents
 	s.mutex.RUnlock()
 	spans, err := l.writer.writeFooter(dead) // A failure other than a full disk is sticky, and the entries are durable anyway.
+	info, _ := l.writer.file.Stat()          // A wrong stamp only costs a verification.
 	_ = l.writer.file.Close()
 	l.writer = nil
 	s.mutex.Lock()
-	sealed.state, sealed.lane, sealed.footerSpans = stateSealed, nil, spans
+	sealed.state, sealed.lane, sealed.footerSpans, sealed.stamp = stateSealed, nil, spans, computeStamp(info)
 	if err == nil {
 		s.setCharge(sealed, sealed.computeFileBytes()-sealed.punchedBytes)
 	}

@@ -57,9 +57,12 @@ func loadReadOnly(filesystem vfs.FS, inspect func(*segmentLoader) error) (err er
 		if s.log.file, err = filesystem.Open(tombstoneLogName); err != nil {
 			return err
 		}
-		if loader.logContent, _, err = readLog(s.log.file); err != nil {
+		files, err := readLogFiles(filesystem, s.log.file)
+		if err != nil {
 			return err
 		}
+		loader.logContent = files.parse()
+		loader.logContent.checkEpochs(listEpochs(names))
 	}
 	for _, current := range s.addSegments(names) {
 		if err := loader.loadSegment(current, cachedFooter{}); err != nil {

@@ -1,26 +1,50 @@
 package store
 
 import (
-	"fmt"
+	"bytes"
+	"slices"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/test/knownbug"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
-func TestKnownBugZeroedTombstoneIsALoss(t *testing.T) {
-	var symptom error
-	runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
-		records := makeEqualRecords(1, 3, 100_000)
-		f.putEach(records)
-		f.restart()
-		f.remove(records[:1])
-		f.sleep(settleTime)
-		f.kill()
-		f.applyDamage(fileDamage{kind: damageZeros, name: tombstoneLogName, start: f.log.size - tombstoneSize, end: f.log.size})
-		f.check(f.open())
-		if f.checkContent(records[1:]); len(f.ListLosses()) > 0 {
-			symptom = fmt.Errorf("ListLosses = %q, although no record is missing", f.ListLosses())
+func TestDamagedLogRecordsAreNoLoss(t *testing.T) {
+	for name, getDamage := range map[string]func(logSize int64) fileDamage{
+		"zeroed tombstone": func(logSize int64) fileDamage {
+			return fileDamage{kind: damageZeros, start: logSize - tombstoneSize, end: logSize}
+		},
+		"zeroed log":       func(logSize int64) fileDamage { return fileDamage{kind: damageZeros, end: logSize} },
+		"unreadable block": func(int64) fileDamage { return fileDamage{kind: damageUnreadableBlock} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
+				records := makeEqualRecords(1, 3, 100_000)
+				f.putEach(records)
+				f.restart()
+				f.remove(records[:1])
+				f.sleep(settleTime)
+				f.kill()
+				damage := getDamage(f.log.size)
+				damage.name = tombstoneLogName
+				f.applyDamage(damage)
+				f.modifyFile(mirrorName, vfs.File.Sync) // The kernel writes it back within 30 s.
+				for _, stage := range []string{"first start", "second start"} {
+					f.restart()
+					f.checkContent(records[1:])
+					f.checkLoss(stage, false)
+					f.sleep(settleTime)
+				}
+			})
+		})
+	}
+}
+
+func TestMirrorOfAnotherLogRestoresNothing(t *testing.T) {
+	log := slices.Concat(appendGeneration(nil, 1), make([]byte, tombstoneSize))
+	for generation, expected := range map[uint64]bool{1: true, 2: false} {
+		mirror := appendLogRecord(appendGeneration(nil, generation), logComplete, 0, 0, 0)
+		if isRestored := !bytes.Equal(restoreLog(log, mirror), log); isRestored != expected {
+			t.Errorf("a mirror of generation %d restores a record: %t, expected %t", generation, isRestored, expected)
 		}
-	})
-	knownbug.Expect(t, "K66", symptom)
+	}
 }

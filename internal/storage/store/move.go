@@ -201,5 +201,8 @@ func (s *Store) verifyOutput(output *segment) error {
 	if expectedBytes := output.computeFileBytes(); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size < expectedBytes {
 		return s.disk.fail(fmt.Errorf("%s is missing or truncated: it has %d bytes, expected %d", output.name, info.Size, expectedBytes))
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	output.stamp = computeStamp(info)
 	return nil
 }

@@ -54,3 +54,6 @@ func (o Options) getMinSortBytes() int64 { return o.SegmentBytes / 8 }
 
 // getMaxUnsortedBytes returns the amount of unsorted small records at which sorting no longer waits for a pause.
 func (o Options) getMaxUnsortedBytes() int64 { return 32 * o.SegmentBytes }
+
+// getOpenVerificationBytes returns how much Open verifies itself. It covers the segments that a crash leaves without a logged stamp.
+func (o Options) getOpenVerificationBytes() int64 { return max(32*o.SegmentBytes, 16<<20) }

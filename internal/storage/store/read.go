@@ -50,6 +50,7 @@ func (s *Store) readRecord(key record.Key, level checkLevel) ([]byte, error) {
 			if entry.isDamaged() {
 				s.setDamaged(entry, false)
 			}
+			s.setVerified(entry)
 			return data, nil
 		case diskhealth.IsResourceShortage(err):
 			return nil, fmt.Errorf("read record %s: %w", key, err)
@@ -105,7 +106,8 @@ func (s *Store) setDamaged(entry indexEntry, isDamaged bool) bool {
 	if !s.isIndexed(entry) {
 		return false
 	}
-	if entry.sizeAndFlags |= damagedFlag; !isDamaged {
+	entry.sizeAndFlags = entry.getSize() | damagedFlag
+	if !isDamaged {
 		entry.sizeAndFlags &^= damagedFlag
 		s.rewriteSignal.Notify() // No rewrite has moved the copy while it was flagged.
 	}

@@ -24,7 +24,7 @@ func (f *fixture) runWithReadErrors(isFailing func(name string) bool, action fun
 	f.fs.SetInterceptor(nil)
 }
 
-func isTombstoneLog(name string) bool { return name == tombstoneLogName }
+func isTombstoneLog(name string) bool { return name == tombstoneLogName || name == mirrorName }
 
 func TestUnreadableTombstonesDestroyNoLiveCopy(t *testing.T) {
 	for name, isPutBeforeStart := range map[string]bool{"stored again before the start": true, "stored again after the start": false} {

@@ -237,6 +237,7 @@ func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) er
 	default:
 		s.setCharge(target, target.chargedBytes-holes.getLength())
 	}
+	target.stamp = computeStamp(info)
 	target.punched, target.punchedBytes = punched, target.punchedBytes+holes.getLength()
 	s.layoutVersion++
 	s.rewriteSignal.Notify()

@@ -1,12 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -29,7 +29,8 @@ const (
 func listDirectory(fs vfs.FS) ([]string, error) {
 	names, err := fs.List(directoryName)
 	for index, name := range names {
-		if version, isMarker := strings.CutPrefix(name, formatPrefix); isMarker && version != strconv.Itoa(formatVersion) && version != strconv.Itoa(gaplessVersion) && version != strconv.Itoa(uncatalogedVersion) {
+		version, isMarker := strings.CutPrefix(name, formatPrefix)
+		if isMarker && findFormatVersion([]string{path.Join(directoryName, name)}) == 0 {
 			return nil, fmt.Errorf("directory %q has format version %s, but this program supports versions up to %d: upgrade it", directoryName, version, formatVersion)
 		}
 		names[index] = path.Join(directoryName, name)
@@ -80,7 +81,10 @@ func (s *Store) recoverDirectory() error {
 	if err != nil {
 		return err
 	}
+	s.epochs = listEpochs(names)
+	log.checkEpochs(s.epochs)
 	s.checkGeneration(log)
+	s.openEnds(log.catalog)
 	log.isUncataloged = findFormatVersion(names) == uncatalogedVersion && !log.hasReadError
 	if slices.Contains(names, footerCacheName) {
 		info, _ := vfs.RetryLookup(fs.Stat, footerCacheName) // The quota has counted nothing if this fails.
@@ -91,33 +95,41 @@ func (s *Store) recoverDirectory() error {
 	if err != nil {
 		return err
 	}
+	version, hasDuplicates := findFormatVersion(names), slices.ContainsFunc(loaders, func(l segmentLoader) bool { return len(l.duplicates) > 0 })
 	if isWritable {
-		if err := s.recoverCatalog(log, names); err != nil {
+		if err := s.recoverCatalog(log, version, hasDuplicates); err != nil {
 			return err
 		}
 	}
-	var resolved []indexEntry
 	for index := range loaders {
-		resolved = append(resolved, loaders[index].resolveDuplicates()...)
+		loaders[index].resolveDuplicates()
 	}
-	s.moveResolvedCopies(resolved)
+	s.checkStamps(version)
+	s.flushStamps()
 	return fs.EnableProbe(probeName, s.account)
 }
 
 // openLog makes the tombstone log and the directory durable, and reads the log. One that is damaged so that it does not open counts as unreadable.
 func (s *Store) openLog() (log logContent, err error) {
 	fs := s.disk.fs
+	mirrorInfo, _ := vfs.RetryLookup(fs.Stat, mirrorName) // The quota has counted nothing if this fails.
+	s.log.chargedBytes = mirrorInfo.AllocatedBytes
 	if s.log.file, err = vfs.RetryLookup(fs.Open, tombstoneLogName); err == nil {
 		err = s.log.file.Sync()
 	} else if isFileFault(err) && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) {
 		err = nil
 	}
 	if err := errors.Join(err, fs.SyncDirectory(directoryName), fs.SyncDirectory(".")); err != nil || s.log.file == nil {
-		return logContent{hasReadError: true}, err
+		return logContent{hasReadError: true, hasInvalidRecords: true}, err
 	}
-	log, info, err := readLog(s.log.file)
-	s.log.size, s.log.chargedBytes = info.Size-info.Size%tombstoneSize, info.AllocatedBytes
-	return log, err
+	files, err := readLogFiles(fs, s.log.file)
+	if err != nil {
+		return logContent{}, err
+	}
+	s.log.size, s.log.chargedBytes = int64(len(files.restored)), s.log.chargedBytes+files.allocatedBytes
+	s.isCheckpointDue = !bytes.HasPrefix(files.log, files.restored)
+	s.recoverMirror(files.mirror, files.restored)
+	return files.parse(), nil
 }
 
 // loadSegments indexes segments, which ascend by salt, and returns the loaders with their duplicates.
@@ -147,24 +159,35 @@ func (s *Store) loadSegments(segments []*segment, log logContent, isWritable boo
 	return loaders, errors.Join(errs...)
 }
 
-// recoverCatalog records the losses that log shows, and then makes the log describe the loaded segments. names lists the directory.
-func (s *Store) recoverCatalog(log logContent, names []string) error {
-	version := findFormatVersion(names)
+// recoverCatalog records the losses that log shows, and then makes the log describe the loaded segments.
+func (s *Store) recoverCatalog(log logContent, version int, hasDuplicates bool) error {
 	s.findMissingSegments(log)
 	switch {
-	case log.hasReadError:
+	case log.hasReadError && log.hasInvalidRecords:
 		s.addLoss(tombstoneLogName + " is partly unreadable")
-		// The copies under the unread tombstones are indexed again. Those tombstones must never take effect after that.
-		if err := s.account.RetryWithReserve(s.rewriteLog); err != nil {
-			s.disk.fs.Fail(fmt.Errorf("replace the unreadable file %s: %w", tombstoneLogName, err))
-			return nil
-		}
+	case log.isSuperseded:
+		s.addLoss(tombstoneLogName + " is from before a recovery of the store")
 	case !log.isComplete && (version > uncatalogedVersion || version == 0 && len(s.segments) > 0):
 		s.addLoss(tombstoneLogName + " has no complete list of the segments")
 	}
-	if !log.hasReadError && s.isLossPending && slices.ContainsFunc(s.segments, log.lacksLostGaps) {
+	if log.hasReadError || log.isSuperseded {
+		// The copies under the unread or disabled tombstones are indexed again. Those tombstones must never take effect after that.
+		if err := s.account.RetryWithReserve(s.rewriteLog); err != nil {
+			s.disk.fs.Fail(fmt.Errorf("replace the unreadable or outdated file %s: %w", tombstoneLogName, err))
+			return nil
+		}
+	} else if s.isLossPending && slices.ContainsFunc(s.segments, log.lacksLostGaps) {
 		// The next Open may not find those gaps by itself: tombstones that are yet to be punched can make up for their holes.
 		_ = s.account.RetryWithReserve(s.rewriteLog) // The checkpoint after AcknowledgeLosses tries again, and an I/O error is sticky.
+	}
+	if mayHaveRemovedCopies := s.isLossPending || len(log.correctedTombstones) > 0; mayHaveRemovedCopies || hasDuplicates {
+		// An interrupted rewrite also leaves duplicates, whose space a full store needs.
+		if err := s.startEpoch(); errors.Is(err, quota.ErrFull) && mayHaveRemovedCopies && hasDuplicates {
+			s.disk.fs.Fail(fmt.Errorf("record the recovery in %s: %w", tombstoneLogName, err))
+			return nil
+		} else if err != nil && !errors.Is(err, quota.ErrFull) {
+			return err
+		}
 	}
 	// The first write logs the gaps, and the second the ends that rely on them.
 	err := errors.Join(s.FlushCatalog(), s.FlushCatalog())
@@ -222,14 +245,6 @@ func (s *Store) removeLeftover(name string) error {
 	return nil
 }
 
-func readLog(file vfs.File) (logContent, vfs.FileInfo, error) {
-	info, err := file.Stat()
-	parser := segmentParser{file: file}
-	content := parseLog(parser.read(extent{0, uint32(min(info.Size, maxFileSize))}))
-	content.hasReadError = parser.hasReadError
-	return content, info, err
-}
-
 // addSegments adds, and returns, a segment for each of names that is one.
 func (s *Store) addSegments(names []string) []*segment {
 	for _, name := range names {
@@ -283,7 +298,8 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	}
 	logged := l.logContent.getGaps(loaded.salt).getExtents()
 	content := l.parser.parse(parsedSize, tombstones, logged)
-	if isSealed && (content.hasUnexplainedHoles(info) || l.logContent.mayLackTombstones(loaded.salt)) {
+	loaded.isScanned = !isSealed || content.hasUnexplainedHoles(info) || l.logContent.mayLackTombstones(loaded.salt)
+	if isSealed && loaded.isScanned {
 		content = l.parser.parse(parsedSize, tombstones, extentSet{{0, maxFileSize}})
 	}
 	if isSealed && l.isWritable && len(content.dead.subtract(tombstones).subtract(logged)) > 0 {
@@ -305,6 +321,7 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 		}
 	}
 	loaded.dataEnd, loaded.footerSpans = content.dataEnd, content.footerSpans
+	loaded.stamp, loaded.loggedStamp = computeStamp(info), l.logContent.stamps[loaded.salt]
 	loaded.setUnreadable(content.unreadable)
 	if len(content.unreadable) > 0 {
 		loaded.footerSpans = nil // An unreadable footer block must not be taken for a free one.

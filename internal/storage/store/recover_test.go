@@ -119,8 +119,8 @@ func TestSealedSegmentOpensWithoutScan(t *testing.T) {
 		f.kill()
 		counts := f.countOperations()
 		f.check(f.open())
-		if counts[memfs.OperationRead] > 4 || counts[memfs.OperationWrite] > 0 {
-			t.Errorf("Open made operations %v, expected only reads of the tombstones and the footer", counts)
+		if counts[memfs.OperationRead] > 6 || counts[memfs.OperationWrite] > 0 {
+			t.Errorf("Open made operations %v, expected only reads of the log, its mirror, the ends and the footer", counts)
 		}
 		f.checkContent(slices.Concat(records[:5], records[8:]))
 	})
@@ -143,8 +143,8 @@ func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 		})
 		f.remove(removed)
 		uncommittedCount := len(snapshots)
-		if f.sleep(settleTime); f.log.size != tombstoneSize*int64(2+len(f.segments)) {
-			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog and the generation", f.log.size)
+		if f.sleep(settleTime); f.log.size != tombstoneSize*int64(2+2*len(f.segments)) {
+			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog, the stamps and the generation", f.log.size)
 		}
 		for index, snapshot := range snapshots {
 			for attempt := range 40 {
@@ -232,6 +232,6 @@ func FuzzSegmentParser(f *testing.F) {
 		if coveredBytes != int64(content.dataEnd) || int(content.dataEnd) > len(file) {
 			t.Fatalf("entries and dead extents cover %d bytes, data ends at %d, file at %d", coveredBytes, content.dataEnd, len(file))
 		}
-		parseLog(file)
+		parseLog(file, nil)
 	})
 }

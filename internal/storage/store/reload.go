@@ -32,7 +32,7 @@ func (s *Store) runReloader() {
 		}
 		pending = slices.DeleteFunc(pending, func(current *segment) bool {
 			for _, gap := range current.unreadable { // Only this task writes the field.
-				s.moveResolvedCopies(s.reloadGap(current, gap))
+				s.reloadGap(current, gap)
 			}
 			return len(current.unreadable) == 0
 		})
@@ -41,8 +41,7 @@ func (s *Store) runReloader() {
 }
 
 // reloadGap indexes the entries in gap, and adds the rest of it to the gaps of owner, unless a read fails again.
-// It returns the entries that have replaced another copy.
-func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
+func (s *Store) reloadGap(owner *segment, gap extent) {
 	parser := segmentParser{salt: owner.salt}
 	scanned := gap
 	var found, trailer extentSet
@@ -69,7 +68,7 @@ func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
 		return s.disk.sync(file) // After a kill, entries and holes may be only in the page cache.
 	})
 	if err != nil || parser.hasReadError {
-		return nil
+		return
 	}
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
@@ -78,7 +77,6 @@ func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
 		entry.segment = owner.id
 		if replaced, isReplacement := s.indexCopy(entry); isReplacement {
 			s.discardCopy(replaced.location)
-			resolved = append(resolved, entry)
 		}
 	})
 	s.mutex.Lock()
@@ -95,7 +93,6 @@ func (s *Store) reloadGap(owner *segment, gap extent) (resolved []indexEntry) {
 	s.mutex.Unlock()
 	s.addDeadExtents(owner, dead)
 	s.notifyTasks()
-	return resolved
 }
 
 // HasUnreadableData reports whether the store may have records that are not in its index yet. It never blocks.

@@ -272,6 +272,7 @@ func TestTornGapYieldsNoTombstone(t *testing.T) {
 		records := makeEqualRecords(1, 20, 30_000)
 		f.check(f.Put(quota.PriorityRepair, records))
 		f.kill()
+		f.removeFile(endsName) // No end covers a torn write.
 		damage := f.applyDamage(fileDamage{kind: damageHole, name: f.listSegments()[0], start: 140_000, end: 440_000})
 		f.check(f.open())
 		f.checkLoss("hole after the cataloged end", false)
@@ -301,6 +302,7 @@ func checkCachedFooterOfTruncatedFile(t *testing.T, isCataloged bool) {
 		f.check(f.Close())
 		if f.kill(); !isCataloged {
 			f.truncateFile(tombstoneLogName, logSize)
+			f.removeFile(endsName)
 		}
 		damage := f.applyDamage(fileDamage{kind: damageTruncation, name: owner.name, start: int64(entry.offset)})
 		f.check(f.open())

@@ -62,14 +62,18 @@ type segment struct {
 	isRecovered bool
 	// mayBeTruncated reports that Open found no footer of the segment's writer, so the complete file may have entries after dataEnd. It is constant after Open.
 	mayBeTruncated bool
+	// stamp is that of the file after the store's latest change. Writing loggedStamp also takes tombstoneLog.mutex.
+	stamp, loggedStamp fileStamp
+	// isScanned reports that Open has verified every entry instead of reading a footer.
+	isScanned bool
 	// isAbandoned marks a rewrite that never got its final name.
 	isAbandoned bool
 
 	// liveCount, smallBytes and largeBytes cover the intact indexed entries.
 	liveCount, smallBytes, largeBytes int64
 	// pinnedCount counts the entries that a compaction may leave in place: large or damaged.
-	pinnedCount  int64
-	damagedCount int64
+	pinnedCount                   int64
+	damagedCount, unverifiedCount int64
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool

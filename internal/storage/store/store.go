@@ -68,13 +68,16 @@ type Stats struct {
 
 // Store is a crash-safe set of records. It is safe for concurrent use.
 type Store struct {
-	runtime  sched.Runtime
-	account  *quota.Account
-	options  Options
-	disk     *disk
-	files    *fileCache
-	lanes    [laneCount]lane
-	log      tombstoneLog
+	runtime sched.Runtime
+	account *quota.Account
+	options Options
+	disk    *disk
+	files   *fileCache
+	lanes   [laneCount]lane
+	log     tombstoneLog
+	// endsFile may be nil. It is constant after Open, and so is epochs.
+	endsFile vfs.File
+	epochs   []logEpochID
 	throttle atomic.Pointer[func(bytes int, isCompaction bool)]
 	// streamMutex is held while a large batch fills a buffer.
 	streamMutex                            sched.Mutex
@@ -96,6 +99,9 @@ type Store struct {
 	damagedKeys   map[record.Key]struct{}
 	segments      []*segment // ascending by id
 	lastSegmentID segmentID
+	// unverifiedKeys is at most one range. It is valid, and stamps may be logged, once areStampsChecked.
+	unverifiedKeys   record.RangeSet
+	areStampsChecked bool
 	// queuedTombstones are not yet durable.
 	queuedTombstones []location
 	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
@@ -142,7 +148,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
 	}
 	for id := range s.lanes {
-		s.lanes[id].store, s.lanes[id].kind = s, kindArrival
+		s.lanes[id].store, s.lanes[id].id, s.lanes[id].kind = s, laneID(id), kindArrival
 	}
 	s.lanes[laneBulk].kind, s.isPunchUnsupported = kindBulk, !fs.CanPunchHoles()
 	if !s.isPunchUnsupported { // A filesystem that keeps the blocks of a hole also keeps those of overwritten zeros.
@@ -169,8 +175,8 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	s.tasks.Go(s.runRewriter)
 	s.tasks.Go(s.runCataloger)
 	s.tasks.Go(s.runReloader)
-	if len(s.losses) > 0 {
-		s.tasks.Go(s.verifyAllRecords)
+	if len(s.ListUnverifiedKeys()) > 0 {
+		s.tasks.Go(s.runVerifier)
 	}
 	return s, nil
 }
@@ -189,18 +195,21 @@ func (s *Store) Close() error {
 	for id := range s.lanes {
 		s.lanes[id].seal()
 	}
+	s.flushStamps()
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	_ = s.appendToLog() // The next Open catalogs whatever it finds.
 	return s.closeFiles()
 }
 
-func (s *Store) closeFiles() error {
+func (s *Store) closeFiles() (err error) {
 	s.files.closeAll()
-	if s.log.file == nil {
-		return nil
+	for _, file := range []vfs.File{s.log.file, s.endsFile} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
-	return s.log.file.Close()
+	return err
 }
 
 func (s *Store) notifyTasks() {
@@ -235,7 +244,7 @@ func (s *Store) AppendEntries(destination []record.Entry, bounds record.Range, l
 			destination = slices.Grow(destination, int(min(count, int64(limit))))
 		}
 		s.scanIndex(bounds, func(entry *indexEntry) bool {
-			destination = append(destination, record.Entry{Key: entry.key, Size: entry.getSize(), Damaged: entry.isDamaged()})
+			destination = append(destination, record.Entry{Key: entry.key, Size: entry.getSize(), Damaged: entry.isDamaged() || entry.isUnverified()})
 			limit--
 			return limit > 0
 		})
@@ -345,6 +354,9 @@ func (s *Store) countCopy(entry indexEntry, sign int64) {
 		owner.liveCount, owner.largeBytes = owner.liveCount+sign, owner.largeBytes+bytes
 	default:
 		owner.liveCount, owner.smallBytes = owner.liveCount+sign, owner.smallBytes+bytes
+	}
+	if entry.isUnverified() {
+		owner.unverifiedCount += sign
 	}
 	if sign > 0 {
 		owner.includeKey(entry.key)

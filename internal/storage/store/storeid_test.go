@@ -39,14 +39,13 @@ func TestBackupOfAReplacedStoreIsALoss(t *testing.T) {
 // removeGenerations leaves the log as version 2 would have written it.
 func (f *fixture) removeGenerations() {
 	f.modifyFile(tombstoneLogName, func(file vfs.File) error {
-		log, _, err := readLog(file)
-		f.check(err)
+		log := parseLog(f.readFile(tombstoneLogName), nil)
 		encoded := appendLogRecord(nil, logComplete, 0, 0, 0)
 		for salt, entry := range log.catalog {
 			encoded = appendCatalogEntry(encoded, salt, entry)
 		}
 		f.check(file.Truncate(0))
-		_, err = file.WriteAt(encoded, 0)
+		_, err := file.WriteAt(encoded, 0)
 		return err
 	})
 }

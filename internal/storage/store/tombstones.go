@@ -26,8 +26,9 @@ type tombstoneLog struct {
 func (s *Store) setLogSize(size int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.account.Release(s.log.chargedBytes - vfs.RoundUp(size))
-	s.log.size, s.log.chargedBytes = size, vfs.RoundUp(size)
+	chargedBytes := 2 * vfs.RoundUp(size) // with the mirror
+	s.account.Release(s.log.chargedBytes - chargedBytes)
+	s.log.size, s.log.chargedBytes = size, chargedBytes
 }
 
 // flushTombstones returns once every tombstone queued before the call is durable.
@@ -57,13 +58,14 @@ func (s *Store) appendToLog() error {
 		generation = s.getNextGeneration()
 	}
 	s.queuedTombstones = nil
+	stamps := s.listStampUpdates()
 	s.mutex.Unlock()
 	isGenerationOnly := len(queued)+len(updates) == 0
 	if isGenerationOnly && generation == s.GetGeneration() {
 		return nil
 	}
 	changes := s.groupBySegment(queued)
-	var encoded []byte
+	encoded := appendStampUpdates(nil, stamps)
 	for _, change := range changes {
 		encoded = appendExtents(encoded, logTombstone, change.owner.salt, change.extents)
 	}
@@ -83,6 +85,7 @@ func (s *Store) appendToLog() error {
 		return err
 	}
 	s.generation.Store(generation)
+	s.setLoggedStamps(stamps)
 	s.updateInBatches(len(updates), func(index int) {
 		updates[index].owner.cataloged, updates[index].owner.unloggedGaps = updates[index].entry, nil
 	})
@@ -100,6 +103,7 @@ func (s *Store) writeLogRecords(encoded []byte) error {
 		err = s.disk.sync(s.log.file)
 	}
 	if err == nil {
+		s.writeMirror(encoded, s.log.size)
 		s.setLogSize(s.log.size + int64(len(encoded)))
 	}
 	return err
@@ -141,7 +145,7 @@ func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
 func (s *Store) getObsoleteLogBytes() int64 {
 	var neededBytes int64
 	for _, current := range s.segments {
-		neededBytes += tombstoneSize * int64(1+len(current.dead.extents)+2*(len(current.gaps.torn)+len(current.gaps.lost)))
+		neededBytes += tombstoneSize * int64(2+len(current.dead.extents)+2*(len(current.gaps.torn)+len(current.gaps.lost)))
 		neededBytes += tombstoneSize * int64(len(current.truncated.tombstones)+len(current.truncated.gaps.torn)+len(current.truncated.gaps.lost))
 	}
 	if s.log.size < 2*neededBytes+minCheckpointBytes {
@@ -171,7 +175,7 @@ func (s *Store) rewriteLog() error {
 		entries[index] = catalogUpdate{current, current.cataloged}
 	}
 	s.mutex.RUnlock()
-	encoded := appendGeneration(nil, generation)
+	encoded := appendEpochs(appendGeneration(nil, generation), s.epochs...)
 	for _, ancestor := range s.ancestors {
 		encoded = appendGeneration(encoded, ancestor)
 	}
@@ -179,12 +183,15 @@ func (s *Store) rewriteLog() error {
 		owner := listed.owner
 		encoded = appendExtents(encoded, logTombstone, owner.salt, owner.dead.extents.subtract(owner.gaps.getExtents()).add(owner.truncated.tombstones...))
 		encoded = appendGaps(appendGaps(encoded, owner.salt, owner.gaps), owner.salt, owner.truncated.gaps)
-		encoded = appendCatalogEntry(encoded, owner.salt, listed.entry)
+		encoded = appendCatalogEntry(appendStamp(encoded, owner.salt, owner.loggedStamp), owner.salt, listed.entry)
 	}
 	if isComplete { // Otherwise the absence of this record takes the place of the entries that showed the loss.
 		encoded = appendLogRecord(encoded, logComplete, 0, 0, 0)
 	}
 	neededBytes := int64(len(encoded))
+	if err := s.removeMirror(); err != nil {
+		return err
+	}
 	if err := s.disk.syncDirectory(); err != nil { // The unlinks must be durable before their tombstones are dropped.
 		return err
 	}
@@ -193,6 +200,7 @@ func (s *Store) rewriteLog() error {
 		return err
 	}
 	file, s.log.file = s.log.file, file
+	s.writeMirror(encoded, 0)
 	s.setLogSize(neededBytes)
 	s.generation.Store(generation)
 	s.mutex.Lock()

@@ -40,6 +40,7 @@ func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
 			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 				f.putEach(makeRecords(1, slices.Repeat([]int{entrySize - entryHeaderSize}, 4)...))
 				f.kill()
+				f.removeFile(endsName) // No end covers a torn write.
 				testCase.damage(f, f.listSegments()[0])
 				for _, stage := range []string{"first start", "second start"} {
 					f.restart()
@@ -74,6 +75,23 @@ func TestOneDamagedByteBesideBlankSectorsIsNoTornWrite(t *testing.T) {
 		if actual := isDamagedData(data, offset, record.ComputeKey(original), crc32.Checksum(original, crc32cTable)); actual != testCase.expected {
 			t.Errorf("%s: isDamagedData = %t, expected %t", name, actual, testCase.expected)
 		}
+	}
+}
+
+func TestLossOfTheLastUploadAfterAKillIsReported(t *testing.T) {
+	const entrySize = entryHeaderSize + 2000
+	for _, kind := range []damageKind{damageTruncation, damageZeros} {
+		runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+			records := makeEqualRecords(1, 2, entrySize-entryHeaderSize)
+			f.putEach(records)
+			f.kill()
+			f.applyDamage(fileDamage{kind: kind, name: f.listSegments()[0], start: entrySize, end: 2 * entrySize})
+			f.check(f.open())
+			f.checkLoss("first start", true)
+			f.restart()
+			f.checkLoss("start after a power loss", true)
+			f.checkContent(records[:1])
+		})
 	}
 }
 

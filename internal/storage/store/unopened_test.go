@@ -56,7 +56,7 @@ func TestSegmentThatDoesNotOpenIsUnreadable(t *testing.T) {
 }
 
 func TestStoreWorksWithoutAnAuxiliaryFile(t *testing.T) {
-	for _, name := range []string{probeName, footerCacheName, "store/0000000000000001.sorted.tmp", "reserve.3", formatMarkerName(formatVersion)} {
+	for _, name := range []string{probeName, mirrorName, endsName, footerCacheName, "store/0000000000000001.sorted.tmp", "reserve.3", formatMarkerName(formatVersion)} {
 		t.Run(path.Base(name), func(t *testing.T) {
 			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 				records := makeEqualRecords(1, 10, 1000)
@@ -119,6 +119,7 @@ func TestDamagedByteInTombstoneLogIsNoLoss(t *testing.T) {
 		f.remove(records[:6]) // One segment is unlinked, and the other gets a hole.
 		f.sleep(settleTime)
 		f.kill()
+		f.removeFile(mirrorName)
 		original, size := f.fs, f.log.size
 		for offset := int64(0); offset < size; offset += 5 {
 			f.fs = original.Clone()

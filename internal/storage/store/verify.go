@@ -6,7 +6,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/batchhash"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 // VerifyBatch compares the SHA-256 of each stored copy of keys, as the device has it, with its key, and sets or clears its damage flag. It also checks
@@ -38,26 +37,6 @@ func (s *Store) VerifyBatch(keys []record.Key) {
 		_, _ = s.readRecord(key, checkHash) // It tells a damaged copy from one that was moved or removed, and flags it.
 	}
 	_ = s.disk.fs.VerifyOpenFiles() // The error is sticky.
-}
-
-// verifyAllRecords follows a loss, which can mean that the log is older than the segments, as in a backup of a running node.
-// The footers then list entries that were punched out, and a copy of a file need not keep its holes.
-func (s *Store) verifyAllRecords() {
-	var entries []record.Entry
-	for remainder, hasMore := record.FullRange, true; hasMore && s.checkWritable() == nil; {
-		entries = s.AppendEntries(entries[:0], remainder, scanBatchCount)
-		keys, byteCount := record.TakeBatch(entries, moveSyncBytes)
-		if len(keys) == 0 {
-			return
-		}
-		if throttle := s.throttle.Load(); throttle != nil {
-			(*throttle)(byteCount, false)
-		}
-		startedAt := s.runtime.Now()
-		s.VerifyBatch(keys)
-		sched.Sleep(s.runtime, s.runtime.Now().Sub(startedAt)) // The catch-up needs the disk too.
-		remainder, hasMore = remainder.After(keys[len(keys)-1])
-	}
 }
 
 func (s *Store) isIntactInParts(owner *segment, entry indexEntry) (isIntact bool) {

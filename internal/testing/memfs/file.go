@@ -41,6 +41,7 @@ func (c content) getBytes(index int64) *block {
 
 type inode struct {
 	number           uint64
+	changeCount      int64
 	isDirectory      bool
 	current, durable content
 	allocatedBytes   int64  // of current
@@ -49,11 +50,11 @@ type inode struct {
 }
 
 func (n *inode) clone() *inode {
-	return &inode{number: n.number, isDirectory: n.isDirectory, current: n.current.clone(), durable: n.durable.clone(), allocatedBytes: n.allocatedBytes}
+	return &inode{number: n.number, changeCount: n.changeCount, isDirectory: n.isDirectory, current: n.current.clone(), durable: n.durable.clone(), allocatedBytes: n.allocatedBytes}
 }
 
 func (n *inode) getInfo() vfs.FileInfo {
-	return vfs.FileInfo{ID: vfs.FileID{Inode: n.number}, Size: n.current.size, AllocatedBytes: n.allocatedBytes}
+	return vfs.FileInfo{ID: vfs.FileID{Inode: n.number}, Size: n.current.size, AllocatedBytes: n.allocatedBytes, ChangeTime: n.changeCount}
 }
 
 // dropUnsynced reverts each unsynced change for which keep returns false, and makes the result durable.
@@ -129,10 +130,12 @@ func (f *file) setBlock(index int64, replacement *block) error {
 	}
 	current.blocks[index] = replacement
 	f.inode.markCached(index)
+	f.inode.changeCount++
 	return nil
 }
 
 func (f *file) freeBlocks(firstIndex, endIndex int64) {
+	f.inode.changeCount++
 	blocks := f.inode.current.blocks
 	for index := firstIndex; index < min(endIndex, int64(len(blocks))); index++ {
 		if blocks[index] != nil {
