@@ -302,7 +302,8 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	if isSealed && loaded.isScanned {
 		content = l.parser.parse(parsedSize, tombstones, extentSet{{0, maxFileSize}})
 	}
-	if isSealed && l.isWritable && len(content.dead.subtract(tombstones).subtract(logged)) > 0 {
+	hasNewGaps := len(content.dead.subtract(tombstones).subtract(logged))+len(l.logContent.correctedTombstones[loaded.salt]) > 0
+	if isSealed && l.isWritable && hasNewGaps {
 		// After a kill, a power loss could still undo a hole, and bring back its entries.
 		if err := l.disk.sync(file); err != nil {
 			return err
