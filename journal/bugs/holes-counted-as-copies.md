@@ -5,15 +5,23 @@ If it had regained their keys, it never fetched them, and reported all 470 recor
 
 **Cause.** Recovery trusted every footer item outside a tombstone, and a footer outlasts its entries.
 
-**Fix.** Recovery scans a segment that allocates fewer blocks than its tombstones explain, or that has a tombstone with a damaged byte. It fsyncs the file first: in seed 720 of `TestModel`, a power loss undid a hole that the scan had seen. After any loss, the store also verifies every record in the background.
+**Fix.** Recovery scans a segment that allocates fewer blocks than its tombstones explain, or that has a tombstone with a damaged byte. It fsyncs the file first: in seed 720 of `TestModel`, a power loss undid a hole that the scan had seen.
 
-**Still open:** a backup that has an older log, and zeros in place of its holes. Nothing short of reading every record shows that. I tried a scan of up to 30 s at a start that finds a file missing,
-and removed it: in the second run of the tester's script no file was missing, and it would not reach most of a real store.
-A second attempt, a [copy of the log](k66-damaged-tombstone.md), passes that script, which takes only `tombstones` early. A backup can take both files early, so that is no fix.
+**Copies with zeros in place of holes.** A backup with an older log has the same log, names, sizes, allocation and footers as a store that never pruned those records.
 
-No fix exists that only reads metadata: such a backup has the same log, names, sizes, allocation and footers as a store that never pruned those records, and differs only inside their data.
-A start must therefore read every record, which takes hours for 2 TB, or each hole must first be recorded in its own segment. I did not try the latter: it adds a write per segment to each removal, and the footer cache would hide it unless every start seeks to every segment.
+| Attempt | Result |
+| --- | --- |
+| Scan for up to 30 s at a start that finds a file missing | No file need be missing, and it would not reach most of a real store. |
+| Verify every record after any loss | Such a backup shows no loss. |
+| A second copy of the log | A backup can take both files early. |
+| Log each segment's inode number | `cp` over an existing file keeps it. |
+| **Log its inode number and change time** | Kept. No program can set the change time. |
 
-**Tests.** `TestPunchedRecordsAreNoCopies` and `TestFilledHolesAreFoundAfterALoss`, each with a mutation. `TestFilledHolesUnderAnOlderLogAreNoCopies` is expected to fail.
+I had argued that no fix reads only metadata. That overlooked the metadata that a copy cannot preserve.
+The records of a segment whose stamp differs are flagged. They are served and proved, which verifies them, but listings and health count them only afterwards.
+Stamps go with the next write of the log, so they cost no fsync, and a crash leaves a few segments to verify. A segment with a damaged copy gets no stamp, because that flag is only in memory.
+The upgrade adopts the stamps that it finds: otherwise every node would read its whole disk at once, and health would count no copy anywhere.
 
-**Cost.** A start without the log reads every segment that has holes. Each start with a loss reads the whole store once, in at most half of the disk's time.
+**Tests.** `TestPunchedRecordsAreNoCopies`, `TestFilledHolesUnderAnOlderLogAreNoCopies` and `TestLargeCopiedStoreCountsOnlyVerifiedRecords`, each with a mutation.
+
+**Cost.** A start without the log reads every segment that has holes. A store that was moved to another disk, or given to another owner, is read once, in at most half of the disk's time.

@@ -8,16 +8,18 @@ For a sealed segment the [scan of unexplained holes](holes-counted-as-copies.md)
 **Fix.** Store format 3 logs what a scan does not find as a gap, which hides no entry. A lost gap is never freed, truncated or followed by a new footer. A review of the other destructive operations changed three more:
 
 - Of two damaged copies of a key, recovery discarded one. It now needs an intact copy to discard any.
-- Without a tombstone, recovery could keep a removed copy and discard the live one. The complete log, put back, then removed the other. The kept copy now moves to a new segment.
+- Without a tombstone, recovery could keep a removed copy and discard the live one. The complete log, put back, then removed the other. See "Epochs" below.
 - The cached footer of a truncated file could hide the last entries of the complete one. A footer that recovery writes is no longer cached.
 
 **Limits.** A gap after the cataloged end of a segment with no sign of a loss cannot be told from a torn write, and is freed: the complete file restores its records, but a resumed copy may not.
-A log that is put back also removes a record that it had removed, if that was stored again only as a duplicate of the old copy.
-So it does if there was no room to move the kept copy: that start reports a loss, and `TestKnownBugRestoredLogRemovesAnUnmovedDuplicate` is expected to fail. Keeping both copies instead would let a restart undo a committed removal.
+
+**Epochs.** The first fix moved the kept copy to a new segment. That needed room, and missed a record that was stored again only as a duplicate of its removed copy. Keeping both copies would let a restart undo a committed removal.
+Format 4 makes the old tombstones harmless instead: such a recovery writes a random epoch to the log, and then into the name of an empty file. The tombstones of a log without it explain absent data and remove nothing. That takes 24 bytes and a rename, and the move is gone.
+`TestRestoredLogRemovesNoDuplicate` and `TestRestoredLogRemovesNoCopyBehindADuplicateReceipt` cover both cases.
 
 **Tests.** `TestRestoredFilesKeepEveryRecord` damages segments and the log at random, runs the store, restores the files and requires every record. `TestSparseCopyYieldsNoTombstone`, `TestTornGapYieldsNoTombstone` and `TestCachedFooterHidesNoRestoredEntry` cover single cases. Eight mutations.
 `TestModel` found two faults of the first attempt: a power loss undid a hole that had been logged as a gap, and a footer that had been unreadable counted as lost data.
 It also showed that unpunched tombstones could hide a hole from the next start, so recovery now logs lost gaps at once.
 
 **Cost.** Each start scans a lost gap, or the whole file if its tail is lost. Its bytes [outlast the segment](lost-gaps-keep-space.md).
-A missing log turns every earlier hole into such a gap. Duplicates are copied once.
+A missing log turns every earlier hole into such a gap.

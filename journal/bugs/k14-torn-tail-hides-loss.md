@@ -11,8 +11,13 @@ Once the other 6 disks were empty, the record got 404 while an evicted member ha
 - For uploads, recovery looks at the broken entry. Entries are written only over zeros or at the end of a file, so a torn one is short or has a sector of zeros. Any other is damage, and a loss.
 - A second tester showed that this missed records with zeros of their own, such as tar files. The CRC now locates one damaged byte in those, and the SHA-256 confirms it. Wider damage there still passes as torn.
 
-**Still open:** an upload from the last 10 s before a crash that is truncated or zeroed. The node fetches it again without an alarm.
+- Format 4 writes the segment's end to `store/ends` after each fsync and before the receipt, without an fsync of its own. That survives the end of the process, so after a kill or a panic every such loss is reported (`TestLossOfTheLastUploadAfterAKillIsReported`).
+
+**Still open:** an upload from the last 10 s before a power loss that is truncated or zeroed. The node fetches it again without an alarm.
 Those bytes equal the ones that a crash just before the fsync leaves, so only a second write, which begins after that fsync and is durable before the receipt, can tell the two apart. Written at the same time, it would make every torn write a false loss.
+
+No fix with one fsync per receipt exists, by this argument, which nobody else has checked yet. The writes that one flush covers can reach the medium in any order. So a power loss during it can leave every other byte as the completed flush would, and the entry missing.
+No receipt was given then. Recovery sees the same disk if the flush completed, the receipt was given, and the entry was destroyed later. It must report both or neither.
 
 I tried that second write, as a flush of the catalog in each group commit. It reports the loss, and was dropped:
 

@@ -126,9 +126,10 @@ func (s *Store) openLog() (log logContent, err error) {
 	if err != nil {
 		return logContent{}, err
 	}
-	s.log.size, s.log.chargedBytes = int64(len(files.restored)), s.log.chargedBytes+files.allocatedBytes
+	s.log.chargedBytes += files.allocatedBytes
 	s.isCheckpointDue = !bytes.HasPrefix(files.log, files.restored)
 	s.recoverMirror(files.mirror, files.restored)
+	s.setLogSize(int64(len(files.restored)))
 	return files.parse(), nil
 }
 
