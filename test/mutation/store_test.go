@@ -36,7 +36,7 @@ func init() {
 		{"local requests wait without a limit", detectByTest("peer/rpc", "TestRequestsToTheLocalNodeAreBounded"), []edit{
 			{"peer/rpc/local.go", "!usage.reserve(len(request.Body))", "false"},
 		}},
-		{"footer is trusted over holes", detectByTest("storage/store", "TestPunchedRecordsAreNoCopies/holes kept"), []edit{
+		{"footer is trusted over holes", detectByTest("storage/store", "TestSparseCopyYieldsNoTombstone"), []edit{
 			{"storage/store/recover.go", "content.hasUnexplainedHoles(info)", "false"},
 		}},
 		{"no verification of a large copy", detectByTest("storage/store", "TestLargeCopiedStoreCountsOnlyVerifiedRecords"), []edit{

@@ -23,6 +23,7 @@ func TestCleanStopCatalogsTheLastUpload(t *testing.T) {
 			name, offset := findDurableData(holder, uploaded.Data)
 			f.require(name != "", "%v has no copy of the upload", holder)
 			holder.disk.fs.LoseTail(name, offset)
+			holder.disk.fs.LoseFile(storeDirectory + "/ends") // It is not fsynced.
 		})
 		f.dropAllRequests(wire.MethodSummarize)
 		f.startNode(holder)

@@ -21,6 +21,7 @@ func TestCompletionWaitsForTheCatalog(t *testing.T) {
 		newcomer := f.joinAtKey()
 		f.sleep(settleDuration) // The ledger is saved within 1 s, and the periodic update of the catalog takes 10 s.
 		f.stopNode(newcomer, true)
+		newcomer.disk.fs.LoseFile(storeDirectory + "/ends") // It is not fsynced.
 		names := listSegments(newcomer)
 		f.destroyData(newcomer, func() { newcomer.disk.fs.LoseTail(names[0], guardRecordSize/2) })
 		f.dropAllRequests(wire.MethodSummarize)
