@@ -230,6 +230,11 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K78: missed throughput targets (open)](bugs/k78-throughput.md)
 - [K79: the documents contradicted each other in 13 places](bugs/k79-contradictions.md)
 - [K80, K81, K89, K92: the node assumed what its filesystem could do](bugs/k80-filesystem-capabilities.md)
+- [K82: a node was "Healthy" while every upload failed](bugs/k82-healthy-while-uploads-fail.md)
+- [K83: `curl -F` stored the MIME envelope](bugs/k83-multipart-upload.md)
+- [K84: a bag passed with a file that was never archived](bugs/k84-incomplete-bag.md)
+- [K85: `check` passed a file that `restore` could not find](bugs/k85-check-passed-what-restore-lacked.md)
+- [K88: blocked surplus had a rate, and a join counted as blocked](bugs/k88-rate-while-blocked.md)
 - [K28: the first burst of comparisons, and full rounds of heartbeats](bugs/k28-first-burst.md)
 - [Abandoned reservations filled every relay](bugs/abandoned-reservations.md)
 - [A hand-over spent its allowance on records that the network had](bugs/allowance-spent-on-redundant-records.md)

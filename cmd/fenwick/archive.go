@@ -33,6 +33,10 @@ func addUploadFlags(command *cobra.Command, options *archive.UploadOptions) {
 	command.Flags().BoolVar(&options.Force, "force", false, "upload every record, without checking whether it is already saved")
 }
 
+func addCIDFlag(command *cobra.Command, source *string) {
+	command.Flags().StringVar(source, "cid", "", "the `CID[/PATH]` under which \"fenwick import\" stored the manifest's files")
+}
+
 func newPutCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "put --gateway URL PATH...",
@@ -66,6 +70,7 @@ Exit status: 0 if every file is present with the right content, 1 otherwise.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	var options archive.RestoreOptions
+	addCIDFlag(command, &options.CID)
 	command.Flags().StringVarP(&options.OutputDirectory, "output", "o", ".", "`DIRECTORY` under which to write")
 	command.Flags().IntVar(&options.Parallelism, "parallel", archive.DefaultRestoreParallelism, "number of concurrent reads")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
@@ -85,6 +90,7 @@ Exit status: 0 if every record has --min-copies, 1 otherwise.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var options archive.CheckOptions
+	addCIDFlag(command, &options.CID)
 	command.Flags().IntVar(&options.MinCopies, "min-copies", client.WriteQuorum, "fewest proved copies that pass")
 	command.Flags().BoolVar(&options.JSON, "json", false, "print one JSON object per record, with its provers")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
@@ -96,14 +102,15 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import --gateway URL PATH",
 		Short: "Store a directory or a file of any size and print its CID",
-		Long: `Store PATH as UnixFS blocks, with the same CID as "ipfs add -r --hidden --cid-version=1".
+		Long: `Store PATH as UnixFS blocks, with the same CID as "ipfs add -r --hidden --cid-version=1". "-" is stdin.
 The CID is printed once every block is saved. A rerun skips the saved blocks.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var options archive.ImportOptions
 	addUploadFlags(command, &options.UploadOptions)
+	command.Flags().BoolVar(&options.SkipSpecial, "skip-special", false, "leave out devices, sockets and pipes, instead of failing")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, `include entries whose name starts with "."; --hidden=false leaves them out`)
-	manifestPath := command.Flags().String("manifest", "", "write the blocks' keys to `FILE`, outside PATH, for \"fenwick check\"")
+	manifestPath := command.Flags().String("manifest", "", "write the blocks' keys to `FILE`, for \"fenwick check\"")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) (err error) {
 		options.SkipHidden = !*includesHidden
 		if *manifestPath != "" {

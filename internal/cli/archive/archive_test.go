@@ -291,9 +291,10 @@ func TestCheckCoversEveryBlockOfImportedFiles(t *testing.T) {
 	writeFile("input/sums", fmt.Sprintf("%s  large\n", record.ComputeKey(large)))
 	var readKeys sync.Map
 	f.node.BeforeRead = func(key record.Key) error { readKeys.Store(key.String(), true); return nil }
+	cidBySource := map[string]string{"input/sums": root}
 	expectOutput := func(source string, isSuccessExpected bool, expected ...string) {
 		t.Helper()
-		if err := Check(t.Context(), f.gateway, f.resetConsole(), source, CheckOptions{MinCopies: 5}); (err == nil) != isSuccessExpected {
+		if err := Check(t.Context(), f.gateway, f.resetConsole(), source, CheckOptions{MinCopies: 5, CID: cidBySource[source]}); (err == nil) != isSuccessExpected {
 			t.Errorf("Check(%s) returned %v", source, err)
 		}
 		expectContains(t, f.stderr.String()+f.stdout.String()[:min(f.stdout.Len(), 600)], expected...)
@@ -311,6 +312,7 @@ func TestCheckCoversEveryBlockOfImportedFiles(t *testing.T) {
 		expectOutput(source, false, "1 low", "low     3/7")
 	}
 	writeFile("input/large", string(large)+"changed")
+	clear(cidBySource)
 	expectOutput("input/sums", false, "1 missing", "check its CID")
 
 	// The root block passes its check, but the walk could not read it, so its entries are unchecked.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -36,6 +37,8 @@ type CheckOptions struct {
 	MinCopies int
 	// JSON prints one JSON object per record instead of a text line.
 	JSON bool
+	// CID, unless empty, is the "CID" or "CID/PATH" of the imported tree that has the manifest's large files.
+	CID string
 }
 
 // verdictOrder has the verdicts from best to worst.
@@ -141,17 +144,22 @@ func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) 
 	return nil
 }
 
-// checkBatch is checkItems, except that a checksum which is not a record stands for the blocks of the local file that has it.
-func checkBatch(ctx context.Context, checker *copyChecker, source string, items []*checkItem) error {
+// checkBatch is checkItems, except that a checksum which is not a record stands for the blocks of its file in imported, which may be nil.
+func checkBatch(ctx context.Context, checker *copyChecker, imported *importedTree, source string, items []*checkItem) error {
 	err := checkItems(ctx, checker, items...)
 	for _, item := range items {
-		if err != nil || !item.isManifestEntry || !item.checks[0].NotFound {
+		if err != nil || imported == nil || !item.isManifestEntry || !item.checks[0].NotFound {
 			continue
 		}
-		if keys := computeBlockKeys(ctx, listLocalPaths(source, item.Path), item.key); keys != nil {
-			item.Keys = keys
-			err = checkItems(ctx, checker, item)
+		keys, lookupErr := imported.listBlockKeys(ctx, item.Path, item.key, listLocalPaths(source, item.Path))
+		if lookupErr != nil {
+			item.checks[0].Error = lookupErr.Error()
+			item.checks[0].NotFound = errors.Is(lookupErr, client.ErrNotFound) || errors.Is(lookupErr, tree.ErrNoEntry) ||
+				errors.Is(lookupErr, errOtherContent)
+			continue
 		}
+		item.Keys = keys
+		err = checkItems(ctx, checker, item)
 	}
 	return cmp.Or(err, ctx.Err())
 }
@@ -182,6 +190,10 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 	if options.MinCopies < 1 || options.MinCopies > client.GroupSize {
 		return fmt.Errorf("minimum number of copies is %d, expected 1 to %d", options.MinCopies, client.GroupSize)
 	}
+	imported, err := openImportedTree(ctx, gateway, options.CID)
+	if err != nil {
+		return err
+	}
 	progress := startProgress(console, "check", false, func() int64 { return -1 })
 	pipeline, checker := newPipeline(ctx), &copyChecker{checkKeys: gateway.CheckCopies}
 	counts, hasMissingChecksum := map[verdict]int{}, false
@@ -190,7 +202,7 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 	submitPending := func() error {
 		items := pending
 		pending, pendingKeyCount = nil, 0
-		return pipeline.submit(func(ctx context.Context) error { return checkBatch(ctx, checker, source, items) }, func() error {
+		return pipeline.submit(func(ctx context.Context) error { return checkBatch(ctx, checker, imported, source, items) }, func() error {
 			for _, item := range items {
 				result := item.computeResult(options.MinCopies)
 				counts[result.Verdict]++
@@ -204,18 +216,18 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 		})
 	}
 
-	err := readItems(pipeline.ctx, gateway, source, func(item *checkItem) error {
+	err = readItems(pipeline.ctx, gateway, source, func(item *checkItem) error {
 		if pending, pendingKeyCount = append(pending, item), pendingKeyCount+len(item.Keys); pendingKeyCount < maxBatchCount {
 			return context.Cause(pipeline.ctx)
 		}
 		return submitPending()
 	})
-	if err == nil {
-		err = submitPending()
+	if err == nil || errors.Is(err, manifest.ErrIncompleteBag) {
+		err = cmp.Or(submitPending(), err)
 	}
 	err = cmp.Or(err, pipeline.wait())
-	if hasMissingChecksum {
-		progress.printMessage("note: \"fenwick import\" stores a file above %s as blocks, not under its checksum; check its CID, or run this where the file is", formatBytes(tree.ChunkBytes))
+	if hasMissingChecksum && imported == nil {
+		progress.printMessage(importNote)
 	}
 	progress.finish(fmt.Sprintf("%d ok, %d low, %d missing, %d unknown,", counts[verdictOK], counts[verdictLow], counts[verdictMissing], counts[verdictUnknown]))
 	if failedCount := counts[verdictLow] + counts[verdictMissing] + counts[verdictUnknown]; err == nil && failedCount > 0 {

@@ -38,7 +38,7 @@ func Put(ctx context.Context, gateway *client.Client, console Console, paths []s
 	if err != nil {
 		return err
 	}
-	outputs := statOutputs(console)
+	outputs := statOutputs(console.Stdout, console.Stderr)
 	rejectedCount := 0
 	var firstRejection error
 	err = uploader.finish(walker{options.FollowLinks, func(path string, fileType fs.FileMode, err error) error {
@@ -73,9 +73,9 @@ func Put(ctx context.Context, gateway *client.Client, console Console, paths []s
 	return err
 }
 
-// statOutputs describes the regular files that console is redirected to. Their content changes during the command.
-func statOutputs(console Console) (outputs []fs.FileInfo) {
-	for _, writer := range []io.Writer{console.Stdout, console.Stderr} {
+// statOutputs describes the regular files among writers. Their content changes during the command.
+func statOutputs(writers ...io.Writer) (outputs []fs.FileInfo) {
+	for _, writer := range writers {
 		if file, isFile := writer.(*os.File); isFile {
 			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 				outputs = append(outputs, info)

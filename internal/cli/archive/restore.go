@@ -33,16 +33,20 @@ type RestoreOptions struct {
 	OutputDirectory string
 	// Parallelism is the number of concurrent reads.
 	Parallelism int
+	// CID is as in CheckOptions.
+	CID string
 }
 
 type restorer struct {
 	gateway *client.Client
 	root    *os.Root
+	// imported may be nil.
+	imported *importedTree
 	// pathMutexes, indexed by the hash of a path, make a repeated entry wait for its file, instead of writing it again.
 	pathMutexes [1024]sync.Mutex
 	seed        maphash.Seed
 
-	writtenCount, writtenBytes, presentCount, gatewayFailureCount atomic.Int64
+	writtenCount, writtenBytes, presentCount, notFoundCount, gatewayFailureCount atomic.Int64
 }
 
 // Restore writes each record of the manifest at path to its name under options.OutputDirectory. It skips a file that already
@@ -50,6 +54,10 @@ type restorer struct {
 func Restore(ctx context.Context, gateway *client.Client, console Console, path string, options RestoreOptions) error {
 	if options.Parallelism < 1 {
 		return fmt.Errorf("number of concurrent reads is %d, expected at least 1", options.Parallelism)
+	}
+	imported, err := openImportedTree(ctx, gateway, options.CID)
+	if err != nil {
+		return err
 	}
 	if err := os.MkdirAll(options.OutputDirectory, 0o777); err != nil {
 		return err
@@ -59,7 +67,7 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 		return err
 	}
 	defer root.Close()
-	r := &restorer{gateway: gateway, root: root, seed: maphash.MakeSeed()}
+	r := &restorer{gateway: gateway, root: root, imported: imported, seed: maphash.MakeSeed()}
 	progress := startProgress(console, "restore", false, func() int64 { return -1 })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Parallelism)
@@ -75,7 +83,7 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 		}
 		group.Go(func() error {
 			defer progress.advance(1)
-			err := r.restoreRecord(ctx, entry.Key, outputPath)
+			err := r.restoreRecord(ctx, entry, outputPath)
 			if err == nil || ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
@@ -89,6 +97,9 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 		return context.Cause(ctx)
 	})
 	err = cmp.Or(group.Wait(), err)
+	if r.notFoundCount.Load() > 0 {
+		progress.printMessage(importNote)
+	}
 	progress.finish(fmt.Sprintf("%d files written (%s), %d already present,", r.writtenCount.Load(), formatBytes(r.writtenBytes.Load()), r.presentCount.Load()))
 	if err == nil && failedCount.Load() > 0 {
 		return fmt.Errorf("%d of %d files were not restored", failedCount.Load(), progress.doneCount)
@@ -108,23 +119,38 @@ func getOutputPath(entry manifest.Entry) (path, note string) {
 	return filepath.Join(".", filepath.Clean("/"+entry.Name)), note
 }
 
-func (r *restorer) restoreRecord(ctx context.Context, key client.Key, path string) error {
+func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path string) error {
 	mutex := &r.pathMutexes[maphash.String(r.seed, path)%uint64(len(r.pathMutexes))]
 	mutex.Lock()
 	defer mutex.Unlock()
 	if info, err := r.root.Lstat(path); err == nil {
-		return r.checkExistingFile(path, info, key)
+		return r.checkExistingFile(path, info, entry.Key)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	data, err := r.gateway.Get(ctx, key)
+	data, err := r.gateway.Get(ctx, entry.Key)
+	switch {
+	case err == nil:
+		return r.createFile(path, int64(len(data)), func(file io.Writer) error {
+			_, err := file.Write(data)
+			return err
+		})
+	case !errors.Is(err, client.ErrNotFound):
+		r.gatewayFailureCount.Add(1)
+	case r.imported != nil:
+		return r.restoreImportedFile(ctx, entry, path)
+	default:
+		r.notFoundCount.Add(1)
+	}
+	return err
+}
+
+func (r *restorer) restoreImportedFile(ctx context.Context, entry manifest.Entry, path string) error {
+	source, err := r.imported.findFile(ctx, entry.Name)
 	if err != nil {
-		if !errors.Is(err, client.ErrNotFound) {
-			r.gatewayFailureCount.Add(1)
-		}
 		return err
 	}
-	return r.createFile(path, data)
+	return r.createFile(path, source.Size, func(file io.Writer) error { return copyVerified(ctx, file, source, entry.Key) })
 }
 
 func (r *restorer) checkExistingFile(path string, info fs.FileInfo, expected client.Key) error {
@@ -147,18 +173,14 @@ func (r *restorer) checkExistingFile(path string, info fs.FileInfo, expected cli
 }
 
 // createFile leaves no file after an error.
-func (r *restorer) createFile(path string, data []byte) error {
+func (r *restorer) createFile(path string, sizeBytes int64, write func(io.Writer) error) error {
 	if err := r.root.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	err := outputfile.Create(r.root, path, func(file io.Writer) error {
-		_, err := file.Write(data)
-		return err
-	})
-	if err != nil {
+	if err := outputfile.Create(r.root, path, write); err != nil {
 		return err
 	}
 	r.writtenCount.Add(1)
-	r.writtenBytes.Add(int64(len(data)))
+	r.writtenBytes.Add(sizeBytes)
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"unicode"
@@ -22,6 +24,8 @@ type ImportOptions struct {
 	UploadOptions
 	// SkipHidden leaves out the entries whose name starts with ".".
 	SkipHidden bool
+	// SkipSpecial leaves out devices, sockets and pipes, which otherwise fail.
+	SkipSpecial bool
 	// Manifest, if set, receives a line with the key and CID of each saved block, for Check.
 	Manifest io.Writer
 }
@@ -39,16 +43,27 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 		return err
 	}
 	hiddenCount, firstHiddenPath := 0, ""
-	root, err := tree.Importer{
+	outputs := statOutputs(console.Stdout, console.Stderr, options.Manifest)
+	importer := tree.Importer{
 		Store: func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
 		SkipEntry: func(path string) bool {
-			isSkipped := options.SkipHidden && strings.HasPrefix(filepath.Base(path), ".")
-			if isSkipped {
+			if options.SkipHidden && strings.HasPrefix(filepath.Base(path), ".") {
 				hiddenCount, firstHiddenPath = hiddenCount+1, cmp.Or(firstHiddenPath, path)
+				return true
 			}
-			return isSkipped
+			reason := findSkipReason(path, outputs, options.SkipSpecial)
+			if reason != "" {
+				progress.printMessage("skipped: %q: %s", path, reason)
+			}
+			return reason != ""
 		},
-	}.Import(ctx, path)
+	}
+	var root cid.Cid
+	if path == stdinPath {
+		root, err = importer.ImportStream(os.Stdin)
+	} else {
+		root, err = importer.Import(ctx, path)
+	}
 	if err := uploader.finish(err); err != nil {
 		return err
 	}
@@ -56,6 +71,19 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 		progress.printMessage("left out %d hidden entries, such as %q", hiddenCount, firstHiddenPath)
 	}
 	return progress.printResult(root.String())
+}
+
+// findSkipReason returns why Import leaves out the directory entry at path, as Put does, or "".
+func findSkipReason(path string, outputs []fs.FileInfo, skipsSpecial bool) string {
+	info, err := os.Lstat(path)
+	switch {
+	case err != nil: // The import of the entry reports it.
+	case containsFile(outputs, info):
+		return errOwnOutput.Error()
+	case skipsSpecial && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0:
+		return "it is a special file"
+	}
+	return ""
 }
 
 // trimSource removes the white space around a pasted CID. White space at the end of "CID/PATH" is part of a name.

@@ -47,7 +47,7 @@ var (
 )
 
 // ReadFile calls visit with each entry of the manifest at path, which may be a bag's directory.
-// A bag's declaration selects the encoding and the escapes.
+// A bag's declaration selects the encoding and the escapes. After the last entry, it may return ErrIncompleteBag.
 func ReadFile(path string, visit func(Entry) error) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, bagManifestName)
@@ -61,7 +61,21 @@ func ReadFile(path string, visit func(Entry) error) error {
 	if err != nil {
 		return err
 	}
-	return dialect.readEntries(file, path, visit)
+	if dialect.bagUnescaper == nil || filepath.Base(path) != bagManifestName {
+		return dialect.readEntries(file, path, visit)
+	}
+	payload := bag{dialect: dialect, directory: filepath.Dir(path), listedNames: map[string]bool{}}
+	err = dialect.readEntries(file, path, func(entry Entry) error {
+		payload.addEntry(entry)
+		return visit(entry)
+	})
+	if err != nil {
+		return err
+	}
+	if err := payload.checkComplete(); err != nil {
+		return fmt.Errorf("bag %s: %w", payload.directory, err)
+	}
+	return nil
 }
 
 // Read calls visit with each entry of a manifest, until visit returns an error. It accepts UTF-8, UTF-16 with a byte
@@ -70,10 +84,15 @@ func Read(input io.Reader, path string, visit func(Entry) error) error {
 	return checksumDialect.readEntries(input, path, visit)
 }
 
-func (d dialect) readEntries(input io.Reader, path string, visit func(Entry) error) error {
+func (d dialect) newLineScanner(input io.Reader) *bufio.Scanner {
 	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(d.encoding.NewDecoder())))
 	lines.Buffer(nil, maxLineBytes)
 	lines.Split(scanLine)
+	return lines
+}
+
+func (d dialect) readEntries(input io.Reader, path string, visit func(Entry) error) error {
+	lines := d.newLineScanner(input)
 	// The form of "sha256sum --tag", "shasum --tag" and "openssl dgst".
 	taggedForm := regexp.MustCompile(`^([A-Za-z][A-Za-z0-9-]{1,15}) ?\((.*)\) ?= *(\S+)\s*$`)
 	lineNumber, entryCount := 1, 0

@@ -58,8 +58,10 @@ func describeSurplus(status api.Status) string {
 	switch {
 	case status.SurplusCount == 0:
 		return ""
-	case len(status.BlockedCells) > 0:
+	case health.HasBlockedCell(status.BlockedCells):
 		return "; not pruned because:"
+	case len(status.BlockedCells) > 0:
+		return "; waiting for its holders, as is normal after a change of members:"
 	case !status.Voting && status.State == identity.StateActive:
 		return "; no audit has failed, but the node is not voting"
 	}

@@ -183,10 +183,16 @@ type BlockedCell struct {
 	Reason      string       `json:"reason"`
 	// Members are the members of the close group that gave no complete proof.
 	Members []BlockingMember `json:"members"`
+	// IsWaiting reports that the cause is part of normal operation, such as a newcomer that is still copying.
+	IsWaiting bool `json:"waiting,omitempty"`
 }
 
-// BlockingMember is a member that gave no complete proof.
+// ReasonIncomplete is the reason of a BlockingMember that has proved only a part of a batch.
+const ReasonIncomplete = "lacks some of the records"
+
+// BlockingMember is a member that gave no complete proof, receipt or vote.
 type BlockingMember struct {
+	_        struct{}           `cbor:",toarray"`
 	Position placement.Position `json:"position"`
 	Reason   string             `json:"reason"`
 }

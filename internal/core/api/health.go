@@ -88,6 +88,7 @@ type Assessment struct {
 	// NeighborCount is the number of members that share keys with the node.
 	NeighborCount        int                  `json:"neighbor_count"`
 	UnreachableNeighbors []placement.Position `json:"unreachable_neighbors"`
+	RecentRequests       RecentRequests       `json:"recent_requests"`
 }
 
 // NetworkStatus describes the whole archive. Its totals cover the members that reported.
@@ -106,6 +107,9 @@ type NetworkStatus struct {
 	SurplusBytes      int64          `json:"surplus_bytes"`
 	SurplusAgeSeconds int64          `json:"surplus_age_seconds"`
 	BlockedCellCount  int            `json:"blocked_cell_count"`
+	// UnwritableShare is the fraction of all keys whose group has too many members that are full, unreachable or without a disk.
+	UnwritableShare float64        `json:"unwritable_share"`
+	RecentRequests  RecentRequests `json:"recent_requests"`
 	// Nodes has the members that have a problem of their own, in ascending order of position.
 	Nodes []NodeSummary `json:"nodes"`
 }

@@ -11,20 +11,21 @@ type Code string
 
 // The error codes.
 const (
-	CodeBadRequest          Code = "bad_request"
-	CodeHashMismatch        Code = "hash_mismatch"
-	CodeUnauthorized        Code = "unauthorized"
-	CodeForbidden           Code = "forbidden"
-	CodeNotFound            Code = "not_found"
-	CodeUploadTimeout       Code = "upload_timeout"
-	CodeRefused             Code = "refused"
-	CodePreconditionFailed  Code = "precondition_failed"
-	CodeRangeNotSatisfiable Code = "range_not_satisfiable"
-	CodeTooLarge            Code = "too_large"
-	CodeBusy                Code = "busy"
-	CodeInternal            Code = "internal"
-	CodeUnavailable         Code = "unavailable"
-	CodeGroupFull           Code = "group_full"
+	CodeBadRequest           Code = "bad_request"
+	CodeHashMismatch         Code = "hash_mismatch"
+	CodeUnauthorized         Code = "unauthorized"
+	CodeForbidden            Code = "forbidden"
+	CodeNotFound             Code = "not_found"
+	CodeUploadTimeout        Code = "upload_timeout"
+	CodeRefused              Code = "refused"
+	CodePreconditionFailed   Code = "precondition_failed"
+	CodeRangeNotSatisfiable  Code = "range_not_satisfiable"
+	CodeTooLarge             Code = "too_large"
+	CodeUnsupportedMediaType Code = "unsupported_media_type"
+	CodeBusy                 Code = "busy"
+	CodeInternal             Code = "internal"
+	CodeUnavailable          Code = "unavailable"
+	CodeGroupFull            Code = "group_full"
 )
 
 // Error is the body of an error response.

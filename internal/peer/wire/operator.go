@@ -34,6 +34,8 @@ type Report struct {
 	SurplusAgeSeconds                   int64
 	BlockedCellCount                    int
 	BlockedBy                           []placement.Position
+	// RecentRequests is nil in the reply to a probe, and for a member without clients.
+	RecentRequests *api.RecentRequests
 }
 
 // Survey asks for the reports of the members with positions from First to Last, within Timeout.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -24,7 +25,7 @@ const (
 	// A member that is busy or has another view is challenged at most maxFailureCount times in a round.
 	maxFailureCount = 3
 
-	reasonIncomplete = "lacks some of the records"
+	reasonIncomplete = api.ReasonIncomplete
 )
 
 // round is one challenge of a group with one nonce. Proofs of different rounds are never combined. One task owns it.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -66,19 +67,22 @@ func (a *attempt) countStatus(status wire.Status) (count int) {
 	return count
 }
 
-// describe lists the members whose status is not expected. storing has those that have reported their copy of a write.
-func (a *attempt) describe(expected wire.Status, storing ...placement.Position) string {
+// newQuorumError adds to err the members whose status is not expected. storing has those that have reported their copy of a write.
+func (a *attempt) newQuorumError(err error, expected wire.Status, storing ...placement.Position) error {
+	var members []api.BlockingMember
 	var parts []string
 	for index, position := range a.group {
-		if status := a.statuses[index]; slices.Contains(storing, position) {
-			parts = append(parts, fmt.Sprintf("%.8s: still storing the record", position))
-		} else if status == 0 {
-			parts = append(parts, fmt.Sprintf("%.8s: %s", position, wire.StatusNoReply))
-		} else if status != expected {
-			parts = append(parts, fmt.Sprintf("%.8s: %s", position, status))
+		status := cmp.Or(a.statuses[index], wire.StatusNoReply)
+		reason := status.String()
+		if slices.Contains(storing, position) {
+			reason = "still storing the record"
+		} else if status == expected {
+			continue
 		}
+		members = append(members, api.BlockingMember{Position: position, Reason: reason})
+		parts = append(parts, fmt.Sprintf("%.8s: %s", position, reason))
 	}
-	return strings.Join(parts, "; ")
+	return &api.QuorumError{Err: fmt.Errorf("%w (%s)", err, strings.Join(parts, "; ")), Members: members}
 }
 
 // isChangingView reports whether enough members for a quorum have answered, but some of them with another view.

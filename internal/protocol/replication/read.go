@@ -125,8 +125,9 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 			if read.isDownloadLate {
 				return nil, fmt.Errorf("read record %s: %w: a holder has it, but the download did not end in time", key, api.ErrBusy)
 			}
-			return nil, fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent (%s)",
-				key, s.classifyFailure(), read.countStatus(wire.StatusAbsent), quorum.Absent, read.describe(wire.StatusAbsent))
+			failure := fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent",
+				key, s.classifyFailure(), read.countStatus(wire.StatusAbsent), quorum.Absent)
+			return nil, read.newQuorumError(failure, wire.StatusAbsent)
 		}
 	}
 }

@@ -120,8 +120,9 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 		} else if current.isQueued || current.hasResponsiveQuorum(storing) && pending.hasProgressingQuorum() {
 			cause = api.ErrBusy
 		}
-		return api.WriteResult{}, fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members (%s)",
-			item.Key, cause, len(receipts), quorum.Write, len(current.group), current.describe(wire.StatusOK, storing...))
+		failure := fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members",
+			item.Key, cause, len(receipts), quorum.Write, len(current.group))
+		return api.WriteResult{}, current.newQuorumError(failure, wire.StatusOK, storing...)
 	}
 	result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
 	for index := range receipts {

@@ -28,15 +28,36 @@ func parseKey(r *http.Request) (record.Key, error) {
 	return key, nil
 }
 
+// checkPlainBody refuses a body that header declares as a wrapped, encoded or partial file. A record is permanent,
+// and without a key nothing shows that the client intends to store those bytes.
+func checkPlainBody(header http.Header) error {
+	var name string
+	switch encoding := header.Get("Content-Encoding"); {
+	case strings.HasPrefix(strings.ToLower(header.Get("Content-Type")), "multipart/"):
+		name = "Content-Type"
+	case encoding != "" && !strings.EqualFold(encoding, "identity"):
+		name = "Content-Encoding"
+	case header.Get("Content-Range") != "":
+		name = "Content-Range"
+	default:
+		return nil
+	}
+	return newError(schema.CodeUnsupportedMediaType, "%s is %.100q, expected the file's own bytes, as from \"curl --data-binary @FILE\"; "+
+		"to store this body as it is, PUT it to /v1/records/{key}", name, header.Get(name))
+}
+
 func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error) {
 	defer observeDuration(g.metrics.writeDuration, time.Now())
 	var expectedKey record.Key
 	hasKey := r.Method == http.MethodPut
 	if hasKey {
-		if expectedKey, err = parseKey(r); err != nil {
-			discardBody(w, r)
-			return err
-		}
+		expectedKey, err = parseKey(r)
+	} else {
+		err = checkPlainBody(r.Header)
+	}
+	if err != nil {
+		discardBody(w, r)
+		return err
 	}
 	return g.consumeBody(w, r, record.MaxSize, func(body []byte) error {
 		item := record.New(body)

@@ -27,20 +27,21 @@ var (
 )
 
 var statusByCode = map[schema.Code]int{
-	schema.CodeBadRequest:          http.StatusBadRequest,
-	schema.CodeHashMismatch:        http.StatusBadRequest,
-	schema.CodeUnauthorized:        http.StatusUnauthorized,
-	schema.CodeForbidden:           http.StatusForbidden,
-	schema.CodeNotFound:            http.StatusNotFound,
-	schema.CodeUploadTimeout:       http.StatusRequestTimeout,
-	schema.CodeRefused:             http.StatusConflict,
-	schema.CodePreconditionFailed:  http.StatusPreconditionFailed,
-	schema.CodeRangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
-	schema.CodeTooLarge:            http.StatusRequestEntityTooLarge,
-	schema.CodeBusy:                http.StatusTooManyRequests,
-	schema.CodeInternal:            http.StatusInternalServerError,
-	schema.CodeUnavailable:         http.StatusServiceUnavailable,
-	schema.CodeGroupFull:           http.StatusInsufficientStorage,
+	schema.CodeBadRequest:           http.StatusBadRequest,
+	schema.CodeHashMismatch:         http.StatusBadRequest,
+	schema.CodeUnauthorized:         http.StatusUnauthorized,
+	schema.CodeForbidden:            http.StatusForbidden,
+	schema.CodeNotFound:             http.StatusNotFound,
+	schema.CodeUploadTimeout:        http.StatusRequestTimeout,
+	schema.CodeRefused:              http.StatusConflict,
+	schema.CodePreconditionFailed:   http.StatusPreconditionFailed,
+	schema.CodeRangeNotSatisfiable:  http.StatusRequestedRangeNotSatisfiable,
+	schema.CodeTooLarge:             http.StatusRequestEntityTooLarge,
+	schema.CodeUnsupportedMediaType: http.StatusUnsupportedMediaType,
+	schema.CodeBusy:                 http.StatusTooManyRequests,
+	schema.CodeInternal:             http.StatusInternalServerError,
+	schema.CodeUnavailable:          http.StatusServiceUnavailable,
+	schema.CodeGroupFull:            http.StatusInsufficientStorage,
 }
 
 // requestError is an error that the gateway itself has classified.

@@ -100,7 +100,7 @@ func TestMeter(t *testing.T) {
 		{time.Hour, 6000, 0, "[]"},
 		{time.Hour + time.Second, 6000, 50, "[{leave 0 50 0 0}]"},
 	} {
-		if actual := fmt.Sprint(meter.Update(sched.Instant(1).Add(step.elapsed), Work{api.ActivityLeave, step.doneBytes, step.remainingBytes, true})); actual != step.expected {
+		if actual := fmt.Sprint(meter.Update(sched.Instant(1).Add(step.elapsed), Work{api.ActivityLeave, step.doneBytes, step.remainingBytes, true, false})); actual != step.expected {
 			t.Errorf("progress after %v = %s, expected %s", step.elapsed, actual, step.expected)
 		}
 	}
@@ -136,7 +136,7 @@ func TestEvaluateNetworkAgreesWithCountPerCell(t *testing.T) {
 			live := slices.DeleteFunc(slices.Clone(cell.Group), func(position placement.Position) bool { return slices.Contains(positions[:downCount], position) })
 			expectedShares[len(live)] += NewSpan(cell.Range).GetShare()
 		}
-		if actual := EvaluateNetwork(members, reports); actual.LiveCopyShares != expectedShares || actual.Health != expected || len(actual.Nodes) != downCount {
+		if actual := EvaluateNetwork(ring, members, reports); actual.LiveCopyShares != expectedShares || actual.Health != expected || len(actual.Nodes) != downCount {
 			t.Errorf("with %d members down, the status is %+v, expected %s and shares %v", downCount, actual, expected, expectedShares)
 		}
 	}

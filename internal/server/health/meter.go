@@ -22,6 +22,8 @@ type Work struct {
 	DoneBytes, RemainingBytes int64
 	// IsCounter reports that DoneBytes also counts the bytes of earlier activities.
 	IsCounter bool
+	// IsBlocked reports that the latest attempt has failed for all of RemainingBytes.
+	IsBlocked bool
 }
 
 type workSample struct {
@@ -70,6 +72,7 @@ func (m *Meter) Update(now sched.Instant, work Work) []api.Progress {
 }
 
 // isStalled reports whether the activity has not advanced for longer than secondsLeft, or than twice its longest recent pause.
+// A blocked activity is stalled as soon as it stops advancing.
 func (m *Meter) isStalled(current workSample, secondsLeft float64) bool {
 	advanced, longestPause := m.samples[0], time.Duration(0)
 	for _, sample := range m.samples {
@@ -78,5 +81,6 @@ func (m *Meter) isStalled(current workSample, secondsLeft float64) bool {
 		}
 	}
 	pause := current.at.Sub(advanced.at)
-	return current.DoneBytes <= advanced.DoneBytes && pause > minStallDuration && (pause > 2*longestPause || pause.Seconds() > secondsLeft)
+	isOverdue := pause > minStallDuration && (pause > 2*longestPause || pause.Seconds() > secondsLeft)
+	return current.DoneBytes <= advanced.DoneBytes && (isOverdue || current.IsBlocked && pause > minSampleInterval)
 }

@@ -33,7 +33,26 @@ type neighbor struct {
 	hasReport    bool
 	held         Spans
 	isDiskFailed bool
+	isFull       bool
 	version      string
+}
+
+// getWriteRefusal returns the status with which the neighbor is expected to fail a write, or wire.StatusOK.
+func (n *neighbor) getWriteRefusal() wire.Status {
+	switch {
+	case n.failureCount >= downFailureCount:
+		return wire.StatusNoReply
+	case n.isDiskFailed:
+		return wire.StatusDiskFailed
+	case n.isFull:
+		return wire.StatusFull
+	}
+	return wire.StatusOK
+}
+
+// setProblems stores what the problems of a member say about its disk.
+func (n *neighbor) setProblems(codes []api.ProblemCode) {
+	n.isDiskFailed, n.isFull = slices.Contains(codes, CodeDiskFailed), slices.Contains(codes, CodeFull)
 }
 
 type trackedCell struct {
@@ -51,6 +70,7 @@ type Tracker struct {
 	// Congestion is rpc.Client.GetCongestion. Probes that time out in an overloaded network cause follow-ups, which must not add to the overload.
 	Congestion time.Duration
 
+	self      neighbor
 	round     int
 	cells     []trackedCell
 	neighbors map[placement.Position]*neighbor
@@ -61,6 +81,7 @@ type Tracker struct {
 // SetCells replaces the cells of the node at self. drawInt returns a random integer below its argument.
 func (t *Tracker) SetCells(self placement.Position, cells []placement.Cell, drawInt func(int) int) {
 	known := t.neighbors
+	t.self.position = self
 	t.cells, t.neighbors = make([]trackedCell, len(cells)), map[placement.Position]*neighbor{}
 	for index, cell := range cells {
 		t.cells[index] = trackedCell{span: NewSpan(cell.Range), includesSelf: cell.Group.Contains(self)}
@@ -79,8 +100,28 @@ func (t *Tracker) SetCells(self placement.Position, cells []placement.Cell, draw
 	t.order = slices.DeleteFunc(t.order, func(member *neighbor) bool { return t.neighbors[member.position] == nil })
 }
 
-// countMembers returns how many members of the cell work, and its keys by the number of those that hold them. The node itself has held.
-func (c *trackedCell) countMembers(held Spans) (workingCount int, shares api.CopyShares) {
+// SetOwnProblems tells the tracker whether the node itself accepts writes.
+func (t *Tracker) SetOwnProblems(codes []api.ProblemCode) { t.self.setProblems(codes) }
+
+// findWriteRefusals reports whether cell has a write quorum, and returns its members that accept no writes.
+func (t *Tracker) findWriteRefusals(cell trackedCell) (refusing []*neighbor, isWritable bool) {
+	memberCount := len(cell.others)
+	if cell.includesSelf {
+		memberCount++
+		if t.self.getWriteRefusal() != wire.StatusOK {
+			refusing = append(refusing, &t.self)
+		}
+	}
+	for _, member := range cell.others {
+		if member.getWriteRefusal() != wire.StatusOK {
+			refusing = append(refusing, member)
+		}
+	}
+	return refusing, memberCount-len(refusing) >= quorum.Write
+}
+
+// countLiveCopies returns the keys of the cell by the number of working members that hold them. The node itself has held.
+func (c *trackedCell) countLiveCopies(held Spans) api.CopyShares {
 	holdings, wholeCell := make([]Spans, 0, quorum.GroupSize), Spans{c.span}
 	if c.includesSelf {
 		holdings = append(holdings, held)
@@ -94,7 +135,7 @@ func (c *trackedCell) countMembers(held Spans) (workingCount int, shares api.Cop
 			holdings = append(holdings, wholeCell)
 		}
 	}
-	return len(holdings), countCopies(c.span, holdings)
+	return countCopies(c.span, holdings)
 }
 
 // StartRound returns the neighbors to probe now. isStalled reports whether other requests to a member are going unanswered.
@@ -105,7 +146,7 @@ func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool
 	isSuspect := map[*neighbor]bool{}
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
-		_, shares := cell.countMembers(held)
+		shares := cell.countLiveCopies(held)
 		if shares.SumBelow(quorum.Write+1) > 0 || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount >= downFailureCount || member.isDiskFailed }) {
 			for _, member := range cell.others {
 				isSuspect[member] = true
@@ -137,7 +178,7 @@ func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, rep
 	}
 	if report != nil {
 		member.hasReport, member.held, member.version = true, UnpackSpans(report.Held), report.Version
-		member.isDiskFailed = slices.Contains(report.Problems, CodeDiskFailed)
+		member.setProblems(report.Problems)
 	}
 }
 
@@ -153,7 +194,9 @@ func (t *Tracker) GetVersion(position placement.Position) string {
 type Coverage struct {
 	LiveCopyShares  api.CopyShares
 	UnwritableShare float64
-	NeighborCount   int
+	// WriteBlockers are the members that cause UnwritableShare.
+	WriteBlockers []api.BlockingMember
+	NeighborCount int
 	// Down is in ascending order.
 	Down []placement.Position
 	// IsIsolated reports that neighbors are down, and that all of them or isolationSampleCount have failed since the last round with an answer.
@@ -178,13 +221,23 @@ func (t *Tracker) ComputeCoverage(held Spans) Coverage {
 	}
 	slices.SortFunc(coverage.Down, placement.Position.Compare)
 	coverage.IsIsolated = len(coverage.Down) > 0 && silentCount >= min(len(t.order), isolationSampleCount)
+	isBlocker := map[*neighbor]bool{}
 	for _, cell := range t.cells {
-		workingCount, shares := cell.countMembers(held)
-		for copyCount, share := range shares {
+		for copyCount, share := range cell.countLiveCopies(held) {
 			coverage.LiveCopyShares[copyCount] += share
 		}
-		if totalShare += cell.span.GetShare(); workingCount < quorum.Write {
-			coverage.UnwritableShare += cell.span.GetShare()
+		totalShare += cell.span.GetShare()
+		refusing, isWritable := t.findWriteRefusals(cell)
+		if isWritable {
+			continue
+		}
+		coverage.UnwritableShare += cell.span.GetShare()
+		for _, member := range refusing {
+			if !isBlocker[member] {
+				isBlocker[member] = true
+				blocker := api.BlockingMember{Position: member.position, Reason: member.getWriteRefusal().String()}
+				coverage.WriteBlockers = append(coverage.WriteBlockers, blocker)
+			}
 		}
 	}
 	if totalShare > 0 {

@@ -20,14 +20,15 @@ const (
 	minSafeCopyCount = 3
 )
 
-// EvaluateNetwork returns the status of a network with the present members, from the reports of a survey.
-func EvaluateNetwork(members []*identity.Member, reports []wire.Report) api.NetworkStatus {
+// EvaluateNetwork returns the status of a network with the present members on ring, from the reports of a survey.
+func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports []wire.Report) api.NetworkStatus {
 	reportByPosition := make(map[placement.Position]*wire.Report, len(reports))
 	for index := range reports {
 		reportByPosition[reports[index].Position] = &reports[index]
 	}
 	status := api.NetworkStatus{MemberCount: len(members), VersionCounts: map[string]int{}, Nodes: []api.NodeSummary{}}
-	var holdings []Spans
+	var holdings, refusals []Spans
+	var uploads, reads []api.RequestOutcomes
 	for _, member := range members {
 		report := reportByPosition[member.Position()]
 		if report == nil {
@@ -48,6 +49,12 @@ func EvaluateNetwork(members []*identity.Member, reports []wire.Report) api.Netw
 			status.Nodes = append(status.Nodes, summary)
 		}
 		holdings = append(holdings, UnpackSpans(report.Held))
+		if slices.ContainsFunc(summary.Problems, preventsWrites) {
+			refusals = append(refusals, NewSpans(ring.FindResponsibility(report.Position)))
+		}
+		if requests := report.RecentRequests; requests != nil {
+			uploads, reads = append(uploads, requests.Uploads), append(reads, requests.Reads)
+		}
 		status.UsedBytes += report.UsedBytes
 		status.CapacityBytes += report.CapacityBytes
 		status.SurplusCount += report.SurplusCount
@@ -56,13 +63,28 @@ func EvaluateNetwork(members []*identity.Member, reports []wire.Report) api.Netw
 		status.BlockedCellCount += report.BlockedCellCount
 	}
 	status.LiveCopyShares = countCopies(Span{End: pointCount}, holdings)
+	status.UnwritableShare = 1 - countCopies(Span{End: pointCount}, refusals).SumBelow(quorum.MaxMissing+1)
+	status.RecentRequests = api.RecentRequests{Uploads: sumOutcomes(uploads), Reads: sumOutcomes(reads)}
 	status.Health, status.Summary = judgeNetwork(&status)
+	var failures problemList
+	failures.addRequestFailures(status.RecentRequests)
+	for _, problem := range failures {
+		status.Summary += " " + problem.Summary
+		if problem.Health.GetSeverity() > status.Health.GetSeverity() {
+			status.Health = problem.Health
+		}
+	}
 	return status
+}
+
+func preventsWrites(code api.ProblemCode) bool {
+	return code == CodeUnreachable || code == CodeDiskFailed || code == CodeFull
 }
 
 // isAboutOthers reports whether code describes a node's neighbors, which a survey observes directly.
 func isAboutOthers(code api.ProblemCode) bool {
-	return code == CodeNoQuorum || code == CodeFewCopies || code == CodeNeighborsDown
+	return code == CodeNoQuorum || code == CodeFewCopies || code == CodeNeighborsDown ||
+		code == CodeUploadsFailing || code == CodeReadsFailing
 }
 
 func judgeNetwork(status *api.NetworkStatus) (api.Health, string) {
@@ -79,15 +101,20 @@ func judgeNetwork(status *api.NetworkStatus) (api.Health, string) {
 	if lowShare > 0 {
 		summary = fmt.Sprintf("%s of all keys have fewer than %d live copies, and the fewest is %d.", FormatShare(lowShare), quorum.Write, fewestCount)
 	}
+	if status.UnwritableShare > 0 {
+		summary += fmt.Sprintf(" Uploads fail for %s of all keys, because too many of their holders are full, unreachable or without a disk.",
+			FormatShare(status.UnwritableShare))
+	}
+	degradedShare := max(lowShare, status.UnwritableShare)
 	if unhealthyCount > 0 {
 		summary += fmt.Sprintf(" Members that need attention or did not report: %d of %d.", unhealthyCount, status.MemberCount)
 	}
 	switch {
 	case hasPossibleLoss:
 		return api.HealthCritical, summary + " Absent members may have the only copies of some records."
-	case lowShare > criticalKeyShare || fewestCount < minSafeCopyCount:
+	case degradedShare > criticalKeyShare || fewestCount < minSafeCopyCount:
 		return api.HealthCritical, summary
-	case lowShare > warningKeyShare || float64(unhealthyCount) > warningMemberShare*float64(status.MemberCount):
+	case degradedShare > warningKeyShare || float64(unhealthyCount) > warningMemberShare*float64(status.MemberCount):
 		return api.HealthWarning, summary
 	}
 	return api.HealthOK, summary

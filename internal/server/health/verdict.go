@@ -23,6 +23,8 @@ const (
 	CodeNoLease           api.ProblemCode = "no_lease"
 	CodeNoSupport         api.ProblemCode = "no_support"
 	CodeNoQuorum          api.ProblemCode = "no_quorum"
+	CodeUploadsFailing    api.ProblemCode = "uploads_failing"
+	CodeReadsFailing      api.ProblemCode = "reads_failing"
 	CodeFewCopies         api.ProblemCode = "few_copies"
 	CodeNeighborsDown     api.ProblemCode = "neighbors_down"
 	CodeFull              api.ProblemCode = "full"
@@ -65,8 +67,10 @@ type Observation struct {
 	LacksAddress bool
 	// IsIsolated reports that no neighbor answers.
 	IsIsolated bool
-	// UnwritableShare is the fraction of the node's keys whose group has less than a write quorum of working members.
+	// UnwritableShare is the fraction of the node's keys whose group has less than a write quorum of members that accept writes.
 	UnwritableShare float64
+	// WriteBlockers is as in Coverage.
+	WriteBlockers []api.BlockingMember
 	// FewCopiesDuration is for how long HasFewCopies has been true.
 	FewCopiesDuration time.Duration
 	// IsFull reports that the node refuses uploads for lack of space.
@@ -125,6 +129,7 @@ func Evaluate(o Observation) (api.Health, []api.Problem) {
 		problems.add(CodeNoAddress, api.HealthOK, "This node starts its copy once other nodes can connect to it.", noAction)
 	}
 	problems.addCopies(o)
+	problems.addRequestFailures(o.Status.RecentRequests)
 	problems.addStorage(o)
 	if len(problems) == 0 {
 		return api.HealthOK, problems
@@ -196,7 +201,8 @@ func (l *problemList) addCopies(o Observation) {
 	case o.IsIsolated:
 	case o.UnwritableShare > 0:
 		l.add(CodeNoQuorum, api.HealthCritical,
-			fmt.Sprintf("%sUploads fail for %s of its keys, and %s have fewer than %d live copies.", cause, FormatShare(o.UnwritableShare), FormatShare(lowShare), quorum.Write),
+			fmt.Sprintf("%sUploads fail for %s of its keys, and %s have fewer than %d live copies.%s",
+				cause, FormatShare(o.UnwritableShare), FormatShare(lowShare), quorum.Write, formatResponsibleMembers(o.WriteBlockers)),
 			keepRunning+"If this lasts for over 15 minutes, tell the network's authority.")
 	case HasFewCopies(shares) && (downCount > 0 || o.FewCopiesDuration >= copyGracePeriod):
 		l.add(CodeFewCopies, api.HealthWarning,
@@ -211,7 +217,8 @@ func (l *problemList) addStorage(o Observation) {
 	status := o.Status
 	if o.IsFull {
 		*l = slices.DeleteFunc(*l, func(problem api.Problem) bool { return problem.Code == CodeFull })
-		l.add(CodeFull, api.HealthWarning, "This node is full and refuses new records, which get one copy less. Any remaining space is reserved for repairs and logs.", fullAdvice)
+		l.add(CodeFull, api.HealthWarning, "This node is full and refuses new records. An upload fails if 3 of its 7 holders refuse it. "+
+			"Any remaining space is reserved for repairs and logs.", fullAdvice)
 	}
 	if count := status.DamagedCount + status.WantedCount; count > 0 {
 		summary := fmt.Sprintf("Records that are damaged or missing on this node: %d.", count)
@@ -221,11 +228,11 @@ func (l *problemList) addStorage(o Observation) {
 		l.add(CodeDamagedRecords, api.HealthWarning, summary, "If the number keeps growing, check the disk.")
 	}
 	summary, advice := "Some surplus is kept, because too few other nodes have proved that they have it.", "No record is at risk. Tell the network's authority which members block it."
-	if index := slices.IndexFunc(status.BlockedCells, func(cell api.BlockedCell) bool { return len(cell.Members) == 0 }); index >= 0 {
+	if index := slices.IndexFunc(status.BlockedCells, func(cell api.BlockedCell) bool { return len(cell.Members) == 0 && !cell.IsWaiting }); index >= 0 {
 		summary, advice = "Some surplus is kept: "+status.BlockedCells[index].Reason+".", "No record is at risk. Pruning resumes once that cause is removed."
 	}
 	switch {
-	case len(status.BlockedCells) == 0:
+	case !HasBlockedCell(status.BlockedCells):
 	case o.IsSurplusOverdue:
 		l.add(CodePruningBlocked, api.HealthWarning, summary, advice)
 	default:

@@ -71,7 +71,8 @@ type Service struct {
 	// relayCount is the number of surveys that the node is relaying.
 	relayCount atomic.Int32
 	// cachedReport, unless nil, answers the probes of neighbors.
-	cachedReport atomic.Pointer[transport.Message]
+	cachedReport   atomic.Pointer[transport.Message]
+	uploads, reads health.RequestCounter
 
 	mutex    sync.Mutex // protects the fields below
 	tracker  health.Tracker
@@ -130,16 +131,21 @@ func (s *Service) assessNode() Snapshot {
 	status.Assessment = api.Assessment{
 		Progress: s.measureProgress(&snapshot, now), Version: s.Version, FreedBytes: s.totals.update(status), SurplusAgeSeconds: int64(surplusAge.Seconds()),
 		LiveCopyShares: coverage.LiveCopyShares, NeighborCount: coverage.NeighborCount, UnreachableNeighbors: append([]placement.Position{}, coverage.Down...),
+		RecentRequests: api.RecentRequests{Uploads: s.uploads.GetOutcomes(now), Reads: s.reads.GetOutcomes(now)},
+	}
+	isSurplusOverdue := surplusAge > s.Network.Scale(reclaimTimeout)
+	for index, cell := range status.BlockedCells {
+		status.BlockedCells[index].IsWaiting = !isSurplusOverdue && health.HasTransientCause(cell)
 	}
 	if status.FreedBytes > s.freedBytes {
 		s.fullUntil, s.freedBytes = 0, status.FreedBytes
 	}
 	status.Health, status.Problems = health.Evaluate(health.Observation{
 		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt), UnsupportedDuration: now.Sub(s.supportedAt),
-		LacksAddress: snapshot.LacksAddress,
-		IsIsolated:   coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
+		LacksAddress: snapshot.LacksAddress, WriteBlockers: coverage.WriteBlockers,
+		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
 		IsFull:           now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
-		IsSurplusOverdue: surplusAge > s.Network.Scale(reclaimTimeout), MissingDeletionCount: s.GetMissingDeletionCount(),
+		IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),
 	})
 	return snapshot
 }

@@ -34,7 +34,7 @@ func (s *Service) runProbes() {
 			view = snapshot.View
 			s.trackCells(view)
 		}
-		s.probeNeighbors(view, health.NewSpans(snapshot.Held.Add(snapshot.PreviouslyHeld...)), snapshot.IsCatchingUp)
+		s.probeNeighbors(&snapshot)
 		logged = s.logChanges(s.GetStatus(), logged)
 		sched.Sleep(s.Runtime, nextRoundAt.Sub(s.Runtime.Now()))
 	}
@@ -52,9 +52,11 @@ func (s *Service) trackCells(view *membership.View) {
 }
 
 // probeNeighbors runs one round, and updates the coverage and the estimate of the archive's size.
-func (s *Service) probeNeighbors(view *membership.View, held health.Spans, isCatchingUp bool) {
+func (s *Service) probeNeighbors(snapshot *Snapshot) {
+	view, held := snapshot.View, health.NewSpans(snapshot.Held.Add(snapshot.PreviouslyHeld...))
 	s.mutex.Lock()
-	s.tracker.IsCatchingUp, s.tracker.Congestion = isCatchingUp, s.Client.GetCongestion()
+	s.tracker.SetOwnProblems(listProblemCodes(snapshot.Status.Problems))
+	s.tracker.IsCatchingUp, s.tracker.Congestion = snapshot.IsCatchingUp, s.Client.GetCongestion()
 	positions := s.tracker.StartRound(held, func(position placement.Position) bool { return s.Client.GetHealth(view.GetMember(position)).IsStalled })
 	s.mutex.Unlock()
 	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout), view.GetMembers(positions)
@@ -81,25 +83,39 @@ func (s *Service) probeNeighbors(view *membership.View, held health.Spans, isCat
 }
 
 // HandleGetReport answers wire.MethodGetReport.
-func (s *Service) HandleGetReport() transport.Message { return s.buildReport(new(s.assessNode())) }
+func (s *Service) HandleGetReport() transport.Message {
+	snapshot := s.assessNode()
+	report, requests := s.buildReport(&snapshot), &snapshot.Status.RecentRequests
+	if requests.Uploads.SuccessCount+requests.Uploads.FailureCount+requests.Reads.SuccessCount+requests.Reads.FailureCount > 0 {
+		report.RecentRequests = requests
+	}
+	return wire.Encode(wire.StatusOK, report)
+}
 
 // HandleProbe answers wire.MethodProbe. A synchronized node builds one report per round, however many neighbors ask.
 func (s *Service) HandleProbe() transport.Message {
 	if report := s.cachedReport.Load(); report != nil {
 		return *report
 	}
-	return s.HandleGetReport()
+	return wire.Encode(wire.StatusOK, s.buildReport(new(s.assessNode())))
 }
 
 func (s *Service) cacheReport(snapshot *Snapshot) {
 	if snapshot.Status.Synchronized && len(snapshot.Pending) == 0 {
-		s.cachedReport.Store(new(s.buildReport(snapshot)))
+		s.cachedReport.Store(new(wire.Encode(wire.StatusOK, s.buildReport(snapshot))))
 	} else {
 		s.cachedReport.Store(nil)
 	}
 }
 
-func (s *Service) buildReport(snapshot *Snapshot) transport.Message {
+func listProblemCodes(problems []api.Problem) (codes []api.ProblemCode) {
+	for _, problem := range problems {
+		codes = append(codes, problem.Code)
+	}
+	return codes
+}
+
+func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 	status := &snapshot.Status
 	report := wire.Report{
 		Position: status.Position, Health: status.Health, Version: status.Version,
@@ -107,9 +123,7 @@ func (s *Service) buildReport(snapshot *Snapshot) transport.Message {
 		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
 	}
 	_, report.HeldBytes = s.countRecords(snapshot.Held)
-	for _, problem := range status.Problems {
-		report.Problems = append(report.Problems, problem.Code)
-	}
+	report.Problems = listProblemCodes(status.Problems)
 	for _, cell := range status.BlockedCells {
 		for _, member := range cell.Members {
 			if len(report.BlockedBy) < quorum.GroupSize && !slices.Contains(report.BlockedBy, member.Position) {
@@ -117,5 +131,5 @@ func (s *Service) buildReport(snapshot *Snapshot) transport.Message {
 			}
 		}
 	}
-	return wire.Encode(wire.StatusOK, &report)
+	return &report
 }

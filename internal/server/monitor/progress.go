@@ -44,6 +44,7 @@ func (s *Service) countRecords(keys record.RangeSet) (totalCount, totalBytes int
 func (s *Service) measureProgress(snapshot *Snapshot, now sched.Instant) []api.Progress {
 	status := &snapshot.Status
 	outbound := health.Work{Activity: api.ActivityReclaim, DoneBytes: status.Counters.PrunedBytes, RemainingBytes: status.SurplusBytes, IsCounter: true}
+	outbound.IsBlocked = health.IsAllSurplusBlocked(status)
 	if status.State == identity.StateLeaving {
 		outbound.Activity = api.ActivityLeave
 	}

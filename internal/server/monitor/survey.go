@@ -30,7 +30,7 @@ const (
 // SurveyNetwork asks every present member for its report, through a tree of relays, and returns within surveyTimeout.
 func (s *Service) SurveyNetwork() api.NetworkStatus {
 	members := slices.DeleteFunc(s.ListMembers(), func(member *identity.Member) bool { return !member.IsPresent() })
-	return health.EvaluateNetwork(members, s.collectReports(members, s.Runtime.Now().Add(surveyTimeout)))
+	return health.EvaluateNetwork(s.TakeSnapshot().View.Ring, members, s.collectReports(members, s.Runtime.Now().Add(surveyTimeout)))
 }
 
 // HandleSurvey answers wire.MethodSurvey.

@@ -15,6 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
@@ -52,6 +53,7 @@ func TestSurveyCoversNetwork(t *testing.T) {
 			})
 			root = service
 		}
+		root.TakeSnapshot = func() Snapshot { return Snapshot{View: &membership.View{Ring: placement.NewRings(1, nil)}} }
 		var status api.NetworkStatus
 		var elapsed time.Duration
 		root.Runtime.Go(func() { status, elapsed = root.SurveyNetwork(), scheduler.Now() })

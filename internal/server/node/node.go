@@ -172,12 +172,16 @@ func (n *Node) checkCapacity() error {
 
 // WriteRecord implements api.Node.
 func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
-	return n.replication.WriteRecord(item)
+	result, err := n.replication.WriteRecord(item)
+	n.monitor.RecordUpload(err)
+	return result, err
 }
 
 // ReadRecord implements api.Node.
 func (n *Node) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
-	return n.replication.ReadRecord(key, admit)
+	data, err := n.replication.ReadRecord(key, admit)
+	n.monitor.RecordRead(err)
+	return data, err
 }
 
 // CheckCopies implements api.Node.

@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -56,6 +57,15 @@ func (i Importer) Import(ctx context.Context, path string) (cid.Cid, error) {
 	return root.Cid(), nil
 }
 
+// ImportStream stores content as one file and returns its CID.
+func (i Importer) ImportStream(content io.Reader) (cid.Cid, error) {
+	root, err := importContent(&blockService{store: i.Store}, content)
+	if err != nil {
+		return cid.Undef, err
+	}
+	return root.Cid(), nil
+}
+
 func (i Importer) importEntry(ctx context.Context, path string, entryType fs.FileMode, depth int) (ipld.Node, error) {
 	if depth > maxDepth {
 		return nil, fmt.Errorf("%q is nested deeper than the limit of %d directories", path, maxDepth)
@@ -78,8 +88,12 @@ func importFile(service *blockService, path string) (ipld.Node, error) {
 		return nil, err
 	}
 	defer file.Close()
+	return importContent(service, file)
+}
+
+func importContent(service *blockService, content io.Reader) (ipld.Node, error) {
 	parameters := helpers.DagBuilderParams{Dagserv: service, Maxlinks: fileLinkCount, RawLeaves: true, CidBuilder: merkledag.V1CidPrefix()}
-	builder, err := parameters.New(chunker.NewSizeSplitter(file, ChunkBytes))
+	builder, err := parameters.New(chunker.NewSizeSplitter(content, ChunkBytes))
 	if err != nil {
 		return nil, err
 	}

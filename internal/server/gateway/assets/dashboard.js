@@ -121,13 +121,17 @@ function renderSurplus({ status, surplus_history: samples }) {
     createLabel(left, bottom + 18, "start", formatTime(firstTime)), createLabel(right, bottom + 18, "end", formatTime(lastTime)));
 }
 
+const listBlockedCells = (status) => status.blocked_cells.filter((cell) => !cell.waiting);
+
 function renderPruning({ status }) {
   let summary = "Nothing to prune: every stored record is in this node's range.";
-  if (status.blocked_cells.length) summary = "Pruning is blocked for the keys below. They are kept until 6 of their 7 holders prove possession.";
+  if (listBlockedCells(status).length) summary = "Pruning is blocked for the keys below. They are kept until 6 of their 7 holders prove possession.";
+  else if (status.blocked_cells.length) summary = "Pruning waits for the holders of the keys below, as is normal after a change of members.";
   else if (status.surplus_count) summary = `${formatCount(status.surplus_count)} surplus records are queued for proofs. No attempt has failed.`;
   setContent("pruning-summary", summary);
   const omittedCount = status.blocked_cells.length - maxListedCellCount;
-  setContent("blocked-cells", status.blocked_cells.slice(0, maxListedCellCount).map((cell) => createHtml("li", {},
+  const cells = [...listBlockedCells(status), ...status.blocked_cells.filter((cell) => cell.waiting)];
+  setContent("blocked-cells", cells.slice(0, maxListedCellCount).map((cell) => createHtml("li", {},
     `${formatCount(cell.record_count)} records in `, createRange(cell.range), `: ${cell.reason}`,
     (cell.members ?? []).map((member) => createHtml("div", {}, createId(member.position, "blocking"), ` ${member.reason}`)),
   )), omittedCount > 0 ? createHtml("li", {}, `and ${formatCount(omittedCount)} more ranges`) : []);
@@ -157,7 +161,7 @@ function renderRing({ status, ring_index: ringIndex, neighbors }) {
     const points = Array.from({ length: 129 }, (_, index) => computePoint(start + (Math.max(end - start, 0) * index) / 128, ringRadius));
     return createSvg("polyline", { class: className, points: points.join(" ") });
   };
-  const blockingPositions = new Set(status.blocked_cells.flatMap((cell) => cell.members ?? []).map((member) => member.position));
+  const blockingPositions = new Set(listBlockedCells(status).flatMap((cell) => cell.members ?? []).map((member) => member.position));
   const selectClass = ({ position, state }) =>
     position === status.position ? "self" : status.unreachable_neighbors.includes(position) ? "unreachable" : blockingPositions.has(position) ? "blocking" : state;
 

@@ -216,6 +216,18 @@ paths:
                   health: &health {type: string, enum: [ok, warning, critical]}
                   summary: {type: string}
                   live_copy_shares: &shares {type: array, description: The fractions of the keys with 0 to 7 live copies., items: {type: number}}
+                  unwritable_share: {type: number, description: The fraction of the keys whose uploads fail.}
+                  recent_requests: &requests
+                    type: object
+                    description: The requests of clients in the last minute, and the members that caused the most failures.
+                    properties:
+                      uploads: &outcomes
+                        type: object
+                        properties:
+                          success_count: *count
+                          failure_count: *count
+                          members: {type: array, items: {type: object, properties: {position: *hex, reason: {type: string}}}}
+                      reads: *outcomes
                   member_count: *count
                   unreachable_count: *count
                   unsurveyed_count: *count
@@ -270,7 +282,7 @@ components:
     adminToken: {type: http, scheme: bearer, description: The file admin.token of the data directory.}
   requestBodies:
     Record:
-      description: Up to 4,194,304 bytes. The Content-Type is ignored.
+      description: Up to 4,194,304 bytes. A POST refuses a multipart type, a Content-Encoding and a Content-Range.
       content: *binary
   responses:
     Saved:
@@ -296,7 +308,7 @@ components:
     Error:
       description: >-
         400 bad_request or hash_mismatch; 401 unauthorized; 403 forbidden; 404 not_found; 408 upload_timeout;
-        409 refused; 413 too_large; 429 busy; 500 internal; 503 unavailable; 507 group_full.
+        409 refused; 413 too_large; 415 unsupported_media_type; 429 busy; 500 internal; 503 unavailable; 507 group_full.
       headers:
         Retry-After: {description: "Seconds to wait, with 429 and 503.", schema: {type: integer}}
       content:
@@ -305,7 +317,7 @@ components:
             type: object
             required: [code, error]
             properties:
-              code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, precondition_failed, range_not_satisfiable, too_large, busy, internal, unavailable, group_full]}
+              code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, precondition_failed, range_not_satisfiable, too_large, unsupported_media_type, busy, internal, unavailable, group_full]}
               error: {type: string}
   schemas:
     Hex256: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A key or a position.}
@@ -356,6 +368,7 @@ components:
         freed_bytes: *count
         surplus_age_seconds: *count
         live_copy_shares: *shares
+        recent_requests: *requests
         neighbor_count: *count
         unreachable_neighbors: {type: array, items: *hex}
         synchronized: {type: boolean}
@@ -385,4 +398,5 @@ components:
               range: {$ref: "#/components/schemas/Range"}
               record_count: *count
               reason: {type: string}
+              waiting: {type: boolean, description: The holders are only catching up after a change of members.}
               members: {type: array, nullable: true, items: {type: object, properties: {position: *hex, reason: {type: string}}}}

@@ -1,0 +1,90 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
+)
+
+// importNote explains a checksum that is not a record, to a user who has named no tree.
+const importNote = `note: "fenwick import" stores a file above 256 KiB as blocks, which its checksum cannot find; ` +
+	"check its CID, or pass that as --cid"
+
+var errOtherContent = errors.New("the imported file does not have the manifest's checksum")
+
+// importedTree has the files of a manifest that Import has stored as blocks. Check and Restore both find them
+// through it, so that a check passes only what a restore with the same arguments can write.
+type importedTree struct {
+	fetch tree.Fetch
+	root  cid.Cid
+}
+
+// openImportedTree resolves source, "CID" or "CID/PATH". It returns nil if source is empty.
+func openImportedTree(ctx context.Context, gateway *client.Client, source string) (*importedTree, error) {
+	if source == "" {
+		return nil, nil
+	}
+	root, names, err := tree.ParsePath(trimSource(source))
+	if err != nil {
+		return nil, fmt.Errorf("--cid: %w", err)
+	}
+	entry, err := tree.Resolve(ctx, gateway.Get, root, names...)
+	if err != nil {
+		return nil, fmt.Errorf("--cid: %w", err)
+	}
+	return &importedTree{gateway.Get, entry.CID}, nil
+}
+
+// findFile returns the file at the longest suffix of name that the tree has: a manifest's names may start with the imported path.
+func (t *importedTree) findFile(ctx context.Context, name string) (tree.Entry, error) {
+	names := strings.Split(path.Clean("/"+name), "/")[1:]
+	for index := range len(names) + 1 {
+		entry, err := tree.Resolve(ctx, t.fetch, t.root, names[index:]...)
+		if err == nil && entry.Kind == tree.KindFile || err != nil && !errors.Is(err, tree.ErrNoEntry) {
+			return entry, err
+		}
+	}
+	return tree.Entry{}, fmt.Errorf("%w: the checksum is not a record, and %s has no file %q", tree.ErrNoEntry, t.root, name)
+}
+
+// copyVerified writes the content of file to destination, and then fails unless it has checksum.
+func copyVerified(ctx context.Context, destination io.Writer, file tree.Entry, checksum client.Key) error {
+	digest := sha256.New()
+	if err := file.CopyTo(ctx, io.MultiWriter(destination, digest)); err != nil {
+		return err
+	}
+	if actual := client.Key(digest.Sum(nil)); actual != checksum {
+		return fmt.Errorf("%w: its SHA-256 is %s", errOtherContent, actual)
+	}
+	return nil
+}
+
+// listBlockKeys returns the blocks of the file name, which must have checksum. It downloads the file to verify that,
+// unless one of localPaths has that checksum and the same blocks.
+func (t *importedTree) listBlockKeys(ctx context.Context, name string, checksum client.Key, localPaths []string) ([]client.Key, error) {
+	file, err := t.findFile(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	var keys []client.Key
+	err = tree.WalkBlocks(ctx, t.fetch, file.CID, name, func(blocks tree.Blocks) error {
+		keys = blocks.Keys
+		return blocks.Err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if localKeys := computeBlockKeys(ctx, localPaths, checksum); localKeys != nil && localKeys[0] == keys[0] {
+		return keys, nil
+	}
+	return keys, copyVerified(ctx, io.Discard, file, checksum)
+}

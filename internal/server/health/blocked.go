@@ -1,0 +1,40 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+// transientReasons are the reasons of a working member that gives no proof just after a change of members.
+var transientReasons = []string{
+	wire.StatusViewMismatch.String(), wire.StatusNotVoting.String(), wire.StatusUnknownPeer.String(), wire.StatusBusy.String(),
+	api.ReasonIncomplete,
+}
+
+// HasTransientCause reports whether cell has a proof quorum once the members that are catching up have finished.
+func HasTransientCause(cell api.BlockedCell) bool {
+	faultyCount := 0
+	for _, member := range cell.Members {
+		if !slices.Contains(transientReasons, member.Reason) {
+			faultyCount++
+		}
+	}
+	return faultyCount < len(cell.Members) && faultyCount <= quorum.GroupSize-quorum.Proof
+}
+
+// HasBlockedCell reports whether one of cells is not merely waiting.
+func HasBlockedCell(cells []api.BlockedCell) bool {
+	return slices.ContainsFunc(cells, func(cell api.BlockedCell) bool { return !cell.IsWaiting })
+}
+
+// IsAllSurplusBlocked reports whether the latest attempt has failed for every surplus record of status.
+func IsAllSurplusBlocked(status *api.Status) bool {
+	var blockedCount int64
+	for _, cell := range status.BlockedCells {
+		blockedCount += cell.RecordCount
+	}
+	return blockedCount >= status.SurplusCount
+}
