@@ -35,6 +35,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Leases while half of a network is unreachable](decisions/lease-quorum.md)
 - [An eviction needs witnesses](decisions/eviction-witnesses.md)
 - [Recovering the authority's ledger](decisions/authority-recovery.md)
+- [Recovering a network from the authority's ledger](decisions/network-recovery.md)
 
 ## Voting, and wrong "not found" answers
 
@@ -268,10 +269,10 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A failed large read counted itself as load](bugs/failed-read-counted-itself-as-load.md)
 - [Two filtered addresses kept a joiner with an open port joining](bugs/filtered-addresses-block-a-join.md)
 - [A finished leave with corrupt copies was shown as a failure](bugs/finished-leave-shown-as-critical.md)
-- [Open: founders with `first-start` answer 404 for the records of stopped members](bugs/first-start-forgets-later-members.md)
+- [Founders with `first-start` answer 404 for the records of stopped members](bugs/first-start-forgets-later-members.md)
 - [The steps of the `first-start` recovery undid revocations](bugs/first-start-forgets-revocations.md)
 - [After the `first-start` recovery, a member that had rejoined leaves again](bugs/first-start-repeats-a-leave.md)
-- [Open: after the loss of every table, `first-start` waits for founders that have left](bugs/first-start-with-departed-founders.md)
+- [After the loss of every table, `first-start` waits for founders that have left](bugs/first-start-with-departed-founders.md)
 - [`admit --position` put a small node on one ring too many](bugs/fixed-position-adds-ring.md)
 - [Open: a dishonest member that keeps changing its state stops pruning in its groups](bugs/flapping-member-stops-pruning.md)
 - [`fetch` took a forked log of the same size for unchanged](bugs/fork-of-equal-size.md)
@@ -360,6 +361,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`restore` gave up on files before its first read had finished](bugs/restore-gives-up-before-first-reply.md)
 - [A late restore of `prune-log/` made kept logs expire early](bugs/restored-log-expires-kept-logs.md)
 - [A full returner stayed joining in a network without a standard capacity](bugs/returner-with-an-oversized-share.md)
+- [Open: a recovery from an old ledger forgets stopped holders](bugs/recovery-from-an-old-ledger.md)
 - [Open: returners whose eviction nobody can verify skip the join](bugs/returners-with-forgotten-signers.md)
 - [Revocations and joins just after failures blocked evictions](bugs/revocation-and-joins-block-evictions.md)
 - [`revoke` exited 0 when only a revoked member had confirmed it](bugs/revocation-confirmed-by-a-revoked-member.md)

@@ -108,8 +108,8 @@ func newNetworkCommand() *cobra.Command {
 		_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(flags.directory, datadir.NetworkFile))
 		return err
 	}
-	group := newGroupCommand("network", "Create a network, or show its health")
-	group.AddCommand(command, newNetworkStatusCommand())
+	group := newGroupCommand("network", "Create or recover a network, or show its health")
+	group.AddCommand(command, newNetworkStatusCommand(), newNetworkRecoverCommand())
 	return group
 }
 

@@ -31,3 +31,5 @@ Earlier releases dropped tombstones after 30 days. A table from before then has 
 | Accept such a member only once it answers | A silent newcomer may hold receipts. Leaving it out of its groups permits a wrong 404, which is worse. |
 
 `TestKnownBugOldTableRevivesAForgottenMember` is expected to fail. Departures after the upgrade are never forgotten.
+
+The authority's signature supplies what the nodes lack: after one [`network recover`](../decisions/network-recovery.md), no older record is accepted (`TestOldTableRevivesNobodyAfterARecovery`).

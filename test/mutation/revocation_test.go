@@ -9,7 +9,7 @@ func init() {
 			{"rules/lease/hidden.go", "max(t.SilentCount, ", "max(0, "},
 		}},
 		{"newcomer counts as known to the subject", detectByTest("testing/sim", "TestNewcomersHideNoRevokedGrantor"), []edit{
-			{"protocol/membership/witness.go", "s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0", "false"},
+			{"protocol/membership/witness.go", "s.getSelf().GetRelativeIncarnation() > 0 || s.getSelf().GetStateSequence() > 0", "false"},
 		}},
 		{"newcomers hide the revoked members", detectByTest("testing/sim", "TestNewcomersHideNoRevokedGrantor"), []edit{
 			{"protocol/membership/eviction.go", "int(vote.UnacknowledgedCount)", "int(vote.RevokedCount)"},

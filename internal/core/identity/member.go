@@ -45,7 +45,7 @@ const (
 )
 
 // Member is a signed statement of a node's addresses and state. A published record is immutable.
-// The authority signs founder records (incarnation and sequence 0) and revocations; the member signs all others.
+// The authority signs founder records (IsFounderRecord) and revocations; the member signs all others.
 type Member struct {
 	_           struct{}    `cbor:",toarray"`
 	Certificate Certificate `json:"certificate"`
@@ -73,7 +73,7 @@ type EvictionVote struct {
 
 // NewFounder returns the authority-signed record of a member that starts active.
 func NewFounder(authority PrivateKey, certificate Certificate, addresses []string) Member {
-	return Member{Certificate: certificate, Addresses: addresses, State: StateActive}.Sign(authority.Public(), authority)
+	return Generation(0).NewFounder(authority, certificate, addresses)
 }
 
 // NewRevocation returns the authority-signed record that excludes certificate permanently.
@@ -149,7 +149,7 @@ func (m *Member) VerifyUpdate(authority PublicKey, verified *Member) error {
 		}
 	}
 	signer := m.Certificate.PublicKey
-	if m.Incarnation == 0 && m.Sequence == 0 || m.State == StateRevoked {
+	if m.IsFounderRecord() || m.State == StateRevoked {
 		signer = authority
 	}
 	if !signer.Verify(m.buildMessage(authority), m.Signature) {

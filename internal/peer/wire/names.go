@@ -11,6 +11,7 @@ var methodNames = map[Method]string{
 	MethodReleaseBatch: "release_batch", MethodReadClock: "read_clock", MethodHintRepair: "hint_repair",
 	MethodOfferRecords: "offer_records", MethodHandOverRecord: "hand_over_record",
 	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
+	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
 	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
 	MethodListLog: "list_log", MethodReadLog: "read_log", MethodKeepLog: "keep_log", MethodOfferLog: "offer_log",
 }

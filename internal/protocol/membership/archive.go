@@ -52,7 +52,7 @@ func (f *archiveFile) getName() string {
 }
 
 // archive holds old tombstones in immutable files, for 12 bytes of memory each. After the start they are read only when a peer
-// asks for one, or sends a record for a position that the table lacks. Calls of load and appendFile must not overlap.
+// asks for one, or sends a record for a position that the table lacks. Calls of load, appendFile and removeFiles must not overlap.
 type archive struct {
 	fs      vfs.FS
 	account *quota.Account
@@ -73,6 +73,18 @@ func (a *archive) setFiles(files []*archiveFile) {
 	a.files = files
 }
 
+// removeFiles empties the archive. After an error it keeps the newest files.
+func (a *archive) removeFiles() error {
+	for files := a.listFiles(); len(files) > 0; files = files[1:] {
+		if err := a.fs.Remove(files[0].getName()); err != nil {
+			return err
+		}
+		a.account.Release(files[0].size)
+		a.setFiles(slices.Clone(files[1:]))
+	}
+	return nil
+}
+
 // readBytes returns a part of file, or nil after an error.
 func (a *archive) readBytes(file *archiveFile, start, end int64) []byte {
 	opened, err := a.fs.Open(file.getName())
@@ -86,8 +98,8 @@ func (a *archive) readBytes(file *archiveFile, start, end int64) []byte {
 	return content
 }
 
-// load reads every file, and returns the versions of the intact tombstones, newest first. Peers supply the others again.
-func (a *archive) load() (versions []wire.Version, err error) {
+// load reads every file, and returns the versions of the intact tombstones of generation, newest first. Peers supply the others again.
+func (a *archive) load(generation identity.Generation) (versions []wire.Version, err error) {
 	names, err := a.fs.List(stateDirectory)
 	for _, name := range names {
 		digits, isArchive := strings.CutPrefix(name, archivePrefix)
@@ -105,7 +117,8 @@ func (a *archive) load() (versions []wire.Version, err error) {
 			file.header = archiveHeader{}
 		}
 		for index := range file.header.Slots {
-			if member := file.readSlot(index, func(start, end int64) []byte { return content[start:end] }); member != nil {
+			member := file.readSlot(index, func(start, end int64) []byte { return content[start:end] })
+			if member != nil && generation.Includes(member.Incarnation) {
 				versions = append(versions, computeTombstoneVersion(member))
 			}
 		}

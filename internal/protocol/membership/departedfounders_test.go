@@ -1,14 +1,12 @@
 package membership
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 const remainingFounderCount, firstStartMemberCount = 4, 12
@@ -48,10 +46,9 @@ func TestRevocationOfDepartedFoundersCompletesAFirstStart(t *testing.T) {
 	n.expectLeases("after the revocation", len(n.file.Founders), firstStartMemberCount, true)
 }
 
-func TestKnownBugFirstStartWaitsForDepartedFounders(t *testing.T) {
-	var symptom error
-	if n := startWithoutThreeFounders(t); !n.hasLease(0) {
-		symptom = errors.New("member 0 has no lease: " + n.services[0].ExplainMissingLease())
-	}
-	knownbug.Expect(t, "first-start-with-departed-founders", symptom)
+func TestRecoveryDoesNotWaitForDepartedFounders(t *testing.T) {
+	n := startWithoutThreeFounders(t)
+	n.deliverSnapshot(0, n.signSnapshot(1, identity.SnapshotBody{}, func(index int) bool { return n.services[index] != nil }))
+	n.expectLeases("after the recovery", 0, remainingFounderCount, true)
+	n.expectLeases("after the recovery", len(n.file.Founders), firstStartMemberCount, true)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -65,9 +66,13 @@ func (s *Service) ExplainMissingLease() string {
 	case isRecent(&contacts.incompatibleAt):
 		return "members use another protocol version or belong to another network; run the same release with the same network file on every node"
 	case s.getTableState() == lifecycle.TableLost:
-		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap"
+		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap; " +
+			"if most members have lost their tables, have the authority run \"fenwick network recover\""
 	case !isRecent(&contacts.repliedAt):
 		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
+	case !s.hasLeaseBasis() && len(s.GetStanding().Unanswered) >= quorum.Write:
+		return "the recovery of the network waits for members that have not answered; start them, or have the authority run \"fenwick network recover --assume-stopped\" " +
+			"once, which ends the wait after a lease duration"
 	case s.getTableState() == lifecycle.TableInitial:
 		return "too few members of its panel respond; if no node votes, start more founders, or have the authority revoke those that have left or are lost, but none that is only cut off"
 	}

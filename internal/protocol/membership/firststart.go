@@ -2,28 +2,36 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
 // FirstStartFile is written with a new key, and removed once an established table is saved. It tells a new node from one with a replaced disk.
-// It has the public key as text, so it does not apply to a key that is restored into a new directory.
+// It has a signature of that key, so it does not apply to a key that is restored into a new directory, and no operator writes it for an old node.
 const FirstStartFile = "first-start"
 
-// CreateFirstStartFile marks the node with publicKey, whose data directory is fileSystem, as new.
-func CreateFirstStartFile(fileSystem vfs.FS, publicKey identity.PublicKey) error {
-	return vfs.ReplaceFile(fileSystem, FirstStartFile, []byte(publicKey.String()+"\n"))
+const firstStartDomain = "fenwick first start v1\x00"
+
+func formatFirstStart(key identity.PrivateKey) string {
+	return fmt.Sprintf("%x", key.Sign([]byte(firstStartDomain)))
 }
 
-// isFor reports whether f, the FirstStartFile, exists and names publicKey.
-func (f *stateFile) isFor(publicKey identity.PublicKey) (bool, error) {
+// CreateFirstStartFile marks the node with key, whose data directory is fileSystem, as new.
+func CreateFirstStartFile(fileSystem vfs.FS, key identity.PrivateKey) error {
+	return vfs.ReplaceFile(fileSystem, FirstStartFile, []byte(formatFirstStart(key)+"\n"))
+}
+
+// isFor reports whether f, the FirstStartFile, exists and is that of key.
+func (f *stateFile) isFor(key identity.PrivateKey) (bool, error) {
 	content, err := f.read()
-	return strings.TrimSpace(string(content)) == publicKey.String(), err
+	return strings.TrimSpace(string(content)) == formatFirstStart(key), err
 }
 
 // remove durably removes the file, if read has found any content.
@@ -70,9 +78,16 @@ func (s *Service) saveFirstTable() {
 	}
 }
 
-// recoverTable adds the table of peer, which is established, to a lost one, and reports whether that is recovered now.
-func (h *heartbeater) recoverTable(peer *identity.Member, isLeased bool) bool {
-	s, isSource := h.service, slices.Contains(h.tableSources, peer.Position())
+// recoverTable adds the table of peer, which reply shows to be established, to a lost one, and reports whether that is recovered now.
+func (h *heartbeater) recoverTable(peer *identity.Member, reply *wire.HeartbeatReply) bool {
+	s, isLeased := h.service, reply.Leased
+	if generation := s.getGeneration(); generation != h.sourceGeneration {
+		h.tableSources, h.sourceGeneration = nil, generation
+	}
+	if !h.sourceGeneration.Includes(reply.Incarnation) {
+		return false
+	}
+	isSource := slices.Contains(h.tableSources, peer.Position())
 	// The sources suffice only because the panel has shrunk. Some may have departed, so the node copies the present ones again.
 	if isSource && !isLeased && lifecycle.IsTableRecovered(false, len(h.tableSources), len(s.GetStanding().findPanel(s.position, 1))) {
 		h.tableSources, isSource = nil, false
@@ -88,6 +103,8 @@ func (h *heartbeater) recoverTable(peer *identity.Member, isLeased bool) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.establishTable()
+	if s.table.generation == h.sourceGeneration {
+		s.establishTable()
+	}
 	return true
 }

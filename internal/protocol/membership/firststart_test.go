@@ -29,7 +29,7 @@ func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
 		},
 		"key restored into a new directory": func(n *testNetwork, index int) error {
 			n.disks[index] = memfs.New(1)
-			return CreateFirstStartFile(n.disks[index], n.file.Authority)
+			return CreateFirstStartFile(n.disks[index], n.authority)
 		},
 		"damaged table": func(n *testNetwork, index int) error { return n.damageFile(index, "table") },
 		"damaged log":   func(n *testNetwork, index int) error { return n.damageFile(index, "log") },
@@ -61,14 +61,8 @@ func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
 			heal()
 			n.scheduler.RunFor(5 * time.Second)
 			n.expectLeases("beside two members whose tables may be old", 0, memberCount, false)
-			for index := range lostCount {
-				if err := CreateFirstStartFile(n.disks[index], n.keys[index]); err != nil {
-					t.Fatal(err)
-				}
-				n.restartAfterPowerLoss(index)
-			}
-			n.scheduler.RunFor(5 * time.Second)
-			n.expectLeases("with first-start files", 0, memberCount, true)
+			n.recoverAll(1)
+			n.expectLeases("after a recovery", 0, memberCount, true)
 		})
 	}
 }

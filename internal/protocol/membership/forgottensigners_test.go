@@ -13,14 +13,15 @@ import (
 const forgottenMemberCount, forgottenReturnerCount = 17, 10
 
 // returnWithForgottenSigners restarts the first members after evictions whose signers no node knows, and runs the network for 20 s.
-// It fails the test if one of them holds a lease in its evicted incarnation.
-func returnWithForgottenSigners(t *testing.T) *testNetwork {
+// It calls whileAbsent before that, and fails the test if one of them holds a lease in its evicted incarnation.
+func returnWithForgottenSigners(t *testing.T, whileAbsent func(*testNetwork)) *testNetwork {
 	n := startTestNetwork(t, forgottenMemberCount)
 	for _, service := range n.services {
 		completeRange(service, service.GetStanding())
 	}
 	n.scheduler.RunFor(10 * time.Second)
 	n.evictFirstMembers(forgottenReturnerCount)
+	whileAbsent(n)
 	for index := range forgottenReturnerCount {
 		n.restartAfterPowerLoss(index)
 	}
@@ -36,7 +37,7 @@ func returnWithForgottenSigners(t *testing.T) *testNetwork {
 }
 
 func TestReturnersAssumeEvictionsWithForgottenSigners(t *testing.T) {
-	n := returnWithForgottenSigners(t)
+	n := returnWithForgottenSigners(t, func(*testNetwork) {})
 	n.expectLeases("after the return", 0, forgottenMemberCount, true)
 	for index, service := range n.services[:forgottenReturnerCount] {
 		standing := service.GetStanding()
@@ -49,9 +50,22 @@ func TestReturnersAssumeEvictionsWithForgottenSigners(t *testing.T) {
 	}
 }
 
+func TestReturnersWithForgottenSignersJoinAfterARecovery(t *testing.T) {
+	n := returnWithForgottenSigners(t, func(n *testNetwork) {
+		for _, process := range n.processes[:forgottenReturnerCount] {
+			process.Crash()
+		}
+		isRunning := func(index int) bool { return index >= forgottenReturnerCount }
+		n.deliverSnapshot(forgottenReturnerCount, n.signSnapshot(1, identity.SnapshotBody{AssumesStopped: true}, isRunning))
+	})
+	for index := range forgottenReturnerCount {
+		n.expectState("after the return", index, identity.StateJoining)
+	}
+}
+
 // The returners get the same messages from 7 colluders. See journal/bugs/returners-with-forgotten-signers.md.
 func TestKnownBugReturnersWithForgottenSignersSkipTheJoin(t *testing.T) {
-	n := returnWithForgottenSigners(t)
+	n := returnWithForgottenSigners(t, func(*testNetwork) {})
 	var symptom error
 	for index := range forgottenReturnerCount {
 		switch state := n.getState(forgottenMemberCount-1, index); state {

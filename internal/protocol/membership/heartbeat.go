@@ -63,8 +63,9 @@ type heartbeater struct {
 	signal      sched.Signal
 	contacts    contactHistory
 	lateReplies lateReplySet
-	// tableSources has the members whose tables a lost one includes.
-	tableSources []placement.Position
+	// tableSources has the members whose tables of sourceGeneration a lost one includes.
+	tableSources     []placement.Position
+	sourceGeneration identity.Generation
 	// nextExchangeAt is the earliest time at which a node with a lease acts on a differing table digest.
 	nextExchangeAt sched.Instant
 
@@ -200,11 +201,14 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 			continue
 		}
 		_, _ = s.merge(reply.Newer[:min(len(reply.Newer), 1)], originPulled, message.Peer) // An invalid record is ignored.
+		if !identity.ExtractGeneration(self.Incarnation).Includes(reply.Incarnation) && self.State != identity.StateRevoked {
+			continue // Its table and its lease say nothing about this generation.
+		}
 		// Only full rounds collect enough reports of a duplicate process.
 		if !reply.DiskFailed && (!isPartial || !reply.IsInterleaved) {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
 		}
-		if reply.IsTableEstablished && s.getTableState() == lifecycle.TableLost && h.recoverTable(message.Peer, reply.Leased) {
+		if reply.IsTableEstablished && s.getTableState() == lifecycle.TableLost && h.recoverTable(message.Peer, reply) {
 			h.signal.Notify() // The panel of this round is from the lost table.
 			return nil
 		}

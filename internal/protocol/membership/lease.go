@@ -92,6 +92,9 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	if expiry <= max(now, standing.LeaseExpiry) || !s.isRoundCurrent(round) || s.leases.isDuplicated || !round.IsGranted(standing.HasLease(now)) {
 		return
 	}
+	if !s.excludesEarlierGeneration(round) {
+		return
+	}
 	if s.leases.evictedSinceLapse = nil; s.leases.holder.AcceptGrants(round) {
 		s.state.noteChange()
 	}

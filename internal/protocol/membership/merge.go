@@ -28,6 +28,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	}
 	s.state.noteChange()
 	s.leases.revocations.addMember(member)
+	s.recovery.addMember(member)
 	standing := s.GetStanding()
 	if standing == nil { // The table is being loaded.
 		return true
@@ -87,10 +88,11 @@ func (s *Service) listSuperseding(members []identity.Member) (newer []identity.M
 	return newer
 }
 
-// merge stores the valid records that supersede known ones. It returns the known records that supersede any of members,
-// and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
+// merge stores the valid records that supersede known ones. It returns the known records that supersede any of members
+// or show its sender a later generation, and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
 func (s *Service) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
 	var accepted []*identity.Member
+	generation, hasEarlierGeneration := s.getGeneration(), false
 	for _, member := range members {
 		known, order := s.findRecord(member.Position()), 1
 		if known != nil {
@@ -100,6 +102,15 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 			newer = append(newer, *known)
 		}
 		if order <= 0 {
+			continue
+		}
+		if identity.ExtractGeneration(member.Incarnation) < generation {
+			hasEarlierGeneration = true
+			continue
+		} else if !generation.Includes(member.Incarnation) {
+			if firstErr == nil {
+				firstErr = s.noteLaterGeneration(&member, replier)
+			}
 			continue
 		}
 		err := cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known))
@@ -124,6 +135,9 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 	}
 	if len(accepted) > 0 {
 		s.storeMembers(accepted, from)
+	}
+	if hasEarlierGeneration && len(newer) == 0 {
+		newer = append(newer, *s.GetStanding().Self)
 	}
 	return newer, firstErr
 }

@@ -12,12 +12,27 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
-// load fills the table from the network file and the saved states, and returns the latest of those.
-func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
+// load fills the table from the network file and the saved states, and returns the latest of those and the saved snapshot, if any.
+func (s *Service) load(fileSystem vfs.FS) (latest savedState, snapshot *identity.Snapshot, err error) {
 	if err := errors.Join(fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
-		return latest, err
+		return latest, nil, err
 	}
-	archived, err := s.archive.load()
+	states, votes, err := s.state.load()
+	if err != nil {
+		return latest, nil, err
+	}
+	snapshot, err = s.snapshots.load(s.network.Authority)
+	if isFatalLoadError(err) {
+		return latest, nil, err
+	} else if err != nil {
+		s.logger.Warn("skipped a damaged membership snapshot", "error", err)
+	}
+	// Without its snapshot, a table does not tell which members have yet to answer. It then counts as lost.
+	hasOwnSnapshot := snapshot != nil && snapshot.Generation == states[0].NetworkGeneration
+	if hasOwnSnapshot {
+		s.table.generation = snapshot.Generation
+	}
+	archived, err := s.archive.load(s.table.generation)
 	if err != nil {
 		s.logger.Warn("skipped a damaged tombstone file", "error", err)
 	}
@@ -27,13 +42,9 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 			s.storeMember(&members[index])
 		}
 	}
-	states, votes, err := s.state.load()
-	if err != nil {
-		return latest, err
-	}
 	for _, latest = range states {
 		if err := latest.checkAuthority(s.network.Authority); err != nil {
-			return latest, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
+			return latest, nil, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
 		}
 		for _, member := range latest.RevokedRecords {
 			s.table.keepRevokedRecord(member)
@@ -44,11 +55,16 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 			}
 		}
 	}
-	isNewIdentity, err := s.state.firstStartFile.isFor(s.key.Public())
+	isNewIdentity, err := s.state.firstStartFile.isFor(s.key)
 	if err != nil {
-		return latest, err
+		return latest, nil, err
 	}
-	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity)
+	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity && snapshot == nil)
+	if hasOwnSnapshot {
+		s.setSnapshot(snapshot, s.findRecord)
+	} else if states[0].NetworkGeneration > 0 {
+		s.tableState = lifecycle.TableLost
+	}
 	s.confirmation.laterActivations, s.leases.grantor = latest.LaterActivations, lease.Grantor{Grantees: latest.Grantees, Votes: votes}
 	s.leases.holder.Basis, s.leases.evictedSinceLapse = latest.LeaseBasis, latest.EvictedSinceLapse
 	s.leases.revocations.restore(latest.Acknowledgements)
@@ -56,7 +72,7 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, err error) {
 	for _, saved := range latest.Version2Grantees {
 		s.leases.grantor.RecordGrantee(lease.Grantee{Position: saved.Position})
 	}
-	return latest, nil
+	return latest, snapshot, nil
 }
 
 // checkAuthority returns an error unless s was saved in the network of authority. Before format version 3, only the certificates tell.
@@ -93,7 +109,8 @@ func (s *Service) takeChanges(hasEveryMember bool) savedState {
 	s.dropFormerGrantees()
 	standing := s.GetStanding()
 	return savedState{
-		Authority: &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
+		NetworkGeneration: s.table.generation,
+		Authority:         &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
 		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
 		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
 		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),

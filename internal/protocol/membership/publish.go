@@ -31,6 +31,7 @@ type viewChange struct {
 	previous                     *View
 	self                         *identity.Member
 	present, evicted, departures []*identity.Member
+	unanswered                   []placement.Position
 
 	// compute sets these fields.
 	next             *View
@@ -45,11 +46,12 @@ func (s *Service) beginViewChange() *viewChange {
 		if member.IsPresent() {
 			change.present = append(change.present, member)
 		}
-		isReturning := member.IsPresent() && member.State != identity.StateActive && (member.Incarnation > 1 || member.Incarnation == 1 && s.isFounder[member.Position()])
+		isReturning := member.IsPresent() && member.State != identity.StateActive && (member.GetRelativeIncarnation() > 1 || member.GetRelativeIncarnation() == 1 && s.isFounder[member.Position()])
 		if isReturning || member.GetState() == identity.StateDeparted && !s.table.entries[member.Position()].hasLeft {
 			change.evicted = append(change.evicted, member)
 		}
 	}
+	change.unanswered = s.recovery.listFirstUnanswered()
 	if standing := s.GetStanding(); standing != nil {
 		change.previous = standing.View
 	}
@@ -60,6 +62,7 @@ func (s *Service) beginViewChange() *viewChange {
 func (c *viewChange) buildView(base *placement.Ring) *View {
 	view := newView(c.self, c.present, base)
 	view.evicted = c.evicted
+	view.Unanswered = c.unanswered
 	return view
 }
 

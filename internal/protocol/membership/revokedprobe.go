@@ -87,7 +87,7 @@ func (s *Service) fetchRevokedRecords() {
 	var missing []wire.Version
 	s.mutex.RLock()
 	for _, position := range s.leases.revocations.positions {
-		if last := s.table.revokedRecords[position]; last == nil || last.Incarnation == 0 && last.Sequence == 0 {
+		if last := s.table.revokedRecords[position]; last == nil || last.IsFounderRecord() {
 			missing = append(missing, ^s.table.entries[position].version)
 		}
 	}

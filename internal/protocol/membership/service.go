@@ -54,16 +54,17 @@ type Service struct {
 	key            identity.PrivateKey
 	position       placement.Position
 	bootstrap      []*identity.Member
-	isFounder      map[placement.Position]bool
 	isDiskFailed   func() bool
 	getStoredBytes func() int64
 
-	heartbeats *heartbeater
-	gossip     *gossiper
-	state      *stateStore
-	archive    *archive
-	allowances *HandOverAllowances
-	viewSignal sched.Signal
+	heartbeats      *heartbeater
+	gossip          *gossiper
+	state           *stateStore
+	archive         *archive
+	snapshots       *snapshotStore
+	snapshotFetcher *snapshotFetcher
+	allowances      *HandOverAllowances
+	viewSignal      sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
 	// conflictingKey, if not nil, is another member with this node's position.
@@ -84,6 +85,9 @@ type Service struct {
 	mutex      sync.RWMutex // protects the fields below
 	table      table
 	tableState lifecycle.TableState
+	// isFounder and recovery belong to the generation of table.
+	isFounder map[placement.Position]bool
+	recovery  recoveryProgress
 	// firstTableChangeCount changes are saved before the next lease.
 	firstTableChangeCount int64
 	leases                leaseState
@@ -111,10 +115,12 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, getStoredBytes: config.GetStoredBytes, addresses: config.Addresses,
-		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(), leases: newLeaseState(config.Network),
+		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(0), leases: newLeaseState(config.Network),
 	}
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
 	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
+	s.snapshots = &snapshotStore{file: newStateFile(config, "snapshot")}
+	s.snapshotFetcher = &snapshotFetcher{runtime: runtime, client: s.client, logger: s.logger, authority: s.network.Authority, receiver: s}
 	for _, peer := range config.Bootstrap {
 		s.bootstrap = append(s.bootstrap, &identity.Member{Certificate: identity.Certificate{PublicKey: peer.PublicKey}, Addresses: peer.Addresses})
 	}
@@ -122,7 +128,7 @@ func New(config Config) (*Service, error) {
 	for index := range s.network.Founders {
 		s.isFounder[s.network.Founders[index].Position()] = true
 	}
-	saved, err := s.load(config.FS)
+	saved, snapshot, err := s.load(config.FS)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +137,7 @@ func New(config Config) (*Service, error) {
 	}
 	own := s.table.entries[s.position]
 	if own == nil {
-		s.signSelf(identity.Member{Certificate: config.Certificate, Incarnation: 1, State: identity.StateJoining})
+		s.signSelf(identity.Member{Certificate: config.Certificate, Incarnation: s.table.generation.GetFounderIncarnation() + 1, State: identity.StateJoining})
 	} else if own.member.Certificate != config.Certificate {
 		return nil, errors.New(describePositionConflict(s.position, own.member.Certificate.PublicKey))
 	}
@@ -147,6 +153,9 @@ func New(config Config) (*Service, error) {
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.table.entries[s.position].member.GetState() == identity.StateActive,
 	})
 	s.publishView()
+	if snapshot != nil && snapshot.Generation > s.table.generation { // The table is lost, or was not saved after the snapshot.
+		s.enterGeneration(snapshot)
+	}
 	if saved.Authority == nil {
 		s.state.requestSave() // The saved table is what ties the directory to this network.
 	}
@@ -174,7 +183,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runJoinerDials)
 }
 
-// HandleRequest answers the methods up to wire.MethodEvict, wire.MethodCompareTombstones and wire.MethodExcludeLeases.
+// HandleRequest answers the methods up to wire.MethodEvict, wire.MethodCompareTombstones, wire.MethodGetSnapshot and wire.MethodExcludeLeases.
 func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Message) transport.Message {
 	switch wire.Method(request.Kind) {
 	case wire.MethodPing:
@@ -190,6 +199,8 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 		return wire.Handle(request, s.handleCompareMembers)
 	case wire.MethodCompareTombstones:
 		return wire.Handle(request, s.handleCompareTombstones)
+	case wire.MethodGetSnapshot:
+		return wire.Handle(request, s.snapshots.handleGetSnapshot)
 	case wire.MethodExcludeLeases:
 		return wire.Handle(request, s.handleExcludeLeases)
 	case wire.MethodEvict:

@@ -23,7 +23,8 @@ const (
 	// stateFormatVersion 2 adds the log and the fields from Generation on. Version 1 loads with those at zero.
 	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 10 to 13, and adds the later fields.
 	// Version 4 adds the fields from IsProvisional on. It may have member records with an address sequence, and those that a founder has signed at incarnation 0.
-	stateFormatVersion = 4
+	// Version 5 adds the fields after RevokedRecords.
+	stateFormatVersion = 5
 	logLengthSize      = 4
 )
 
@@ -57,6 +58,8 @@ type savedState struct {
 	MissedRemovals   savedMissedRemovals    `cbor:"22,keyasint,omitzero"`
 	AllowanceCharges []allowanceCharge      `cbor:"23,keyasint,omitempty"`
 	RevokedRecords   []*identity.Member     `cbor:"24,keyasint,omitempty"`
+	// NetworkGeneration is that of Members.
+	NetworkGeneration identity.Generation `cbor:"30,keyasint,omitempty"`
 }
 
 type version2Grantee struct {

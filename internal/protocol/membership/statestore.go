@@ -90,6 +90,13 @@ func (s *stateStore) noteRemoval() { s.lastRemovalChangeCount.Store(s.changeCoun
 // requestSave starts a save within minSaveInterval.
 func (s *stateStore) requestSave() { s.signal.Notify() }
 
+// requestRewrite is requestSave for a state that the log cannot describe as a change. The caller holds mutex.
+func (s *stateStore) requestRewrite() {
+	s.generation = 0
+	s.noteChange()
+	s.requestSave()
+}
+
 // run saves on request, and once per period after a change or a failure.
 func (s *stateStore) run(period time.Duration) {
 	for {

@@ -13,8 +13,10 @@ import (
 
 // table has the latest record of each member. It performs no I/O, and is not safe for concurrent use.
 type table struct {
-	entries   map[placement.Position]*entry
-	positions map[identity.PublicKey]placement.Position
+	// generation includes every record.
+	generation identity.Generation
+	entries    map[placement.Position]*entry
+	positions  map[identity.PublicKey]placement.Position
 	// sharedKeys has the positions of each key that has several.
 	sharedKeys map[identity.PublicKey][]placement.Position
 	// members has the record of each entry, ascending by position.
@@ -32,9 +34,10 @@ type table struct {
 	hasUnsavedRevokedRecords bool
 }
 
-func newTable() table {
+func newTable(generation identity.Generation) table {
 	return table{
-		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{},
+		generation: generation,
+		entries:    map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{},
 		sharedKeys: map[identity.PublicKey][]placement.Position{}, tombstoneByVersion: map[wire.Version]*identity.Member{},
 		revokedRecords: map[placement.Position]*identity.Member{},
 	}
@@ -92,8 +95,11 @@ func (t *table) findVersion(version wire.Version) *identity.Member {
 	return t.tombstoneByVersion[version]
 }
 
-// storeMember stores member if it supersedes the known record, and reports whether it did.
+// storeMember stores member if it is of the table's generation and supersedes the known record, and reports whether it did.
 func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime time.Time) bool {
+	if !t.generation.Includes(member.Incarnation) {
+		return false
+	}
 	position, stored := member.Position(), &entry{member: member, lastHeardAt: now, storedAt: wallTime, hasLeft: member.State == identity.StateDeparted}
 	if known := t.entries[position]; known != nil {
 		if member.State == identity.StateRevoked {

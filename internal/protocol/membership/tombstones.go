@@ -31,9 +31,9 @@ func (s *Service) retireTombstones() (err error) {
 // listRemovableTombstones returns the tombstones of other members that are not former holders, oldest first. A founder's tombstone stays,
 // because the network file would bring its first record back. So does that of an evicted member nearby, whose disk may have a last copy.
 func (s *Service) listRemovableTombstones() (tombstones []*entry) {
+	s.mutex.RLock()
 	isKept := maps.Clone(s.isFounder)
 	isKept[s.position] = true
-	s.mutex.RLock()
 	standing := s.GetStanding()
 	for holder := range standing.Ledger.WalkFormerHolders() {
 		isKept[holder.Position] = true
@@ -57,7 +57,10 @@ func (s *Service) findRecord(position placement.Position) *identity.Member {
 	if known := s.FindMember(position); known != nil {
 		return known
 	}
-	return s.archive.findTombstone(position)
+	if archived := s.archive.findTombstone(position); archived != nil && s.getGeneration().Includes(archived.Incarnation) {
+		return archived
+	}
+	return nil
 }
 
 // HasIncarnation reports whether the table or the archive has a record of position from incarnation or a later one.

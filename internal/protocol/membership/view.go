@@ -33,6 +33,8 @@ type View struct {
 	Retained     record.RangeSet
 	ActiveCount  int
 	JoiningCount int
+	// Unanswered has the first few members that have neither answered since a recovery of the network nor been declared lost.
+	Unanswered []placement.Position
 	// GetFutureRing returns the ring after every joining member has become active.
 	GetFutureRing func() *placement.Ring
 

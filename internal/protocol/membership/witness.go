@@ -55,7 +55,7 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 		return member.State == identity.StateActive || member.Position() == s.position
 	}
 	vote.IsWitness = slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
-	vote.IsNewcomer = s.getSelf().Incarnation > 0 || s.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
+	vote.IsNewcomer = s.getSelf().GetRelativeIncarnation() > 0 || s.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
 	return vote
 }
 

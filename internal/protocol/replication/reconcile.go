@@ -340,7 +340,9 @@ func (c *cellSync) evaluate() voting.Verdict {
 
 		HasUnaskedDistant: len(c.distant) > 0 && !c.hasAskedDistant,
 	}
-	return survey.Evaluate()
+	verdict := survey.Evaluate()
+	verdict.AddUnanswered(c.standing.Unanswered)
+	return verdict
 }
 
 // hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.

@@ -143,6 +143,8 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /healthz":             serveLiveness,
 		"GET /readyz":              g.serveReadiness,
 
+		"POST /v1/members/probe":                      g.probeMembers,
+		"PUT /v1/members/snapshot":                    g.applySnapshot,
 		"GET /v1/network":                             g.serveNetworkStatus,
 		"GET /v1/members/{position}/prune-log":        g.listMemberLog,
 		"GET /v1/members/{position}/prune-log/{name}": g.serveMemberLogFile,

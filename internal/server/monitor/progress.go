@@ -58,7 +58,7 @@ func (s *Service) measureInbound(snapshot *Snapshot) health.Work {
 	case !isJoining && !snapshot.IsCatchingUp:
 		state.arrival, state.isNew = "", false
 	case state.arrival != "":
-	case isJoining && snapshot.View.Self.Incarnation == 1 || state.isNew:
+	case isJoining && snapshot.View.Self.GetRelativeIncarnation() == 1 || state.isNew:
 		state.arrival = api.ActivityJoin
 	default:
 		state.arrival = api.ActivityReturn

@@ -9,8 +9,10 @@ import (
 // handleRequest is the node's transport.Handler.
 func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 	method := wire.Method(request.Kind)
-	if method <= wire.MethodCompareMembers || method == wire.MethodCompareTombstones {
+	if method <= wire.MethodCompareMembers || method == wire.MethodCompareTombstones || method == wire.MethodGetSnapshot {
 		return n.membership.HandleRequest(senderKey, request)
+	} else if method == wire.MethodProbeProcess {
+		return n.handleProbeProcess()
 	}
 	sender := n.membership.FindSender(senderKey)
 	if sender == nil && n.membership.IsKeyRevoked(senderKey) {

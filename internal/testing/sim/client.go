@@ -181,3 +181,13 @@ func (s *simulation) logCall(operation string, entry *member, tracked *trackedRe
 		s.logEvent("%s of %.8s through %v returned error %v", operation, tracked.Key, entry, err)
 	}
 }
+
+// callThrough runs call in the process of entry, and waits for it.
+func (s *simulation) callThrough(entry *member, call func(entry *member, tracked *trackedRecord), tracked *trackedRecord) {
+	isDone := false
+	entry.run.process.Go(func() {
+		call(entry, tracked)
+		isDone = true
+	})
+	s.waitUntil(time.Minute, time.Millisecond, func() bool { return isDone })
+}

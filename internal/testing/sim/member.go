@@ -129,7 +129,7 @@ func (s *simulation) admitMember(position placement.Position) *member {
 	}
 	m.certificate, m.address, m.disk = identity.IssueCertificate(s.authority, m.key.Public(), position), s.drawAddress(), s.newDisk()
 	m.certificate = m.certificate.AssignRings(s.authority, s.drawPrefixes(position))
-	if err := membership.CreateFirstStartFile(m.disk.fs, m.key.Public()); err != nil {
+	if err := membership.CreateFirstStartFile(m.disk.fs, m.key); err != nil {
 		s.fail(CheckStart, "%v: %v", m, err)
 	}
 	m.ringPositions = m.certificate.GetRingPositions()

@@ -70,16 +70,6 @@ func (s *simulation) createRecordNear(group []*member) *trackedRecord {
 	}
 }
 
-// callThrough runs call in the process of entry, and waits for it.
-func (s *simulation) callThrough(entry *member, call func(entry *member, tracked *trackedRecord), tracked *trackedRecord) {
-	isDone := false
-	entry.run.process.Go(func() {
-		call(entry, tracked)
-		isDone = true
-	})
-	s.waitUntil(time.Minute, time.Millisecond, func() bool { return isDone })
-}
-
 // restartMembers cuts the power of members, and returns once they serve again.
 func (s *simulation) restartMembers(members []*member) {
 	for _, m := range members {

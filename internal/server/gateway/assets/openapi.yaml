@@ -132,6 +132,54 @@ paths:
       responses:
         "204": {description: "The table has the records of each member that answered, and at least one did."}
         default: *error
+  /v1/members/probe:
+    post:
+      operationId: probeMembers
+      summary: Ask members whether they are running, for a recovery of the network
+      security: *writeSecurity
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [positions]
+              properties:
+                positions: {type: array, maxItems: 256, items: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
+      responses:
+        "200":
+          description: A report from each of those members that is in the node's table and has answered within 5 s.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reports]
+                properties:
+                  reports:
+                    type: array
+                    items:
+                      type: object
+                      required: [position, process_id, has_lease, may_found]
+                      properties:
+                        position: {type: string}
+                        process_id: {type: string, description: A decimal number that each start draws.}
+                        has_lease: {type: boolean}
+                        may_found: {type: boolean, description: "False if the member has left, has a failed disk or is too small."}
+                        snapshot_header: {type: string, format: byte, description: Absent before the first recovery.}
+        default: *error
+  /v1/members/snapshot:
+    put:
+      operationId: applySnapshot
+      summary: Verify, save and spread the authority's snapshot of a new generation
+      security: *writeSecurity
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, description: Up to 64 MiB.}
+      responses:
+        "204": {description: The node is in that generation.}
+        default: *error
   /v1/revocations:
     post:
       operationId: applyRevocations

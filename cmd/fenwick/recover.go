@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/cli/authority"
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+)
+
+const (
+	recoveryPollInterval = 250 * time.Millisecond
+	// recoveryStartTimeout is added to a departure timeout, which covers the wait of --assume-stopped.
+	recoveryStartTimeout = time.Minute
+)
+
+func newNetworkRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Restart a network that has lost its member tables, and print the positions of the members that do not answer",
+		Long: "Restart a network that has lost its member tables, and print the positions of the members that do not answer.\n" +
+			"The members that the gateway reaches become the founders of a new generation. Any other admitted member may have the\n" +
+			"last copy of a record, so missing keys get 503 until each has started, or \"fenwick revoke --accept-loss\" has declared it lost.",
+		Args: cobra.NoArgs,
+	}
+	gateway := addGatewayFlags(command)
+	directory := command.Flags().String("authority-dir", "authority", "directory of the authority's key, ledger and network file")
+	var options authority.RecoveryOptions
+	command.Flags().BoolVar(&options.AssumesStopped, "assume-stopped", false, "declare that no member which does not answer is running; needed if they are 5 or more")
+	command.Flags().BoolVar(&options.IsForced, "force", false, "proceed although members hold leases, or the ledger lacks members that the gateway knows")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		connection, err := gateway.newClient()
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		issuer, err := authority.Open(*directory)
+		if err != nil {
+			return err
+		}
+		defer issuer.Close()
+		members, reports, err := probeNetwork(command.Context(), connection)
+		if err != nil {
+			return err
+		}
+		plan, snapshot, err := issuer.Recover(members, reports, options)
+		for _, position := range plan.Silent {
+			fmt.Fprintln(command.OutOrStdout(), position)
+		}
+		if err != nil {
+			return err
+		}
+		if err := connection.ApplySnapshot(command.Context(), snapshot); err != nil {
+			return fmt.Errorf("deliver generation %d; repeat the command: %w", plan.Generation, err)
+		}
+		command.PrintErrf("Generation %d has %d founders. Waiting for their leases.\n", plan.Generation, len(plan.Body.Founders))
+		timeout := issuer.GetNetwork().DepartureTimeout() + recoveryStartTimeout
+		if err := waitForGeneration(command.Context(), connection, &plan, snapshot, timeout); err != nil {
+			return err
+		}
+		command.PrintErrln("The network has started, and its members vote once they have caught up.")
+		if len(plan.Silent) > 0 {
+			command.PrintErrf("Missing keys get 503 until the %d listed members have started, or \"fenwick revoke --accept-loss\" has declared them lost.\n", len(plan.Silent))
+		}
+		return nil
+	}
+	return command
+}
+
+// probeNetwork returns the gateway's member table, and the reports of the members that answer it.
+func probeNetwork(ctx context.Context, connection *client.Client) ([]api.Member, []api.ProcessReport, error) {
+	_ = connection.SyncMembers(ctx) // It fails if the panel of a lost table has departed. A member that the table lacks counts as silent.
+	members, err := connection.ListMembers(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	positions := make([]placement.Position, len(members))
+	for index := range members {
+		positions[index] = members[index].Position
+	}
+	reports, err := connection.ProbeMembers(ctx, positions)
+	return members, reports, err
+}
+
+// waitForGeneration returns once a write quorum among the first founders of plan holds leases with snapshot.
+func waitForGeneration(ctx context.Context, connection *client.Client, plan *authority.RecoveryPlan, snapshot []byte, timeout time.Duration) error {
+	var sample []placement.Position
+	for _, founder := range plan.Body.Founders[:min(len(plan.Body.Founders), quorum.PanelSize)] {
+		sample = append(sample, founder.Record.Position())
+	}
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(recoveryPollInterval) {
+		reports, err := connection.ProbeMembers(ctx, sample)
+		leased := slices.DeleteFunc(reports, func(report api.ProcessReport) bool {
+			return !report.HasLease || !slices.Equal(report.SnapshotHeader, snapshot[:identity.SnapshotHeaderSize])
+		})
+		if err != nil || len(leased) >= quorum.Write {
+			return err
+		}
+	}
+	return fmt.Errorf("generation %d has not started within %v; \"fenwick status\" gives each node's reason, and the command can be repeated", plan.Generation, timeout)
+}

@@ -1,0 +1,146 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+)
+
+// Reasons for which a recovery is refused.
+var (
+	ErrTooFewRunning  = errors.New("too few members are running")
+	ErrTooManySilent  = errors.New("the silent members could be running a network of their own")
+	ErrLeasesHeld     = errors.New("the network is running")
+	ErrOutdatedLedger = errors.New("the ledger is out of date")
+)
+
+// RecoveryOptions are the operator's declarations.
+type RecoveryOptions struct {
+	// AssumesStopped is identity.SnapshotBody.AssumesStopped.
+	AssumesStopped bool
+	// IsForced waives ErrLeasesHeld and ErrOutdatedLedger.
+	IsForced bool
+}
+
+// RecoveryInput is what the authority knows when it plans a recovery.
+type RecoveryInput struct {
+	RecoveryOptions
+	Network *identity.Network
+	// Certificates has every certificate of the ledger.
+	Certificates []identity.Certificate
+	// Members is a gateway's table, which supplies the addresses. Reports is from those that have answered the gateway.
+	Members []api.Member
+	Reports []api.ProcessReport
+	// LastSnapshot starts with the header of the last snapshot in the authority's directory, or is empty.
+	LastSnapshot []byte
+	Now          time.Time
+}
+
+// RecoveryPlan is the unsigned start of a generation.
+type RecoveryPlan struct {
+	Generation identity.Generation
+	Body       identity.SnapshotBody
+	// Silent has those of Body.Others that have not answered.
+	Silent []placement.Position
+}
+
+// PlanRecovery makes the running members the founders of a new generation, and lists every other certificate that is not revoked.
+// It performs no I/O.
+func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
+	plan := RecoveryPlan{
+		Generation: input.chooseGeneration(),
+		Body:       identity.SnapshotBody{Revocations: input.Network.Revocations, AssumesStopped: input.AssumesStopped},
+	}
+	isRevoked, isKeyRevoked := map[placement.Position]bool{}, map[identity.PublicKey]bool{}
+	for _, revocation := range input.Network.Revocations {
+		isRevoked[revocation.Position()], isKeyRevoked[revocation.Certificate.PublicKey] = true, true
+	}
+	addresses, reports, leasedCount := map[placement.Position][]string{}, map[placement.Position]api.ProcessReport{}, 0
+	for _, member := range input.Members {
+		addresses[member.Position] = member.Addresses
+	}
+	for _, report := range input.Reports {
+		reports[report.Position] = report
+		if report.HasLease {
+			leasedCount++
+		}
+	}
+	for _, certificate := range input.Certificates {
+		position := certificate.Position
+		switch report, isRunning := reports[position]; {
+		case isRevoked[position]:
+		case !isRunning:
+			plan.Body.Others, plan.Silent = append(plan.Body.Others, position), append(plan.Silent, position)
+		case !report.MayFound || isKeyRevoked[certificate.PublicKey]:
+			plan.Body.Others = append(plan.Body.Others, position)
+		default:
+			unsigned := identity.Member{Certificate: certificate, Addresses: addresses[position]}
+			plan.Body.Founders = append(plan.Body.Founders, identity.SnapshotFounder{Record: unsigned, ProcessID: report.ProcessID})
+		}
+	}
+	if err := plan.checkFounderCounts(input.Network.GetRingCount()); err != nil {
+		return plan, err
+	}
+	switch {
+	case leasedCount >= quorum.Write && !input.IsForced:
+		return plan, fmt.Errorf("%w: %d members hold leases, and a member without a table copies theirs; pass --force to start a new generation anyway",
+			ErrLeasesHeld, leasedCount)
+	case len(plan.Silent) >= quorum.Write && !input.AssumesStopped:
+		return plan, fmt.Errorf("%w: %d admitted members have not answered; start them, or make sure that none of them is running and pass --assume-stopped",
+			ErrTooManySilent, len(plan.Silent))
+	}
+	return plan, nil
+}
+
+// chooseGeneration returns the Unix time, or else one more than the highest generation that the authority is known to have signed.
+// The clock covers the generations that a restored directory lacks and that only stopped members are in.
+func (i *RecoveryInput) chooseGeneration() identity.Generation {
+	chosen, headers := identity.Generation(max(i.Now.Unix(), 1)), [][]byte{i.LastSnapshot}
+	for _, report := range i.Reports {
+		headers = append(headers, report.SnapshotHeader)
+	}
+	isExamined := map[string]bool{}
+	for _, encoded := range headers {
+		if isExamined[string(encoded)] {
+			continue
+		}
+		isExamined[string(encoded)] = true
+		if header, err := identity.ParseSnapshotHeader(encoded, i.Network.Authority); err == nil {
+			chosen = max(chosen, header.Generation+1)
+		}
+	}
+	return chosen
+}
+
+func (p *RecoveryPlan) checkFounderCounts(ringCount int) error {
+	for ringIndex := range ringCount {
+		count := 0
+		for index := range p.Body.Founders {
+			if p.Body.Founders[index].Record.Certificate.RingPrefixes.HasRing(ringIndex) {
+				count++
+			}
+		}
+		if count < quorum.GroupSize {
+			return fmt.Errorf("%w: the gateway reaches %d on ring %d, and a close group needs %d; start more, and add the gateway's node to their peers.bootstrap",
+				ErrTooFewRunning, count, ringIndex, quorum.GroupSize)
+		}
+	}
+	return nil
+}
+
+// Sign signs the founders' records, and returns the encoded snapshot.
+func (p *RecoveryPlan) Sign(key identity.PrivateKey) ([]byte, error) {
+	for index := range p.Body.Founders {
+		founder := &p.Body.Founders[index].Record
+		*founder = p.Generation.NewFounder(key, founder.Certificate, founder.Addresses)
+		if err := founder.VerifyUpdate(key.Public(), founder); err != nil { // The addresses are the gateway's claim.
+			return nil, err
+		}
+	}
+	return identity.SignSnapshot(key, p.Generation, &p.Body)
+}

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/cli/authority"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+)
+
+// maxRecoveryAttemptCount attempts outlast the other faults of a round.
+const maxRecoveryAttemptCount = 50
+
+var errRecoveryUnfinished = errors.New("the node has stopped before it answered the authority")
+
+// removeMemberTables stops members, and deletes their membership directories.
+func (s *simulation) removeMemberTables(members []*member) {
+	for _, m := range members {
+		s.stopNode(m, false)
+		for _, name := range listFiles(m.disk.fs, membershipDirectory) {
+			_ = m.disk.fs.Remove(name) // A disk that another fault has broken keeps its table.
+		}
+		_ = m.disk.fs.SyncDirectory(membershipDirectory)
+	}
+}
+
+// signRecovery returns the snapshot that "fenwick network recover" signs with the gateway of entry, if the ledger has admitted.
+func (s *simulation) signRecovery(entry *member, admitted []*member, options authority.RecoveryOptions) (snapshot []byte, err error) {
+	input := authority.RecoveryInput{RecoveryOptions: options, Network: s.networkFile, Now: s.operator.WallTime()}
+	var positions []placement.Position
+	for _, m := range admitted {
+		input.Certificates, positions = append(input.Certificates, m.certificate), append(positions, m.certificate.Position)
+	}
+	gateway := entry.run.node
+	s.callThrough(entry, func(*member, *trackedRecord) {
+		_ = gateway.SyncMembers() // As in the command.
+		input.Members, input.Reports = gateway.ListMembers(), gateway.ProbeMembers(positions)
+	}, nil)
+	plan, err := authority.PlanRecovery(input)
+	if err != nil {
+		return nil, err
+	}
+	s.logEvent("sign generation %d with %d founders and %d silent members", plan.Generation, len(plan.Body.Founders), len(plan.Silent))
+	return plan.Sign(s.authority)
+}
+
+func (s *simulation) deliverSnapshot(entry *member, snapshot []byte) error {
+	err := errRecoveryUnfinished
+	if entry.isServing() {
+		s.callThrough(entry, func(*member, *trackedRecord) { err = entry.run.node.ApplySnapshot(snapshot) }, nil)
+	}
+	return err
+}
+
+// recoverFromLedger has any number of members lose their tables, and starts new generations until one of them has a voting member.
+func (s *simulation) recoverFromLedger() {
+	staying := s.impair(s.selectMembers((*member).isStaying)...)
+	victims := s.drawAdjacent(staying, drawOne(s, 0, len(staying), s.random.IntN(len(staying))))
+	s.removeMemberTables(victims)
+	s.restartAfter(s.drawDuration(time.Second), victims...)
+	isRecovered := func() bool {
+		return len(s.selectMembers((*member).isVoting)) >= quorum.TwoThirds(len(s.selectMembers((*member).isStaying)))
+	}
+	for range maxRecoveryAttemptCount {
+		s.sleep(s.networkFile.LeaseDuration())
+		if s.attemptRecovery() && s.waitUntil(2*s.networkFile.DepartureTimeout(), time.Second, isRecovered) {
+			break
+		}
+	}
+	if retired := s.selectMembers(func(m *member) bool { return m.isRetired }); len(retired) > 0 {
+		s.revokeMembers(retired)
+	}
+}
+
+// attemptRecovery reports whether it has delivered a snapshot. A partition or a power loss may keep that from some members for a while.
+func (s *simulation) attemptRecovery() bool {
+	serving := s.impair(s.selectMembers((*member).isServing)...)
+	if len(serving) < groupSize {
+		return false
+	}
+	retired, entry := s.selectMembers(func(m *member) bool { return m.isRetired }), drawOne(s, serving...)
+	snapshot, err := s.signRecovery(entry, s.members, authority.RecoveryOptions{IsForced: true, AssumesStopped: len(retired) >= writeQuorum})
+	if err != nil {
+		s.logEvent("refused a recovery: %v", err)
+		return false
+	}
+	if s.drawChance(0.5) {
+		side := s.drawAdjacent(serving, 1+s.random.IntN(len(serving)-1))
+		others := s.selectMembers(func(m *member) bool { return !slices.Contains(side, m) })
+		heal := s.network.Partition(listPublicKeys(side), listPublicKeys(others))
+		defer heal()
+	}
+	if s.deliverSnapshot(entry, snapshot) != nil {
+		return false
+	}
+	s.counts["recoveries"]++
+	s.sleep(s.drawDuration(drawOne(s, 50*time.Millisecond, time.Second)))
+	restarted := s.drawAdjacent(serving, s.random.IntN(maxDownCount+1))
+	for _, m := range restarted {
+		s.stopNode(m, true)
+	}
+	s.restartAfter(s.drawOutage(), restarted...)
+	return true
+}

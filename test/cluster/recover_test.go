@@ -1,0 +1,73 @@
+package cluster_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+)
+
+// The steps are those of docs/operating.md.
+func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
+	t.Parallel()
+	cluster, backup := startCluster(t, groupSize+3, "1m"), t.TempDir()
+	requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetAuthorityDirectory())))
+	nodes, records := cluster.listNodes(), generateRecords(1, 50)
+	entry, late, lost := nodes[0], nodes[groupSize], nodes[groupSize+1:]
+	writeRecords(t, entry, records)
+	flags := []string{"--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", entry.Gateway}
+	recoverArguments := append([]string{"network", "recover"}, flags...)
+	requireFailure(t, "the network is running", recoverArguments...)
+
+	cluster.runDevnet(append([]string{"kill"}, listNames(nodes)...)...)
+	for _, node := range nodes {
+		requireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "membership")))
+	}
+	cluster.runDevnet(append([]string{"restart"}, listNames(nodes[:groupSize])...)...)
+	for _, node := range nodes[:groupSize] {
+		waitUntil(t, func() error {
+			_, err := connectClient(t, node).GetStatus(t.Context())
+			return err
+		})
+	}
+	silent := strings.Fields(runCommand(t, recoverArguments...))
+	if expected := listPositionTexts(nodes[groupSize:]); !slices.Equal(silent, expected) {
+		t.Fatalf("the command printed %v, expected %v", silent, expected)
+	}
+	connection := connectClient(t, entry)
+	requireMissingKey := func(expected error) {
+		t.Helper()
+		waitUntil(t, func() error {
+			if _, err := connection.Get(t.Context(), record.Key{1}); !errors.Is(err, expected) {
+				return fmt.Errorf("the read of a missing key returned %w, expected %w", err, expected)
+			}
+			return nil
+		})
+	}
+	cluster.runDevnet("restart", late.Name)
+	waitForPlacement(t, listKeys(records), nodes[:groupSize+1])
+	requireMissingKey(client.ErrUnavailable)
+	runCommand(t, slices.Concat([]string{"revoke"}, flags, listPositionTexts(lost))...)
+	requireMissingKey(client.ErrNotFound)
+
+	// The backup has neither that generation nor the revocations.
+	if output := runCommand(t, "network", "recover", "--force", "--authority-dir", backup, "--gateway", entry.Gateway); output != "" {
+		t.Errorf("the restored authority waits for %q, expected nobody", output)
+	}
+	waitForPlacement(t, listKeys(records), nodes[:groupSize+1])
+	requireMissingKey(client.ErrNotFound)
+}
+
+func listPositionTexts(nodes []devnet.Node) (positions []string) {
+	for _, node := range nodes {
+		positions = append(positions, node.Position.String())
+	}
+	return positions
+}

@@ -1,0 +1,43 @@
+package mutation
+
+func init() {
+	inMembership := func(test string) detector { return detectByTest("protocol/membership", test) }
+	registerMutations("recovery", []mutation{
+		{"a public key marks a first start", detectByTest("testing/sim", "TestPublicKeyInFirstStartStartsNoNetwork"), []edit{
+			{"protocol/membership/firststart.go", `"%x", key.Sign([]byte(firstStartDomain))`, `"%v", key.Public()`},
+		}},
+		{"an unanswered member is no possible holder", detectByTest("testing/sim", "TestRecoveryWaitsForStoppedHolders"), []edit{
+			{"rules/voting/unanswered.go", "min(v.Outcome, OutcomeIncomplete)", "v.Outcome"},
+		}},
+		{"a restart forgets the unanswered members", detectByTest("testing/sim", "TestRecoveryWaitsForStoppedHolders"), []edit{
+			{"protocol/membership/persist.go", "s.setSnapshot(snapshot, s.findRecord)", ""},
+		}},
+		{"a generation starts beside a leased side", detectByTest("testing/sim", "TestRecoveryWaitsForALeasedSide"), []edit{
+			{"rules/lease/generation.go", "return s.HasStarted ||", "return true ||"},
+		}},
+		{"a generation starts with 5 unanswered members", inMembership("TestGenerationWaitsForFiveUnansweredMembers"), []edit{
+			{"rules/lease/generation.go", "< quorum.Write", "<= quorum.Write"},
+		}},
+		{"the declaration ends the wait at once", inMembership("TestGenerationWaitsForFiveUnansweredMembers"), []edit{
+			{"rules/lease/generation.go", " && s.Elapsed >= leaseDuration", ""},
+		}},
+		{"the authority's record counts as an answer", inMembership("TestEvictionOfAFounderIsNoAnswer"), []edit{
+			{"protocol/membership/recovery.go", "!member.IsFounderRecord()", "true"},
+		}},
+		{"any process relies on a snapshot", inMembership("TestOldSnapshotStartsNoNetwork"), []edit{
+			{"rules/lifecycle/snapshot.go", "return TableLost", "return TableEstablished"},
+		}},
+		{"a lease outlasts its generation", inMembership("TestSnapshotEndsTheLeaseAndTheHistoryAtOnce"), []edit{
+			{"protocol/membership/generation.go", "s.dropLease()", ""},
+		}},
+		{"a history outlasts its generation", inMembership("TestSnapshotEndsTheLeaseAndTheHistoryAtOnce"), []edit{
+			{"protocol/membership/generation.go", "record.RangeSet{record.FullRange}", "record.RangeSet{}"},
+		}},
+		{"a generation is reused", inMembership("TestOnlyALaterGenerationIsAccepted"), []edit{
+			{"protocol/membership/generation.go", "snapshot.Generation <= current", "snapshot.Generation < current"},
+		}},
+		{"a generation drops the revocations", inMembership("TestRecoveryKeepsARevocationThatTheAuthorityLacks"), []edit{
+			{"protocol/membership/generation.go", "range previous.members {", "range previous.members[:0] {"},
+		}},
+	})
+}
