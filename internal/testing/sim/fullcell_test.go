@@ -65,6 +65,8 @@ func TestFullCellIsComparedAgainAfterASplit(t *testing.T) {
 		})
 		free()
 		f.sleep(f.networkFile.DepartureTimeout())
+		// The retry of a full cell has a jitter of up to a quarter of that.
+		f.waitUntil(f.networkFile.DepartureTimeout()/4, 100*time.Millisecond, func() bool { return isComparing })
 		f.require(isComparing, "%v has requested no summary", full)
 		newcomer := f.impair(f.admitMember(reflectPosition(full.certificate.Position, f.saved.Key)))[0]
 		f.startNode(newcomer)
