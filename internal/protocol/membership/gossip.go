@@ -17,6 +17,8 @@ import (
 const (
 	// gossipFanout random members spread a record quickly, but miss about 2% of the members. The ring neighbors reach those.
 	gossipFanout = 4
+	// announcedNeighborCount members on each side of a member, on each ring, get its record from the origin.
+	announcedNeighborCount = quorum.GroupSize + 1
 	// gossipInterval is the time during which further records accumulate for the next message.
 	gossipInterval = 20 * time.Millisecond
 	// relayInterval is the same for the records of other nodes, whose origin has already told the members that need them at once.
@@ -127,7 +129,7 @@ func (g *gossiper) listConcerned(view *View, announced *identity.Member) (concer
 		}
 	}
 	if len(added) == 0 {
-		return view.listRingNeighbors(announced, quorum.GroupSize+1)
+		return view.listRingNeighbors(announced, announcedNeighborCount)
 	}
 	for cell := range view.Ring.SplitCells(added) {
 		concerned = appendDistinct(concerned, view.ListNearby(cell.Range.First, nil)...)
@@ -141,9 +143,19 @@ func (g *gossiper) relayOutbox() bool {
 	if len(outbox) == 0 {
 		return false
 	}
-	view := s.GetStanding().View
-	s.offerMembers(appendDistinct(s.drawResponsive(view.findPanel(s.position, 1), gossipFanout), view.listNeighbors(s.position, 1)...), outbox)
+	s.offerMembers(s.selectRelayTargets(s.GetStanding().View), outbox)
 	return true
+}
+
+// selectRelayTargets returns the members to offer records to. A record's origin has pushed it to its neighbors on every ring,
+// so the relays have to multiply that audience only by its ratio to the network. While that is small, fewer targets do.
+func (s *Service) selectRelayTargets(view *View) []*identity.Member {
+	announcedCount := 2 * announcedNeighborCount * view.Ring.GetRingCount()
+	randomCount, neighbors := min(len(view.members)/announcedCount+1, gossipFanout), view.listNeighbors(s.position, 1)
+	if randomCount < gossipFanout && len(neighbors) > 0 && !s.client.GetHealth(neighbors[0]).IsStalled {
+		neighbors = neighbors[:1] // The successors alone form a cycle through all members.
+	}
+	return appendDistinct(s.drawResponsive(view.findPanel(s.position, 1), randomCount), neighbors...)
 }
 
 // drawResponsive returns up to count random members of candidates that have not stalled.

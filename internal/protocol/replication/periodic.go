@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -35,6 +36,40 @@ type cellVersion struct {
 	fingerprint wire.Fingerprint
 }
 
+// agreement is a cell whose version needs no check.
+type agreement struct {
+	keys    record.Range
+	version cellVersion
+}
+
+// agreementTable has the agreements since the last check began. The zero value has none.
+type agreementTable struct {
+	mutex      sync.Mutex // protects agreements
+	agreements []agreement
+}
+
+func (t *agreementTable) add(keys record.Range, version cellVersion) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.agreements = append(t.agreements, agreement{keys, version})
+}
+
+// takeAll empties the table.
+func (t *agreementTable) takeAll() (agreements []agreement) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	agreements, t.agreements = t.agreements, nil
+	return agreements
+}
+
+// isAgreed reports whether keys is an unchanged cell of agreements, or what a join has left of one.
+func (s *Service) isAgreed(agreements []agreement, keys record.Range, group placement.GroupID) bool {
+	return slices.ContainsFunc(agreements, func(agreed agreement) bool {
+		return agreed.version.group == group && record.RangeSet{agreed.keys}.Covers(keys) &&
+			agreed.version.fingerprint == s.summarizeCell(agreed.keys).Fingerprint
+	})
+}
+
 // cellCheck is the check of one cell. followers are the other members of its cycle, of which the one at index is being asked.
 type cellCheck struct {
 	version   cellVersion
@@ -46,15 +81,15 @@ type cellCheck struct {
 
 // runPeriodicChecks checks the changed cells once per period, and every cell after a pause of the process.
 func (s *Service) runPeriodicChecks() {
-	var agreed map[record.Range]cellVersion
 	for {
 		wasPaused := s.pauseSignal.Wait(sched.AddJitter(s.Runtime, checkTimeoutCount*s.Network.DepartureTimeout()) - maintenanceInterval)
 		sched.Sleep(s.Runtime, maintenanceInterval) // The writes that arrived during a pause are stored first.
 		s.waitForCongestion()
+		agreed := s.agreements.takeAll()
 		if wasPaused = s.pauseSignal.Wait(0) || wasPaused; wasPaused {
 			agreed = nil
 		}
-		agreed = s.checkCells(agreed, wasPaused)
+		s.checkCells(agreed, wasPaused)
 	}
 }
 
@@ -66,14 +101,14 @@ func (s *Service) waitForCongestion() {
 	}
 }
 
-// checkCells checks the complete cells whose version is not in previous. It returns the versions that the next members are known to have.
-func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bool) map[record.Range]cellVersion {
+// checkCells checks the complete cells whose version is not in previous. It adds the versions that the next members have to agreements.
+func (s *Service) checkCells(previous []agreement, wasPaused bool) {
 	standing, results := s.Membership.GetStanding(), sched.NewQueue[summaryResult](s.Runtime)
-	agreed, checks := map[record.Range]cellVersion{}, map[record.Range]*cellCheck{}
+	checks := map[record.Range]*cellCheck{}
 	for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateComplete).Subtract(s.ListShortKeys())) {
 		version := cellVersion{cell.Group.ComputeID(), s.summarizeCell(cell.Range).Fingerprint}
-		if version == previous[cell.Range] {
-			agreed[cell.Range] = version
+		if s.isAgreed(previous, cell.Range, version.group) {
+			s.agreements.add(cell.Range, version)
 		} else if followers := standing.GetMembers(listFollowers(cell.Group, standing.Self.Position())); len(followers) > 0 {
 			checks[cell.Range] = &cellCheck{version: version, followers: followers}
 			s.summaries.request(followers[0], wire.SummaryQuery{Range: cell.Range, Group: version.group, PartCount: 1}, results.Push)
@@ -93,20 +128,23 @@ func (s *Service) checkCells(previous map[record.Range]cellVersion, wasPaused bo
 			s.requestComparison(record.RangeSet{result.keys})
 			// A node that is behind after a pause has found only its own missed writes.
 			if ownCount, _ := s.Store.CountRange(result.keys); !wasPaused || ownCount >= answer.Parts[0].Count {
-				query.PartCount, query.HasFoundDifference = 0, true
-				for _, member := range check.followers {
-					s.summaries.request(member, query, func(summaryResult) {})
-				}
+				s.reportDifference(check.followers, result.keys, check.version.group)
 			}
 		case check.agreedCount < checkedFollowerCount && check.index < len(check.followers):
 			s.summaries.request(check.followers[check.index], query, results.Push)
 			continue
 		case check.agreedCount == check.index:
-			agreed[result.keys] = check.version
+			s.agreements.add(result.keys, check.version)
 		}
 		delete(checks, result.keys)
 	}
-	return agreed
+}
+
+// reportDifference has members compare keys with their whole group. It never blocks.
+func (s *Service) reportDifference(members []*identity.Member, keys record.Range, group placement.GroupID) {
+	for _, member := range members {
+		s.summaries.request(member, wire.SummaryQuery{Range: keys, Group: group, HasFoundDifference: true}, func(summaryResult) {})
+	}
 }
 
 // listFollowers returns the other members of group in ascending order, from self on and around.

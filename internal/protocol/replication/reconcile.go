@@ -40,6 +40,10 @@ type cellSync struct {
 	maySplit bool
 	parts    []record.Range
 	fetcher  *fetcher
+	// sample, unless nil, has the only members of the group to ask for as long as they may suffice.
+	sample []*identity.Member
+	// awaited has the members without which the applied verdict was not complete.
+	awaited []placement.Position
 	// ownReport is this node's report, and answers has those of the other sources.
 	ownReport voting.Report
 	answers   []sourceAnswer
@@ -81,25 +85,31 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 }
 
 // compareCell compares a cell of the node's range, and returns true if the comparison was complete and the cell lacks no space.
-func (s *Service) compareCell(cell placement.Cell) bool {
-	if s.isBlockedBySpace(cell) {
+// sample is nil, or a result of selectSamples.
+func (s *Service) compareCell(cell placement.Cell, sample []*identity.Member) bool {
+	if s.isBlockedBySpace(cell) || s.isStalled(cell) {
 		return false
 	}
 	defer s.comparisons.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
 	isComplete, cellSplitCount := true, 0
+	var awaited []placement.Position
 	for pending := []record.Range{cell.Range}; len(pending) > 0; pending = pending[1:] {
 		c := s.newCellSync(placement.Cell{Range: pending[0], Group: cell.Group}, transport.ClassRepair)
 		if c == nil {
 			return false
 		}
 		c.maySplit = cellSplitCount < maxCellSplitCount
+		c.sample, sample = sample, nil
 		if outcome := c.run(); c.parts != nil {
 			pending, cellSplitCount = append(pending, c.parts...), cellSplitCount+1
 		} else if outcome == voting.OutcomeFailed {
 			return false
 		} else if outcome != voting.OutcomeComplete {
-			isComplete = false
+			isComplete, awaited = false, append(awaited, c.awaited...)
 		}
+	}
+	if len(awaited) > 0 {
+		s.noteUndecided(cell, awaited)
 	}
 	return isComplete && !s.ListShortKeys().Overlaps(cell.Range)
 }
@@ -223,8 +233,9 @@ func (c *cellSync) listUnasked(candidates []*identity.Member) []*identity.Member
 }
 
 // askMembers asks members for a summary at once, and compares with each in the order of their replies, unless mayPostpone is set and accepts it.
+// With a sample, it asks the other members only once that has proved insufficient.
 func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourceAnswer) bool) voting.Verdict {
-	s, pending := c.service, c.listUnasked(members)
+	s := c.service
 	results := sched.NewQueue[sourceAnswer](s.Runtime)
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1}
 	probeGroup := s.newGroupProbe()
@@ -235,19 +246,42 @@ func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourc
 		probeGroup(result.answer)
 		results.Push(sourceAnswer{result.reply.Peer, result.answer})
 	}
-	for _, member := range pending {
-		s.summaries.request(member, query, deliver)
+	var pending []*identity.Member
+	sendQueries := func(candidates []*identity.Member) {
+		unasked := c.listUnasked(candidates)
+		for _, member := range unasked {
+			s.summaries.request(member, query, deliver)
+		}
+		c.asked, pending = append(c.asked, unasked...), append(pending, unasked...)
 	}
-	c.asked, c.answers = append(c.asked, pending...), slices.Grow(c.answers, len(pending))
+	askAll := func() {
+		c.sample = nil
+		sendQueries(members)
+	}
+	sendQueries(c.sample)
+	if c.sample == nil {
+		askAll()
+	}
 	for outcome := c.evaluateOutcome(); !c.isCopy || outcome != voting.OutcomeComplete; {
-		timeout := c.getReplyTimeout(outcome, pending)
+		if c.sample != nil && len(pending) == 0 && !c.buildSurvey().HasCompleteSample() {
+			askAll()
+		}
+		timeout, isSampleDue := c.getReplyTimeout(outcome, pending), c.sample != nil && len(pending) > 0
+		if isSampleDue {
+			timeout = s.getSampleTimeout()
+		}
 		// A silent member must not delay a repair that the postponed ones can complete.
 		isCoverDue := mayPostpone != nil && timeout > stragglerDelay && len(c.postponed) > 0 && c.needsVerdict()
 		if isCoverDue {
 			timeout = stragglerDelay
 		}
 		result, ok := results.Pop(timeout)
-		if !ok && isCoverDue {
+		if isSampleDue && (!ok || c.needsWholeGroup(result.answer) || c.mayPostpone(result)) {
+			askAll()
+		}
+		if !ok && isSampleDue {
+			continue
+		} else if !ok && isCoverDue {
 			c.coverUntilComplete()
 			outcome = c.evaluateOutcome()
 			continue
@@ -310,6 +344,12 @@ func (c *cellSync) evaluateOutcome() voting.Outcome {
 
 // evaluate returns the verdict on the sources so far.
 func (c *cellSync) evaluate() voting.Verdict {
+	verdict := c.buildSurvey().Evaluate()
+	verdict.AddUnanswered(c.standing.Unanswered)
+	return verdict
+}
+
+func (c *cellSync) buildSurvey() *voting.Survey {
 	s := c.service
 	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
 	sources = slices.Grow(sources, len(c.answers))
@@ -330,7 +370,7 @@ func (c *cellSync) evaluate() voting.Verdict {
 		}
 		sources = append(sources, source)
 	}
-	survey := voting.Survey{
+	return &voting.Survey{
 		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources,
 		FindPresence: func(tenure voting.Tenure) voting.Presence {
 			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData && !hasDamagedCopy)
@@ -340,9 +380,6 @@ func (c *cellSync) evaluate() voting.Verdict {
 
 		HasUnaskedDistant: len(c.distant) > 0 && !c.hasAskedDistant,
 	}
-	verdict := survey.Evaluate()
-	verdict.AddUnanswered(c.standing.Unanswered)
-	return verdict
 }
 
 // hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.
@@ -361,7 +398,10 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
 	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.standing.Self.Position())
 	finished.LacksOnlySpace = verdict.Outcome == voting.OutcomeComplete && c.fetcher.isFull
-	s.updateUnfetchable(keys, c.fetcher.unfetched, verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
+	if verdict.Outcome != voting.OutcomeComplete {
+		c.awaited = listAwaited(verdict)
+	}
+	s.updateUnfetchable(keys, c.fetcher.unfetched, c.sample == nil && verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed || c.fetcher.isAbandoned.Load() {
 		return voting.OutcomeFailed
 	}
@@ -388,6 +428,9 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	}
 	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)
+	if c.sample != nil && finished.Outcome == voting.OutcomeComplete {
+		c.concludeSample()
+	}
 	return finished.Outcome
 }
 

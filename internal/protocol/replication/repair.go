@@ -19,8 +19,8 @@ const (
 	maxConfirmationWait = 400 * time.Millisecond
 	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
 	minComparisonInterval = time.Second
-	// After a departure, a node waits for up to departureDelayPerMember for each member, and at most maxDepartureDelay,
-	// so that the requests of hundreds of neighbors do not arrive together with those of the successors.
+	// After a departure, a node waits for half to all of departureDelayPerMember for each member, or of maxDepartureDelay.
+	// Its peers then have the new view, and hundreds of neighbors do not send their requests at one instant.
 	departureDelayPerMember = 2 * time.Millisecond
 	maxDepartureDelay       = 2 * time.Second
 )
@@ -84,6 +84,12 @@ type repairScheduler struct {
 	missed retryQueue
 	// displaced has the keys with a new displaced member. Until they are compared, that member can count as a faulty holder.
 	displaced retryQueue
+	// departed has the keys of newly departed members, which are compared from departedDueAt on.
+	// evicted is the part in which gained keys wait too, and so share their requests. A leaver must be asked before it exits.
+	departed, evicted record.RangeSet
+	departedDueAt     sched.Instant
+	// unresolved has the keys to compare with a sample as soon as they are not running.
+	unresolved record.RangeSet
 	// resolveAt is the time of the next comparison of the cells that still have former holders, or zero.
 	resolveAt sched.Instant
 	// confirmationDueAt ends the wait for a confirmation. It is zero while every key is confirmed.
@@ -177,9 +183,14 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	due = due.Subtract(incomplete).Add(r.incompleteWindow.selectKeys(now, standing.Ring.GetRingCount(),
 		due.Intersect(incomplete).Subtract(r.running), r.running.Intersect(incomplete), waiting)...)
 	r.collectRequests(standing, now)
+	fetching := standing.Ledger.ListKeys(voting.StateFetching)
+	due = due.Subtract(r.evicted.Intersect(fetching))
+	unresolved := r.takeUnresolvedKeys(standing)
+	due, sampled := due.Add(unresolved...), fetching.Add(unresolved...).Subtract(s.ListShortKeys())
 	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
 	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt {
 		due = due.Add(startable.Intersect(standing.Ledger.ListKeys(voting.StateComplete))...)
+		sampled = sampled.Subtract(startable)
 		r.requested, r.requestedAt = r.requested.Subtract(startable), now.Add(minComparisonInterval)
 	}
 	confirmed := r.unconfirmed.Subtract(standing.Unconfirmed).Subtract(r.running)
@@ -188,18 +199,38 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	// A departure merges cells. The votes in the part that the node has must not wait for the copy of the part that it has gained.
 	// Incomplete keys vote now, but would wait after a lapse of the lease, which does not stop a running comparison.
 	held := due.Intersect(standing.Ledger.ListInterruptedCompleteKeys().Add(incomplete...))
-	for _, cell := range slices.AppendSeq(slices.Collect(standing.Ring.SplitCells(held)), standing.Ring.SplitCells(due.Subtract(held))) {
-		if standing.Unconfirmed.Overlaps(cell.Range) {
-			r.unconfirmed = r.unconfirmed.Add(cell.Range)
-		}
-		s.Runtime.Go(func() {
-			r.results.Push(comparisonResult{keys: cell.Range, isComplete: s.compareCell(cell)})
-			s.repairSignal.Notify()
-		})
-	}
+	r.startComparisons(standing, slices.AppendSeq(slices.Collect(standing.Ring.SplitCells(held)), standing.Ring.SplitCells(due.Subtract(held))), sampled)
 	if len(r.running)+len(r.requested)+len(r.completeRetries.keys) == 0 {
 		r.completeRetries.backoff.Reset()
 	}
+}
+
+// startComparisons starts a task for each of cells. Those within sampled ask a sample of their group first.
+func (r *repairScheduler) startComparisons(standing *membership.Standing, cells []placement.Cell, sampled record.RangeSet) {
+	s := r.service
+	for index, sample := range s.selectSamples(standing, cells) {
+		cell := cells[index]
+		if standing.Unconfirmed.Overlaps(cell.Range) {
+			r.unconfirmed = r.unconfirmed.Add(cell.Range)
+		}
+		if !sampled.Covers(cell.Range) {
+			sample = nil
+		}
+		s.Runtime.Go(func() {
+			r.results.Push(comparisonResult{keys: cell.Range, isComplete: s.compareCell(cell, sample)})
+			s.repairSignal.Notify()
+		})
+	}
+}
+
+// takeUnresolvedKeys returns the complete keys of the cells in unresolved that can start now.
+func (r *repairScheduler) takeUnresolvedKeys(standing *membership.Standing) record.RangeSet {
+	startable := r.unresolved.Subtract(r.running)
+	if len(startable) == 0 {
+		return nil
+	}
+	r.unresolved = r.unresolved.Subtract(startable)
+	return record.RangeSet(nil).Add(listTouchedCells(standing, startable)...).Intersect(standing.Ledger.ListKeys(voting.StateComplete))
 }
 
 // listAwaitingConfirmation returns the gained keys while a take-over is being confirmed. Their comparisons would delay that, and with it writes,
@@ -216,12 +247,14 @@ func (r *repairScheduler) listAwaitingConfirmation(standing *membership.Standing
 	return standing.Ledger.ListKeys(voting.StateFetching)
 }
 
-// collectRequests adds the cells that have a reason for another comparison to requested.
+// collectRequests adds the cells that have a reason for another comparison to requested, or to unresolved if that is a former holder.
 func (r *repairScheduler) collectRequests(standing *membership.Standing, now sched.Instant) {
-	s, requested := r.service, slices.Concat(r.completeRetries.takeDueKeys(now), r.displaced.takeDueKeys(now))
+	s, requested := r.service, slices.Clone(r.completeRetries.takeDueKeys(now))
+	displaced := r.displaced.takeDueKeys(now)
 	hinted := s.takeHintedKeys()
 	if len(hinted) > 0 {
 		r.missed.backoff.Reset()
+		s.stalls.resumeCells(hinted)
 	}
 	if hinted = hinted.Add(r.missed.takeDueKeys(now)...); len(hinted) > 0 {
 		requested = append(requested, hinted...)
@@ -234,18 +267,25 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, now sch
 		if !slices.ContainsFunc(holder.Keys, standing.Responsibility.Overlaps) {
 			continue
 		}
-		// A displaced member hands its records over itself. After a departure, the successors may hold records that no other member has.
-		if hasFormerHolder = true; isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(standing.GetMember(holder.Position)) {
-			requested = append(requested, holder.Keys...)
-			if r.requestedAt < now && len(r.requested) == 0 {
+		hasFormerHolder = true
+		r.unresolved = r.unresolved.Add(displaced.Intersect(holder.Keys)...)
+		if isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(standing.GetMember(holder.Position)) {
+			if len(r.departed) == 0 {
 				maxDelay := min(time.Duration(standing.ActiveCount+1)*departureDelayPerMember, maxDepartureDelay)
-				r.requestedAt = now.Add(time.Duration(sched.DrawInt(s.Runtime, int(maxDelay))))
+				r.departedDueAt = now.Add(maxDelay - time.Duration(sched.DrawInt(s.Runtime, int(maxDelay/2))))
+			}
+			r.departed = r.departed.Add(holder.Keys...)
+			if standing.GetMember(holder.Position) == nil {
+				r.evicted = r.evicted.Add(holder.Keys...)
 			}
 		} else if isResolveDue {
-			requested = append(requested, holder.Keys...)
+			r.unresolved = r.unresolved.Add(holder.Keys...)
 		} else if holder.IsAddedSince(r.previous.Ledger.GetEpoch()) {
 			r.displaced.add(s.Runtime, holder.Keys...)
 		}
+	}
+	if now >= r.departedDueAt {
+		r.unresolved, r.departed, r.evicted = r.unresolved.Add(r.departed...), nil, nil
 	}
 	if isResolveDue || !hasFormerHolder {
 		r.resolveAt = 0
@@ -285,6 +325,9 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	}
 	if len(r.requested.Subtract(r.running)) > 0 {
 		next = min(next, r.requestedAt)
+	}
+	if len(r.departed) > 0 {
+		next = min(next, r.departedDueAt)
 	}
 	if r.window.isWithholding || r.incompleteWindow.isWithholding {
 		next = min(next, now.Add(minSlotDuration/2))

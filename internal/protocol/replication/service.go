@@ -70,6 +70,8 @@ type Service struct {
 	replacements     replacementTable
 	deadlines        deadlineTable
 	shortage         spaceShortage
+	stalls           stallTable
+	agreements       agreementTable
 	cache            *recordCache
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable

@@ -61,7 +61,8 @@ func (l *Ledger) dropMatchingEntrants(keys record.RangeSet, isMatch func(entrant
 	return true
 }
 
-func (l *Ledger) listEntrants(keys record.Range) (positions []placement.Position) {
+// ListEntrants returns the members that have entered the group of any of keys since the node last completed it.
+func (l *Ledger) ListEntrants(keys record.Range) (positions []placement.Position) {
 	for _, known := range l.entrants {
 		if known.keys.Overlaps(keys) {
 			positions = append(positions, known.position)

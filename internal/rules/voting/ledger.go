@@ -254,7 +254,7 @@ func (l *Ledger) resolveFormerHolders(finished Comparison) bool {
 
 // BuildReport returns the node's report on keys. A node without a lease may have been evicted, so its disk is suspect.
 func (l *Ledger) BuildReport(keys record.Range, hasLease bool) Report {
-	report := Report{FormerHolders: l.ListFormerHolders(keys), Entrants: l.listEntrants(keys), HasHistory: l.previouslyComplete.Covers(keys)}
+	report := Report{FormerHolders: l.ListFormerHolders(keys), Entrants: l.ListEntrants(keys), HasHistory: l.previouslyComplete.Covers(keys)}
 	if !report.HasHistory && l.previouslyComplete.Overlaps(keys) {
 		firstPart, _ := l.previouslyComplete[l.previouslyComplete.Search(keys.First)].Intersect(keys)
 		report.PartialHistory = record.RangeSet{firstPart}

@@ -181,9 +181,9 @@ func (m *model) findRank(position placement.Position) int {
 	return slices.IndexFunc(m.members, func(member *modelMember) bool { return member.tenure.Position == position })
 }
 
-// compare runs a comparison of asker. It adds one source at a time, in order, and stops if the verdict is complete before a source with further records.
-func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
-	survey := Survey{Keys: record.FullRange, Sources: make([]Source, 0, len(order)), FindPresence: func(tenure Tenure) Presence {
+// newSurvey returns a survey of asker without sources.
+func (m *model) newSurvey(asker *modelMember) Survey {
+	survey := Survey{Keys: record.FullRange, Sources: make([]Source, 0, len(m.members)), FindPresence: func(tenure Tenure) Presence {
 		presence := m.findMember(tenure.Position).presence
 		if presence != PresenceMember && asker.ledger.HasResolved(record.FullRange, tenure.Position) {
 			return PresenceResolved
@@ -194,6 +194,12 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 	for _, tenure := range m.table.group {
 		survey.Group = append(survey.Group, tenure.Position)
 	}
+	return survey
+}
+
+// compare runs a comparison of asker. It adds one source at a time, in order, and stops if the verdict is complete before a source with further records.
+func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
+	survey := m.newSurvey(asker)
 	isStopped, lacksSpace := false, false
 	for _, source := range slices.Concat([]*modelMember{asker}, order) {
 		if !source.isReachable() || survey.findSource(source.tenure.Position) != nil {

@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// After a change of its group, a cell is compared with a sample of the members that stay. The rest of the group is
+// asked only if the sample does not suffice. See journal/decisions/sampled-comparisons.md.
+
+// sampleCongestionFactor times the congestion extends the wait for a sample, so that overload causes no further requests.
+const sampleCongestionFactor = 8
+
+// selectSamples returns the members to ask first about each of cells, or nil for a cell that needs its whole group.
+// It prefers the members that are in most of the cells, because all queries for one member share a request.
+func (s *Service) selectSamples(standing *membership.Standing, cells []placement.Cell) [][]*identity.Member {
+	samples, cellCounts := make([][]*identity.Member, len(cells)), map[*identity.Member]int{}
+	for index, cell := range cells {
+		entrants := standing.Ledger.ListEntrants(cell.Range)
+		for _, member := range standing.GetMembers(listFollowers(cell.Group, standing.Self.Position())) {
+			if !slices.Contains(entrants, member.Position()) && !s.Client.GetHealth(member).IsStalled {
+				samples[index] = append(samples[index], member)
+				cellCounts[member]++
+			}
+		}
+	}
+	for index, candidates := range samples {
+		size := voting.SampleSize
+		if standing.Ledger.GetState(cells[index].Range) == voting.StateComplete {
+			size-- // The node itself counts.
+		}
+		slices.SortStableFunc(candidates, func(a, b *identity.Member) int { return cmp.Compare(cellCounts[b], cellCounts[a]) })
+		samples[index] = nil
+		if len(candidates) >= size {
+			samples[index] = candidates[:size]
+		}
+	}
+	return samples
+}
+
+// getSampleTimeout returns how long a comparison waits for a reply of its sample before it asks the whole group.
+func (s *Service) getSampleTimeout() time.Duration {
+	delay := stragglerDelay + dialRoundTripCount*s.Client.GetBaseRoundTrip() + sampleCongestionFactor*s.Client.GetCongestion()
+	return min(delay, summaryTimeout)
+}
+
+// needsWholeGroup reports whether answer, which may be nil, cannot count towards a complete sample,
+// or shows a difference whose transfer is faster from more sources.
+func (c *cellSync) needsWholeGroup(answer *wire.SummaryAnswer) bool {
+	if answer == nil || !answer.Agrees || !answer.IsWholeCopy() || len(answer.Unfetchable) > 0 {
+		return true
+	}
+	_, ownBytes := c.service.Store.CountRange(c.cell.Range)
+	return answer.Parts[0].Bytes-ownBytes > smallDifferenceBytes
+}
+
+// concludeSample does the work of a periodic check. If a member of the sample lacks records, the group compares.
+// Otherwise a majority has the node's keys. Two majorities share a member, so a group that differs has a member that finds that.
+func (c *cellSync) concludeSample() {
+	s := c.service
+	version := cellVersion{c.groupID, s.summarizeCell(c.cell.Range).Fingerprint}
+	if slices.ContainsFunc(c.answers, func(result sourceAnswer) bool { return result.answer.Parts[0].Fingerprint != version.fingerprint }) {
+		s.reportDifference(c.fetcher.sources, c.cell.Range, c.groupID)
+	} else {
+		s.agreements.add(c.cell.Range, version)
+	}
+}
