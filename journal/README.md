@@ -17,6 +17,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Many rings per node](decisions/rings.md)
 - [Starting a whole network on many rings](decisions/ring-catch-up.md)
 - [Comparing 224 cells](decisions/comparison-batches.md)
+- [Comparing a changed cell with a sample of its group](decisions/sampled-comparisons.md)
 - [Gradual take-over against activation at one instant, on capped disks](decisions/take-over.md)
 - [Taking hundreds of cells over at once](decisions/fast-return.md)
 - [A join does not wait for stalled members](decisions/stalled-members.md)
@@ -41,6 +42,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 - [Voting rules per cell](decisions/voting-rules.md)
 - [Evictions that no ledger remembers](decisions/forgotten-evictions.md)
+- [Range checkpoints](decisions/range-checkpoints.md)
 - [A leave or eviction that a power loss undoes](decisions/durable-exits.md)
 - [Which faulty holders can have been one write quorum](decisions/faulty-holders.md)
 - [A partition during a take-over](decisions/take-over-cut.md)

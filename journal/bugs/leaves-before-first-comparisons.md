@@ -9,5 +9,6 @@
 - **Test.** `TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves` runs the scenario. `TestCopiesOfAJoinSplitACellDuringTheCatchUp` detects the mutation.
   Since 697def3 compares incomplete keys separately, seed 1 of the scenario passes without the division too. The test therefore runs seeds 1 to 8, of which 4 fail without it and none with it.
 - **Cost.** One more comparison for each part, within the same limit of 32 divisions.
-- **Open.** On 1 of the 12 seeds the alarm stays: `TestKnownBugLeavesJustAfterJoinsNearOldEvictions`. Displaced members that have entered the group again report `DiskUnverified`.
+- **Remained.** On 1 of the 12 seeds the alarm stays: `TestKnownBugLeavesJustAfterJoinsNearOldEvictions`. Displaced members that have entered the group again report `DiskUnverified`.
   With the 4 leavers that makes at least 5 faulty holders, so the newcomer fails rule 2 although it has resolved the evictions. [Leavers cannot be trusted](k74-undecided-cells.md), and no change of a rule was tried.
+- **Fixed later** by [range checkpoints](../decisions/range-checkpoints.md). The regression test is `TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves`.

@@ -9,7 +9,7 @@ var methodNames = map[Method]string{
 	MethodRead: "read", MethodReadPart: "read_part", MethodReadFirstPart: "read_first_part", MethodDigestParts: "digest_parts",
 	MethodSummarize: "summarize", MethodList: "list", MethodFetch: "fetch", MethodFetchPart: "fetch_part",
 	MethodReleaseBatch: "release_batch", MethodReadClock: "read_clock", MethodHintRepair: "hint_repair",
-	MethodOfferRecords: "offer_records", MethodHandOverRecord: "hand_over_record",
+	MethodVerifyCheckpoints: "verify_checkpoints", MethodOfferRecords: "offer_records", MethodHandOverRecord: "hand_over_record",
 	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
 	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",

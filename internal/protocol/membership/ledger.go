@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -221,6 +222,9 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.N
 		s.changeLedger(func(current *voting.Ledger) { *current = ledger })
 	}
 }
+
+// HasEstablishedTable reports whether the member table has been the basis of a lease, or has been recovered from peers.
+func (s *Service) HasEstablishedTable() bool { return s.getTableState() == lifecycle.TableEstablished }
 
 // GetDiskEpoch returns the node's current wire.DiskEpoch.
 func (s *Service) GetDiskEpoch() wire.DiskEpoch {

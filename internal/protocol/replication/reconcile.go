@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -62,6 +63,9 @@ type cellSync struct {
 	unreadable map[*identity.Member][]record.Key
 	// postponed has the members of the group for which mayPostpone holds.
 	postponed []sourceAnswer
+	// checkpoints has the node's own, and claims those of other members, once the verdict has needed them.
+	checkpoints voting.Checkpoints
+	claims      map[placement.Position]cellreport.CoverageList
 	// covered has the fingerprints of the cell that need no further comparison.
 	covered []wire.Fingerprint
 }
@@ -180,6 +184,9 @@ func (c *cellSync) run() voting.Outcome {
 			c.distant = c.listDistant(members)
 		}
 		verdict = c.askMembers(members, nil)
+	}
+	if needsCheckpoints(verdict) && c.isGroupCurrent() {
+		verdict = c.consultCheckpoints()
 	}
 	if verdict.NeedsDistantSources && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
 		verdict = c.askDistantMembers()
@@ -371,7 +378,7 @@ func (c *cellSync) buildSurvey() *voting.Survey {
 		sources = append(sources, source)
 	}
 	return &voting.Survey{
-		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources,
+		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
 		FindPresence: func(tenure voting.Tenure) voting.Presence {
 			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData && !hasDamagedCopy)
 		},

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -53,6 +54,8 @@ type Config struct {
 	Options    Options
 	// CancelAudits applies the exclusion rule to ascending keys. It must not block.
 	CancelAudits func(keys ...record.Key)
+	// VerifyCoverage is checkpoint.Service.VerifyCoverage.
+	VerifyCoverage func(record.Range) cellreport.CoverageList
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node.
 	CheckReachable func() error
 	// IsTooSmall reports that the capacity cannot hold the share of the certificate. A joining node then takes over nothing.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -14,6 +15,13 @@ import (
 
 // A cell is stalled once its comparisons have been undecided for two lease durations. Each attempt asks every nearby
 // member, so the attempts then back off, until the group or one of the members that the cell waits for changes.
+
+// A cell that awaits only evicted members waits absentBackoffFactor times as long as it has been stalled, up to maxAbsentDelay.
+// Neither scales with the hour, because the member table shows each return and revocation.
+const (
+	absentBackoffFactor = 8
+	maxAbsentDelay      = 20 * time.Minute
+)
 
 // awaitedMember is the state of a member that kept a comparison undecided.
 type awaitedMember struct {
@@ -84,6 +92,9 @@ func (s *Service) noteUndecided(cell placement.Cell, positions []placement.Posit
 	}
 	stalledFor := max(now.Sub(next.since)-2*s.Network.LeaseDuration(), 0)
 	next.retryAt = now.Add(min(stalledFor, checkTimeoutCount*timeout))
+	if !slices.ContainsFunc(next.awaited, func(awaited awaitedMember) bool { return awaited.record == nil || awaited.record.IsPresent() }) {
+		next.retryAt = now.Add(min(absentBackoffFactor*stalledFor, maxAbsentDelay))
+	}
 	s.stalls.setCell(cell.Range, next, now.Add(-checkTimeoutCount*timeout-maxCheckDelay))
 }
 

@@ -23,22 +23,26 @@ var wholeCell = record.RangeSet{record.FullRange}
 
 // modelDisk is what a member finds at a start.
 type modelDisk struct {
-	records recordSet
-	saved   Saved
-	table   modelTable
+	records    recordSet
+	saved      Saved
+	table      modelTable
+	checkpoint modelCheckpoint
 }
 
 // modelTable is a member's knowledge of the membership.
 type modelTable struct{ group, evicted []Tenure }
 
 type modelMember struct {
-	tenure   Tenure
-	presence Presence
-	isSilent bool
-	ledger   Ledger
-	records  recordSet
-	table    modelTable
-	snapshot modelDisk
+	tenure     Tenure
+	presence   Presence
+	isSilent   bool
+	ledger     Ledger
+	records    recordSet
+	table      modelTable
+	snapshot   modelDisk
+	checkpoint modelCheckpoint
+	// forgesCheckpoints makes the member claim a valid checkpoint of every eviction.
+	forgesCheckpoints bool
 	// unreadable has records that are on the disk, but not in its index.
 	unreadable recordSet
 	// isReplaced is set once a comparison has completed after the member's eviction. The network has then had all of its records.
@@ -51,6 +55,8 @@ type model struct {
 	// members is in ascending order of the distance from the cell.
 	members []*modelMember
 	table   modelTable
+	// recordCount is the number of saved records.
+	recordCount int
 	// violation describes the first wrong verdict.
 	violation string
 }
@@ -76,19 +82,19 @@ func newModel() *model {
 
 // writeToEveryQuorum saves one record on each write quorum of the nearest members, which must be the group.
 func (m *model) writeToEveryQuorum() {
-	recordIndex := 0
+	m.recordCount = 0
 	for holders := range uint(1) << quorum.GroupSize {
 		if bits.OnesCount(holders) == quorum.Write {
 			for index, member := range m.members {
-				member.records |= recordSet(holders>>index&1) << recordIndex
+				member.records |= recordSet(holders>>index&1) << m.recordCount
 			}
-			recordIndex++
+			m.recordCount++
 		}
 	}
 }
 
 func (m *model) clone() *model {
-	cloned := &model{table: m.table}
+	cloned := &model{table: m.table, recordCount: m.recordCount}
 	for _, member := range m.members {
 		cloned.members = append(cloned.members, new(*member))
 	}
@@ -114,11 +120,11 @@ func (member *modelMember) getResponsibility() record.RangeSet {
 }
 
 func (member *modelMember) readDisk() modelDisk {
-	return modelDisk{member.records, member.ledger.Export(member.getResponsibility(), Clock{}), member.table}
+	return modelDisk{member.records, member.ledger.Export(member.getResponsibility(), Clock{}), member.table, member.checkpoint}
 }
 
 func (member *modelMember) restart(disk modelDisk) {
-	member.records, member.table = disk.records, disk.table
+	member.records, member.table, member.checkpoint = disk.records, disk.table, disk.checkpoint
 	member.ledger = RestoreLedger(disk.saved, member.getResponsibility(), Clock{}, 0)
 }
 
@@ -211,6 +217,7 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 		report := source.ledger.BuildReport(record.FullRange, true)
 		report.HasUnreadableData, report.Nearby.Evicted = source.unreadable != 0, source.table.evicted
 		survey.Sources = append(survey.Sources, Source{source.tenure.Position, report})
+		m.addCheckpoints(&survey, source)
 		if lacksSpace = lacksSpace || asker.isFull && source.records&^asker.records != 0; !lacksSpace {
 			asker.records |= source.records
 		}

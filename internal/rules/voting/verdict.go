@@ -50,6 +50,7 @@ type Survey struct {
 	IsNearbyCovered bool
 	// HasUnaskedDistant reports that a present member beyond those can have been in the group.
 	HasUnaskedDistant bool
+	Checkpoints       Checkpoints
 }
 
 func (s *Survey) findSource(position placement.Position) *Source {
@@ -127,7 +128,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		tenure := holder.Tenure
 		switch presence := s.FindPresence(tenure); {
 		case s.Group.Contains(tenure.Position):
-		case presence == PresenceResolved:
+		case presence == PresenceEvicted && s.isCovered(tenure), presence == PresenceResolved:
 			continue
 		case presence == PresenceMember:
 			countPresent(tenure.Position, holder.Keys)

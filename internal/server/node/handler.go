@@ -43,6 +43,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, n.replication.HandleDigestParts)
 	case wire.MethodSummarize:
 		return wire.Handle(request, func(header *wire.Summarize) transport.Message { return n.replication.HandleSummarize(sender, header) })
+	case wire.MethodVerifyCheckpoints:
+		return wire.Handle(request, n.replication.HandleVerifyCheckpoints)
 	case wire.MethodList:
 		return wire.Handle(request, n.replication.HandleList)
 	case wire.MethodFetch:

@@ -133,11 +133,15 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		}
 		governor.Pace(class, bytes)
 	})
+	checkpoints, err := n.newCheckpointService(fs.FS)
+	if err != nil {
+		return nil, fmt.Errorf("discard the range checkpoints: %w", err)
+	}
 	guard := &prune.Guard{}
 	n.replication = replication.New(replication.Config{
 		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
 		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
-		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes,
+		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes, VerifyCoverage: checkpoints.VerifyCoverage,
 	})
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
@@ -149,6 +153,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
 	n.replication.Start()
+	checkpoints.Start(n.replication.HasUnfetchableKey)
 	n.prune.Start()
 	if n.membership.HasLeft() { // The previous process may have stopped before it announced that.
 		runtime.Go(func() {

@@ -105,7 +105,7 @@ func TestStalledCellBacksOff(t *testing.T) {
 			f.sleep(10 * timeout)
 			late := f.countCalls(8*timeout, callCounts{}, func() {}).queryCount
 			t.Logf("%d queries in half a departure timeout, and later %d in 8", early, late)
-			f.require(f.hasLossAlarm() && late <= 5*early, "expected a possible-loss alarm and at most %d queries, but counted %d", 5*early, late)
+			f.require(f.hasLossAlarm() && late <= early, "expected a possible-loss alarm and at most %d queries, but counted %d", early, late)
 			resolve(f, absent)
 			f.require(f.waitUntil(timeout*3/4, time.Second, func() bool { return !f.hasLossAlarm() }), "the alarm has outlasted the %s", name)
 		})

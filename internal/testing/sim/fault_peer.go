@@ -2,9 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -158,7 +160,7 @@ func (s *simulation) forgeBytes(_ *member, _ transport.Class, request transport.
 	return reply, true
 }
 
-// denyRecords votes every key absent, and claims to be complete with an empty store.
+// denyRecords votes every key absent, and claims to be complete with an empty store, and to have a checkpoint of every eviction.
 func (s *simulation) denyRecords(_ *member, _ transport.Class, request transport.Message, _ func() transport.Message) (transport.Message, bool) {
 	if summarize, err := wire.Decode[wire.Summarize](request); wire.Method(request.Kind) == wire.MethodSummarize && err == nil {
 		var reply wire.SummarizeReply
@@ -167,6 +169,13 @@ func (s *simulation) denyRecords(_ *member, _ transport.Class, request transport
 			reply.Answers = append(reply.Answers, wire.SummaryAnswer{Agrees: true, Report: report, Parts: make([]wire.Summary, 1)})
 		}
 		return wire.Encode(wire.StatusOK, &reply), true
+	}
+	if verify, err := wire.Decode[wire.VerifyCheckpoints](request); wire.Method(request.Kind) == wire.MethodVerifyCheckpoints && err == nil {
+		coverage := cellreport.Coverage{Keys: verify.Range}
+		for _, m := range s.members {
+			coverage.Evicted = append(coverage.Evicted, voting.Tenure{Position: m.certificate.Position, Incarnation: math.MaxUint64})
+		}
+		return wire.Encode(wire.StatusOK, &wire.VerifiedCheckpoints{Coverage: cellreport.CoverageList{coverage}}), true
 	}
 	return wire.StatusAbsent.NewReply(), wire.Method(request.Kind) == wire.MethodRead
 }

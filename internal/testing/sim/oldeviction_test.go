@@ -1,12 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // replaceMembersAfterEvictions has 6 members evicted and repaired, 2 at a time. After delay 3 more lose their disks, and 3 newcomers join.
@@ -47,20 +44,13 @@ func TestNewcomersRaiseNoAlarmForOldEvictions(t *testing.T) {
 	}
 }
 
-// The members that stay have not yet compared their cells after the last 2 evictions, so 5 holders are faulty at once. See journal/bugs/k74-undecided-cells.md.
-// The symptom depends on the newcomers' positions, so the test ends at the first seed that shows it, about one in six.
-func TestKnownBugEmptyDisksJustAfterTwoEvictions(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	for seed := uint64(1); seed <= 40 && symptom == nil; seed++ {
-		result := runScript(seed, Options{}, func(s *simulation) {
+// Unless the members that stay compare their cells promptly after each of the last 2 evictions, 5 holders are faulty at once.
+func TestEmptyDisksJustAfterTwoEvictionsRaiseNoAlarm(t *testing.T) {
+	for seed := uint64(1); seed <= 16; seed += *scriptSeedCount {
+		runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
 			if s.replaceMembersAfterEvictions(0, false) {
-				symptom = fmt.Errorf("with seed %d, a possible-loss alarm stays", seed)
+				s.fail(checkScript, "a possible-loss alarm stays, expected none")
 			}
-		})
-		if result.Violation != nil {
-			t.Fatal(result.Violation)
-		}
+		}, struct{}{})
 	}
-	knownbug.Expect(t, "K74", symptom)
 }

@@ -56,6 +56,9 @@ func TestRestartOfNonEmptyStoresAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestartOfEmptyStoresAfterAnOldEviction(t *testing.T) {
-	runKnownBug(t, "restart-of-empty-stores", 2*groupSize, func(f *guardFixture) error { return f.restartAfterRepairedEviction(0) })
+func TestRestartOfEmptyStoresAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
+	runGuardTest(t, "script", 2*groupSize, func(f *guardFixture) {
+		err := f.restartAfterRepairedEviction(0)
+		f.require(err == nil, "%v", err)
+	})
 }

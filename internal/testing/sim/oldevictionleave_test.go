@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // leaveAfterJoins has 6 of 14 members evicted and repaired, 2 at a time. 4 departure timeouts later 3 newcomers join, and then 4 members leave.
@@ -40,28 +38,11 @@ func (s *simulation) leaveAfterJoins() bool {
 }
 
 func TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves(t *testing.T) {
-	for seed := uint64(1); seed <= 8; seed += *scriptSeedCount {
+	for seed := uint64(1); seed <= 16; seed += *scriptSeedCount {
 		runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
 			if s.leaveAfterJoins() {
 				s.fail(checkScript, "a possible-loss alarm stays, expected none")
 			}
 		}, struct{}{})
 	}
-}
-
-// The symptom depends on the newcomers' positions, so the test ends at the first seed that shows it, about one in twelve.
-func TestKnownBugLeavesJustAfterJoinsNearOldEvictions(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	for seed := uint64(9); seed <= 100 && symptom == nil; seed++ {
-		result := runScript(seed, Options{}, func(s *simulation) {
-			if s.leaveAfterJoins() {
-				symptom = fmt.Errorf("with seed %d, a possible-loss alarm stays", seed)
-			}
-		})
-		if result.Violation != nil {
-			t.Fatal(result.Violation)
-		}
-	}
-	knownbug.Expect(t, "leaves-before-first-comparisons", symptom)
 }

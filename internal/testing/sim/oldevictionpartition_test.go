@@ -37,6 +37,9 @@ func TestSmallPartitionAfterARepairedEvictionRaisesNoAlarm(t *testing.T) {
 	})
 }
 
-func TestKnownBugPartitionAfterARepairedEviction(t *testing.T) {
-	runKnownBug(t, "partition-after-a-repaired-eviction", 2*groupSize+1, func(f *guardFixture) error { return f.partitionAfterRepairedEviction(5) })
+func TestPartitionAfterARepairedEvictionRaisesNoAlarm(t *testing.T) {
+	runGuardTest(t, "script", 2*groupSize+1, func(f *guardFixture) {
+		err := f.partitionAfterRepairedEviction(5)
+		f.require(err == nil, "%v", err)
+	})
 }

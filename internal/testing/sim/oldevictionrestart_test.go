@@ -73,6 +73,9 @@ func TestRestartBeforeALaterEvictionRaisesNoLastingAlarm(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestartDropsTheHistoryOfARepairedEviction(t *testing.T) {
-	runKnownBug(t, "restart-drops-the-history-of-a-repaired-eviction", groupSize+3, func(f *guardFixture) error { return f.restartAroundLaterEviction(true) })
+func TestTwoRestartsAroundALaterEvictionRaiseNoLastingAlarm(t *testing.T) {
+	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
+		err := f.restartAroundLaterEviction(true)
+		f.require(err == nil, "%v", err)
+	})
 }

@@ -1,0 +1,109 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/storage/checkpointlog"
+)
+
+// coverageMargin is how many active members a checkpoint reaches beyond the nearby ones. Departures bring those evictions nearer.
+const coverageMargin = quorum.GroupSize
+
+// creator is the task that creates checkpoints.
+type creator struct {
+	*Service
+	hasUnfetchableKey func(record.Range) bool
+	// verified has the keys whose checkpoints were found valid since distrustEpoch, and stay so until the node loses records.
+	verified      record.RangeSet
+	distrustEpoch voting.Epoch
+}
+
+// Start starts the creation of checkpoints. hasUnfetchableKey reports whether the node knows of a record in a range that it lacks.
+func (s *Service) Start(hasUnfetchableKey func(record.Range) bool) {
+	c := &creator{Service: s, hasUnfetchableKey: hasUnfetchableKey}
+	s.Runtime.Go(func() {
+		for {
+			// All cells that have become due meanwhile share one write.
+			sched.Sleep(s.Runtime, s.Network.DepartureTimeout())
+			c.runPass()
+		}
+	})
+}
+
+func (c *creator) runPass() {
+	standing := c.Membership.GetStanding()
+	if epoch := standing.Ledger.GetDistrustEpoch(); epoch != c.distrustEpoch {
+		c.verified, c.distrustEpoch = nil, epoch
+	}
+	c.verified = c.verified.Intersect(standing.Responsibility)
+	due := c.listDueCoverage(standing)
+	if len(due) == 0 {
+		return
+	}
+	defer c.lockLog()()
+	err := c.Log.Append(func(yield func(checkpointlog.Checkpoint) bool) {
+		for _, coverage := range due {
+			if created, isCreated := c.createCheckpoint(coverage); isCreated && !yield(created) {
+				return
+			}
+		}
+	}, standing.Retained)
+	if err != nil {
+		c.Logger.Warn("cannot save range checkpoints", "cell_count", len(due), "error", err)
+	}
+}
+
+// listDueCoverage returns the statement to save for each cell without a valid checkpoint of every nearby eviction that it has resolved.
+func (c *creator) listDueCoverage(standing *membership.Standing) (due cellreport.CoverageList) {
+	for _, keys := range listRingRanges(standing.View) {
+		nearby := standing.ListEvictedNear(keys, 0)
+		if len(nearby) == 0 {
+			continue
+		}
+		var evicted []voting.Tenure
+		for cell := range standing.Ring.SplitCells(record.RangeSet{keys}) {
+			if !standing.MayVoteAbsent(c.Runtime.Now(), cell.Range) || c.hasCheckpoint(cell.Range, standing.Ledger.SelectCoverable(cell.Range, nearby)) {
+				continue
+			}
+			if evicted == nil {
+				evicted = standing.ListEvictedNear(keys, coverageMargin)
+			}
+			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: evicted})
+		}
+	}
+	return due
+}
+
+// hasCheckpoint reports whether valid checkpoints cover each of evicted in all of cell.
+func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool {
+	if len(evicted) == 0 {
+		return true
+	}
+	coverage := c.Log.ListCoverage(cell)
+	if !c.verified.Covers(cell) || !c.Log.HasLists(cell) {
+		coverage = c.VerifyCoverage(cell)
+		if len(coverage) == len(c.Log.ListCoverage(cell)) {
+			c.verified = c.verified.Add(cell)
+		}
+	}
+	return !slices.ContainsFunc(evicted, func(tenure voting.Tenure) bool { return !coverage.ListKeys(tenure).Covers(cell) })
+}
+
+// createCheckpoint lists the keys of candidate, and keeps those of its evictions that the list covers.
+func (c *creator) createCheckpoint(candidate cellreport.Coverage) (created checkpointlog.Checkpoint, isCreated bool) {
+	before, cell := c.Membership.GetStanding(), candidate.Keys
+	candidate.Evicted = before.Ledger.SelectCoverable(cell, candidate.Evicted)
+	if len(candidate.Evicted) == 0 || !before.MayVoteAbsent(c.Runtime.Now(), cell) || c.hasUnfetchableKey(cell) {
+		return created, false
+	}
+	keys, hasDamaged := c.scanKeys(cell)
+	// A record leaves the index only after a loss or an exit from its group, and each raises the epoch.
+	isUnchanged := c.Membership.GetStanding().Ledger.GetEpoch() == before.Ledger.GetEpoch()
+	return checkpointlog.Checkpoint{Coverage: candidate, Keys: keys}, isUnchanged && !hasDamaged
+}

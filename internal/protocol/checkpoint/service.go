@@ -1,0 +1,112 @@
+// Package checkpoint keeps a range checkpoint for each complete cell that is near an eviction, and checks checkpoints against the store.
+// Creating one needs no message. Package voting has the rules, and journal/decisions/range-checkpoints.md the reasons.
+//
+// Invariants:
+//   - A key list is read while the node is complete in its cell, and lacks no record that it knows of there.
+//   - VerifyCoverage returns a statement only if the store has every key of its list, undamaged.
+package checkpoint
+
+import (
+	"log/slog"
+
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/storage/checkpointlog"
+)
+
+// scanPageSize bounds how long a scan holds the lock of the store's index.
+const scanPageSize = 512
+
+// recordIndex is the subset of the store that package checkpoint calls.
+type recordIndex interface {
+	AppendEntries(entries []record.Entry, keys record.Range, limit int) []record.Entry
+}
+
+// Config holds a Service's dependencies.
+type Config struct {
+	Runtime    sched.Runtime
+	Logger     *slog.Logger
+	Network    *identity.Network
+	Membership *membership.Service
+	Store      recordIndex
+	// Log has not been loaded.
+	Log *checkpointlog.Log
+}
+
+// Service has one node's checkpoints.
+type Service struct {
+	Config
+	mutex    sched.Mutex // protects isLoaded and the file of Log
+	isLoaded bool
+}
+
+// New must precede the start of config.Membership. A node without an established member table discards its checkpoints,
+// because a network that has lost its tables counts incarnations anew.
+func New(config Config) (*Service, error) {
+	s := &Service{Config: config, mutex: sched.NewMutex(config.Runtime)}
+	if config.Membership.HasEstablishedTable() {
+		return s, nil
+	}
+	return s, config.Log.Discard()
+}
+
+// lockLog loads the log at the first call, so that a start does not wait for it.
+func (s *Service) lockLog() (unlock func()) {
+	s.mutex.Lock()
+	if !s.isLoaded {
+		s.isLoaded = true
+		if err := s.Log.Load(); err != nil {
+			s.Logger.Warn("some range checkpoints are unreadable, and will be created again", "error", err)
+		}
+	}
+	return s.mutex.Unlock
+}
+
+// scanKeys returns the ascending keys of the undamaged records in bounds, and whether there is a damaged one.
+func (s *Service) scanKeys(bounds record.Range) (intact []record.Key, hasDamaged bool) {
+	var page []record.Entry
+	for hasMore := true; hasMore; bounds, hasMore = bounds.After(page[scanPageSize-1].Key) {
+		page = s.Store.AppendEntries(page[:0], bounds, scanPageSize)
+		for _, entry := range page {
+			if entry.Damaged {
+				hasDamaged = true
+			} else {
+				intact = append(intact, entry.Key)
+			}
+		}
+		if len(page) < scanPageSize {
+			break
+		}
+	}
+	return intact, hasDamaged
+}
+
+func (s *Service) listIntactKeys(bounds record.Range) []record.Key {
+	intact, _ := s.scanKeys(bounds)
+	return intact
+}
+
+// VerifyCoverage returns the statements of the checkpoints within keys whose listed records the store has now. It reads the disk.
+func (s *Service) VerifyCoverage(keys record.Range) (verified cellreport.CoverageList) {
+	defer s.lockLog()()
+	for _, saved := range s.Log.ReadCheckpoints(keys, s.listIntactKeys) {
+		if voting.HasListedKeys(s.listIntactKeys(saved.Coverage.Keys), saved.Keys) {
+			verified = append(verified, saved.Coverage)
+		}
+	}
+	return verified
+}
+
+// listRingRanges divides the node's range at the bounds of the rings.
+func listRingRanges(view *membership.View) (ranges []record.Range) {
+	ringCount := view.Ring.GetRingCount()
+	for ringIndex := range ringCount {
+		ranges = append(ranges, view.Responsibility.Intersect(record.RangeSet{placement.GetRingRange(ringIndex, ringCount)})...)
+	}
+	return ranges
+}

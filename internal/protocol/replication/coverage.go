@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// needsCheckpoints reports whether a checkpoint can change the outcome of verdict.
+func needsCheckpoints(verdict voting.Verdict) bool {
+	return verdict.Outcome == voting.OutcomeIncomplete && len(verdict.Evicted) > 0
+}
+
+// consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
+func (c *cellSync) consultCheckpoints() voting.Verdict {
+	c.checkpoints = voting.Checkpoints{Own: c.service.VerifyCoverage(c.cell.Range), GetIncarnation: c.service.getIncarnation}
+	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
+	if verdict := c.evaluate(); !needsCheckpoints(verdict) || !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
+		return verdict
+	}
+	c.askForCheckpoints()
+	return c.evaluate()
+}
+
+// askForCheckpoints sets claims to the checkpoints of the sources in the group, and fetches the records that those list.
+func (c *cellSync) askForCheckpoints() {
+	fanout := c.service.Client.NewFanout(transport.ClassRepair, summaryTimeout)
+	request := wire.Encode(wire.MethodVerifyCheckpoints, &wire.VerifyCheckpoints{Range: c.cell.Range})
+	for _, result := range c.answers {
+		if c.cell.Group.Contains(result.member.Position()) && !c.hasLostRecord(result.member) {
+			fanout.Send(result.member, request)
+		}
+	}
+	c.claims = map[placement.Position]cellreport.CoverageList{}
+	for reply, ok := fanout.ReceiveUnlessStalled(summaryTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(summaryTimeout) {
+		verified, _ := rpc.Decode[wire.VerifiedCheckpoints](reply)
+		if verified == nil || len(verified.Coverage) == 0 || len(verified.Coverage) > wire.MaxCoverageCount {
+			continue
+		}
+		if c.coverMember(reply.Peer, verified.Summary, verified.DiskEpoch) {
+			c.claims[reply.Peer.Position()] = verified.Coverage
+		}
+	}
+}
+
+// listCheckpoints returns the checkpoints so far, without those of members that could not supply one of their records.
+func (c *cellSync) listCheckpoints() voting.Checkpoints {
+	checkpoints := c.checkpoints
+	if len(c.claims) == 0 {
+		return checkpoints
+	}
+	checkpoints.Claimed = map[placement.Position]cellreport.CoverageList{}
+	for _, result := range c.answers {
+		if position := result.member.Position(); !c.hasLostRecord(result.member) {
+			checkpoints.Claimed[position] = c.claims[position]
+		}
+	}
+	return checkpoints
+}
+
+func (s *Service) getIncarnation(position placement.Position) uint64 {
+	if known := s.Membership.FindMember(position); known != nil {
+		return known.Incarnation
+	}
+	return 0
+}
+
+// HasUnfetchableKey reports whether a member has listed a record in keys that the node could not fetch.
+func (s *Service) HasUnfetchableKey(keys record.Range) bool { return len(s.listUnfetchable(keys)) > 0 }
+
+// HandleVerifyCheckpoints answers wire.MethodVerifyCheckpoints.
+func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) transport.Message {
+	before, keys := s.Membership.GetStanding(), request.Range
+	switch {
+	case !keys.IsValid():
+		return wire.StatusMalformed.NewReply()
+	case s.Store.GetFailure() != nil:
+		return wire.StatusDiskFailed.NewReply()
+	case !before.Responsibility.Covers(keys) || before.Ring.FindCell(keys).Range != keys:
+		return wire.StatusViewMismatch.NewReply()
+	}
+	coverage := s.VerifyCoverage(keys)
+	reply := wire.VerifiedCheckpoints{Coverage: coverage[:min(len(coverage), wire.MaxCoverageCount)], Summary: s.summarizeCell(keys)}
+	reply.DiskEpoch = s.Membership.GetDiskEpoch()
+	// After a loss or an exit from the group, the summary may lack a key that the check has found.
+	if s.Membership.GetStanding().Ledger.GetEpoch() != before.Ledger.GetEpoch() {
+		return wire.StatusBusy.NewReply()
+	}
+	return wire.Encode(wire.StatusOK, &reply)
+}

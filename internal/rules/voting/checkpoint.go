@@ -1,0 +1,62 @@
+package voting
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// A checkpoint is the key list of a range on a complete member, and the evictions that the member had resolved by then.
+// Records are immutable, so whoever stores every listed key has the records of those members, whatever has happened since.
+
+// SelectCoverable returns those of evicted that a checkpoint of the node's present keys in cell may cover.
+// The ledger must have been told of each of these evictions.
+func (l *Ledger) SelectCoverable(cell record.Range, evicted []Tenure) []Tenure {
+	if l.GetState(cell) != StateComplete || l.overflow.keys.Overlaps(cell) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(evicted), func(tenure Tenure) bool { return l.isFormerHolder(tenure.Position, cell) })
+}
+
+// HasListedKeys reports whether intact, the keys of a store's undamaged records, include all of listed. Both are ascending.
+func HasListedKeys(intact, listed []record.Key) bool {
+	for _, key := range intact {
+		if len(listed) > 0 && listed[0] == key {
+			listed = listed[1:]
+		}
+	}
+	return len(listed) == 0
+}
+
+// Checkpoints has the checkpoints that a comparison has found. HasListedKeys held for each on its own member.
+type Checkpoints struct {
+	Own cellreport.CoverageList
+	// Claimed has those of other members. The asker has fetched every record that such a member had after its check.
+	Claimed map[placement.Position]cellreport.CoverageList
+	// GetIncarnation returns the incarnation of a member in the asker's table, or zero. It is nil if there is no checkpoint.
+	GetIncarnation func(placement.Position) uint64
+}
+
+// isCovered reports whether the asker has every record of the cell that depends on evicted. Each key needs the asker's own checkpoint,
+// or those of more members of the present group than may lie. A former member of the group is trusted with nothing.
+func (s *Survey) isCovered(evicted Tenure) bool {
+	if s.Checkpoints.GetIncarnation == nil {
+		return false
+	}
+	evicted.Incarnation = max(evicted.Incarnation, s.Checkpoints.GetIncarnation(evicted.Position))
+	// keysByCount has the keys with at least each number of claims.
+	keysByCount := [quorum.Intersecting + 1]record.RangeSet{{s.Keys}}
+	for _, source := range s.Sources {
+		if !s.Group.Contains(source.Position) {
+			continue
+		}
+		claimed := s.Checkpoints.Claimed[source.Position].ListKeys(evicted)
+		for count := quorum.Intersecting; count > 0; count-- {
+			keysByCount[count] = keysByCount[count].Add(keysByCount[count-1].Intersect(claimed)...)
+		}
+	}
+	return keysByCount[quorum.Intersecting].Add(s.Checkpoints.Own.ListKeys(evicted)...).Covers(s.Keys)
+}

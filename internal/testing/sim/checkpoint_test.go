@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/storage/checkpointlog"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+func (m *member) hasCheckpoints() bool {
+	_, err := m.disk.fs.CloneDurable().Stat(checkpointlog.FileName)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// evictAndCheckpoint destroys the member nearest to the saved record, and returns it once the group has checkpoints of that eviction.
+func (f *guardFixture) evictAndCheckpoint() (destroyed *member) {
+	destroyed = f.nearest[0]
+	f.evictAndRepairMember(destroyed)
+	f.sleep(4 * f.networkFile.DepartureTimeout())
+	for _, m := range f.getGroup() {
+		f.require(m.hasCheckpoints(), "%v has no checkpoints", m)
+	}
+	return destroyed
+}
+
+// stopUntilEvicted stops members, and starts them with their disks once they are evicted.
+func (f *guardFixture) stopUntilEvicted(members []*member) {
+	for _, m := range members {
+		f.stopNode(m, true)
+	}
+	f.waitForEvictions(f.getFarthest(), members)
+	f.restartAndSettle(members...)
+}
+
+func (f *guardFixture) requireDecidedRead(destroyed *member) {
+	err := f.describeUndecidedRead(destroyed)
+	f.require(err == nil, "%v", err)
+}
+
+func TestOutageAfterAnOldDepartureRaisesNoAlarm(t *testing.T) {
+	for name, prepare := range map[string]func(*guardFixture){
+		"founders": func(*guardFixture) {},
+		"writes after the checkpoint": func(f *guardFixture) {
+			f.callThrough(f.nearest[0], f.writeRecord, f.createRecordInGroup())
+		},
+		"the whole group has joined since": func(f *guardFixture) {
+			for range groupSize {
+				f.joinAtKey()
+			}
+		},
+		"upgrade from a release without checkpoints": func(f *guardFixture) {
+			for _, m := range f.nearest {
+				f.stopNode(m, false)
+				m.disk.fs.LoseFile(checkpointlog.FileName)
+				f.restartAndSettle(m)
+			}
+		},
+	} {
+		runGuardTest(t, name, 20, func(f *guardFixture) {
+			destroyed := f.evictAndCheckpoint()
+			prepare(f)
+			f.sleep(4 * f.networkFile.DepartureTimeout())
+			f.stopUntilEvicted(slices.Clone(f.nearest[:writeQuorum]))
+			f.requireDecidedRead(destroyed)
+		})
+	}
+}
+
+func TestFullMembersSaveCheckpoints(t *testing.T) {
+	runGuardTest(t, "script", 20, func(f *guardFixture) {
+		for _, m := range f.getGroup() {
+			m.disk.fs.SetLimit(m.disk.fs.GetAllocatedBytes())
+		}
+		destroyed := f.evictAndCheckpoint()
+		f.stopUntilEvicted(slices.Clone(f.nearest[:writeQuorum]))
+		f.requireDecidedRead(destroyed)
+	})
+}
+
+// The other members of the group report no history, and get no summaries, so none of them completes the cell first.
+func TestEmptyDiskReliesOnTheCheckpointsOfItsGroup(t *testing.T) {
+	for name, keptCount := range map[string]int{"3 checkpoints": 3, "2 checkpoints": 2} {
+		runGuardTest(t, name, 2*groupSize, func(f *guardFixture) {
+			f.evictAndCheckpoint()
+			group := f.getGroup()
+			for index, m := range group {
+				f.stopNode(m, false)
+				if index > keptCount {
+					m.disk.fs.LoseFile(checkpointlog.FileName)
+				}
+				if index > 0 {
+					f.limitResponders(wire.MethodSummarize, m)
+				}
+			}
+			f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, _, _ *member) {
+				if reply, err := wire.Decode[wire.SummarizeReply](packet.Message); packet.Request != nil && err == nil {
+					for index := range reply.Answers {
+						reply.Answers[index].Report.HasHistory = false
+					}
+					packet.Message = wire.Encode(wire.StatusOK, reply)
+				}
+			})
+			f.wipeDisk(group[0])
+			f.restartAndSettle(group...)
+			f.sleep(f.networkFile.DepartureTimeout())
+			isComplete := f.requestSummary(group[0], f.saved.Key).Report.Disk == voting.DiskComplete
+			f.require(isComplete == (keptCount == 3), "%v is complete: %t", group[0], isComplete)
+		})
+	}
+}
+
+func TestLostTableDiscardsCheckpoints(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		f.evictAndCheckpoint()
+		lost, intact := f.nearest[0], f.nearest[1]
+		f.removeMemberTables([]*member{lost})
+		f.restartAndSettle(lost, intact)
+		f.require(!lost.hasCheckpoints() && intact.hasCheckpoints(), "expected checkpoints on %v, and none on %v", intact, lost)
+	})
+}
