@@ -28,6 +28,8 @@ type (
 	State = identity.State
 	// Revocation is an authority-signed member record that excludes a certificate.
 	Revocation = identity.Member
+	// RevocationStatus is what the authority and a revoked member have stated about its disk and key.
+	RevocationStatus = api.RevocationStatus
 	// WriteResult has a saved record's Key, its Size in bytes and the positions of its Replicas.
 	WriteResult = api.WriteResult
 	// CopyCheck has the Provers of one Key and whether it is Saved, or NotFound, or an Error if the record could not be read.

@@ -47,6 +47,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Which faulty holders can have been one write quorum](decisions/faulty-holders.md)
 - [A partition during a take-over](decisions/take-over-cut.md)
 - [The list of absent holders is saved](decisions/absent-holders.md)
+- [A revocation does not declare a disk lost](decisions/pending-revocations.md)
 - [A wrong "not found" after joins during a partition](decisions/join-confirmation.md)
 - [A comparison before the confirmation of a take-over](decisions/unconfirmed-comparison.md)
 - [Recognizing a restored snapshot](decisions/progress-mark.md)
@@ -376,7 +377,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`revoke` through the revoked node succeeded and reached nobody](bugs/revoke-succeeds-without-effect.md)
 - [`revoke` left 4 members if its gateway had been paused or was restarting](bugs/revoke-through-an-outdated-gateway.md)
 - [A revoked key voted under its first certificate](bugs/revoked-key-at-another-position.md)
-- [A revoked key could store 1/32 of each member's capacity at every start (partly open)](bugs/revoked-key-stores-records.md)
+- [A revoked key could store 1/32 of each member's capacity at every start](bugs/revoked-key-stores-records.md)
 - [A revoked node handed over to groups that no longer existed](bugs/revoked-node-has-a-stale-view.md)
 - [A revoked node kept its `possible_loss` alarm](bugs/revoked-node-keeps-an-alarm.md)
 - [`prune-log fetch` passed the lost log of a revoked node](bugs/revoked-node-lost-log.md)

@@ -180,9 +180,12 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Revoke certificates permanently, and print their positions",
 		Long: "Revoke certificates permanently, and print their positions.\n" +
 			"The revocations are added to the network file and, with a gateway, spread through the running network, with any earlier ones that the gateway lacks.\n" +
-			"Repeating the command is harmless.",
+			"A revoked member's disk counts as a copy until it has handed its records over. Where 3 or more of a group have not, missing keys get 503\n" +
+			"and uploads can fail, until you pass --accept-loss. Repeating the command is harmless, and can add --accept-loss or --stolen but not remove them.",
 	}
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
+	isLost := command.Flags().Bool("accept-loss", false, "declare the members' disks lost: records that only they have become \"not found\"")
+	isStolen := command.Flags().Bool("stolen", false, "declare the keys stolen: no member accepts records from them, and they never count as handed over")
 	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
@@ -209,7 +212,7 @@ func newRevokeCommand() *cobra.Command {
 		}
 		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
-		revocations, err := issuer.Revoke(arguments)
+		revocations, err := issuer.Revoke(arguments, identity.SelectRevocationKind(*isLost, *isStolen))
 		if err != nil {
 			if count := len(issuer.ListUndelivered()); count > 0 {
 				command.PrintErrf("The network file already has %d revocations that the gateway lacks. Any node that starts with it delivers them.\n", count)
@@ -218,6 +221,9 @@ func newRevokeCommand() *cobra.Command {
 		}
 		for _, revocation := range revocations {
 			fmt.Fprintln(command.OutOrStdout(), revocation.Position())
+		}
+		if slices.ContainsFunc(revocations, func(revocation identity.Member) bool { return revocation.IsPendingRevocation() }) {
+			command.PrintErrln("The members' disks count as copies until they have handed their records over. If they are lost or stolen, repeat the command with --accept-loss.")
 		}
 		if !gateway.isSet() {
 			command.PrintErrln("The revocations are only in the network file. Repeat the command with --gateway to tell the running network.")

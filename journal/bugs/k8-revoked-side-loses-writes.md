@@ -7,8 +7,8 @@
 - **Failed attempts.** The first version used the revoked node's view. A revoked majority can evict running members of the other side, which never accepts that, so the groups differed for good (1 of 150 random scripts).
   The hand-over now uses [a member's table](revoked-node-has-a-stale-view.md). A revoked node that had evicted the whole other side could not find it once its own side was gone (6 of 30 scripts), so a node without a lease now also tries evicted members.
   The alarm lasts at least a lease, because a node that was destroyed at once left the rest of its side uninformed (1 of 40).
-- **What remains.** With 3 or more revoked members in a group, each side can answer 404 for the other's new records until the hand-over. `TestRecordOfARevokedSideIsFoundBeforeTheHeal` is expected to fail.
-- **Why no rule avoids that.** Split the network into A and B, with 5 of a group in B, and take three histories. In the first, A is destroyed, and B must save writes, since only 2 of that group are down. In the second, B is destroyed and revoked, and A must answer 404 for unwritten keys, since that is the remedy for a loss.
+- **What remained.** With 3 or more revoked members in a group, each side answered 404 for the other's new records. [Two kinds of revocation](../decisions/pending-revocations.md) ended that.
+- **Why no rule avoids that with one kind.** Split the network into A and B, with 5 of a group in B, and take three histories. In the first, A is destroyed, and B must save writes, since only 2 of that group are down. In the second, B is destroyed and revoked, and A must answer 404 for unwritten keys, since that is the remedy for a loss.
   In the third, they are only cut off and B is revoked through A. B sees the first history and A the second, so B saves a record for which A answers 404. A stricter lease only makes the B of the example larger, and a delay fails because a partition can outlast it.
   Only leases that the authority renews would tell B, and it may be offline.
 - **Tests.** `TestRevokedSideHandsItsRecordsOver`, `TestRandomRevocationsDuringPartitions`, `TestRevokedKeyStoresOnlyItsAllowance`.

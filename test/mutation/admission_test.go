@@ -6,7 +6,7 @@ func init() {
 			{"cli/authority/admit.go", "copy(position[balancedPrefixSize:], applicant.PublicKey[:])", ""},
 		}},
 		{"revocation restored without its signature", detectByTest("cli/authority", "TestLedgerIsRebuiltFromMembers"), []edit{
-			{"cli/authority/ledger.go", "revocation.Signature == member.RevocationSignature", "true"},
+			{"cli/authority/revoke.go", "revocation.Signature == signature", "true"},
 		}},
 		{"no verification of ring prefixes", detectByTest("core/identity", "TestSignaturesCoverRingPrefixes"), []edit{
 			{"core/identity/certificate.go", "c != c.WithoutRings() &&", "false &&"},

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("revocation", []mutation{
 		{"revoked member counts as unleased", detectByTest("testing/sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
-			{"protocol/membership/merge.go", "s.leases.revocations.addMember(member)", ""},
+			{"protocol/membership/merge.go", "s.leases.revocations.addMember(member, previous)", ""},
 		}},
 		{"newcomers hide the silent members", detectByTest("rules/lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"rules/lease/hidden.go", "max(t.SilentCount, ", "max(0, "},
@@ -54,7 +54,7 @@ func init() {
 			{"protocol/replication/service.go", "s.Runtime.Go(s.runHandOver)", ""},
 		}},
 		{"hand-over trusts the evictions of revoked members", detectByTest("testing/sim", "TestRevokedSideHandsItsRecordsOver/revoked majority that evicts"), []edit{
-			{"protocol/replication/handover.go", "s.Membership.BuildHandOverView(view)", "s.Membership.GetStanding().View"},
+			{"protocol/replication/handover.go", "s.Membership.BuildHandOverView(previous)", "s.Membership.GetStanding().View"},
 		}},
 		{"short group asks no nearby member", detectByTest("testing/sim", "TestFewSurvivorsRecoverAfterARevocation/2 survivors"), []edit{
 			{"rules/voting/verdict.go", " && len(v.Silent) > quorum.MaxMissing", ""},

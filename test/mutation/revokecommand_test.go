@@ -9,7 +9,7 @@ func init() {
 			{"cli/authority/revoke.go", "!a.isForced && mayBeWorking(&survey, position)", "false"},
 		}},
 		{"revocations of unlisted keys are not sent", detectByTest("cli/authority", "TestRevocationOfAnUnlistedKeyIsUndelivered"), []edit{
-			{"cli/authority/revoke.go", "isMissing || !isListed", "isMissing && isListed"},
+			{"cli/authority/revoke.go", "delivered[revocation.Position()] != revocation.Signature", "signature, isListed := delivered[revocation.Position()]; isListed && signature != revocation.Signature"},
 		}},
 		{"an evicted gateway exchanges its table once", detectByTest("testing/sim", "TestSyncMembersFindsAMissedLeave"), []edit{
 			{"protocol/membership/panelsync.go", "current.Incarnation != self.Incarnation", "self == nil"},
@@ -21,7 +21,7 @@ func init() {
 			{"protocol/membership/exchange.go", "s.isPendingEviction(member)", "false"},
 		}},
 		{"earlier revocations are not sent", detectByTest("cli/authority", "TestUndeliveredRevocationsAreListedAndChecked"), []edit{
-			{"cli/authority/revoke.go", "member.State != identity.StateRevoked", "false"},
+			{"cli/authority/revoke.go", "delivered[revocation.Position()] != revocation.Signature", "false"},
 		}},
 	})
 }

@@ -189,7 +189,7 @@ func TestLedgerIsRebuiltFromMembers(t *testing.T) {
 	for index, state := range []identity.State{identity.StateActive, identity.StateRevoked, identity.StateRevoked} {
 		members = append(members, describeMember(mustAdmitKey(t, directory, Applicant{PublicKey: derivePublicKey(8 + index)}, nil).Certificate, state))
 	}
-	members[1].RevocationSignature = identity.NewRevocation(key, members[1].Certificate).Signature
+	members[1].RevocationSignature = identity.NewRevocation(key, members[1].Certificate, identity.RevocationLost).Signature
 	active, revoked, falselyRevoked := members[0], members[1], members[2]
 	for _, founder := range network.Founders {
 		members = append(members, describeMember(founder.Certificate, identity.StateActive))
@@ -205,7 +205,7 @@ func TestLedgerIsRebuiltFromMembers(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := authority.Revoke([]string{active.Position.String()}); errors.Join(err, authority.Close()) != nil {
+		if _, err := authority.Revoke([]string{active.Position.String()}, identity.RevocationPlain); errors.Join(err, authority.Close()) != nil {
 			t.Errorf("revocation of a restored member failed: %v", err)
 		}
 	}
@@ -266,7 +266,7 @@ func TestRevokeKeepsAGroupOnEveryRing(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer authority.Close()
-	_, err = authority.Revoke([]string{network.Founders[0].Position().String(), network.Founders[1].Position().String()})
+	_, err = authority.Revoke([]string{network.Founders[0].Position().String(), network.Founders[1].Position().String()}, identity.RevocationPlain)
 	requireError(t, err, "would leave 6 certificates on ring")
 }
 
@@ -278,12 +278,12 @@ func TestRevokeIsAtomicAndRepeatable(t *testing.T) {
 	}
 	defer authority.Close()
 	target, other := network.Founders[0].Certificate, network.Founders[1].Position().String()
-	_, err = authority.Revoke([]string{other, "abc"})
+	_, err = authority.Revoke([]string{other, "abc"}, identity.RevocationPlain)
 	requireError(t, err, `"abc"`)
-	_, err = authority.Revoke([]string{other, target.Position.String()})
+	_, err = authority.Revoke([]string{other, target.Position.String()}, identity.RevocationPlain)
 	requireError(t, err, "would leave 6 certificates")
 	for _, text := range []string{target.Position.String(), strings.ToUpper(target.PublicKey.String())} {
-		if revocations, err := authority.Revoke([]string{text}); err != nil || revocations[0].Certificate != target || revocations[0].Verify(network.Authority) != nil {
+		if revocations, err := authority.Revoke([]string{text}, identity.RevocationPlain); err != nil || revocations[0].Certificate != target || revocations[0].Verify(network.Authority) != nil {
 			t.Fatalf("Revoke(%s) = %+v, %v, expected a valid revocation", text, revocations, err)
 		}
 	}

@@ -38,7 +38,7 @@ func TestRevokeCountsOnlyJoinersWithoutProblems(t *testing.T) {
 	requireRefusal := func(expected string, survey func() (api.NetworkStatus, error)) {
 		t.Helper()
 		authority.SetSurvey(survey)
-		_, err := authority.Revoke(targets)
+		_, err := authority.Revoke(targets, identity.RevocationPlain)
 		requireError(t, err, expected)
 	}
 	for _, code := range []api.ProblemCode{health.CodeUnreachable, health.CodeNoAddress, health.CodeDiskFailed, health.CodeSmallCapacity, health.CodeFull, health.CodeAlarm, health.CodeLeaving} {
@@ -47,7 +47,7 @@ func TestRevokeCountsOnlyJoinersWithoutProblems(t *testing.T) {
 	requireRefusal("does not count (no report", buildSurvey(authority.members[2].Position, health.CodeJoining))
 	requireRefusal("survey of their health failed", func() (api.NetworkStatus, error) { return api.NetworkStatus{}, errors.New("timeout") })
 	authority.SetSurvey(buildSurvey(joiner, health.CodeNoLease, health.CodePossibleLoss))
-	if _, err := authority.Revoke(targets); err != nil {
+	if _, err := authority.Revoke(targets, identity.RevocationPlain); err != nil {
 		t.Errorf("Revoke returned %v with a joiner that lacks only a lease, expected no error", err)
 	}
 }
@@ -74,7 +74,7 @@ func TestJoinersReplaceNoWorkingMember(t *testing.T) {
 			}
 			authority.SetSurvey(func() (api.NetworkStatus, error) { return api.NetworkStatus{Nodes: nodes}, nil })
 			authority.SetForced(testCase.isForced)
-			if _, err := authority.Revoke([]string{target.String()}); testCase.isRefused {
+			if _, err := authority.Revoke([]string{target.String()}, identity.RevocationPlain); testCase.isRefused {
 				requireError(t, err, target.String()+" is not known to be lost")
 			} else if err != nil {
 				t.Errorf("Revoke returned %v, expected no error", err)
@@ -86,7 +86,7 @@ func TestJoinersReplaceNoWorkingMember(t *testing.T) {
 func TestUndeliveredRevocationsAreListedAndChecked(t *testing.T) {
 	authority := openWithActiveFounders(t)
 	earlier := &authority.members[0]
-	if _, err := authority.Revoke([]string{earlier.Position.String()}); err != nil {
+	if _, err := authority.Revoke([]string{earlier.Position.String()}, identity.RevocationPlain); err != nil {
 		t.Fatal(err)
 	}
 	if undelivered := authority.ListUndelivered(); len(undelivered) != 1 || undelivered[0].Position() != earlier.Position {
@@ -94,8 +94,9 @@ func TestUndeliveredRevocationsAreListedAndChecked(t *testing.T) {
 	}
 	// The revocation of a departed member would deliver the earlier one, which now leaves 6 members.
 	authority.members[1].State = identity.StateDeparted
-	requireError(t, authority.checkRemainingMembers([]identity.Member{identity.NewRevocation(authority.key, authority.members[1].Certificate)}), "would leave 6")
-	if earlier.State = identity.StateRevoked; len(authority.ListUndelivered()) > 0 {
+	requireError(t, authority.checkRemainingMembers([]identity.Member{identity.NewRevocation(authority.key, authority.members[1].Certificate, identity.RevocationLost)}), "would leave 6")
+	earlier.State, earlier.RevocationSignature = identity.StateRevoked, authority.network.Revocations[0].Signature
+	if len(authority.ListUndelivered()) > 0 {
 		t.Errorf("ListUndelivered returned %v after the delivery, expected none", authority.ListUndelivered())
 	}
 }
@@ -104,7 +105,7 @@ func TestRevocationOfAnUnlistedKeyIsUndelivered(t *testing.T) {
 	authority := openWithActiveFounders(t)
 	unlisted, table := authority.members[0].Position, authority.members[1:]
 	authority.members = nil
-	if _, err := authority.Revoke([]string{unlisted.String()}); err != nil {
+	if _, err := authority.Revoke([]string{unlisted.String()}, identity.RevocationPlain); err != nil {
 		t.Fatal(err)
 	}
 	if undelivered := authority.ListUndelivered(); len(undelivered) > 0 {

@@ -74,7 +74,7 @@ func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err 
 	for index, certificate := range updated.Certificates {
 		indexes[certificate.Position] = index
 	}
-	isRevoked := a.findRevoked()
+	revocationIndexes := a.indexRevocations()
 	var revocations []identity.Member
 	for _, member := range members {
 		index, isListed := indexes[member.Position]
@@ -90,10 +90,10 @@ func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err 
 			indexes[member.Position], updated.Certificates[index] = index, member.Certificate
 			restoredCount++
 		}
-		if member.State == identity.StateRevoked && !isRevoked[member.Position] {
-			// Ed25519 is deterministic, so equal signatures show that this authority has issued the revocation before.
-			if revocation := identity.NewRevocation(a.key, updated.Certificates[index]); revocation.Signature == member.RevocationSignature {
-				revocations, isRevoked[member.Position] = append(revocations, revocation), true
+		known, isKnown := revocationIndexes[member.Position]
+		if member.State == identity.StateRevoked && (!isKnown || a.network.Revocations[known].Signature != member.RevocationSignature) {
+			if revocation, isIssued := a.restoreRevocation(updated.Certificates[index], member.RevocationSignature); isIssued {
+				revocations = append(revocations, revocation)
 			}
 		}
 	}

@@ -18,9 +18,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
 
-// Revoke adds a revocation to the network file for each of targets, which are positions or public keys in hexadecimal,
-// and returns the revocations. Revoking a certificate again returns the same revocation. On error it revokes nothing.
-func (a *Authority) Revoke(targets []string) ([]identity.Member, error) {
+// Revoke adds a revocation of kind to the network file for each of targets, which are positions or public keys in hexadecimal,
+// and returns the revocations. That of a revoked certificate keeps what the earlier one has declared. On error it revokes nothing.
+func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]identity.Member, error) {
 	if err := a.requireLedger(); err != nil {
 		return nil, err
 	}
@@ -31,24 +31,25 @@ func (a *Authority) Revoke(targets []string) ([]identity.Member, error) {
 			issued[name] = append(issued[name], certificate)
 		}
 	}
-	isRevoked := a.findRevoked()
-	var revocations, added []identity.Member
+	isRevoked, indexes := a.findRevoked(), a.indexRevocations()
+	var revocations []identity.Member
 	for _, target := range targets {
 		certificates := issued[strings.ToLower(target)]
 		if len(certificates) == 0 {
 			return nil, fmt.Errorf("no issued certificate has the position or public key %.80q; if %s is out of date, pass --gateway", target, ledgerFile)
 		}
 		for _, certificate := range certificates {
-			revocation := identity.NewRevocation(a.key, certificate)
-			if revocations = append(revocations, revocation); !isRevoked[certificate.Position] {
-				isRevoked[certificate.Position], added = true, append(added, revocation)
+			merged := kind
+			if index, found := indexes[certificate.Position]; found {
+				merged = kind.Merge(a.network.Revocations[index].GetRevocationKind())
 			}
+			revocations, isRevoked[certificate.Position] = append(revocations, identity.NewRevocation(a.key, certificate, merged)), true
 		}
 	}
 	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations)); err != nil {
 		return nil, err
 	}
-	if err := a.saveRevocations(added); err != nil {
+	if err := a.saveRevocations(revocations); err != nil {
 		return nil, err
 	}
 	return revocations, nil
@@ -168,12 +169,12 @@ func (a *Authority) ListUndelivered() (undelivered []identity.Member) {
 	if a.members == nil {
 		return nil
 	}
-	isUndelivered := map[placement.Position]bool{}
+	delivered := map[placement.Position]identity.Signature{}
 	for _, member := range a.members {
-		isUndelivered[member.Position] = member.State != identity.StateRevoked
+		delivered[member.Position] = member.RevocationSignature
 	}
 	for _, revocation := range a.network.Revocations {
-		if isMissing, isListed := isUndelivered[revocation.Position()]; isMissing || !isListed {
+		if delivered[revocation.Position()] != revocation.Signature {
 			undelivered = append(undelivered, revocation)
 		}
 	}
@@ -194,13 +195,41 @@ func (a *Authority) ListRevokedTargets(targets []string) (positions []placement.
 	return positions
 }
 
-// saveRevocations adds revocations to the network file.
+// restoreRevocation returns the revocation of certificate that has signature, and false if this authority has issued none.
+// Ed25519 is deterministic, so signing it again gives the same signature.
+func (a *Authority) restoreRevocation(certificate identity.Certificate, signature identity.Signature) (identity.Member, bool) {
+	for _, kind := range identity.RevocationKinds {
+		if revocation := identity.NewRevocation(a.key, certificate, kind); revocation.Signature == signature {
+			return revocation, true
+		}
+	}
+	return identity.Member{}, false
+}
+
+// indexRevocations returns the index of each position in the revocations of the network file.
+func (a *Authority) indexRevocations() map[placement.Position]int {
+	indexes := make(map[placement.Position]int, len(a.network.Revocations))
+	for index := range a.network.Revocations {
+		indexes[a.network.Revocations[index].Position()] = index
+	}
+	return indexes
+}
+
+// saveRevocations adds revocations to the network file, in place of those that they supersede.
 func (a *Authority) saveRevocations(revocations []identity.Member) error {
-	if len(revocations) == 0 {
+	updated, indexes, isChanged := *a.network, a.indexRevocations(), false
+	updated.Revocations = slices.Clone(updated.Revocations)
+	for _, revocation := range revocations {
+		if index, found := indexes[revocation.Position()]; !found {
+			indexes[revocation.Position()] = len(updated.Revocations)
+			updated.Revocations, isChanged = append(updated.Revocations, revocation), true
+		} else if identity.CompareMembers(&revocation, &updated.Revocations[index]) > 0 {
+			updated.Revocations[index], isChanged = revocation, true
+		}
+	}
+	if !isChanged {
 		return nil
 	}
-	updated := *a.network
-	updated.Revocations = slices.Concat(updated.Revocations, revocations)
 	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestRevokeCountsOnlyActiveAndJoiningMembers(t *testing.T) {
 		}
 		authority.SetForced(true)
 		authority.SetSurvey(buildSurvey(members[1].Position, health.CodeJoining))
-		if _, err := authority.Revoke([]string{members[0].Position.String()}); testCase.isRefused {
+		if _, err := authority.Revoke([]string{members[0].Position.String()}, identity.RevocationPlain); testCase.isRefused {
 			requireError(t, err, "would leave 6 active or joining members")
 		} else if err != nil {
 			t.Errorf("%+v: Revoke returned %v, expected no error", testCase, err)
@@ -53,13 +53,13 @@ func TestUndeliveredRevocationsCount(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer authority.Close()
-	if _, err := authority.Revoke([]string{derivePublicKey(0).String()}); err != nil {
+	if _, err := authority.Revoke([]string{derivePublicKey(0).String()}, identity.RevocationPlain); err != nil {
 		t.Fatal(err)
 	}
 	for _, founder := range network.Founders {
 		authority.members = append(authority.members, api.Member{Position: founder.Position(), Certificate: founder.Certificate, State: identity.StateActive})
 	}
-	_, err = authority.Revoke([]string{derivePublicKey(1).String()})
+	_, err = authority.Revoke([]string{derivePublicKey(1).String()}, identity.RevocationPlain)
 	requireError(t, err, "would leave 6 active or joining members")
 
 	authority.ledger.Certificates = authority.ledger.Certificates[1:] // The ledger is older than the network file.

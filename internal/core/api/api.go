@@ -94,9 +94,18 @@ type Member struct {
 	Reach record.RangeSet `json:"reach,omitempty"`
 	// EvictedSecondsAgo, for an evicted member, is the time since the node learned of the eviction.
 	EvictedSecondsAgo *int64 `json:"evicted_seconds_ago,omitempty"`
+	// Revocation is nil unless the member is revoked.
+	Revocation *RevocationStatus `json:"revocation,omitempty"`
 	// Certificate and, for a revoked member, RevocationSignature let the authority rebuild its ledger.
 	Certificate         identity.Certificate `json:"certificate"`
 	RevocationSignature identity.Signature   `json:"revocation_signature,omitzero"`
+}
+
+// RevocationStatus is what the authority and a revoked member have stated. Its disk counts as a copy unless IsLossAccepted or IsHandedOver.
+type RevocationStatus struct {
+	IsLossAccepted bool `json:"loss_accepted"`
+	IsStolen       bool `json:"stolen"`
+	IsHandedOver   bool `json:"handed_over"`
 }
 
 // ReasonNoLease begins the Status.NotVotingReason of an active or joining node without a lease.

@@ -25,7 +25,7 @@ func TestParseNetworkRejectsEditedRecords(t *testing.T) {
 		certificate := IssueCertificate(authority, DeriveKey(Seed{2}).Public(), placement.Position{1})
 		network := Network{
 			Version: NetworkFormatVersion, Authority: authority.Public(), Hour: Duration(time.Hour),
-			Founders: []Member{NewFounder(authority, certificate, nil)}, Revocations: []Member{NewRevocation(authority, certificate)},
+			Founders: []Member{NewFounder(authority, certificate, nil)}, Revocations: []Member{NewRevocation(authority, certificate, RevocationLost)},
 		}
 		testCase.edit(&network)
 		content, err := json.Marshal(network)

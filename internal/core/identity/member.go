@@ -62,6 +62,8 @@ type Member struct {
 	Evictions []EvictionVote `json:"evictions,omitempty"`
 	// Extension has the signed fields that later releases add. This build verifies, saves and relays it unread.
 	Extension []byte `json:"extension,omitempty"`
+	// Acknowledgement, which Signature does not cover, is nil unless the member has acknowledged its revocation.
+	Acknowledgement *Acknowledgement `json:"acknowledgement,omitempty"`
 }
 
 // EvictionVote is a panel member's signature for the eviction of one incarnation of a member.
@@ -74,11 +76,6 @@ type EvictionVote struct {
 // NewFounder returns the authority-signed record of a member that starts active.
 func NewFounder(authority PrivateKey, certificate Certificate, addresses []string) Member {
 	return Generation(0).NewFounder(authority, certificate, addresses)
-}
-
-// NewRevocation returns the authority-signed record that excludes certificate permanently.
-func NewRevocation(authority PrivateKey, certificate Certificate) Member {
-	return Member{Certificate: certificate, Incarnation: math.MaxUint64, State: StateRevoked}.Sign(authority.Public(), authority)
 }
 
 // Position returns the member's position.
@@ -155,7 +152,7 @@ func (m *Member) VerifyUpdate(authority PublicKey, verified *Member) error {
 	if !signer.Verify(m.buildMessage(authority), m.Signature) {
 		return fmt.Errorf("%w: position %s: signature does not verify", ErrInvalidMember, m.Position())
 	}
-	return nil
+	return m.verifyRevocationFields(authority)
 }
 
 func (m *Member) findDefect() string {

@@ -24,9 +24,9 @@ func TestVerifyMember(t *testing.T) {
 	}{
 		{"signed by the member", joining, nil},
 		{"founder", NewFounder(authority, certificate, nil), nil},
-		{"revocation", NewRevocation(authority, certificate), nil},
+		{"revocation", NewRevocation(authority, certificate, RevocationLost), nil},
 		{"founder record signed by the member", NewFounder(authority, certificate, nil).Sign(network, key), ErrInvalidMember},
-		{"revocation signed by the member", NewRevocation(authority, certificate).Sign(network, key), ErrInvalidMember},
+		{"revocation signed by the member", NewRevocation(authority, certificate, RevocationLost).Sign(network, key), ErrInvalidMember},
 		{"incarnation that would supersede a revocation", alter(func(m *Member) { m.Incarnation = 1<<64 - 1 }).Sign(network, key), ErrInvalidMember},
 		{"altered state", alter(func(m *Member) { m.State = StateActive }), ErrInvalidMember},
 		{"altered address", alter(func(m *Member) { m.Addresses = []string{"/ip4/127.0.0.1/tcp/2"} }), ErrInvalidMember},

@@ -34,6 +34,8 @@ func CompareMembers(a, b *Member) int {
 	return cmp.Or(
 		cmp.Compare(a.Incarnation, b.Incarnation),
 		cmp.Compare(a.getFinality(), b.getFinality()),
+		cmp.Compare(a.getRevocationRank(), b.getRevocationRank()),
+		cmp.Compare(a.GetHandOverStage(), b.GetHandOverStage()),
 		cmp.Compare(a.GetStateSequence(), b.GetStateSequence()),
 		cmp.Compare(a.GetAddressSequence(), b.GetAddressSequence()),
 		bytes.Compare(a.Signature[:], b.Signature[:]),

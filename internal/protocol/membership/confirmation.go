@@ -189,7 +189,7 @@ func (r *confirmationRound) findOldCells() {
 func (r *confirmationRound) listUnawareKeys() (keys record.RangeSet) {
 	for _, cell := range r.oldCells {
 		unaware := slices.DeleteFunc(slices.Clone(cell.Group), func(position placement.Position) bool { return r.replies[position] != nil })
-		if len(unaware) > maxUnawareCount {
+		if len(unaware) > maxUnawareCount || !r.standing.Revocations.AllowsUnawareMembers(cell.Range, len(unaware)) {
 			keys = record.AppendRange(keys, cell.Range)
 		}
 	}

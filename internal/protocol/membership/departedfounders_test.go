@@ -36,7 +36,7 @@ func TestRevocationOfDepartedFoundersCompletesAFirstStart(t *testing.T) {
 	}
 	var revocations []identity.Member
 	for _, founder := range n.file.Founders[remainingFounderCount:] {
-		revocations = append(revocations, identity.NewRevocation(n.authority, founder.Certificate))
+		revocations = append(revocations, identity.NewRevocation(n.authority, founder.Certificate, identity.RevocationLost))
 	}
 	if err := n.services[0].ApplyRevocations(revocations); err != nil {
 		t.Fatal(err)

@@ -66,8 +66,9 @@ func (s *Service) replaceTable(snapshot *identity.Snapshot) {
 	s.table, s.leases = newTable(snapshot.Generation), newLeaseState(s.network)
 	s.table.revokedRecords, s.departures, s.plannedDeferrals = previous.revokedRecords, nil, nil
 	store := func(member *identity.Member) {
+		superseded := s.table.findMember(member.Position())
 		if s.table.storeMember(member, s.runtime.Now(), s.runtime.WallTime()) {
-			s.leases.revocations.addMember(member)
+			s.leases.revocations.addMember(member, superseded)
 		}
 	}
 	isNamed := false

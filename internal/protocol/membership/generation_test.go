@@ -132,7 +132,7 @@ func TestDamagedSnapshotMakesTheTableLost(t *testing.T) {
 
 func TestRecoveryKeepsARevocationThatTheAuthorityLacks(t *testing.T) {
 	n := startTestNetwork(t, 10)
-	if err := n.services[1].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[9])}); err != nil {
+	if err := n.services[1].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[9], identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
 	n.scheduler.RunFor(2 * time.Second)

@@ -115,7 +115,7 @@ func (h *heartbeater) syncWithAnyMember() {
 	fanout.Observe = h.observeReply
 	for _, candidates := range [][]*identity.Member{s.bootstrap, s.GetStanding().members, s.GetStanding().evicted} {
 		for range min(len(candidates), gossipFanout) {
-			if peer := candidates[sched.DrawInt(s.runtime, len(candidates))]; peer.Certificate.PublicKey != s.key.Public() {
+			if peer := candidates[sched.DrawInt(s.runtime, len(candidates))]; peer.Certificate.PublicKey != s.key.Public() && peer.State != identity.StateRevoked {
 				fanout.Send(peer, wire.MethodPing.NewRequest())
 			}
 		}

@@ -116,9 +116,10 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 			departure.keys = departure.keys.Intersect(standing.Responsibility)
 		}
 		s.addFormerHolder(ledger, getTenure(member), departure.keys)
-		if len(member.Evictions) > 0 {
+		if len(member.Evictions) > 0 || member.IsPendingRevocation() {
 			ledger.NoteEviction(getTenure(member))
-		} else if ring := departure.unseenRing; ring != nil {
+		}
+		if ring := departure.unseenRing; ring != nil {
 			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
 		}
 	}
@@ -184,7 +185,7 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	case known == nil:
 	case known.member.IsPresent():
 		return voting.PresenceMember
-	case known.member.State == identity.StateRevoked:
+	case known.member.State == identity.StateRevoked && !known.member.IsPendingRevocation():
 		return voting.PresenceGone
 	case known.member.Incarnation < tenure.Incarnation:
 	case known.hasLeft:

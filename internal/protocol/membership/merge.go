@@ -27,7 +27,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		return false
 	}
 	s.state.noteChange()
-	s.leases.revocations.addMember(member)
+	s.leases.revocations.addMember(member, previous)
 	s.recovery.addMember(member)
 	standing := s.GetStanding()
 	if standing == nil { // The table is being loaded.
@@ -43,7 +43,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		s.state.requestSave()
 	}
 	s.gossip.recent.noteReceived(member)
-	if !s.table.entries[member.Position()].hasLeft {
+	if !s.table.entries[member.Position()].hasLeft && (previous == nil || previous.State != identity.StateRevoked) {
 		s.noteDeparture(member)
 	}
 	if len(member.Evictions) > 0 && !s.hasLease() {

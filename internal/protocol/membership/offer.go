@@ -26,7 +26,7 @@ const (
 // computeRecordID returns the version of a present member. It also tells an eviction from the record that it supersedes.
 func computeRecordID(member *identity.Member) wire.Version {
 	digest := sha256.Sum256(member.Signature[:])
-	return wire.Version(binary.BigEndian.Uint64(digest[:]) + uint64(min(len(member.Evictions), 1)))
+	return wire.Version(binary.BigEndian.Uint64(digest[:]) + uint64(min(len(member.Evictions), 1)) + uint64(member.GetHandOverStage()))
 }
 
 // recentRecords has, for the latest recentRecordCount to twice as many records, the time from which an offer is accepted.

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -27,11 +28,11 @@ type tableVersion uint64
 // viewChange is the step from one view to the next.
 type viewChange struct {
 	// These fields are a snapshot of the Service. previous is nil before the first view.
-	version                      tableVersion
-	previous                     *View
-	self                         *identity.Member
-	present, evicted, departures []*identity.Member
-	unanswered                   []placement.Position
+	version                               tableVersion
+	previous                              *View
+	self                                  *identity.Member
+	present, evicted, revoked, departures []*identity.Member
+	unanswered                            []placement.Position
 
 	// compute sets these fields.
 	next             *View
@@ -47,7 +48,10 @@ func (s *Service) beginViewChange() *viewChange {
 			change.present = append(change.present, member)
 		}
 		isReturning := member.IsPresent() && member.State != identity.StateActive && (member.GetRelativeIncarnation() > 1 || member.GetRelativeIncarnation() == 1 && s.isFounder[member.Position()])
-		if isReturning || member.GetState() == identity.StateDeparted && !s.table.entries[member.Position()].hasLeft {
+		if member.IsPendingRevocation() {
+			change.revoked = append(change.revoked, member)
+		}
+		if member.IsPendingRevocation() || isReturning || member.GetState() == identity.StateDeparted && !s.table.entries[member.Position()].hasLeft {
 			change.evicted = append(change.evicted, member)
 		}
 	}
@@ -63,6 +67,11 @@ func (c *viewChange) buildView(base *placement.Ring) *View {
 	view := newView(c.self, c.present, base)
 	view.evicted = c.evicted
 	view.Unanswered = c.unanswered
+	var revocations revocation.Index
+	if c.previous != nil {
+		revocations = c.previous.Revocations
+	}
+	view.Revocations = revocations.Derive(c.revoked, c.present, view.presentRing)
 	return view
 }
 

@@ -15,7 +15,7 @@ func TestRevocationCompletesTheRecoveryOfLostTables(t *testing.T) {
 	var revocations []identity.Member
 	for index := intactCount; index < memberCount; index++ {
 		if n.processes[index].Crash(); index >= survivorCount {
-			revocations = append(revocations, identity.NewRevocation(n.authority, n.file.Founders[index].Certificate))
+			revocations = append(revocations, identity.NewRevocation(n.authority, n.file.Founders[index].Certificate, identity.RevocationLost))
 		}
 	}
 	n.scheduler.RunFor(n.file.DepartureTimeout())

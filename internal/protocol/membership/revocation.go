@@ -26,10 +26,16 @@ type revocationLog struct {
 	acknowledgedCounts map[placement.Position]int
 }
 
-// addMember must be called with every record that the table stores.
-func (l *revocationLog) addMember(member *identity.Member) {
-	if member.State == identity.StateRevoked {
-		l.positions, l.digest = append(l.positions, member.Position()), l.digest^computeRecordID(member)
+// addMember must be called with every record that the table stores, and the one that it supersedes, or nil.
+func (l *revocationLog) addMember(member, previous *identity.Member) {
+	if member.State != identity.StateRevoked {
+		return
+	}
+	l.digest ^= computeRecordID(member)
+	if previous != nil && previous.State == identity.StateRevoked {
+		l.digest ^= computeRecordID(previous)
+	} else {
+		l.positions = append(l.positions, member.Position())
 	}
 }
 
@@ -141,19 +147,27 @@ const revocationDeliveryTimeout = 20 * time.Second
 // ConfirmRevocations follows ApplyRevocations, and returns an error unless another present member has saved each of revocations.
 // This node may be cut off, or among the revoked ones and about to be stopped.
 func (s *Service) ConfirmRevocations(revocations []identity.Member) error {
-	panel, deadline := s.refreshView().findPanel(s.position, 1), s.runtime.Now().Add(revocationDeliveryTimeout)
+	if !s.deliverRevocations(s.refreshView().findPanel(s.position, 1), revocations) {
+		return errors.New("no other member has confirmed the revocations; use the gateway of a member that is connected and not revoked")
+	}
+	return nil
+}
+
+// deliverRevocations reports whether, for each of revocations, another present member among panel has saved it.
+func (s *Service) deliverRevocations(panel []*identity.Member, revocations []identity.Member) bool {
+	deadline := s.runtime.Now().Add(revocationDeliveryTimeout)
 	for page := range slices.Chunk(revocations, gossipPageSize) {
 		fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
 		s.sendToAll(fanout, panel, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: page, IsSaveRequired: true}))
 		for isSaved := false; !isSaved; {
 			reply, ok := fanout.Receive(controlTimeout)
 			if !ok || s.runtime.Now() > deadline {
-				return errors.New("no other member has confirmed the revocations; use the gateway of a member that is connected and not revoked")
+				return false
 			}
 			isSaved = reply.GetStatus() == wire.StatusOK
 		}
 	}
-	return nil
+	return true
 }
 
 // mayConfirm reports whether the node may confirm to the peer with senderKey that it has saved pushed.

@@ -20,7 +20,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 		}
 	}
 	n.processes[2].Crash()
-	if err := signer.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[2])}); err != nil {
+	if err := signer.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[2], identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
 	signer.leases.revocations.noteHeartbeat(subject, n.services[1].getRevocationDigest())
@@ -28,7 +28,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	n.scheduler.RunFor(8 * time.Second)
 	expectCount("after heartbeats with it", 0)
 	n.processes[1].Crash()
-	if err := signer.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[3])}); err != nil {
+	if err := signer.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[3], identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
 	n.scheduler.RunFor(2 * time.Second)
@@ -43,7 +43,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 func TestRevocationExcludesEveryPositionOfAKey(t *testing.T) {
 	n := startTestNetwork(t, 10)
 	second := identity.IssueCertificate(n.authority, n.keys[0], placement.Position{7})
-	if err := n.services[5].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, second)}); err != nil {
+	if err := n.services[5].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, second, identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
 	if n.services[5].FindSender(n.keys[0]) != nil {
@@ -71,7 +71,7 @@ func TestUnseenRevokedNewcomerEndsCompleteness(t *testing.T) {
 	if state := service.GetStanding().Ledger.GetState(keys); state != voting.StateComplete {
 		t.Fatalf("the key has state %d before the revocation, expected complete", state)
 	}
-	if err := service.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, newcomer)}); err != nil {
+	if err := service.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, newcomer, identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
 	ledger := service.GetStanding().Ledger

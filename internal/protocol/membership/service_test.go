@@ -193,7 +193,7 @@ func TestEvictionKeepsSevenActiveMembers(t *testing.T) {
 func TestEmptyDiskAdoptsEvictionsAndRevocations(t *testing.T) {
 	n := startTestNetwork(t, 24)
 	n.processes[0].Crash()
-	if err := n.services[5].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.file.Founders[1].Certificate)}); err != nil {
+	if err := n.services[5].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.file.Founders[1].Certificate, identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
 	n.scheduler.RunFor(30 * time.Second)

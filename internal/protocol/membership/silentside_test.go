@@ -24,7 +24,7 @@ func TestGrantorCountsMissedRemovals(t *testing.T) {
 	n.processes[1].Crash()
 	n.services[0].storeMembers([]*identity.Member{forgeEviction(n.file.Founders[2]), forgeEviction(n.file.Founders[3])}, originHistory)
 	expectCounts("after 2 evictions", lease.MissedRemovals{EvictedCount: 2})
-	if err := n.services[0].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[3]), identity.NewRevocation(n.authority, n.certificates[4])}); err != nil {
+	if err := n.services[0].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[3], identity.RevocationLost), identity.NewRevocation(n.authority, n.certificates[4], identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
 	expected := lease.MissedRemovals{EvictedCount: 2, RevokedCount: 1}
@@ -35,7 +35,7 @@ func TestGrantorCountsMissedRemovals(t *testing.T) {
 	n.scheduler.RunFor(2 * time.Second)
 	n.restartAfterPowerLoss(0)
 	expectCounts("after a restart", expected)
-	n.file.Revocations = append(n.file.Revocations, identity.NewRevocation(n.authority, n.certificates[5]))
+	n.file.Revocations = append(n.file.Revocations, identity.NewRevocation(n.authority, n.certificates[5], identity.RevocationLost))
 	n.restartAfterPowerLoss(0)
 	if actual, found := n.services[0].leases.missedRemovals[subject]; found {
 		t.Errorf("after a start with a further revocation in the network file, the counts are %+v, expected none", actual)

@@ -49,7 +49,8 @@ func (s *Standing) MayGiveReceipt(now sched.Instant, keys record.Range) bool {
 	return s.MayVote(now, keys) && !s.Unconfirmed.Overlaps(keys)
 }
 
-// MayVoteAbsent reports whether the node may, at now, vote that a key in keys is not stored.
+// MayVoteAbsent reports whether the node may, at now, vote that a key in keys is not stored,
+// unless Revocations withholds that for the key.
 func (s *Standing) MayVoteAbsent(now sched.Instant, keys record.Range) bool {
 	return s.HasSupport(now) && s.Ledger.GetState(keys) == voting.StateComplete
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -37,9 +38,11 @@ type View struct {
 	Unanswered []placement.Position
 	// GetFutureRing returns the ring after every joining member has become active.
 	GetFutureRing func() *placement.Ring
+	// Revocations has the pending revocations.
+	Revocations revocation.Index
 
 	members []*identity.Member // ascending by position
-	// evicted has the evicted members of the table that have neither left nor been revoked, and the returned ones that are not active.
+	// evicted has the evicted members of the table that have not left, the returned ones that are not active, and the pending revocations.
 	evicted []*identity.Member
 	// presentRing has every member. The other rings of the view, and those of the next view, share its position index.
 	presentRing *placement.Ring

@@ -30,6 +30,7 @@ const (
 	handOverText        = "this node is revoked and is handing its records over, some of which may have no other copy; keep it running until this alarm clears"
 	usedAllowanceFormat = "; member %s accepts no more, because this key has used its hand-over allowance: " +
 		"if that lasts, have its operator stop it, delete membership/hand-over and start it"
+	stolenKeyText = "this node's key is revoked as stolen, so no member accepts its records, some of which may have no other copy; keep its disk"
 	// unreadableHandOverText replaces handOverText once only unreadable data remains.
 	unreadableHandOverText = "this node is revoked and is handing its records over, but cannot read a part of its disk, which may have records with no other copy; " +
 		"it goes on trying, so repair the disk, or keep it when you stop the node"
@@ -41,6 +42,9 @@ const (
 
 // HandleRevokedRequest answers a request of the revoked member with senderKey.
 func (s *Service) HandleRevokedRequest(senderKey identity.PublicKey, request transport.Message) transport.Message {
+	if s.Membership.IsKeyStolen(senderKey) {
+		return wire.StatusUnknownPeer.NewReply()
+	}
 	switch wire.Method(request.Kind) {
 	case wire.MethodOfferRecords:
 		return wire.Handle(request, s.handleOffer)
@@ -106,10 +110,12 @@ func (s *Service) runHandOver() {
 	s.clearMemberAlarms()
 	// The other members on its side of a partition may learn of their revocations only through their heartbeats to this node.
 	earliestEnd := s.Runtime.Now().Add(s.Network.LeaseDuration())
+	var view *membership.View
 	for {
 		hadUnreadableData := s.Store.HasUnreadableData()
 		recordCount, _ := s.Store.CountRange(record.FullRange)
-		if s.handOverIndexedRecords(earliestEnd); !hadUnreadableData {
+		view = s.handOverIndexedRecords(view, earliestEnd)
+		if !hadUnreadableData {
 			break
 		}
 		for count := recordCount; count == recordCount && s.Store.HasUnreadableData(); count, _ = s.Store.CountRange(record.FullRange) {
@@ -117,6 +123,11 @@ func (s *Service) runHandOver() {
 			sched.Sleep(s.Runtime, s.getMaxRetryDelay())
 		}
 		s.setAlarm(alarmHandOver, handOverText)
+	}
+	if s.describeUnindexedData() == "" {
+		s.retryHandOverStep(view, func(view *membership.View, _ sched.Instant) bool {
+			return s.Membership.AcknowledgeRevocation(view, identity.StageHandedOver)
+		})
 	}
 	for ; ; sched.Sleep(s.Runtime, s.Network.LeaseDuration()) { // The operator can put a file back at any time.
 		s.clearMemberAlarms() // A comparison from before the revocation may have raised one since.
@@ -150,24 +161,39 @@ type handOverProgress struct {
 	exhausted atomic.Pointer[identity.Member]
 }
 
-// handOverIndexedRecords returns once every record that the index had at the call is on a full group, in a view from after earliestEnd.
-func (s *Service) handOverIndexedRecords(earliestEnd sched.Instant) {
-	progress := &handOverProgress{confirmed: map[placement.Position]record.RangeSet{}}
+// retryHandOverStep calls step with a member's view, and the time at which that was requested, until step returns true. It returns the last view.
+// previous is an earlier one, or nil. With a stolen key it raises an alarm and never returns.
+func (s *Service) retryHandOverStep(previous *membership.View, step func(view *membership.View, requestedAt sched.Instant) bool) *membership.View {
 	backoff := sched.Backoff{First: s.getMaxRetryDelay(), Max: max(s.Network.LeaseDuration()/4, s.getMaxRetryDelay())}
-	for view := (*membership.View)(nil); ; sched.Sleep(s.Runtime, sched.AddJitter(s.Runtime, backoff.NextDelay())) {
-		mayEnd, latest := s.Runtime.Now() >= earliestEnd, s.Membership.BuildHandOverView(view)
-		if latest == nil {
-			continue
+	for ; ; sched.Sleep(s.Runtime, sched.AddJitter(s.Runtime, backoff.NextDelay())) {
+		requestedAt := s.Runtime.Now()
+		view := s.Membership.BuildHandOverView(previous) // This also notifies the other revoked members.
+		if view != nil {
+			previous = view
 		}
-		if view = latest; s.handOverLastCopies(view, progress) && s.runHandOverPass(view, progress) && mayEnd {
-			return
+		if s.Membership.IsKeyStolen(s.Key.Public()) {
+			s.setAlarm(alarmHandOver, stolenKeyText)
+		} else if view != nil && step(view, requestedAt) {
+			return view
+		}
+	}
+}
+
+// handOverIndexedRecords returns a view from after earliestEnd in which every record that the index had at the call is on a full group.
+func (s *Service) handOverIndexedRecords(previous *membership.View, earliestEnd sched.Instant) *membership.View {
+	progress, isAcknowledged := &handOverProgress{confirmed: map[placement.Position]record.RangeSet{}}, false
+	return s.retryHandOverStep(previous, func(view *membership.View, requestedAt sched.Instant) bool {
+		isAcknowledged = isAcknowledged || s.Membership.AcknowledgeRevocation(view, identity.StageNotified)
+		if s.handOverLastCopies(view, progress) && s.runHandOverPass(view, progress) && requestedAt >= earliestEnd {
+			return true
 		}
 		text := handOverText
 		if member := progress.exhausted.Swap(nil); member != nil {
 			text += fmt.Sprintf(usedAllowanceFormat, member.Position())
 		}
 		s.setAlarm(alarmHandOver, text)
-	}
+		return false
+	})
 }
 
 // handOverLastCopies sends the records that no answering member of their group has, and reports whether a member has taken each.

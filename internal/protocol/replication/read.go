@@ -125,6 +125,9 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 			if read.isDownloadLate {
 				return nil, fmt.Errorf("read record %s: %w: a holder has it, but the download did not end in time", key, api.ErrBusy)
 			}
+			if holders := standing.Revocations.FindHolders(key); !holders.AllowsAbsentVote() {
+				return nil, fmt.Errorf("read record %s: %w", key, newRevokedHoldersError(holders))
+			}
 			failure := fmt.Errorf("read record %s: %w: no member returned it, and %d of %d required members voted absent",
 				key, s.classifyFailure(), read.countStatus(wire.StatusAbsent), quorum.Absent)
 			return nil, read.newQuorumError(failure, wire.StatusAbsent)
@@ -407,7 +410,7 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 	}
 	// The standing must hold before and after the lookup: a fetch may have completed the range, or a prune may have followed a view change.
 	// VerifyDirectory can block for longer than a lease, so it precedes the second check.
-	mayVote := standing.MayVoteAbsent(now, keys) && s.Store.VerifyDirectory() == nil
+	mayVote := standing.MayVoteAbsent(now, keys) && standing.Revocations.FindHolders(request.Key).AllowsAbsentVote() && s.Store.VerifyDirectory() == nil
 	latest := s.Membership.GetStanding()
 	switch _, isSameGroup := standing.MatchGroup(keys, request.Group); {
 	case !isSameGroup || latest.View != standing.View:

@@ -495,6 +495,7 @@ func describePossibleLoss(keys record.Range, evicted []voting.Tenure) string {
 			positions = append(positions, position)
 		}
 	}
-	return fmt.Sprintf("possible data loss: %d evicted members may have the only copies of records with keys from %s to %s; "+
-		"a read that finds no copy there is unavailable until these members return or are revoked: %s", len(positions), keys.First, keys.Last, strings.Join(positions, ", "))
+	return fmt.Sprintf("possible data loss: %d evicted or revoked members may have the only copies of records with keys from %s to %s; "+
+		"a read that finds no copy there is unavailable until these members return or hand their records over, "+
+		"or the authority runs \"fenwick revoke --accept-loss %s\"", len(positions), keys.First, keys.Last, strings.Join(positions, " "))
 }

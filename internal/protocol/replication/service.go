@@ -165,6 +165,7 @@ func (s *Service) Start() {
 	s.Runtime.Go(s.runMaintenance)
 	s.Runtime.Go(s.runScrub)
 	s.Runtime.Go(s.runHandOver)
+	s.Runtime.Go(s.runRevokedHoldersAlarm)
 }
 
 type alarmKind int
@@ -175,6 +176,7 @@ const (
 	alarmFull
 	alarmTooSmall
 	alarmHandOver
+	alarmRevokedHolders
 	alarmKindCount
 )
 

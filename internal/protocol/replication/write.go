@@ -77,7 +77,7 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 			pending.addReceipt(receipt.Signer)
 		}
 	}
-	for retries := s.newRetrySchedule(deadline); len(receipts) < quorum.Write; {
+	for retries, requiredCount := s.newRetrySchedule(deadline), quorum.Write; len(receipts) < requiredCount; {
 		if needsScatter {
 			var isDelivered bool
 			header.Scatter, isDelivered = s.scatterRecord(item, deadline, link)
@@ -85,6 +85,11 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 			link.Release()
 		}
 		view := s.Membership.GetStanding().View
+		revoked := view.Revocations.FindHolders(item.Key)
+		requiredCount = revoked.GetWriteQuorum()
+		if requiredCount > quorum.GroupSize {
+			return api.WriteResult{}, fmt.Errorf("write record %s: %w", item.Key, newRevokedHoldersError(revoked))
+		}
 		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline(), pending: pending}
 		if !needsScatter {
 			current.resendDeadline = deadline
@@ -94,7 +99,7 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 			current.turn = uplinkTurn{link: link, copyBytes: len(item.Data), startedAt: s.Runtime.Now()}
 		}
 		header.Group = current.group.ComputeID()
-		if receipts = s.collectReceipts(view, current, header, item.Data); len(receipts) >= quorum.Write {
+		if receipts = s.collectReceipts(view, current, header, item.Data); len(receipts) >= requiredCount {
 			link.Complete()
 			break
 		}
@@ -117,11 +122,13 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 			}
 			link = next
 			continue
+		} else if len(receipts) >= quorum.Write {
+			cause = newRevokedHoldersError(revoked)
 		} else if current.isQueued || current.hasResponsiveQuorum(storing) && pending.hasProgressingQuorum() {
 			cause = api.ErrBusy
 		}
 		failure := fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members",
-			item.Key, cause, len(receipts), quorum.Write, len(current.group))
+			item.Key, cause, len(receipts), requiredCount, len(current.group))
 		return api.WriteResult{}, current.newQuorumError(failure, wire.StatusOK, storing...)
 	}
 	result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
@@ -164,7 +171,8 @@ func buildWholeWrite(header wire.Write, data []byte) transport.Message {
 func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte) []wire.Receipt {
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	observeMissedWrite, pending := s.observeMissedWrites(header.Key), current.pending
-	fanout.Quorum = min(quorum.Write, len(current.group))
+	requiredCount := view.Revocations.FindHolders(header.Key).GetWriteQuorum()
+	fanout.Quorum = min(requiredCount, len(current.group))
 	fanout.Observe = func(reply rpc.Reply) {
 		if pending.addReply(reply); !reply.IsInterim {
 			observeMissedWrite(reply)
@@ -183,8 +191,8 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 	}
 	var wholeReceivers []*identity.Member
 	pendingResendCount, retryDeadline := 0, current.deadline
-	receipts := make([]wire.Receipt, 0, quorum.Write)
-	for len(receipts) < quorum.Write {
+	receipts := make([]wire.Receipt, 0, requiredCount)
+	for len(receipts) < requiredCount {
 		reply, ok := s.receiveWriteReply(fanout, current, len(receipts))
 		if !ok && s.extendQueuedAttempt(current, header.Key) {
 			for _, member := range view.GetMembers(current.resetTransientFailures()) {
@@ -361,6 +369,9 @@ func (s *Service) callForwarders(members []*identity.Member, request transport.M
 func (s *Service) chooseForwarders(view *membership.View, key record.Key) (placement.Group, []*identity.Member) {
 	path := s.Options.WritePath
 	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount {
+		return nil, nil
+	}
+	if view.Revocations.FindHolders(key).GetWriteQuorum() > quorum.Write {
 		return nil, nil
 	}
 	group := view.Ring.FindGroup(key)

@@ -21,6 +21,10 @@ func (n *Node) ListMembers() []api.Member {
 			members[index].Reach = member.Reach
 		case member.State == identity.StateRevoked:
 			members[index].RevocationSignature = member.Signature
+			kind := member.GetRevocationKind()
+			members[index].Revocation = &api.RevocationStatus{
+				IsLossAccepted: kind.IsLost(), IsStolen: kind.IsStolen(), IsHandedOver: member.GetHandOverStage() == identity.StageHandedOver,
+			}
 		case len(member.Evictions) > 0:
 			members[index].EvictedSecondsAgo = new(int64(n.membership.GetRecordAge(member.Position()).Seconds()))
 		}

@@ -371,7 +371,7 @@ func TestVerifyCountsNotices(t *testing.T) {
 	signed := unsigned.sign()
 	signed[0], signed[2] = nil, append(signed[2], []byte{0, 0, 1})
 	network := *testNetwork
-	network.Revocations = []identity.Member{identity.NewRevocation(testAuthority, testGroup[0].certificate)}
+	network.Revocations = []identity.Member{identity.NewRevocation(testAuthority, testGroup[0].certificate, identity.RevocationLost)}
 	report := must(Verify(t.Context(), []string{signed.writeTo(t, t.TempDir())}, VerifyOptions{Network: &network}))
 	expected := map[NoticeKind]int64{
 		NoticeEarlierFiles: 1, NoticeTornTail: 3, NoticeNearerPruner: 1, NoticeLateDecision: draftKeyCount, NoticeRevokedProver: 6 * draftKeyCount,

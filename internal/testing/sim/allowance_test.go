@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -54,12 +54,15 @@ func TestRestartRenewsNoAllowance(t *testing.T) {
 	})
 }
 
-// The receiver cannot tell these records from those that the revoked member has acknowledged. See journal/bugs/revoked-key-stores-records.md.
-func TestKnownBugRevokedKeyStoresRecords(t *testing.T) {
-	runKnownBug(t, "revoked-key-stores-records", guardMemberCount, func(f *guardFixture) error {
-		if revoked, receiver := f.revokeFarthest(); f.countHandedOver(revoked, receiver, 1) > 0 {
-			return fmt.Errorf("%v has stored a record of the revoked %v that was never written", receiver, revoked)
+func TestStolenKeyStoresNoRecord(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		revoked, receiver := f.revokeFarthest()
+		f.require(f.countHandedOver(revoked, receiver, 1) == 1, "%v has refused a record after a plain revocation", receiver)
+		for _, kind := range []identity.RevocationKind{identity.RevocationStolen, identity.RevocationLost, identity.RevocationStolenAndLost} {
+			f.revokeWithKind(receiver, []*member{revoked}, kind)
+			f.require(f.countHandedOver(revoked, receiver, 1) == 0, "%v has stored a record of the stolen key after kind %d", receiver, kind)
 		}
-		return nil
+		status := wire.Status(f.callHandler(revoked, receiver, wire.Encode(wire.MethodOfferRecords, &wire.KeyList{f.saved.Key})).Kind)
+		f.require(status == wire.StatusUnknownPeer, "an offer has status %q, expected a refusal of the sender", status)
 	})
 }

@@ -79,11 +79,12 @@ func (s *simulation) loseMembers() {
 	}
 }
 
+// revokeMembers revokes members, and declares their disks lost.
 func (s *simulation) revokeMembers(members []*member) {
 	s.logEvent("revoke %v", members)
 	var revocations []identity.Member
 	for _, m := range members {
-		revocations = append(revocations, identity.NewRevocation(s.authority, m.certificate))
+		revocations = append(revocations, identity.NewRevocation(s.authority, m.certificate, identity.RevocationLost))
 	}
 	s.startCall(func(entry *member) {
 		if err := entry.run.node.ApplyRevocations(revocations); err != nil {

@@ -108,7 +108,7 @@ func (s *simulation) revokeBehindPartition() {
 		revoked = s.claimLosses(s.selectRemovable(s.drawAdjacent(candidates, 1+s.random.IntN(maxLossCount))))
 		var revocations []identity.Member
 		for _, m := range revoked {
-			m.isRetired, revocations = true, append(revocations, identity.NewRevocation(s.authority, m.certificate))
+			m.isRetired, revocations = true, append(revocations, identity.NewRevocation(s.authority, m.certificate, identity.RevocationPlain))
 		}
 		if entries := s.selectMembers(func(m *member) bool { return m.isServing() && !slices.Contains(side, m) }); len(entries) > 0 {
 			entry := drawOne(s, entries...)

@@ -56,7 +56,7 @@ func TestAuditIsCheckedAtDeletion(t *testing.T) {
 		{"group changes", func(f *guardFixture, pruner *member) { f.announceState(f.nearest[0], identity.StateLeaving, pruner) }, false},
 		{"pruner retains the key", func(f *guardFixture, pruner *member) {
 			f.callThrough(pruner, func(*member, *trackedRecord) {
-				err := pruner.run.node.ApplyRevocations([]identity.Member{identity.NewRevocation(f.authority, pruner.certificate)})
+				err := pruner.run.node.ApplyRevocations([]identity.Member{identity.NewRevocation(f.authority, pruner.certificate, identity.RevocationLost)})
 				f.require(err == nil, "ApplyRevocations: %v", err)
 			}, nil)
 		}, false},

@@ -17,9 +17,9 @@ func TestOutdatedTableCancelsNoLeave(t *testing.T) {
 		f.sleep(time.Second)
 		f.stopNode(leaver, false)
 		newcomer := f.joinAtKey()
-		f.revokeThrough(entry, []*member{revoked})
+		f.revokeWithKind(entry, []*member{revoked}, identity.RevocationLost)
 		f.destroyMember(revoked)
-		f.networkFile.Revocations = append(f.networkFile.Revocations, identity.NewRevocation(f.authority, revoked.certificate))
+		f.networkFile.Revocations = append(f.networkFile.Revocations, identity.NewRevocation(f.authority, revoked.certificate, identity.RevocationLost))
 		f.require(f.getKnownState(entry, leaver) == identity.StateLeaving, "%v is %s, expected it to be leaving", leaver, f.getKnownState(entry, leaver))
 
 		f.dropRequests(wire.MethodHeartbeat, func(sender, receiver *member) bool { return sender == newcomer && receiver == leaver })

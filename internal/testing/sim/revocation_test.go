@@ -14,12 +14,16 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
-// revokeThrough gives entry the revocations of members.
+// revokeThrough gives entry the plain revocations of members.
 func (s *simulation) revokeThrough(entry *member, members []*member) {
-	s.logEvent("revoke %v through %v", members, entry)
+	s.revokeWithKind(entry, members, identity.RevocationPlain)
+}
+
+func (s *simulation) revokeWithKind(entry *member, members []*member, kind identity.RevocationKind) {
+	s.logEvent("revoke %v through %v with kind %d", members, entry, kind)
 	var revocations []identity.Member
 	for _, m := range members {
-		revocations = append(revocations, identity.NewRevocation(s.authority, m.certificate))
+		revocations = append(revocations, identity.NewRevocation(s.authority, m.certificate, kind))
 	}
 	s.callThrough(entry, func(entry *member, _ *trackedRecord) {
 		if err := entry.run.node.ApplyRevocations(revocations); err != nil {

@@ -26,7 +26,7 @@ func TestFirstRevokedStatusHasTheHandOverAlarm(t *testing.T) {
 		var state identity.State
 		var hasHandedOver bool
 		f.callThrough(f.nearest[0], func(revoked *member, _ *trackedRecord) {
-			requireSuccess(revoked.run.node.ApplyRevocations([]identity.Member{identity.NewRevocation(f.authority, revoked.certificate)}))
+			requireSuccess(revoked.run.node.ApplyRevocations([]identity.Member{identity.NewRevocation(f.authority, revoked.certificate, identity.RevocationLost)}))
 			state, hasHandedOver = revoked.run.node.GetStatus().State, revoked.hasHandedOver()
 		}, nil)
 		f.require(state == identity.StateRevoked && !hasHandedOver, "the state is %s with hasHandedOver = %t, expected %s with the alarm", state, hasHandedOver, identity.StateRevoked)

@@ -3,36 +3,196 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-// The side that has revoked a write quorum cannot tell its partition from its loss. See journal/bugs/k8-revoked-side-loses-writes.md.
-func TestRecordOfARevokedSideIsFoundBeforeTheHeal(t *testing.T) {
+// See journal/decisions/pending-revocations.md.
+
+const acceptLossCommand = "fenwick revoke --accept-loss"
+
+// requireRead requires that a read of key through entry returns expected, which is nil for the record.
+func (f *guardFixture) requireRead(moment string, entry *member, key record.Key, expected error) {
+	err := f.readThrough(entry, key)
+	f.require(errors.Is(err, expected), "%s, a read through %v returned %v, expected %v", moment, entry, err, expected)
+}
+
+// countAcceptLossAlarms counts those of members with an alarm that names acceptLossCommand.
+func countAcceptLossAlarms(members []*member) (count int) {
+	for _, m := range members {
+		if strings.Contains(strings.Join(m.run.node.GetStatus().Alarms, ""), acceptLossCommand) {
+			count++
+		}
+	}
+	return count
+}
+
+// revokeSide partitions the first sideCount of founderCount members from the others, which revoke the first revokedCount.
+func (s *simulation) revokeSide(founderCount, sideCount, revokedCount int) (f *guardFixture, side, others []*member) {
+	side, others = s.startPartitioned(founderCount, sideCount, false)
+	s.revokeThrough(others[0], side[:revokedCount])
+	s.sleep(3 * s.networkFile.DepartureTimeout())
+	return &guardFixture{simulation: s}, side, others
+}
+
+func TestRecordOfARevokedSideIsUnavailableUntilTheHandOver(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		f, side, others := s.revokeSide(12, writeQuorum, writeQuorum)
+		saved, unwritten, reader := s.saveRecordOn(side), s.createRecordWith(side), others[0]
+		f.requireRead("before the heal", reader, saved.Key, api.ErrUnavailable)
+		f.require(countAcceptLossAlarms(others) > 0, "no alarm names %q", acceptLossCommand)
+		f.requireRead("in a group with 2 revoked members", reader, s.createRecordWith(s.members[3:][:groupSize]).Key, api.ErrNotFound)
+
+		for range groupSize {
+			s.startNode(s.impair(s.admitMember(placement.Position(saved.Key)))[0])
+		}
+		s.sleep(3 * s.networkFile.DepartureTimeout())
+		others = s.members[len(side):]
+		f.restartAndSettle(others...)
+		f.requireRead("after joins and a restart", reader, saved.Key, api.ErrUnavailable)
+
+		f.removeFilters()
+		s.destroyAfterHandOver(side)
+		s.checkConvergence()
+		f.restartAndSettle(others...)
+		f.requireRead("after the hand-over", reader, saved.Key, nil)
+		f.requireRead("after the hand-over", reader, unwritten.Key, api.ErrNotFound)
+		f.require(countAcceptLossAlarms(others) == 0, "an alarm outlasts the hand-over")
+	})
+}
+
+func TestAcceptedLossEndsPendingRevocations(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		f, side, others := s.revokeSide(12, writeQuorum, writeQuorum)
+		for _, m := range side {
+			s.wipeDisk(m)
+			m.isRetired = true
+		}
+		tracked := s.createRecordWith(side)
+		for index, expected := range []error{api.ErrUnavailable, api.ErrNotFound} {
+			s.revokeWithKind(others[0], side[:writeQuorum-1+index], identity.RevocationLost)
+			s.sleep(s.networkFile.DepartureTimeout())
+			f.requireRead("after the accepted losses", others[1], tracked.Key, expected)
+		}
+		f.require(countAcceptLossAlarms(others) == 0, "an alarm outlasts the accepted loss")
+		s.callThrough(others[1], s.writeRecord, tracked)
+		f.require(tracked.savedAt != 0, "a write has failed after the accepted loss")
+	})
+}
+
+// unawareSidePlan cuts off 5 members of a group, and revokes revokedCount of them. newcomerCount members then join at a key of that group.
+type unawareSidePlan struct{ revokedCount, newcomerCount int }
+
+// The unaware side is an absent quorum and cannot learn of a write, so the other side must acknowledge none.
+func TestUnawareSideDeniesNoSavedRecord(t *testing.T) {
+	script := func(s *simulation, plan unawareSidePlan) {
+		f, side, others := s.revokeSide(12, writeQuorum, plan.revokedCount)
+		tracked := s.createRecordWith(side)
+		for range plan.newcomerCount {
+			s.startNode(s.impair(s.admitMember(placement.Position(tracked.Key)))[0])
+		}
+		s.sleep(3 * s.networkFile.DepartureTimeout())
+		s.callThrough(others[0], s.writeRecord, tracked)
+		f.require(tracked.savedAt == 0, "%v has acknowledged a write that an absent quorum cannot have", others[0])
+		f.requireRead("on the unaware side", side[0], tracked.Key, api.ErrNotFound)
+		s.saveRecordOn(others[1:])
+	}
+	runPlan(t, "5 revoked", 1, script, unawareSidePlan{revokedCount: 5})
+	runPlan(t, "4 revoked", 1, script, unawareSidePlan{revokedCount: 4})
+	runPlan(t, "3 revoked", 1, script, unawareSidePlan{revokedCount: 3})
+	runPlan(t, "newcomers", 1, script, unawareSidePlan{revokedCount: 3, newcomerCount: groupSize})
+}
+
+func TestWritesNeedNoFinishedHandOver(t *testing.T) {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		f.dropAllRequests(wire.MethodOfferRecords)
+		f.revokeThrough(f.getFarthest(), f.nearest[:writeQuorum])
+		f.sleep(f.networkFile.DepartureTimeout())
+		tracked := f.createRecordInGroup()
+		f.requireRead("during the hand-over", f.getFarthest(), tracked.Key, api.ErrUnavailable)
+		f.callThrough(f.getFarthest(), f.writeRecord, tracked)
+		f.require(tracked.savedAt != 0, "a write has failed although the revoked members know of their revocations")
+	})
+}
+
+func TestStolenKeysNeverCountAsHandedOver(t *testing.T) {
+	for name, isDeclaredLate := range map[string]bool{"at once": false, "after the hand-over": true} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			stolen, entry, unwritten := f.nearest[:3], f.getFarthest(), f.createRecordInGroup()
+			revoke := func(kind identity.RevocationKind, moment string, expected error) {
+				f.revokeWithKind(entry, stolen, kind)
+				f.sleep(2 * f.networkFile.DepartureTimeout())
+				f.requireRead(moment, entry, unwritten.Key, expected)
+			}
+			if isDeclaredLate {
+				revoke(identity.RevocationPlain, "after the hand-over", api.ErrNotFound)
+			}
+			revoke(identity.RevocationStolen, "with stolen keys", api.ErrUnavailable)
+			f.requireAlarm(stolen[0], "revoked as stolen", !isDeclaredLate)
+			tracked := f.createRecordInGroup()
+			f.callThrough(entry, f.writeRecord, tracked)
+			f.require(tracked.savedAt != 0, "a write has failed although only 3 of its group are revoked")
+			revoke(identity.RevocationStolenAndLost, "after the accepted loss", api.ErrNotFound)
+		})
+	}
+}
+
+// The majority has evicted the whole group of the record, in which nobody is revoked.
+func TestRecordOfARevokedMajorityIsUnavailableInAnyGroup(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		f, side, others := s.revokeSide(28, 21, 21)
+		s.sleep(3 * s.networkFile.DepartureTimeout())
+		tracked := s.createRecordWith(others)
+		s.callThrough(side[0], s.writeRecord, tracked)
+		f.require(tracked.savedAt != 0, "the revoked majority has not saved the record")
+		f.requireRead("before the heal", others[0], tracked.Key, api.ErrUnavailable)
+	})
+}
+
+func TestOneRevokedMemberWithTheLastCopyKeepsItUnavailable(t *testing.T) {
+	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		holder, entry := f.nearest[0], f.getFarthest()
+		f.stopNode(holder, false)
+		for _, m := range f.getGroup()[1:] {
+			f.wipeDisk(m)
+		}
+		f.revokeThrough(entry, []*member{holder})
+		f.restartAndSettle(f.getGroup()[1:]...)
+		f.sleep(2 * f.networkFile.DepartureTimeout())
+		f.requireRead("while the holder is stopped", entry, f.saved.Key, api.ErrUnavailable)
+		f.require(countAcceptLossAlarms(f.nearest[1:]) > 0, "no alarm names %q", acceptLossCommand)
+		f.startNode(holder)
+		f.destroyAfterHandOver([]*member{holder})
+		f.checkConvergence()
+		f.requireRead("after the hand-over", entry, f.saved.Key, nil)
+	})
+}
+
+func TestKnownBugGrowthOutlastsPendingRevocations(t *testing.T) {
 	t.Parallel()
 	var symptom error
 	result := runScript(1, Options{}, func(s *simulation) {
-		s.startNetworkAt(placement.SpreadPositions(12), time.Minute)
-		side, reader := s.members[:writeQuorum], s.members[writeQuorum]
-		s.separateMembers([]int{0, 1, 2, 3, 4})
-		s.revokeThrough(reader, side)
-		s.sleep(s.networkFile.DepartureTimeout())
+		f, side, others := s.revokeSide(12, writeQuorum, writeQuorum)
 		tracked := s.createRecordWith(side)
-		if s.callThrough(side[0], s.writeRecord, tracked); tracked.savedAt == 0 {
-			s.fail(checkScript, "the revoked side has not saved the record")
+		for range 2 * groupSize {
+			s.startNode(s.impair(s.admitMember(placement.Position(tracked.Key)))[0])
 		}
-		s.callThrough(reader, func(entry *member, tracked *trackedRecord) {
-			if _, err := entry.run.node.ReadRecord(tracked.Key, api.AdmitAll); errors.Is(err, api.ErrNotFound) {
-				symptom = fmt.Errorf("%v did not find a record that is on %v", entry, s.listHolders(tracked.Key))
-			}
-		}, tracked)
+		s.sleep(3 * s.networkFile.DepartureTimeout())
+		s.callThrough(others[0], s.writeRecord, tracked)
+		delete(s.recordsByKey, tracked.Key) // checkAbsentVote would end the run before the read returns.
+		if err := f.readThrough(side[0], tracked.Key); tracked.savedAt != 0 && errors.Is(err, api.ErrNotFound) {
+			symptom = fmt.Errorf("the unaware side has denied a saved record: %w", err)
+		}
 	})
 	if result.Violation != nil {
 		t.Fatal(result.Violation)
 	}
-	knownbug.Expect(t, "K8", symptom)
+	knownbug.Expect(t, "pending-revocations", symptom)
 }

@@ -32,7 +32,7 @@ func (s *simulation) replaceLostMembers(plan replacementPlan) {
 		m.isRetired = true
 	}
 	if plan.revokedCount > 0 {
-		s.revokeThrough(founders[lostEnd], founders[:plan.revokedCount])
+		s.revokeWithKind(founders[lostEnd], founders[:plan.revokedCount], identity.RevocationLost)
 	}
 	s.startNewcomers(plan.newcomerCount)
 	s.sleep(s.networkFile.DepartureTimeout() * 2 / 3)

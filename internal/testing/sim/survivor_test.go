@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
@@ -25,7 +26,7 @@ func (s *simulation) replaceAllButSurvivors(survivorCount int) {
 		s.startNode(s.admitMember(s.drawBytes()))
 	}
 	s.sleep(s.networkFile.LeaseDuration())
-	s.revokeThrough(s.members[0], lost)
+	s.revokeWithKind(s.members[0], lost, identity.RevocationLost)
 	s.checkConvergence()
 	s.runQuietRound(1)
 }

@@ -382,6 +382,14 @@ components:
           description: The position on each ring, or null for a ring that the node is not on.
           items: {type: string, nullable: true, pattern: "^[0-9a-f]{64}$"}
         certificate: {type: object, description: "The member's certificate, from which the authority can rebuild its ledger."}
+        revocation:
+          type: object
+          description: Present if the member is revoked. Its disk counts as a copy until the loss is accepted or it has handed over.
+          required: [loss_accepted, stolen, handed_over]
+          properties:
+            loss_accepted: {type: boolean}
+            stolen: {type: boolean}
+            handed_over: {type: boolean}
         revocation_signature: {type: string, description: "The authority's signature of the revocation, if the member is revoked."}
         evicted_seconds_ago: *count
         public_key: *hex

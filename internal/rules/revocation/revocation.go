@@ -1,0 +1,165 @@
+// Package revocation states what pending revocations withhold. It performs no I/O.
+//
+// A revocation needs no quorum, so its members may go on voting in their old groups behind a partition. While it is pending
+// (identity.Member.IsPendingRevocation), the quorums of the other members must intersect those of the old groups.
+//
+// Invariants, for the revoked members that can have been in the group of a key:
+//   - Nobody votes the key absent while quorum.Intersecting of them have not handed over. They may have saved its record.
+//   - A write leaves fewer than quorum.Absent members without the record, counting those that may be unaware of their revocations.
+//     They would answer "not found".
+package revocation
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// nearbyActiveCount is the number of nearer active members at which a revoked disk, like an evicted one, stops counting as a copy.
+const nearbyActiveCount = 2 * quorum.GroupSize
+
+// Holders has the pending revocations of the members that can have been in the group of one key.
+type Holders []*identity.Member
+
+// AllowsAbsentVote reports whether the holders are too few to have saved a record that an absent quorum of the present group lacks.
+func (h Holders) AllowsAbsentVote() bool { return len(h) < quorum.Intersecting }
+
+// getMaxMissingCount returns how many members of the present group may miss a write or a newcomer. Together with the holders that
+// may still vote, they are no absent quorum. The result is negative if those holders alone are one.
+func (h Holders) getMaxMissingCount() int {
+	count := quorum.Absent - 1
+	for _, holder := range h {
+		if holder.GetHandOverStage() == identity.StageUnaware {
+			count--
+		}
+	}
+	return min(count, quorum.MaxMissing)
+}
+
+// GetWriteQuorum returns the number of receipts at which a record is saved. Above quorum.GroupSize, no write can succeed.
+func (h Holders) GetWriteQuorum() int { return quorum.GroupSize - h.getMaxMissingCount() }
+
+// Index finds the Holders of a key in one member table. It is immutable, and the zero value has no revocation.
+type Index struct {
+	pending, present         []*identity.Member // ascending by position
+	pendingRing, presentRing *placement.Ring
+	// hasFounderMajority reports that the permanent founders outnumber the pending revocations. Otherwise the revoked members may have evicted
+	// them: that takes 2/3 of a panel, and the evicted ones regain their leases only once half of the network is revoked.
+	hasFounderMajority bool
+}
+
+// isPermanentFounder reports whether member, which is present, is a founder that has always been active.
+func isPermanentFounder(member *identity.Member) bool {
+	return member.Incarnation == 0 && member.GetStateSequence() == 0
+}
+
+// Derive returns the index of a table with the revocations in pending and the members in present, which both ascend by position.
+// presentRing has the latter. It reuses the ring order of x.
+func (x Index) Derive(pending, present []*identity.Member, presentRing *placement.Ring) Index {
+	if len(pending) == 0 {
+		return Index{}
+	}
+	founderCount := 0
+	for _, member := range present {
+		if isPermanentFounder(member) {
+			founderCount++
+		}
+	}
+	holders := make([]placement.Holder, len(pending))
+	for index, member := range pending {
+		holders[index] = member.Certificate.ToHolder()
+	}
+	base := x.pendingRing
+	if base == nil {
+		base = placement.NewRings(presentRing.GetRingCount(), nil)
+	}
+	return Index{
+		pending: pending, present: present, pendingRing: base.Derive(holders), presentRing: presentRing,
+		hasFounderMajority: founderCount > len(pending),
+	}
+}
+
+// FindHolders returns the holders of key, nearest first. Its cost is logarithmic in the size of the table.
+// The revoked members may be unaware of any newcomer, so only permanent founders displace one. So do nearer unaware holders,
+// which count in every rule in its place.
+func (x Index) FindHolders(key record.Key) (holders Holders) {
+	if len(x.pending) == 0 {
+		return nil
+	}
+	nearby := x.appendNearbyActive(make([]*identity.Member, 0, nearbyActiveCount), key)
+	nearerCount, founderCount, unawareCount := 0, 0, 0
+	for position := range x.pendingRing.WalkNearest(key) {
+		member := getMember(x.pending, position)
+		for nearerCount < len(nearby) && nearby[nearerCount].Certificate.ToHolder().IsNearer(key, member.Certificate.ToHolder()) {
+			if x.hasFounderMajority && isPermanentFounder(nearby[nearerCount]) {
+				founderCount++
+			}
+			nearerCount++
+		}
+		if nearerCount == nearbyActiveCount || founderCount+unawareCount >= quorum.GroupSize {
+			break
+		}
+		holders = append(holders, member)
+		if member.GetHandOverStage() == identity.StageUnaware {
+			unawareCount++
+		}
+	}
+	return holders
+}
+
+// getMember requires that members has position.
+func getMember(members []*identity.Member, position placement.Position) *identity.Member {
+	index, _ := slices.BinarySearchFunc(members, position, func(member *identity.Member, position placement.Position) int {
+		return member.Position().Compare(position)
+	})
+	return members[index]
+}
+
+// appendNearbyActive appends up to nearbyActiveCount active members to the empty nearby, nearest to key first.
+func (x Index) appendNearbyActive(nearby []*identity.Member, key record.Key) []*identity.Member {
+	for position := range x.presentRing.WalkNearest(key) {
+		if member := getMember(x.present, position); member.State == identity.StateActive {
+			nearby = append(nearby, member)
+		}
+		if len(nearby) == nearbyActiveCount {
+			break
+		}
+	}
+	return nearby
+}
+
+// AllowsUnawareMembers reports whether a newcomer may give receipts in cell while count members of its old group do not know of it.
+// Once displaced, they would miss writes without counting against Holders.GetWriteQuorum.
+func (x Index) AllowsUnawareMembers(cell record.Range, count int) bool {
+	return count == 0 || !slices.ContainsFunc([]record.Key{cell.First, cell.Interpolate(1, 2), cell.Last}, func(key record.Key) bool {
+		return count > x.FindHolders(key).getMaxMissingCount()
+	})
+}
+
+// ListBlocking returns holders that withhold absent votes in keys, ascending by position. It may miss those of a part of keys,
+// but of any sets of keys that cover all rings, one has a result as long as any vote is withheld.
+func (x Index) ListBlocking(keys record.RangeSet) (blocking Holders) {
+	if len(x.pending) < quorum.Intersecting {
+		return nil
+	}
+	addHolders := func(key record.Key) {
+		if holders := x.FindHolders(key); !holders.AllowsAbsentVote() {
+			blocking = append(blocking, holders...)
+		}
+	}
+	for _, part := range keys {
+		addHolders(part.First)
+		addHolders(part.Last)
+	}
+	// If consecutive revoked members are holders of any key, they are holders of the one halfway between the outer two.
+	for key := range x.pendingRing.WalkMidpoints(quorum.Intersecting - 1) {
+		if keys.Covers(record.Span(key)) {
+			addHolders(key)
+		}
+	}
+	slices.SortFunc(blocking, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
+	return slices.Compact(blocking)
+}

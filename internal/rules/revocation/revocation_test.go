@@ -1,0 +1,104 @@
+package revocation
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+func TestQuorumsByHolderCount(t *testing.T) {
+	notified := &identity.Member{Acknowledgement: &identity.Acknowledgement{Stage: identity.StageNotified}}
+	for _, testCase := range []struct {
+		unawareCount, notifiedCount, writeQuorum int
+		allowsAbsentVote                         bool
+	}{{0, 0, 5, true}, {2, 0, 5, true}, {2, 1, 5, false}, {3, 0, 6, false}, {4, 3, 7, false}, {5, 0, 8, false}, {0, 7, 5, false}} {
+		holders := slices.Concat(slices.Repeat(Holders{{}}, testCase.unawareCount), slices.Repeat(Holders{notified}, testCase.notifiedCount))
+		if holders.GetWriteQuorum() != testCase.writeQuorum || holders.AllowsAbsentVote() != testCase.allowsAbsentVote {
+			t.Errorf("GetWriteQuorum() = %d and AllowsAbsentVote() = %v, expected %+v", holders.GetWriteQuorum(), holders.AllowsAbsentVote(), testCase)
+		}
+	}
+}
+
+func drawKey(random *rand.Rand) (key record.Key) {
+	for index := range key {
+		key[index] = byte(random.Uint32())
+	}
+	return key
+}
+
+// drawMembers returns count copies of template at random positions.
+func drawMembers(random *rand.Rand, ringCount, count int, template identity.Member) (members []*identity.Member) {
+	for range count {
+		member, prefixes := template, make([]uint32, ringCount)
+		member.Certificate.Position = placement.Position(drawKey(random))
+		for index := range prefixes {
+			prefixes[index] = random.Uint32() | 1
+		}
+		if ringCount > 1 {
+			member.Certificate.RingPrefixes = placement.NewRingPrefixes(prefixes)
+		}
+		members = append(members, &member)
+	}
+	return members
+}
+
+func buildRing(ringCount int, members []*identity.Member) *placement.Ring {
+	var holders []placement.Holder
+	for _, member := range members {
+		holders = append(holders, member.Certificate.ToHolder())
+	}
+	return placement.NewRings(ringCount, holders)
+}
+
+func buildIndex(ringCount int, pending, present []*identity.Member) Index {
+	for _, members := range [][]*identity.Member{pending, present} {
+		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
+	}
+	return Index{}.Derive(pending, present, buildRing(ringCount, present))
+}
+
+var (
+	founderTemplate  = identity.Member{State: identity.StateActive}
+	newcomerTemplate = identity.Member{State: identity.StateActive, Incarnation: 1}
+	pendingTemplate  = identity.Member{State: identity.StateRevoked, Incarnation: math.MaxUint64, Sequence: uint64(identity.RevocationPlain)}
+)
+
+// The revoked members know every founder, and none of up to 7 newcomers.
+func TestHoldersIncludeTheRevokedMembersOfTheOldGroup(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for iteration := range 300 {
+		ringCount := 1 << (2 * random.IntN(2))
+		founders := drawMembers(random, ringCount, 7+random.IntN(30), founderTemplate)
+		pending := drawMembers(random, ringCount, random.IntN(9), pendingTemplate)
+		newcomers := drawMembers(random, ringCount, random.IntN(2)*random.IntN(8), newcomerTemplate)
+		index, oldRing := buildIndex(ringCount, pending, slices.Concat(founders, newcomers)), buildRing(ringCount, slices.Concat(founders, pending))
+		hasAlarm := len(index.ListBlocking(record.RangeSet{record.FullRange})) > 0
+		for range 50 {
+			key := drawKey(random)
+			holders, oldGroup := index.FindHolders(key), oldRing.FindGroup(key)
+			for _, member := range pending {
+				isInGroup, isHolder := oldGroup.Contains(member.Position()), slices.Contains(holders, member)
+				isExact := len(newcomers) == 0 && len(founders) > len(pending)
+				if isInGroup && !isHolder || isExact && isHolder != isInGroup {
+					t.Fatalf("iteration %d: %s is a holder of %s: %v; is in its old group: %v", iteration, member.Position(), key, isHolder, isInGroup)
+				}
+			}
+			if !holders.AllowsAbsentVote() && !hasAlarm {
+				t.Fatalf("iteration %d: ListBlocking is empty, although %s has %d holders", iteration, key, len(holders))
+			}
+		}
+	}
+}
+
+func BenchmarkFindHolders(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	index := buildIndex(32, drawMembers(random, 32, 1000, pendingTemplate), drawMembers(random, 32, 40_000, newcomerTemplate))
+	for b.Loop() {
+		index.FindHolders(drawKey(random))
+	}
+}
