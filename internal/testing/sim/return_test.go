@@ -56,6 +56,18 @@ func TestNewcomerDefersTheShareOfAStalledNewcomer(t *testing.T) {
 			holders = append(holders, m.certificate.Position)
 		}
 		future := placement.NewRingOf(holders).FindResponsibility(newcomer.certificate.Position)
+		// A newcomer copies an empty piece instead of deferring it.
+		founders := placement.NewRingOf(holders[:guardMemberCount])
+		share := founders.WithHolder(newcomer.certificate.Position, "").FindResponsibility(newcomer.certificate.Position).Subtract(future)
+		for futureCell := range placement.NewRingOf(holders).SplitCells(share) {
+			for piece := range founders.SplitCells(record.RangeSet{futureCell.Range}) {
+				tracked := f.createRecord()
+				for !piece.Range.Contains(tracked.Key) || len(tracked.Data) == 0 {
+					tracked = f.createRecord()
+				}
+				f.callThrough(f.nearest[0], f.writeRecord, tracked)
+			}
+		}
 		f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, sender, _ *member) {
 			if request, err := wire.Decode[wire.Summarize](packet.Message); err == nil && packet.Request == nil {
 				packet.IsDropped = slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool {
