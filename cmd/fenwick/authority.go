@@ -29,9 +29,15 @@ func init() {
 // authorityFlags are the flags of every command that uses the authority's key.
 type authorityFlags struct{ directory, argumentFile string }
 
+// addAuthorityDirectoryFlag adds --authority-dir to command, and returns directory.
+func addAuthorityDirectoryFlag(command *cobra.Command, directory *string) *string {
+	command.Flags().StringVar(directory, "authority-dir", "authority", "directory of the authority's key, ledger and network file")
+	return directory
+}
+
 func addAuthorityFlags(command *cobra.Command) *authorityFlags {
 	flags := &authorityFlags{}
-	command.Flags().StringVar(&flags.directory, "authority-dir", "authority", "directory of the authority's key, ledger and network file")
+	addAuthorityDirectoryFlag(command, &flags.directory)
 	command.Flags().StringVar(&flags.argumentFile, "file", "", "`path` of a file with further arguments, one per line")
 	return flags
 }
@@ -109,7 +115,7 @@ func newNetworkCommand() *cobra.Command {
 		return err
 	}
 	group := newGroupCommand("network", "Create or recover a network, or show its health")
-	group.AddCommand(command, newNetworkStatusCommand(), newNetworkRecoverCommand())
+	group.AddCommand(command, newNetworkStatusCommand(), newUpgradeCommand(), newDelegateCommand(), newNetworkRecoverCommand())
 	return group
 }
 

@@ -26,8 +26,6 @@ import (
 const (
 	keyFile  = "authority.key"
 	lockFile = "authority.lock"
-	// defaultNotaryCount founders are the notaries of a new network.
-	defaultNotaryCount = 3
 )
 
 // Settings are the parameters of a new network. See identity.Network.
@@ -85,10 +83,6 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 		}
 		network.Founders = append(network.Founders, member)
 		issued.Certificates = append(issued.Certificates, member.Certificate)
-	}
-	for _, founder := range founders[:defaultNotaryCount] {
-		notary := identity.Delegation{Role: identity.RoleNotary, PublicKey: founder.PublicKey, IssuedAt: time.Now().Unix()}
-		network.Statements = append(network.Statements, notary.Sign(key).ToStatement())
 	}
 	if err := datadir.CreateEmpty(directory); err != nil {
 		return nil, err

@@ -23,11 +23,7 @@ func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
 	if status.UnsurveyedCount > 0 {
 		table.addRow("", "%d were not asked in time, and their copies are not counted; run this again", status.UnsurveyedCount)
 	}
-	var versions []string
-	for _, version := range slices.Sorted(maps.Keys(status.VersionCounts)) {
-		versions = append(versions, fmt.Sprintf("%s (%d)", formatVersion(version), status.VersionCounts[version]))
-	}
-	table.addRow("Versions", "%s", strings.Join(versions, ", "))
+	table.addVersions(status)
 	table.addRow("Disks", "%s", formatUsage(status.UsedBytes, status.CapacityBytes))
 	table.addRow("Surplus", "%s", formatSurplus(status.SurplusCount, status.SurplusBytes, status.SurplusAgeSeconds))
 	table.addRow("Blocked cells", "%d", status.BlockedCellCount)
@@ -48,3 +44,23 @@ func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
 }
 
 func formatVersion(version string) string { return cmp.Or(escapeText(version), "unknown version") }
+
+// WriteVersions writes the feature level and the versions of status as aligned text.
+func WriteVersions(output io.Writer, status api.NetworkStatus) error {
+	table := newTable(output)
+	table.addRow("Members", "%s, of which %d did not report", humanize.Comma(int64(status.MemberCount)), status.UnreachableCount+status.UnsurveyedCount)
+	table.addVersions(status)
+	return table.Flush()
+}
+
+func (t table) addVersions(status api.NetworkStatus) {
+	var versions, levels []string
+	for _, version := range slices.Sorted(maps.Keys(status.VersionCounts)) {
+		versions = append(versions, fmt.Sprintf("%s (%d)", formatVersion(version), status.VersionCounts[version]))
+	}
+	for _, level := range slices.Sorted(maps.Keys(status.MaxFeatureLevelCounts)) {
+		levels = append(levels, fmt.Sprintf("level %d (%d)", level, status.MaxFeatureLevelCounts[level]))
+	}
+	t.addRow("Versions", "%s", strings.Join(versions, ", "))
+	t.addRow("Feature level", "%d; members support up to %s", status.FeatureLevel, strings.Join(levels, ", "))
+}

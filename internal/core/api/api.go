@@ -127,6 +127,11 @@ type Status struct {
 	NotVotingReason string `json:"not_voting_reason,omitempty"`
 	// LacksLease is true if the node holds no lease, even if NotVotingReason names another cause.
 	LacksLease bool `json:"lacks_lease,omitempty"`
+	// FeatureLevel is the network's, and MaxFeatureLevel the highest that the node's build supports.
+	FeatureLevel    identity.FeatureLevel `json:"feature_level"`
+	MaxFeatureLevel identity.FeatureLevel `json:"max_feature_level"`
+	// VersionConflict is set while the node's version or network file keeps it from voting.
+	VersionConflict string `json:"version_conflict,omitempty"`
 	// Synchronized is true if the node has reconciled every key that it is responsible for, apart from those whose repair is not due yet.
 	Synchronized      bool            `json:"synchronized"`
 	Responsibility    record.RangeSet `json:"responsibility"`

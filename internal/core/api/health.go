@@ -110,6 +110,9 @@ type NetworkStatus struct {
 	// UnwritableShare is the fraction of all keys whose group has too many members that are full, unreachable or without a disk.
 	UnwritableShare float64        `json:"unwritable_share"`
 	RecentRequests  RecentRequests `json:"recent_requests"`
+	// FeatureLevel is the network's. MaxFeatureLevelCounts counts the members by the highest that they support.
+	FeatureLevel          identity.FeatureLevel         `json:"feature_level"`
+	MaxFeatureLevelCounts map[identity.FeatureLevel]int `json:"max_feature_level_counts"`
 	// Nodes has the members that have a problem of their own, in ascending order of position.
 	Nodes []NodeSummary `json:"nodes"`
 }

@@ -1,6 +1,10 @@
 package api
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+)
 
 // Errors of a Network.
 var (
@@ -13,6 +17,10 @@ var (
 type Network interface {
 	// SurveyNetwork costs one request to every member.
 	SurveyNetwork() NetworkStatus
+	// ListStatements returns the authority's statements that the node has. The caller must not modify them.
+	ListStatements() []identity.Statement
+	// PublishStatements verifies and spreads statements, and returns nil once this node and another member have saved them.
+	PublishStatements(statements []identity.Statement) error
 	ListPruneLog(address PruneLogAddress) (PruneLogListing, error)
 	// ReadPruneLog returns the next bytes from offset in the file name, and none at its end.
 	ReadPruneLog(address PruneLogAddress, name string, offset int64) ([]byte, error)

@@ -8,8 +8,12 @@ import (
 // FeatureLevel selects the behaviours that a network uses. The authority raises it once the members' builds support it.
 type FeatureLevel uint64
 
-// BaseFeatureLevel is that of a network whose authority has never raised it.
-const BaseFeatureLevel FeatureLevel = 1
+const (
+	// BaseFeatureLevel is that of a network whose authority has never raised it.
+	BaseFeatureLevel FeatureLevel = 1
+	// MaxFeatureLevel is the highest that this build supports.
+	MaxFeatureLevel FeatureLevel = 1
+)
 
 // StatementSet has the latest statement of each kind and subject. It is immutable, and verifies no signature.
 // Merging is commutative, so every order of delivery gives the same set.

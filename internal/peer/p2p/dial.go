@@ -10,8 +10,6 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peerstore"
-	"github.com/libp2p/go-libp2p/core/protocol"
-	"github.com/multiformats/go-multistream"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
@@ -79,12 +77,12 @@ func (t *Transport) dialAddresses(r *remote, texts []string) error {
 	t.swarm.Peerstore().UpdateAddrs(id, peerstore.TempAddrTTL, 0)
 	t.swarm.Peerstore().AddAddrs(id, addresses, peerstore.TempAddrTTL)
 	conn, err := t.swarm.DialPeer(network.WithDialPeerTimeout(context.Background(), dialTimeout), id)
-	switch {
-	case err == nil:
+	if err == nil {
 		t.adoptConnection(conn)
 		return nil
-	case errors.Is(err, multistream.ErrNotSupported[protocol.ID]{}):
-		return fmt.Errorf("%w: this node has network %s and wire version %d", transport.ErrIncompatiblePeer, t.config.Network, wireVersion)
+	}
+	if incompatibility, found := errors.AsType[*transport.IncompatibleError](err); found {
+		return incompatibility
 	}
 	return errors.New(strings.Join(strings.Fields(err.Error()), " ")) // The swarm's errors span several lines.
 }

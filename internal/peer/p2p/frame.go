@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// wireVersion is part of the protocol name that the TLS handshake negotiates.
-	wireVersion     = 5
+	// wireVersion is part of the protocol name that the TLS handshake negotiates. It stays at 6, because a change would
+	// need every node stopped: messages grow as package codec describes, and a new frame type needs a new feature level.
+	wireVersion     = 6
 	frameHeaderSize = 28
 	// maxChunkSize is the largest payload of one frame.
 	maxChunkSize = 64 << 10

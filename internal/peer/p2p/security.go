@@ -7,6 +7,7 @@ import (
 	"crypto/x509/pkix"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -33,7 +34,7 @@ var _ sec.SecureTransport = (*security)(nil)
 
 func newSecurity(key crypto.PrivKey, localID peer.ID, multiplexers ...protocol.ID) (*security, error) {
 	identity, err := libp2ptls.NewIdentity(key, libp2ptls.WithCertTemplate(&x509.Certificate{
-		Subject:   pkix.Name{CommonName: "fenwick"},
+		Subject:   pkix.Name{CommonName: "fenwick", OrganizationalUnit: []string{strconv.Itoa(wireVersion)}},
 		NotBefore: time.Date(1950, time.January, 1, 0, 0, 0, 0, time.UTC),
 		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's value for no expiry
 	}))
@@ -65,6 +66,9 @@ func (s *security) runHandshake(ctx context.Context, conn net.Conn, expectedID p
 	}
 	if err != nil {
 		return nil, err // The upgrader closes conn.
+	}
+	if expectedID != "" && secured.ConnState().StreamMultiplexer == "" { // Only a dialer has a caller to tell.
+		return nil, explainIncompatibility(secured.ConnectionState())
 	}
 	return secured, nil
 }

@@ -45,7 +45,7 @@ func TestMessagesOfEverySizeArriveIntactInBothDirections(t *testing.T) {
 func TestPeerOfAnotherNetworkIsRejected(t *testing.T) {
 	client, server := startNode(t, 1, Config{}), startNode(t, 2, Config{Network: identity.PublicKey{1}})
 	err := callPeer(client, getPeer(server), testTimeout)
-	expectError(t, err, transport.ErrIncompatiblePeer)
+	expectIncompatibility(t, err, "another network")
 	expectError(t, err, transport.ErrUnreachable)
 }
 

@@ -23,11 +23,14 @@ const MaxExtraConnectionCount = 6
 var (
 	ErrTimeout     = errors.New("request timed out")
 	ErrUnreachable = errors.New("peer is unreachable")
-	// ErrIncompatiblePeer comes with ErrUnreachable. The peer has proved its key, and then refused the protocol.
-	ErrIncompatiblePeer = errors.New("peer belongs to another network or uses another wire version")
 	// ErrOverloaded reports that a bounded queue of the sender or of the receiver was full.
 	ErrOverloaded = errors.New("request queue is full")
 )
+
+// IncompatibleError comes with ErrUnreachable. The peer has proved its key, but has another protocol version or network.
+type IncompatibleError struct{ Reason string }
+
+func (e *IncompatibleError) Error() string { return e.Reason }
 
 // Class is a traffic class. Lower values have priority.
 type Class uint8

@@ -29,6 +29,8 @@ type Heartbeat struct {
 	RevocationDigest Version
 	// FullDigest covers all of its records and tombstones.
 	FullDigest Version
+	// MaxFeatureLevel is that of the sender's build.
+	MaxFeatureLevel identity.FeatureLevel
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -51,6 +53,8 @@ type HeartbeatReply struct {
 	IsTableEstablished bool
 	// IsInterleaved reports that the previous heartbeat with the sender's key had another ProcessID.
 	IsInterleaved bool
+	// StatementDigest covers the replier's statements.
+	StatementDigest identity.StatementID
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.

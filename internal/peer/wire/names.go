@@ -10,6 +10,7 @@ var methodNames = map[Method]string{
 	MethodSummarize: "summarize", MethodList: "list", MethodFetch: "fetch", MethodFetchPart: "fetch_part",
 	MethodReleaseBatch: "release_batch", MethodReadClock: "read_clock", MethodHintRepair: "hint_repair",
 	MethodVerifyCheckpoints: "verify_checkpoints", MethodOfferRecords: "offer_records", MethodHandOverRecord: "hand_over_record",
+	MethodFetchStatements: "fetch_statements", MethodAnnounceStatements: "announce_statements",
 	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
 	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
@@ -36,6 +37,10 @@ type Report struct {
 	BlockedBy                           []placement.Position
 	// RecentRequests is nil in the reply to a probe, and for a member without clients.
 	RecentRequests *api.RecentRequests
+	// MaxFeatureLevel is that of the member's build.
+	MaxFeatureLevel identity.FeatureLevel
+	// Extension has the fields that later releases add, so that older relays of a survey pass them on.
+	Extension []byte
 }
 
 // Survey asks for the reports of the members with positions from First to Last, within Timeout.

@@ -1,5 +1,7 @@
 // Package wire defines the peer protocol's methods, statuses and CBOR-encoded headers.
-// The transport negotiates the protocol version.
+//
+// Nodes of different releases run together, so a released protocol only gains methods, statuses, and fields as package
+// codec describes. A behaviour that an older node cannot ignore waits for a new identity.FeatureLevel.
 package wire
 
 import (
@@ -66,6 +68,8 @@ const (
 	StatusCannotProve
 	// StatusNoReply is never sent. It stands for a request that ended in a transport error.
 	StatusNoReply
+	// StatusUnknownMethod reports that the peer's build lacks the method.
+	StatusUnknownMethod
 )
 
 var statusTexts = [...]string{
@@ -74,7 +78,7 @@ var statusTexts = [...]string{
 	StatusViewMismatch: "has a different member table", StatusNotVoting: "has no lease or is catching up",
 	StatusBusy: "busy", StatusFull: "disk is full", StatusDiskFailed: "disk has failed", StatusRefused: "refused",
 	StatusMalformed: "malformed message", StatusUnknownPeer: "does not know this node", StatusNoReply: "not responding",
-	StatusIncomplete: "has not received the whole record", StatusCannotProve: "gives no proofs on its filesystem",
+	StatusIncomplete: "has not received the whole record", StatusUnknownMethod: "runs a version that lacks this request", StatusCannotProve: "gives no proofs on its filesystem",
 }
 
 // String describes the peer that returned s.

@@ -21,14 +21,24 @@ const (
 	duplicateProcessText = "another process runs with this node's key, so neither votes; stop one of them, and give a new node its own key with \"fenwick init\""
 )
 
-// contactHistory has the sched.Instant of the latest heartbeat or ping with each outcome, or zero.
-type contactHistory struct{ repliedAt, incompatibleAt atomic.Int64 }
+// contactHistory has the latest heartbeat or ping with each outcome.
+type contactHistory struct {
+	// repliedAt is a sched.Instant, or zero.
+	repliedAt atomic.Int64
+	refusal   atomic.Pointer[handshakeRefusal]
+}
+
+// handshakeRefusal is a transport.IncompatibleError.
+type handshakeRefusal struct {
+	reason     string
+	receivedAt sched.Instant
+}
 
 func (c *contactHistory) addReply(reply rpc.Reply, now sched.Instant) {
 	if reply.Err == nil {
 		c.repliedAt.Store(int64(now))
-	} else if errors.Is(reply.Err, transport.ErrIncompatiblePeer) {
-		c.incompatibleAt.Store(int64(now))
+	} else if incompatibility, found := errors.AsType[*transport.IncompatibleError](reply.Err); found {
+		c.refusal.Store(&handshakeRefusal{incompatibility.Reason, now})
 	}
 }
 
@@ -60,11 +70,12 @@ func (s *Service) ExplainMissingLease() string {
 	isRecent := func(at *atomic.Int64) bool {
 		return at.Load() != 0 && s.runtime.Now().Sub(sched.Instant(at.Load())) < contactRetention
 	}
+	versionConflict := s.DescribeVersionConflict()
 	switch alarms, contacts := s.ListAlarms(), &s.heartbeats.contacts; {
 	case len(alarms) > 0:
 		return alarms[0]
-	case isRecent(&contacts.incompatibleAt):
-		return "members use another protocol version or belong to another network; run the same release with the same network file on every node"
+	case versionConflict != "":
+		return versionConflict
 	case s.getTableState() == lifecycle.TableLost:
 		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap; " +
 			"if most members have lost their tables, have the authority run \"fenwick network recover\""

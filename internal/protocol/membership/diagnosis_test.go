@@ -80,7 +80,7 @@ func TestSecondProcessWithOneKeyEndsTheLease(t *testing.T) {
 type incompatibleTransport struct{ transport.Transport }
 
 func (incompatibleTransport) Call(_ transport.Peer, _ transport.Class, _ transport.Message, _ time.Duration, done func(transport.Message, error)) {
-	done(transport.Message{}, errors.Join(transport.ErrUnreachable, transport.ErrIncompatiblePeer))
+	done(transport.Message{}, errors.Join(transport.ErrUnreachable, &transport.IncompatibleError{Reason: "a peer has another protocol version"}))
 }
 
 func TestEachCauseOfAMissingLeaseIsNamed(t *testing.T) {

@@ -183,7 +183,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	}
 	s.sendToAll(fanout, targets, wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
 		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
-		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(),
+		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(), MaxFeatureLevel: s.features.maxLevel,
 	}))
 	silent = targets
 	var tombstoneSources []*identity.Member
@@ -204,6 +204,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		if !identity.ExtractGeneration(self.Incarnation).Includes(reply.Incarnation) && self.State != identity.StateRevoked {
 			continue // Its table and its lease say nothing about this generation.
 		}
+		s.features.NoteDigest(message.Peer, reply.StatementDigest)
 		// Only full rounds collect enough reports of a duplicate process.
 		if !reply.DiskFailed && (!isPartial || !reply.IsInterleaved) {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })

@@ -79,7 +79,7 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
-	if isLate && !standing.HasLease(now) || !s.tableState.AllowsLeases() || s.findOtherPosition() != nil {
+	if isLate && !standing.HasLease(now) || !s.tableState.AllowsLeases() || s.findOtherPosition() != nil || s.features.isOutdated() {
 		return
 	}
 	if reply.IsInterleaved {
@@ -193,15 +193,17 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	if err != nil {
 		return wire.StatusRefused.NewReply()
 	}
-	reply := wire.HeartbeatReply{Position: s.position, Newer: newer, DiskFailed: s.isDiskFailed(), TableDigest: s.computeTableDigest()}
+	reply := wire.HeartbeatReply{Position: s.position, Newer: newer, DiskFailed: s.isUnfit(), TableDigest: s.computeTableDigest()}
 	s.mutex.Lock()
 	reply.TombstoneDigest, reply.IsTableEstablished = s.table.tombstones.digest, s.tableState == lifecycle.TableEstablished
 	standing, now := s.GetStanding(), s.runtime.Now()
+	reply.StatementDigest = s.features.GetSet().GetDigest()
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
 		s.recordGrantee(request)
 		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
-		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && !request.DiskFailed && !s.table.isKeyRevoked(senderKey) {
+		isFit := !request.DiskFailed && s.features.allowsBuild(request.MaxFeatureLevel)
+		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && isFit && !s.table.isKeyRevoked(senderKey) {
 			known.lastHeardAt = now
 			reply.EvictionSigned = s.leases.grantor.HasVoted(getMemberID(known.member))
 			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed && s.tableState.AllowsLeases()

@@ -96,7 +96,7 @@ func (s *Service) selectAddresses(own *identity.Member) []string {
 // into a group, however old its table is. The caller holds mutex, and calls publishView if the result is true.
 func (s *Service) repairSelf() bool {
 	own := s.getSelf()
-	isDiskFailed := !own.IsPresent() && s.GetStanding() != nil && s.isDiskFailed() // The store is opened after the first standing.
+	isDiskFailed := !own.IsPresent() && s.GetStanding() != nil && s.isUnfit() // The store is opened after the first standing.
 	if next, isReturning := lifecycle.DecideReturn(*own, s.intent, isDiskFailed); isReturning {
 		s.logger.Info("returning after a departure", "incarnation", own.Incarnation, "state", next.State)
 		s.leases.holder.Basis = lease.Basis{}

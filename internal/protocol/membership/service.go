@@ -39,6 +39,9 @@ type Config struct {
 	Bootstrap   []transport.Peer
 	// ShouldRejoin makes a node that has finished a leave join again.
 	ShouldRejoin bool
+	// Statements, unless nil, has the network's feature level, and MaxFeatureLevel is that of the build.
+	Statements      StatementSource
+	MaxFeatureLevel identity.FeatureLevel
 	// IsDiskFailed must not wait for the disk.
 	IsDiskFailed func() bool
 	// GetStoredBytes, unless nil, returns the size of the stored records, which determines the repair delay. It must not wait for the disk.
@@ -58,6 +61,7 @@ type Service struct {
 	getStoredBytes func() int64
 
 	heartbeats      *heartbeater
+	features        featureGate
 	gossip          *gossiper
 	state           *stateStore
 	archive         *archive
@@ -117,6 +121,7 @@ func New(config Config) (*Service, error) {
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, getStoredBytes: config.GetStoredBytes, addresses: config.Addresses,
 		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(0), leases: newLeaseState(config.Network),
 	}
+	s.features = newFeatureGate(config)
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
 	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
 	s.snapshots = &snapshotStore{file: newStateFile(config, "snapshot")}

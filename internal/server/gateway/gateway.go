@@ -131,6 +131,8 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
 		"POST /v1/members/sync":    g.syncMembers,
 		"POST /v1/revocations":     g.applyRevocations,
+		"GET /v1/statements":       g.serveStatements,
+		"POST /v1/statements":      g.publishStatement,
 		"GET /v1/prune-log":        g.listPruneLog,
 		"GET /v1/prune-log/{name}": g.servePruneLogFile,
 		"GET /ipfs/{path...}":      g.serveTree,

@@ -29,6 +29,7 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 	status := api.NetworkStatus{MemberCount: len(members), VersionCounts: map[string]int{}, Nodes: []api.NodeSummary{}}
 	var holdings, refusals []Spans
 	var uploads, reads []api.RequestOutcomes
+	status.MaxFeatureLevelCounts = map[identity.FeatureLevel]int{}
 	for _, member := range members {
 		report := reportByPosition[member.Position()]
 		if report == nil {
@@ -44,6 +45,7 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 			summary.Health, summary.Problems = api.HealthCritical, []api.ProblemCode{CodeUnreachable}
 		} else {
 			status.VersionCounts[report.Version]++
+			status.MaxFeatureLevelCounts[report.MaxFeatureLevel]++
 		}
 		if len(summary.Problems) > 0 {
 			status.Nodes = append(status.Nodes, summary)

@@ -19,6 +19,7 @@ const (
 	CodeDiskFailed        api.ProblemCode = "disk_failed"
 	CodePossibleLoss      api.ProblemCode = "possible_loss"
 	CodeRevoked           api.ProblemCode = "revoked"
+	CodeWrongVersion      api.ProblemCode = "wrong_version"
 	CodeIsolated          api.ProblemCode = "isolated"
 	CodeNoLease           api.ProblemCode = "no_lease"
 	CodeNoSupport         api.ProblemCode = "no_support"
@@ -160,6 +161,9 @@ func (l *problemList) addMembership(o Observation) {
 		l.add(CodeRevoked, api.HealthCritical, "The network's authority has excluded this node for good.", "To take part again, create a new node and have it admitted.")
 	case HasLeft(status) && !l.hasCode(CodeDiskFailed):
 		l.add(CodeLeaving, api.HealthOK, "This node has left the network.", noAction)
+	case status.VersionConflict != "":
+		l.add(CodeWrongVersion, api.HealthCritical, "This node does not vote: "+status.VersionConflict+".",
+			"Install the network's current release and network file on the node that lacks them, and restart it.")
 	case o.IsIsolated:
 		l.add(CodeIsolated, api.HealthCritical, "This node reaches no other node, so nobody can use its copies.", "Check its internet connection and firewall. It recovers by itself.")
 	case l.hasCode(CodeDiskFailed):

@@ -118,7 +118,7 @@ func listProblemCodes(problems []api.Problem) (codes []api.ProblemCode) {
 func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 	status := &snapshot.Status
 	report := wire.Report{
-		Position: status.Position, Health: status.Health, Version: status.Version,
+		Position: status.Position, Health: status.Health, Version: status.Version, MaxFeatureLevel: status.MaxFeatureLevel,
 		Held: health.NewSpans(snapshot.Held).Pack(), UsedBytes: status.UsedBytes, CapacityBytes: status.CapacityBytes,
 		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
 	}

@@ -14,6 +14,9 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	} else if method == wire.MethodProbeProcess {
 		return n.handleProbeProcess()
 	}
+	if method == wire.MethodFetchStatements {
+		return wire.Handle(request, n.statements.HandleFetch)
+	}
 	sender := n.membership.FindSender(senderKey)
 	if sender == nil && n.membership.IsKeyRevoked(senderKey) {
 		return n.replication.HandleRevokedRequest(senderKey, request)
@@ -23,6 +26,10 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	switch method {
 	case wire.MethodEvict, wire.MethodExcludeLeases:
 		return n.membership.HandleRequest(senderKey, request)
+	case wire.MethodAnnounceStatements:
+		return wire.Handle(request, func(header *wire.AnnounceStatements) transport.Message {
+			return n.statements.HandleAnnounce(sender, header)
+		})
 	case wire.MethodWrite:
 		return wire.Handle(request, func(header *wire.Write) transport.Message {
 			return n.replication.HandleWrite(sender, header, request.Body)

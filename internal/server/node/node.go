@@ -21,6 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/statements"
 	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/server/monitor"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
@@ -75,6 +76,7 @@ type Node struct {
 	store       *store.Store
 	log         *prunelog.Log
 	client      *rpc.Client
+	statements  *statements.Service
 	membership  *membership.Service
 	replication *replication.Service
 	prune       *prune.Service
@@ -100,9 +102,13 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
 		return nil, fmt.Errorf("open the disk quota: %w", err)
 	}
+	if n.statements, err = n.openStatements(fs); err != nil {
+		return nil, fmt.Errorf("load the authority's statements: %w", err)
+	}
 	n.membership, err = membership.New(membership.Config{
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap, ShouldRejoin: config.ShouldRejoin,
+		Statements: n.statements, MaxFeatureLevel: identity.MaxFeatureLevel,
 		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
 		GetStoredBytes: func() int64 { return n.store.GetStats().RecordBytes },
 	})

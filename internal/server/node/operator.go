@@ -69,7 +69,11 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 func (n *Node) GetStatus() api.Status { return n.monitor.GetStatus() }
 
 // SurveyNetwork implements api.Network.
-func (n *Node) SurveyNetwork() api.NetworkStatus { return n.monitor.SurveyNetwork() }
+func (n *Node) SurveyNetwork() api.NetworkStatus {
+	status := n.monitor.SurveyNetwork()
+	status.FeatureLevel = n.statements.GetSet().GetFeatureLevel()
+	return status
+}
 
 // ListPruneLog implements api.Network.
 func (n *Node) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
@@ -109,5 +113,5 @@ func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.
 			return n.logKeeper.HandleKeep(sender.Position(), header, request.Body)
 		})
 	}
-	return wire.StatusMalformed.NewReply()
+	return wire.StatusUnknownMethod.NewReply()
 }

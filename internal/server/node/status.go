@@ -18,6 +18,8 @@ func (n *Node) collectStatus() api.Status {
 		Responsibility: append(record.RangeSet{}, standing.Responsibility...), ActiveMemberCount: standing.ActiveCount,
 		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
 	}
+	status.FeatureLevel, status.MaxFeatureLevel = n.statements.GetSet().GetFeatureLevel(), identity.MaxFeatureLevel
+	status.VersionConflict = n.membership.DescribeVersionConflict()
 	status.Deferred = standing.Ledger.ListDeferredKeys()
 	status.LacksLease = !standing.HasLease(n.runtime.Now())
 	status.Voting = status.NotVotingReason == ""
@@ -51,9 +53,12 @@ func (n *Node) collectStatus() api.Status {
 }
 
 func (n *Node) findNotVotingReason(standing *membership.Standing) string {
+	versionConflict := n.membership.DescribeVersionConflict()
 	switch state := standing.Self.GetState(); {
 	case n.getDiskFailure() != nil:
 		return "the disk has failed"
+	case versionConflict != "":
+		return api.ReasonNoLease + ": " + versionConflict
 	case state != identity.StateActive && state != identity.StateJoining:
 		return fmt.Sprintf("the node's state is %s", state)
 	case !standing.HasLease(n.runtime.Now()):

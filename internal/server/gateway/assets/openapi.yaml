@@ -180,6 +180,31 @@ paths:
       responses:
         "204": {description: The node is in that generation.}
         default: *error
+  /v1/statements:
+    get:
+      operationId: listStatements
+      summary: List the authority's statements, such as the feature level and the delegations
+      responses:
+        "200":
+          description: The latest statement of each kind and subject.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statements]
+                properties:
+                  statements:
+                    type: array
+                    items: &statement {type: object, description: An element of the network file's statements array., required: [kind, sequence, signature]}
+        default: *error
+    post:
+      operationId: publishStatement
+      summary: Verify and spread a signed statement
+      security: *writeSecurity
+      requestBody: {required: true, content: {application/json: {schema: *statement}}}
+      responses:
+        "204": {description: The node and another member have saved it.}
+        default: *error
   /v1/revocations:
     post:
       operationId: applyRevocations
@@ -279,6 +304,8 @@ paths:
                   member_count: *count
                   unreachable_count: *count
                   unsurveyed_count: *count
+                  feature_level: *count
+                  max_feature_level_counts: {type: object, description: The members by the highest level that they support., additionalProperties: *count}
                   version_counts: {type: object, additionalProperties: *count}
                   used_bytes: *count
                   capacity_bytes: *count
@@ -404,6 +431,9 @@ components:
         state: {$ref: "#/components/schemas/State"}
         ring_positions: *ringPositions
         voting: {type: boolean}
+        feature_level: *count
+        max_feature_level: *count
+        version_conflict: {type: string, description: "How the node's version or network file keeps it from voting, if it does."}
         not_voting_reason: {type: string}
         lacks_lease: {type: boolean}
         health: *health

@@ -1,0 +1,69 @@
+package membership
+
+import (
+	"fmt"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+)
+
+// StatementSource is the subset of statements.Service that heartbeats use. Its methods never block.
+type StatementSource interface {
+	GetSet() *identity.StatementSet
+	NoteDigest(peer *identity.Member, digest identity.StatementID)
+}
+
+// noStatements is the default StatementSource.
+type noStatements struct{}
+
+func (noStatements) GetSet() *identity.StatementSet                    { return identity.NewStatementSet(nil) }
+func (noStatements) NoteDigest(*identity.Member, identity.StatementID) {}
+
+// featureGate compares builds with the network's feature level.
+//
+// A node that is too old takes part in membership as one with a failed disk does: it gets no lease, its panel evicts it,
+// and it does not return. Its grantors apply the level too, so it cannot vote before it has learned of it.
+type featureGate struct {
+	StatementSource
+	// maxLevel is that of the local build.
+	maxLevel identity.FeatureLevel
+}
+
+func newFeatureGate(config Config) featureGate {
+	gate := featureGate{StatementSource: config.Statements, maxLevel: max(config.MaxFeatureLevel, identity.BaseFeatureLevel)}
+	if gate.StatementSource == nil {
+		gate.StatementSource = noStatements{}
+	}
+	return gate
+}
+
+// allowsBuild reports whether a build that supports the levels up to maxLevel may hold a lease.
+func (g featureGate) allowsBuild(maxLevel identity.FeatureLevel) bool {
+	return max(maxLevel, identity.BaseFeatureLevel) >= g.GetSet().GetFeatureLevel()
+}
+
+func (g featureGate) isOutdated() bool { return !g.allowsBuild(g.maxLevel) }
+
+// isUnfit reports whether the node cannot vote until it restarts, and so should be replaced in its groups.
+func (s *Service) isUnfit() bool { return s.isDiskFailed() || s.features.isOutdated() }
+
+// ApplyFeatureLevel follows each change of the statements, and ends the lease of a node that is now too old.
+func (s *Service) ApplyFeatureLevel() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.features.isOutdated() {
+		s.updateStanding(func(standing *Standing) { standing.LeaseExpiry = 0 })
+	}
+}
+
+// DescribeVersionConflict returns how the node's build or network file keeps it from voting, or "".
+func (s *Service) DescribeVersionConflict() string {
+	if s.features.isOutdated() {
+		return fmt.Sprintf("this node's version is too old: it supports feature levels up to %d, and the network has level %d",
+			s.features.maxLevel, s.features.GetSet().GetFeatureLevel())
+	}
+	refusal := s.heartbeats.contacts.refusal.Load()
+	if refusal == nil || s.hasLease() || s.runtime.Now().Sub(refusal.receivedAt) >= contactRetention {
+		return ""
+	}
+	return refusal.reason
+}

@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
+)
+
+// maxStatementBytes holds the largest statement, whose body is in hexadecimal.
+const maxStatementBytes = 2*identity.MaxStatementBodySize + 4096
+
+func (g *Gateway) serveStatements(w http.ResponseWriter, _ *http.Request) error {
+	if !g.relayBudget.TryAcquire(1) { // A response can take megabytes, and needs no token.
+		return newError(schema.CodeBusy, "%d lists and log files are being sent, which is the limit", maxConcurrentRelays)
+	}
+	defer g.relayBudget.Release(1)
+	return writeJSON(w, http.StatusOK, schema.StatementList{Statements: append([]identity.Statement{}, g.network.ListStatements()...)})
+}
+
+func (g *Gateway) publishStatement(w http.ResponseWriter, r *http.Request) error {
+	return g.consumeBody(w, r, maxStatementBytes, func(body []byte) error {
+		var statement identity.Statement
+		if err := decodeJSON(body, &statement); err != nil {
+			return err
+		}
+		if err := g.network.PublishStatements([]identity.Statement{statement}); err != nil {
+			return err
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	})
+}
