@@ -22,8 +22,8 @@ its later fields, which is kept verbatim.
 **Wrong guess:** that the message decoder could read every saved member record. Two earlier releases saved a reach as a
 list of ranges, which only the CBOR library accepts. `TestUpgradeFromRelease` failed with "damaged" tables.
 
-The larger records changed which seeds show the open bug of `TestKnownBugLeavesJustAfterJoinsNearOldEvictions`: 17 of the
-seeds 1 to 100 before, and 24 after, now including one that a regression test uses.
+The larger records changed which seeds show a false alarm after leaves, which was then an open bug: 17 of the
+seeds 1 to 100 before, and 24 after, including one that a regression test uses.
 
 ## Statements
 

@@ -138,7 +138,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 	for index, node := range others {
 		load.runDuring(t, nodes[(index+5)%len(nodes)], func() { upgradeNode(node) }) // Entry nodes of both releases.
-		if index == 3 { // Nodes of both releases relay the newcomer's record, hand records off and prove to each other.
+		if index == 3 {                                                              // Nodes of both releases relay the newcomer's record, hand records off and prove to each other.
 			load.runDuring(t, straggler, func() { next.requireOutput(t, 0, "node-9", "devnet", "add", "--dir", cluster.directory) })
 			waitForPlacement(t, listKeys(load.saved), cluster.listNodes())
 		}

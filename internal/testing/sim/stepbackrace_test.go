@@ -61,11 +61,15 @@ func (f *stepBackFixture) requireQuorums() {
 	f.callThrough(f.gateway, f.readRecord, tracked)
 }
 
+// runKnownStepBackRace ends at the first seed that shows the race. Most do, and any change to a message selects others.
 func runKnownStepBackRace(t *testing.T, script func(*stepBackFixture) error) {
 	t.Parallel()
 	var symptom error
-	if result := runScript(1, Options{}, func(s *simulation) { symptom = script(newStepBackFixture(s)) }); result.Violation != nil {
-		t.Fatal(result.Violation)
+	for seed := uint64(1); seed <= 4 && symptom == nil; seed++ {
+		result := runScript(seed, Options{}, func(s *simulation) { symptom = script(newStepBackFixture(s)) })
+		if result.Violation != nil {
+			t.Fatal(result.Violation)
+		}
 	}
 	knownbug.Expect(t, "step-back-races-with-departures", symptom)
 }
