@@ -44,10 +44,12 @@ const (
 
 // Client calls one gateway. It is safe for concurrent use and reuses its connections.
 type Client struct {
-	baseURL       string
-	httpClient    *http.Client
-	authorization string
-	retryCount    int
+	baseURL    string
+	httpClient *http.Client
+	// defaultTransport is that of httpClient, unless WithHTTPClient has replaced it.
+	defaultTransport *http.Transport
+	authorization    string
+	retryCount       int
 	// backpressureTimeout is the age of a request from which each of its 429s counts towards retryCount.
 	backpressureTimeout time.Duration
 	// stallTimeout bounds one read of a stream.
@@ -81,6 +83,11 @@ func WithBackpressureTimeout(timeout time.Duration) Option {
 	return func(c *Client) { c.backpressureTimeout = timeout }
 }
 
+// WithMaxConnections makes the default HTTP client queue its requests while it has connectionCount connections.
+func WithMaxConnections(connectionCount int) Option {
+	return func(c *Client) { c.defaultTransport.MaxConnsPerHost = connectionCount }
+}
+
 // WithHTTPClient replaces the default HTTP client.
 func WithHTTPClient(httpClient *http.Client) Option {
 	return func(c *Client) { c.httpClient = httpClient }
@@ -103,7 +110,7 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 		baseURL:             strings.TrimRight(parsed.String(), "/"),
 		stallTimeout:        transferTimeout,
 		backpressureTimeout: maxRetryAfter,
-		httpClient: &http.Client{Transport: &http.Transport{
+		defaultTransport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
 			DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
 			TLSHandshakeTimeout:   dialTimeout,
@@ -113,8 +120,9 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 			ReadBufferSize:        transportBufferSize,
 			WriteBufferSize:       transportBufferSize,
 			DisableCompression:    true,
-		}},
+		},
 	}
+	c.httpClient = &http.Client{Transport: c.defaultTransport, CheckRedirect: checkRedirect}
 	for _, option := range options {
 		option(c)
 	}
@@ -212,6 +220,9 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	if response.StatusCode/100 != 2 {
 		statusErr := parseStatusError(response)
 		return statusErr.isRetryable(), statusErr
+	}
+	if err := checkGatewayResponse(call.method, response); err != nil {
+		return false, err
 	}
 	if call.consume != nil {
 		if err := call.consume(response); err != nil {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -75,7 +74,7 @@ func parseStatusError(response *http.Response) *StatusError {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	var document schema.Error
 	if json.Unmarshal(body, &document) != nil || document.Message == "" {
-		document = schema.Error{Message: fmt.Sprintf("unexpected response from %s: %.100q", response.Request.URL.Redacted(), strings.TrimSpace(string(body)))}
+		document = schema.Error{Message: describeForeignResponse(response, body)}
 	}
 	return &StatusError{
 		StatusCode: response.StatusCode,

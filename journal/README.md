@@ -240,6 +240,13 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K84: a bag passed with a file that was never archived](bugs/k84-incomplete-bag.md)
 - [K85: `check` passed a file that `restore` could not find](bugs/k85-check-passed-what-restore-lacked.md)
 - [K88: blocked surplus had a rate, and a join counted as blocked](bugs/k88-rate-while-blocked.md)
+- [K90: slow readers of the member table took 1.2 GiB](bugs/k90-member-table-memory.md)
+- [K91: the member table was cut after 3 minutes despite progress](bugs/k91-large-response-cut.md)
+- [K93: SIGHUP stopped a node for good](bugs/k93-sighup-stopped-a-node.md)
+- [K94: addresses that nobody can dial were accepted](bugs/k94-undialable-addresses.md)
+- [K95: a reverse proxy broke redirects, and hid failures](bugs/k95-reverse-proxy.md)
+- [K96: uploads exhausted a limit of 256 descriptors](bugs/k96-descriptor-limit.md)
+- [K97: four responses differed from their specifications](bugs/k97-header-mismatches.md)
 - [K28: the first burst of comparisons, and full rounds of heartbeats](bugs/k28-first-burst.md)
 - [Abandoned reservations filled every relay](bugs/abandoned-reservations.md)
 - [A hand-over spent its allowance on records that the network had](bugs/allowance-spent-on-redundant-records.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/cli/archive"
 	"github.com/fenwick-commons/fenwick/internal/cli/operator"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
@@ -62,7 +63,7 @@ func (f *gatewayFlags) newClient() (*client.Client, error) {
 		return nil, errors.New("no gateway given: pass --gateway URL or set FENWICK_GATEWAY")
 	}
 	token := strings.TrimSpace(cmp.Or(f.token, os.Getenv("FENWICK_TOKEN")))
-	return client.New(url, append(f.listRetryOptions(), client.WithToken(token))...)
+	return client.New(url, append(f.listRetryOptions(), client.WithToken(token), client.WithMaxConnections(archive.GetMaxConnectionCount()))...)
 }
 
 // listRetryOptions lets a refused request wait for as long as the command's others succeed, which ends with the command's work.

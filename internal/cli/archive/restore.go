@@ -70,7 +70,7 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	r := &restorer{gateway: gateway, root: root, imported: imported, seed: maphash.MakeSeed()}
 	progress := startProgress(console, "restore", false, func() int64 { return -1 })
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(options.Parallelism)
+	group.SetLimit(min(options.Parallelism, GetMaxConnectionCount()/2)) // An output file also opens its directory.
 	var failedCount atomic.Int64
 	isNoted := map[string]bool{"": true}
 	err = readManifest(path, func(entry manifest.Entry) error {

@@ -80,6 +80,7 @@ func newUploader(ctx context.Context, gateway *client.Client, options UploadOpti
 	if options.Parallelism < 1 || options.Parallelism > MaxParallelism {
 		return nil, fmt.Errorf("parallelism is %d, expected 1 to %d", options.Parallelism, MaxParallelism)
 	}
+	options.Parallelism = min(options.Parallelism, GetMaxConnectionCount())
 	return &uploader{
 		gateway: gateway, options: options, progress: progress, reportSaved: reportSaved,
 		pipeline: newPipeline(ctx), slots: semaphore.NewWeighted(int64(options.Parallelism)),

@@ -3,6 +3,7 @@ package api
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -44,8 +45,8 @@ type Node interface {
 	// CheckCopies challenges the close group of each key and returns one result per key, in order.
 	CheckCopies(keys []record.Key) []CopyCheck
 	GetStatus() Status
-	// ListMembers returns the member table in ascending order of position, departed members included.
-	ListMembers() []Member
+	// IterateMembers yields a snapshot of the member table in ascending order of position, departed members included.
+	IterateMembers() iter.Seq[Member]
 	// SyncMembers exchanges the member table with other members, and returns ErrRefused if that has failed.
 	SyncMembers() error
 	// ListEntries returns the first limit locally stored records within bounds, in ascending order.

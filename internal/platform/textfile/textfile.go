@@ -35,10 +35,11 @@ func readLimited(path string, maxSize int64) ([]byte, error) {
 }
 
 // ReadLines returns the trimmed lines of the file at path, except blank lines and those that start with "#".
+// A line ends in LF, CRLF or CR.
 func ReadLines(path string) ([]string, error) {
 	content, err := Read(path)
 	var lines []string
-	for line := range strings.Lines(string(content)) {
+	for line := range strings.Lines(strings.ReplaceAll(string(content), "\r", "\n")) {
 		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
 			lines = append(lines, line)
 		}

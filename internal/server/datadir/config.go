@@ -13,7 +13,6 @@ import (
 	"strings"
 	"text/template"
 
-	"github.com/multiformats/go-multiaddr"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -92,7 +91,7 @@ func (c Config) Validate() error {
 	case c.Peers.UploadLimit > 0 && c.Peers.UploadLimit < minUploadLimit:
 		return fmt.Errorf("peers.upload_limit is %s per second, expected 0 for no limit or at least %s", c.Peers.UploadLimit, minUploadLimit)
 	}
-	if err := errors.Join(ValidateAddresses("peers.listen", c.Peers.Listen), ValidateAddresses("peers.advertise", c.Peers.Advertise)); err != nil {
+	if err := errors.Join(validateEach("peers.listen", c.Peers.Listen, checkListenAddress), ValidateAddresses("peers.advertise", c.Peers.Advertise)); err != nil {
 		return err
 	}
 	if _, _, err := net.SplitHostPort(c.Gateway.Listen); err != nil {
@@ -103,16 +102,6 @@ func (c Config) Validate() error {
 		return fmt.Errorf("gateway.listen %q is not a loopback address, so gateway.token must be set", c.Gateway.Listen)
 	case c.Debug.PprofListen != "" && !IsLoopback(c.Debug.PprofListen):
 		return fmt.Errorf("debug.pprof_listen is %q, expected a loopback host and a port", c.Debug.PprofListen)
-	}
-	return nil
-}
-
-// ValidateAddresses checks the syntax of multiaddresses. name labels them in the error.
-func ValidateAddresses(name string, addresses []string) error {
-	for _, address := range addresses {
-		if _, err := multiaddr.NewMultiaddr(address); err != nil {
-			return fmt.Errorf("%s: expected a multiaddress such as /ip4/192.0.2.1/tcp/7420: %w", name, err)
-		}
 	}
 	return nil
 }

@@ -43,18 +43,27 @@ func limitUnsentBytes(connection *net.TCPConn) {
 // coalescingConn appends writes to pending while that is not nil.
 type coalescingConn struct {
 	*net.TCPConn
-	mutex   sync.Mutex // protects pending, and orders the writes
-	pending []byte
+	mutex    sync.Mutex // protects the fields below, and orders the writes
+	pending  []byte
+	isBroken bool
 }
 
 func (c *coalescingConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending == nil {
-		return c.TCPConn.Write(data)
+		count, err := c.TCPConn.Write(data)
+		c.isBroken = c.isBroken || err != nil
+		return count, err
 	}
 	c.pending = append(c.pending, data...)
 	return len(data), nil
+}
+
+func (c *coalescingConn) hasWriteFailed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isBroken
 }
 
 func (c *coalescingConn) startBuffering(capacityBytes int) {

@@ -12,6 +12,7 @@ import (
 
 // serveContent is http.ServeContent, except that it returns a refusal, or a failure before the first byte, as an error, without the headers of the content.
 func serveContent(w http.ResponseWriter, r *http.Request, content io.ReadSeeker) error {
+	normalizeRange(r.Header)
 	interceptor, reader := &errorInterceptor{ResponseWriter: w}, &errorRecorder{ReadSeeker: content}
 	http.ServeContent(interceptor, r, "", time.Time{}, reader)
 	readErr := reader.err.Load()
@@ -32,6 +33,16 @@ func serveContent(w http.ResponseWriter, r *http.Request, content io.ReadSeeker)
 		return newError(schema.CodeRangeNotSatisfiable, "Range is %.200q, which is malformed or starts past the end", r.Header.Get("Range"))
 	}
 	return newError(schema.CodeInternal, "serving the content failed with status %d", interceptor.status)
+}
+
+// normalizeRange follows RFC 9110, 14.1 and 14.2, unlike ServeContent: a unit is case-insensitive, and an unknown one is ignored.
+func normalizeRange(header http.Header) {
+	unit, ranges, hasUnit := strings.Cut(header.Get("Range"), "=")
+	if hasUnit && strings.EqualFold(unit, "bytes") {
+		header.Set("Range", "bytes="+ranges)
+	} else if hasUnit {
+		header.Del("Range")
+	}
 }
 
 // errorRecorder keeps the error of a read, which ServeContent discards. For several ranges, that reads in a goroutine.

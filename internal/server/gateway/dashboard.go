@@ -68,7 +68,10 @@ type dashboardDocument struct {
 
 type dashboard struct {
 	node              api.Node
+	budget            *readBudget
 	pruneLogDirectory string
+	// tableMutex lets one request at a time hold a copy of the member table.
+	tableMutex sync.Mutex
 
 	historyMutex sync.Mutex
 	history      []surplusSample
@@ -121,14 +124,20 @@ func (d *dashboard) serve(w http.ResponseWriter, r *http.Request) (err error) {
 			ringIndex = index
 		}
 	}
-	document := dashboardDocument{Status: status, RingIndex: ringIndex, Neighbors: selectNeighbors(d.node.ListMembers(), status.Position, ringIndex)}
+	document := dashboardDocument{Status: status, RingIndex: ringIndex, Neighbors: d.listNeighbors(status.Position, ringIndex)}
 	if document.RecentBatches, err = d.listRecentBatches(status.PrunedCount); err != nil {
 		document.PruneLogError = err.Error()
 	}
 	d.historyMutex.Lock()
 	document.SurplusHistory = append(slices.Clone(d.history), newSurplusSample(time.Now(), status))
 	d.historyMutex.Unlock()
-	return writeJSON(w, http.StatusOK, document)
+	return d.budget.writeDocument(w, document)
+}
+
+func (d *dashboard) listNeighbors(position placement.Position, ringIndex int) []api.Member {
+	d.tableMutex.Lock()
+	defer d.tableMutex.Unlock()
+	return selectNeighbors(slices.Collect(d.node.IterateMembers()), position, ringIndex)
 }
 
 // selectNeighbors returns up to neighborCount present members on each side of the member at position, on the ring ringIndex.

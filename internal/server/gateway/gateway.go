@@ -24,12 +24,12 @@ import (
 const (
 	// headerTimeout bounds the arrival of a request's header. readBody extends the deadline for a body.
 	headerTimeout = 30 * time.Second
-	// responseTimeout covers the slowest permitted upload and the node's 30 s. streamWriter extends it for a stream.
+	// responseTimeout covers the slowest permitted upload and the node's 30 s. A download extends it as it progresses.
 	responseTimeout = 3 * time.Minute
 	idleTimeout     = 2 * time.Minute
 	maxHeaderBytes  = 16 << 10
 
-	// budgetBytes bounds the memory of all request bodies and, separately, of all reads.
+	// budgetBytes bounds the memory of all request bodies and, separately, of all reads and of all other large responses.
 	budgetBytes = 256 << 20
 	// minRequestBytes is the least that a request takes from a budget, which bounds concurrency at 4,096.
 	minRequestBytes     = 64 << 10
@@ -68,6 +68,7 @@ type Gateway struct {
 	access            accessPolicy
 	uploadBudget      *semaphore.Weighted
 	readBudget        *readBudget
+	documentBudget    *readBudget
 	checkBudget       *semaphore.Weighted
 	revocationMutex   sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
 	stallTimeout      time.Duration
@@ -86,6 +87,7 @@ func New(config Config) *Gateway {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	documentBudget := newReadBudget()
 	g := &Gateway{
 		node:              config.Node,
 		network:           config.Network,
@@ -96,11 +98,12 @@ func New(config Config) *Gateway {
 		access:            newAccessPolicy(config.ListenAddress, config.Token, config.AdminToken),
 		uploadBudget:      semaphore.NewWeighted(budgetBytes),
 		readBudget:        newReadBudget(),
+		documentBudget:    documentBudget,
 		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
 		stallTimeout:      defaultStallTimeout,
 		headRetryTimeout:  defaultHeadRetryTimeout,
 		metrics:           newMetrics(config.Node),
-		dashboard:         &dashboard{node: config.Node, pruneLogDirectory: config.PruneLogDirectory},
+		dashboard:         &dashboard{node: config.Node, budget: documentBudget, pruneLogDirectory: config.PruneLogDirectory},
 		routes:            http.NewServeMux(),
 	}
 	for pattern, serve := range g.listRoutes() {
@@ -125,8 +128,8 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /v1/records/{key}":    g.readRecord,
 		"POST /v1/check":           g.checkCopies,
 		"GET /v1/status":           g.serveStatus,
-		"GET /v1/members":          g.serveMembers,
-		"GET /v1/local/keys":       g.serveLocalKeys,
+		"GET /v1/members":          g.documentBudget.limitStream(g.serveMembers),
+		"GET /v1/local/keys":       g.documentBudget.limitStream(g.serveLocalKeys),
 		"GET /v1/local/directory":  g.serveDataDirectory,
 		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
 		"POST /v1/members/sync":    g.syncMembers,
@@ -134,8 +137,9 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /v1/statements":       g.serveStatements,
 		"POST /v1/statements":      g.publishStatement,
 		"GET /v1/prune-log":        g.listPruneLog,
-		"GET /v1/prune-log/{name}": g.servePruneLogFile,
+		"GET /v1/prune-log/{name}": g.documentBudget.limitStream(g.servePruneLogFile),
 		"GET /ipfs/{path...}":      g.serveTree,
+		"GET /ipfs":                g.serveTree, // The ServeMux would redirect to an absolute path.
 		"GET /v1/dashboard":        g.dashboard.serve,
 		"GET /{$}":                 newAssetHandler("dashboard.html", "text/html; charset=utf-8"),
 		"GET /dashboard.js":        newAssetHandler("dashboard.js", "text/javascript; charset=utf-8"),
@@ -149,7 +153,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"PUT /v1/members/snapshot":                    g.applySnapshot,
 		"GET /v1/network":                             g.serveNetworkStatus,
 		"GET /v1/members/{position}/prune-log":        g.listMemberLog,
-		"GET /v1/members/{position}/prune-log/{name}": g.serveMemberLogFile,
+		"GET /v1/members/{position}/prune-log/{name}": g.documentBudget.limitStream(g.serveMemberLogFile),
 	}
 }
 
@@ -169,6 +173,21 @@ func (g *Gateway) Close() error { return g.server.Close() }
 
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	connection, isTCP := r.Context().Value(connectionContextKey{}).(*coalescingConn)
+	if !isTCP || r.ProtoAtLeast(1, 1) {
+		g.routeRequest(w, r)
+		return
+	}
+	// In HTTP/1.0, which nginx uses by default, a close ends a response without a length. Until the response is complete,
+	// a close must therefore send a reset, whether the handler aborts or the process ends.
+	_ = connection.SetLinger(0) // Fails only on a closed connection.
+	g.routeRequest(w, r)
+	if !connection.hasWriteFailed() {
+		_ = connection.SetLinger(-1)
+	}
+}
+
+func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	w.Header()["X-Content-Type-Options"] = noSniff
 	if err := g.access.authorize(r); err != nil {
 		discardBody(w, r)

@@ -13,26 +13,34 @@ import (
 // surveyLifetimePerMember limits the requests that the clients of one gateway can cause to 1,000 a second in the whole network.
 const surveyLifetimePerMember = time.Millisecond
 
-// surveyCache runs one survey at a time, and reuses its result.
+// surveyCache runs one survey at a time, and reuses its encoded result.
 type surveyCache struct {
 	mutex     sync.Mutex // Protects the fields below, and is held during a survey.
-	status    api.NetworkStatus
+	body      []byte
 	expiresAt time.Time
 }
 
-func (c *surveyCache) getStatus(network api.Network) api.NetworkStatus {
+func (c *surveyCache) getEncodedStatus(network api.Network) ([]byte, error) {
 	requestedAt := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if requestedAt.After(c.expiresAt) {
-		c.status = network.SurveyNetwork()
-		c.expiresAt = time.Now().Add(time.Duration(c.status.MemberCount) * surveyLifetimePerMember)
+		status := network.SurveyNetwork()
+		body, err := encodeJSON(status)
+		if err != nil {
+			return nil, err
+		}
+		c.body, c.expiresAt = body, time.Now().Add(time.Duration(status.MemberCount)*surveyLifetimePerMember)
 	}
-	return c.status
+	return c.body, nil
 }
 
 func (g *Gateway) serveNetworkStatus(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, g.surveys.getStatus(g.network))
+	body, err := g.surveys.getEncodedStatus(g.network)
+	if err != nil {
+		return err
+	}
+	return g.documentBudget.writeEncodedDocument(w, body)
 }
 
 func parseLogAddress(r *http.Request) (address api.PruneLogAddress, err error) {
@@ -74,7 +82,7 @@ func (g *Gateway) listMemberLog(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, listing)
+	return g.documentBudget.writeDocument(w, listing)
 }
 
 // serveMemberLogFile relays a file chunk by chunk. A failure after the first closes the connection, so that the file does not look shortened.
@@ -93,7 +101,7 @@ func (g *Gateway) serveMemberLogFile(w http.ResponseWriter, r *http.Request) err
 	}
 	writeBody(w, http.StatusOK, binaryType, nil)
 	for offset := int64(0); len(chunk) > 0 && r.Method != http.MethodHead; {
-		if _, err = (streamWriter{w}).Write(chunk); err == nil {
+		if _, err = w.Write(chunk); err == nil {
 			offset += int64(len(chunk))
 			chunk, err = g.network.ReadPruneLog(address, r.PathValue("name"), offset)
 		}

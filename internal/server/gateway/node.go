@@ -19,11 +19,7 @@ func getStatus(node api.Node) api.Status {
 }
 
 func (g *Gateway) serveStatus(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, getStatus(g.node))
-}
-
-func (g *Gateway) serveMembers(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, schema.MemberList{Members: replaceNil(g.node.ListMembers())})
+	return g.documentBudget.writeDocument(w, getStatus(g.node))
 }
 
 func (g *Gateway) syncMembers(w http.ResponseWriter, _ *http.Request) error {
@@ -44,7 +40,7 @@ func (g *Gateway) serveLocalKeys(w http.ResponseWriter, _ *http.Request) error {
 		for index := range entries {
 			lines = append(hex.AppendEncode(lines, entries[index].Key[:]), '\n')
 		}
-		if _, err := (streamWriter{w}).Write(lines); err != nil || len(entries) < keyPageSize {
+		if _, err := w.Write(lines); err != nil || len(entries) < keyPageSize {
 			break
 		}
 		bounds, ok = bounds.After(entries[len(entries)-1].Key)
@@ -53,7 +49,7 @@ func (g *Gateway) serveLocalKeys(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (g *Gateway) serveDataDirectory(w http.ResponseWriter, r *http.Request) error {
-	if !isLoopback(r.RemoteAddr) || !isLoopback(r.Host) || isForwarded(r) {
+	if !isLoopback(r.RemoteAddr) || !isLoopback(r.Host) || isForwarded(r) || !r.ProtoAtLeast(1, 1) { // nginx defaults to HTTP/1.0.
 		return newError(schema.CodeForbidden, "the data directory is shown only to clients on loopback")
 	}
 	return writeJSON(w, http.StatusOK, schema.DataDirectory{Path: g.dataDirectory})

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -36,6 +37,8 @@ type listingPage struct {
 	Path      string
 	HasParent bool
 	Items     iter.Seq[listingItem]
+	// AlternativePrefixes each give a further link to every item.
+	AlternativePrefixes []string
 }
 
 // listingItem is one entry of a directory. A symbolic link has a Target instead of a URL.
@@ -70,10 +73,10 @@ func writePage[Page listingPage | errorPage](w http.ResponseWriter, status int, 
 func (g *Gateway) serveDirectory(w treeResponse, r *http.Request, directory tree.Entry, hasParent bool) error {
 	if !strings.HasSuffix(r.URL.Path, "/") {
 		// rclone gets such a URL only as a file. It would follow the redirect, and save the index in place of the directory.
-		if r.Method == http.MethodGet && strings.HasPrefix(r.UserAgent(), "rclone/") {
+		if r.Method == http.MethodGet && isFromRclone(r) {
 			return newError(schema.CodeBadRequest, "%q is a directory, so its URL must end with \"/\"", r.URL.Path)
 		}
-		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusMovedPermanently)
+		sendRedirect(w, r, path.Base(r.URL.EscapedPath())+"/", http.StatusMovedPermanently)
 		return nil
 	}
 	if err := w.reserve(treeRequestBytes); err != nil {
@@ -88,6 +91,7 @@ func (g *Gateway) serveDirectory(w treeResponse, r *http.Request, directory tree
 	}
 	w.retries.isCommitted.Store(true)
 	page := listingPage{Path: strings.ToValidUTF8(r.URL.Path, "\ufffd"), HasParent: hasParent, Items: describeLinks(r, g.newBlockSource(w, listingConcurrency), links)}
+	page.AlternativePrefixes = listAlternativeLinkPrefixes(r)
 	if writePage(w, http.StatusOK, "listing", page) != nil || r.Context().Err() != nil {
 		panic(http.ErrAbortHandler) // Closes the connection, so that a partial index does not look complete.
 	}

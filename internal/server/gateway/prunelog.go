@@ -48,7 +48,7 @@ func (g *Gateway) listPruneLog(w http.ResponseWriter, _ *http.Request) error {
 			break
 		}
 	}
-	return writeJSON(w, http.StatusOK, api.PruneLogListing{Files: files})
+	return g.documentBudget.writeDocument(w, api.PruneLogListing{Files: files})
 }
 
 // computePruneLogDigest returns the SHA-256 of the first listed.Size bytes of a file, or zero if they are unreadable.
@@ -81,5 +81,5 @@ func (g *Gateway) servePruneLogFile(w http.ResponseWriter, r *http.Request) erro
 	defer file.Close()
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = binaryType, noStore
-	return serveContent(streamWriter{w}, r, file)
+	return serveContent(w, r, file)
 }

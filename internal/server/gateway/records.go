@@ -69,7 +69,7 @@ func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error
 			return err
 		}
 		if !hasKey {
-			w.Header().Set("Location", recordPathPrefix+item.Key.String())
+			w.Header().Set("Location", "records/"+item.Key.String()) // It is relative, to keep a proxy's path prefix.
 		}
 		return writeJSON(w, http.StatusCreated, result)
 	})
@@ -139,6 +139,6 @@ func (g *Gateway) checkCopies(w http.ResponseWriter, r *http.Request) error {
 		for index := range results {
 			results[index].Provers = replaceNil(results[index].Provers)
 		}
-		return writeJSON(w, http.StatusOK, schema.CheckResponse{Results: results})
+		return g.documentBudget.writeDocument(w, schema.CheckResponse{Results: results})
 	})
 }

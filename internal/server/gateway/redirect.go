@@ -34,16 +34,35 @@ func (g *Gateway) serveUncleanPath(w http.ResponseWriter, r *http.Request) {
 	root, directory, _ := strings.Cut(escapedPath, "/./")
 	unescapedTarget, err := url.PathUnescape(target)
 	if err == nil && strings.HasPrefix(target, "/ipfs/") && strings.HasSuffix(directory, "/") && target == cleanPath(root+"/")+directory {
-		linkPrefix := strings.Repeat("../", strings.Count(directory, "/")) + "%2E/" + directory
+		linkPrefix := formatDottedLinkPrefix(directory)
 		r = r.Clone(context.WithValue(r.Context(), linkPrefixKey{}, linkPrefix))
 		r.URL.Path, r.URL.RawPath = unescapedTarget, target
 		g.routes.ServeHTTP(w, r)
 		return
 	}
-	if r.URL.RawQuery != "" {
-		target += "?" + r.URL.RawQuery
+	sendRedirect(w, r, strings.Repeat("../", computeDepth(escapedPath))+target[1:], http.StatusTemporaryRedirect)
+}
+
+// computeDepth returns the number of ".." segments that lead from the directory of escapedPath to the root (RFC 3986, 5.2).
+func computeDepth(escapedPath string) (depth int) {
+	segments := strings.Split(strings.TrimPrefix(escapedPath, "/"), "/")
+	for _, segment := range segments[:len(segments)-1] {
+		if segment == ".." {
+			depth = max(depth-1, 0)
+		} else if segment != "." {
+			depth++
+		}
 	}
-	http.Redirect(w, r, target, http.StatusTemporaryRedirect)
+	return depth
+}
+
+// sendRedirect keeps the query of r. http.Redirect would make relativePath absolute, which drops a proxy's path prefix.
+func sendRedirect(w http.ResponseWriter, r *http.Request, relativePath string, status int) {
+	if r.URL.RawQuery != "" {
+		relativePath += "?" + r.URL.RawQuery
+	}
+	w.Header().Set("Location", "./"+relativePath)
+	w.WriteHeader(status)
 }
 
 // getLinkPrefix returns what precedes an entry's escaped name in a directory index.
@@ -54,3 +73,27 @@ func getLinkPrefix(ctx context.Context) string {
 	}
 	return "./"
 }
+
+// listAlternativeLinkPrefixes returns further prefixes for each link of the index that rclone requests with r.
+// A proxy may have removed the "." that rclone puts before a name with a colon, so there is one for each such name.
+// rclone uses only the link that resolves below the path that it has sent.
+func listAlternativeLinkPrefixes(r *http.Request) (prefixes []string) {
+	if !isFromRclone(r) || getLinkPrefix(r.Context()) != "./" {
+		return nil
+	}
+	for directory := r.URL.EscapedPath(); directory != ""; {
+		name, remainder, _ := strings.Cut(directory, "/")
+		if strings.Contains(name, ":") {
+			prefixes = append(prefixes, formatDottedLinkPrefix(directory))
+		}
+		directory = remainder
+	}
+	return prefixes
+}
+
+// formatDottedLinkPrefix returns the link from ROOT/./directory to itself.
+func formatDottedLinkPrefix(directory string) string {
+	return strings.Repeat("../", strings.Count(directory, "/")) + "%2E/" + directory
+}
+
+func isFromRclone(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }

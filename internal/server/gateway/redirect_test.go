@@ -23,7 +23,7 @@ func TestRedirectToCleanPathKeepsEscaping(t *testing.T) {
 		"//":                          "/",
 	} {
 		response := expectStatus(t, g, newRequest(http.MethodGet, target, nil), http.StatusTemporaryRedirect)
-		expectHeader(t, response.Header(), "Location", expected)
+		expectLocation(t, response.Header(), target, expected)
 	}
 	for _, target := range []string{"/", root + "/", root + "/.hidden", root + "/a%20b", root + "/c:%20d/", root + "/c:%20d/e%3F"} {
 		expectStatus(t, g, newRequest(http.MethodGet, target, nil), http.StatusOK)
@@ -47,6 +47,6 @@ func TestIndexLinksResolveBelowDotSegment(t *testing.T) {
 			t.Errorf("link %q resolves to %q, expected %q", match[1], link.Path, expected)
 		}
 		response := expectStatus(t, g, newRequest(http.MethodGet, link.String(), nil), http.StatusTemporaryRedirect)
-		expectHeader(t, response.Header(), "Location", root+"/c:%20d/e%20f/g%20h")
+		expectLocation(t, response.Header(), link.String(), root+"/c:%20d/e%20f/g%20h")
 	}
 }

@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
@@ -98,11 +96,11 @@ func (g *Gateway) writeError(w http.ResponseWriter, r *http.Request, err error) 
 
 // writeJSON returns an error only if document cannot be encoded. A failed write means that the client has gone.
 func writeJSON(w http.ResponseWriter, status int, document any) error {
-	body, err := json.Marshal(document)
+	body, err := encodeJSON(document)
 	if err != nil {
-		return fmt.Errorf("encode %T: %w", document, err)
+		return err
 	}
-	writeBody(w, status, jsonType, append(body, '\n'))
+	writeBody(w, status, jsonType, body)
 	return nil
 }
 
@@ -119,12 +117,4 @@ func writeBody(w http.ResponseWriter, status int, contentType []string, body []b
 	header["Content-Type"], header["Cache-Control"] = contentType, noStore
 	w.WriteHeader(status)
 	_, _ = w.Write(body)
-}
-
-// streamWriter restarts responseTimeout at each write, so that a response of any length lasts while the client reads it.
-type streamWriter struct{ http.ResponseWriter }
-
-func (w streamWriter) Write(data []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(responseTimeout))
-	return w.ResponseWriter.Write(data)
 }

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	rawBlockType = "application/vnd.ipld.raw"
 	// readAheadCount is the number of blocks that boxo reads ahead in a file.
 	readAheadCount = 10
 	// treeRequestBytes is the least that a directory or a large file takes from the read budget, besides its decoded links. A file holds up to 15 chunks.
@@ -35,11 +34,10 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	w.Header().Set("Vary", "Accept")
-	format := r.URL.Query().Get("format")
-	if format != "" && format != "raw" {
-		return newError(schema.CodeBadRequest, "format is %q, and only \"raw\" is supported", format)
+	isRaw, err := isRawBlockRequested(r)
+	if err != nil {
+		return err
 	}
-	isRaw := format == "raw" || strings.Contains(r.Header.Get("Accept"), rawBlockType)
 	if isRaw && len(names) == 0 {
 		return g.serveBlock(w.download, r, root)
 	}
@@ -93,7 +91,12 @@ func (g *Gateway) serveBlock(w *download, r *http.Request, id cid.Cid) error {
 	if err != nil {
 		return err
 	}
-	return g.serveRecord(w, r, key, []string{rawBlockType})
+	w.Header().Set("Content-Disposition", `attachment; filename="`+id.String()+`.bin"`)
+	err = g.serveRecord(w, r, key, []string{rawBlockType})
+	if err != nil {
+		w.Header().Del("Content-Disposition")
+	}
+	return err
 }
 
 func serveEntryContent(w http.ResponseWriter, r *http.Request, entry tree.Entry, contentType []string, content io.ReadSeeker) error {

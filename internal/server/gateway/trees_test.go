@@ -51,7 +51,7 @@ func TestServeTree(t *testing.T) {
 		t.Error("the range across chunks differs")
 	}
 
-	expectHeader(t, expectStatus(t, g, newRequest("GET", root+"/sub", nil), 301).Header(), "Location", root+"/sub/")
+	expectLocation(t, expectStatus(t, g, newRequest("GET", root+"/sub", nil), 301).Header(), root+"/sub", root+"/sub/")
 	index := expectStatus(t, g, newRequest("GET", root+"/", nil), 200).Body.String()
 	for _, expected := range []string{`href="./sub/"`, `href="./a.js"`, `<a href="./javascript:%22%3Cb%3E%20%23%3F%25">javascript:&#34;&lt;b&gt; #?%</a>`, "link &rarr; &lt;target&gt;"} {
 		if !strings.Contains(index, expected) {

@@ -4,6 +4,7 @@ package fakenode
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -132,8 +133,8 @@ func (n *Node) GetStatus() api.Status {
 	return status
 }
 
-// ListMembers implements api.Node.
-func (n *Node) ListMembers() []api.Member { return n.Members }
+// IterateMembers implements api.Node.
+func (n *Node) IterateMembers() iter.Seq[api.Member] { return slices.Values(n.Members) }
 
 // ListEntries implements api.Node.
 func (n *Node) ListEntries(bounds record.Range, limit int) (entries []record.Entry) {
