@@ -22,7 +22,7 @@ func HasTransientCause(cell api.BlockedCell) bool {
 			faultyCount++
 		}
 	}
-	return faultyCount < len(cell.Members) && faultyCount <= quorum.GroupSize-quorum.Proof
+	return len(cell.Members) > 0 && faultyCount <= quorum.GroupSize-quorum.Proof
 }
 
 // HasBlockedCell reports whether one of cells is not merely waiting.

@@ -34,6 +34,8 @@ func TestOrdinaryJoinDoesNotBlockPruning(t *testing.T) {
 		{[]string{catchingUp, wire.StatusViewMismatch.String(), api.ReasonIncomplete}, false},
 		{[]string{catchingUp, silent}, false},
 		{[]string{catchingUp, silent, wire.StatusFull.String()}, true},
+		{[]string{silent}, false},
+		{[]string{silent, silent}, true},
 		{nil, true},
 	} {
 		var cell api.BlockedCell
