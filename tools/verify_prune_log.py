@@ -14,6 +14,7 @@ import io
 import itertools
 import json
 import pathlib
+import struct
 import sys
 import time
 import urllib.error
@@ -103,8 +104,8 @@ class Fields(io.BytesIO):
         require(len(field) == size, "the body is too short")
         return field
 
-    def read_integer(self, size):
-        return int.from_bytes(self.read_bytes(size), "big")
+    def read_integer(self, size, signed=False):
+        return int.from_bytes(self.read_bytes(size), "big", signed=signed)
 
     def read_bitmap(self, bit_count):
         """Returns the indexes of the set bits in ascending order."""
@@ -113,12 +114,30 @@ class Fields(io.BytesIO):
         require(not indexes or indexes[-1] < bit_count, "a bitmap has an unused bit set")
         return indexes
 
-    def read_certificate(self, authority):
-        """Returns the public key and the position."""
+    def read_certificate(self, authority, version):
+        """Returns the public key, the position, the issuer's public key and the terms."""
         public_key, position, signature = self.read_bytes(32), self.read_bytes(32), self.read_bytes(64)
-        message = b"fenwick certificate v1\0" + authority + public_key + position
-        require(verify_signature(authority, message, signature), f"the certificate of {position.hex()} is invalid")
-        return public_key, position
+        terms = self.read_bytes(self.read_integer(2)) if version >= 3 else b""
+        issuer = find_issuer(terms, authority) if terms else authority
+        message = (b"fenwick certificate v2\0" if terms else b"fenwick certificate v1\0") + authority + public_key + position + terms
+        require(verify_signature(issuer, message, signature), f"the certificate of {position.hex()} is invalid")
+        return public_key, position, issuer, terms
+
+
+def find_issuer(terms, authority):
+    """Verifies the terms of a certificate, and returns the public key that must have signed it."""
+    fields = Fields(terms)
+    serial, issued_at, _ = fields.read_integer(8), fields.read_integer(8, signed=True), fields.read_bytes(8)
+    fields.read_bytes(fields.read_integer(1))
+    has_delegation = fields.read_integer(1)
+    require(len(terms) <= 512 and serial > 0 and has_delegation <= 1, "the terms of a certificate are malformed")
+    if not has_delegation:
+        return authority
+    content, signature = fields.read_bytes(65), fields.read_bytes(64)
+    require(verify_signature(authority, b"fenwick statement v1\0" + authority + content, signature), "a delegation is invalid")
+    role, registrar, _, expires_at, first_serial, last_serial = struct.unpack(">B32sqqQQ", content)
+    require(role == 3 and issued_at <= expires_at and first_serial <= serial <= last_serial, "a delegation does not permit its certificate")
+    return registrar
 
 
 def has_valid_checksum(data):
@@ -147,19 +166,26 @@ def split_entries(content, version):
     return entries, bool(tail)
 
 
+def find_proved(held_lists):
+    """Returns the key indexes that are in at least PROOF_QUORUM of held_lists."""
+    return {index for index, count in collections.Counter(itertools.chain(*held_lists)).items() if count >= PROOF_QUORUM}
+
+
 class LogFile:
     """One file that has passed the checks of a file, an intent and an outcome."""
 
     def __init__(self, path, authority, ring_count):
         self.path, self.authority, self.ring_count = path, authority, ring_count
-        self.ring_prefixes = {}  # (public key, position): the prefixes of its latest ring assignment
+        self.ring_prefixes = {}  # certificate: the prefixes of its latest ring assignment
         self.is_sealed, self.nonces = False, []
-        self.open_intents = {}  # entry number: (nonce, key and digest pairs, indexes of the proved keys)
+        self.open_intents = {}  # entry number: (nonce, key and digest pairs, indexes of the held keys by prover)
         self.deletions = []  # (nonce, key and digest) of the confirmed deletions
         location = str(path)
         try:
             with open(path, "rb") as file:
-                self.entries, self.has_torn_tail = split_entries(file.read(MAX_FILE_BYTES + 1), 1 if ring_count == 1 else 2)
+                content = file.read(MAX_FILE_BYTES + 1)
+            self.version = 3 if int.from_bytes(content[16:20], "big") >= 3 else min(ring_count, 2)
+            self.entries, self.has_torn_tail = split_entries(content, self.version)
             for number, entry in enumerate(self.entries):
                 location = f"{path}: entry {number}"
                 self.verify_entry(number, entry)
@@ -177,7 +203,7 @@ class LogFile:
         require(number == 0 or previous_hash == self.last_hash, "previous_hash is not the hash of the preceding entry")
         if entry_type == b"H":
             require(fields.read_bytes(32) == self.authority, "the log belongs to another network")
-            self.pruner, self.previous_hash = fields.read_certificate(self.authority), previous_hash
+            self.pruner, self.previous_hash = fields.read_certificate(self.authority, self.version), previous_hash
             self.chain, self.index, self.deletion_count = fields.read_integer(8), fields.read_integer(4), fields.read_integer(8)
         elif entry_type == b"I":
             self.open_intents[number] = self.verify_intent(fields)
@@ -191,24 +217,30 @@ class LogFile:
     def verify_intent(self, fields):
         nonce, _, key_count, proof_count = fields.read_bytes(32), fields.read_bytes(8), fields.read_integer(4), fields.read_integer(1)
         require(1 <= key_count <= 8192, f"{key_count} keys, expected 1 to 8192")
-        public_keys, positions = zip(*(fields.read_certificate(self.authority) for _ in range(GROUP_SIZE)))
+        group = [fields.read_certificate(self.authority, self.version) for _ in range(GROUP_SIZE)]
+        public_keys, positions, *_ = zip(*group)
         require(is_ascending(positions) and len(set(public_keys)) == GROUP_SIZE, "the group is not 7 distinct members in order")
         require(self.pruner[0] not in public_keys and self.pruner[1] not in positions, "the pruner is in the group")
+        checkpoints = [fields.read_bytes(152) for _ in range(fields.read_integer(1) if self.version >= 3 else 0)]
+        require(is_ascending(checkpoints), "the checkpoints are not strictly ascending")
         pairs = [fields.read_bytes(64) for _ in range(key_count)]
         require(is_ascending([pair[:32] for pair in pairs]), "the keys are not strictly ascending")
-        provers, proof_counts = set(), collections.Counter()
+        held_by_prover, uncited = {}, set(checkpoints)
         for _ in range(proof_count):
             prover, signature, held = fields.read_integer(1), fields.read_bytes(64), fields.read_bitmap(key_count)
-            require(prover < GROUP_SIZE and prover not in provers, f"prover index {prover} is out of range or repeated")
+            require(prover < GROUP_SIZE and positions[prover] not in held_by_prover, f"prover index {prover} is out of range or repeated")
+            cited = [checkpoints[index] for index in fields.read_bitmap(len(checkpoints))]
+            require(len(cited) <= 8 and is_ascending([checkpoint[:32] for checkpoint in cited]), "a proof cites too many checkpoints")
             held_hash = hashlib.sha256(b"".join(pairs[index] for index in held)).digest()
-            message = b"".join([b"fenwick proof v1\0", self.authority, self.pruner[1], positions[prover], nonce, held_hash, *positions])
+            message = b"".join([b"fenwick proof v1\0", self.authority, self.pruner[1], positions[prover], nonce, held_hash, *positions, *cited])
             require(verify_signature(public_keys[prover], message, signature), f"the proof of {positions[prover].hex()} is invalid")
-            provers.add(prover)
-            proof_counts.update(held)
+            held_by_prover[positions[prover]] = held
+            uncited.difference_update(cited)
+        require(not uncited, "no proof cites one of the checkpoints")
         if self.ring_count > 1:
-            self.verify_rings(fields, [*zip(public_keys, positions), self.pruner], pairs)
+            self.verify_rings(fields, [*group, self.pruner], pairs)
         self.nonces.append(nonce)
-        return nonce, pairs, {index for index, count in proof_counts.items() if count >= PROOF_QUORUM}
+        return nonce, pairs, held_by_prover
 
     def verify_rings(self, fields, parties, pairs):
         previous_index = -1
@@ -216,8 +248,8 @@ class LogFile:
             require(previous_index < index[0] < len(parties), f"party index {index[0]} is out of range or not ascending")
             require(fields.read_integer(2) == 4 * self.ring_count, f"a ring assignment is not for {self.ring_count} rings")
             previous_index, party, signature, prefixes = index[0], parties[index[0]], fields.read_bytes(64), fields.read_bytes(4 * self.ring_count)
-            message = b"".join([b"fenwick ring prefixes v1\0", self.authority, *party, prefixes])
-            require(verify_signature(self.authority, message, signature), f"the ring assignment of {party[1].hex()} is invalid")
+            message = b"".join([b"fenwick ring prefixes v1\0", self.authority, *party[:2], prefixes])
+            require(verify_signature(party[2], message, signature), f"the ring assignment of {party[1].hex()} is invalid")
             self.ring_prefixes[party] = prefixes
         require(all(party in self.ring_prefixes for party in parties), "a party has no ring assignment")
         ring_index, *other_indexes = {pair[0] * self.ring_count // 256 for pair in pairs}
@@ -228,13 +260,22 @@ class LogFile:
     def verify_outcome(self, fields):
         number, _ = fields.read_integer(4), fields.read_bytes(8)
         require(number in self.open_intents, f"entry {number} is not an intent without an outcome")
-        nonce, pairs, proved = self.open_intents.pop(number)
+        nonce, pairs, held_by_prover = self.open_intents.pop(number)
+        proved, previous_end = find_proved(held_by_prover.values()), 0
+        change_count = fields.read_integer(1) if self.version >= 3 else 0
+        require(change_count <= 8, f"{change_count} changed groups, expected at most 8")
+        for _ in range(change_count):
+            start, end, group = fields.read_integer(4), fields.read_integer(4), [fields.read_bytes(32) for _ in range(GROUP_SIZE)]
+            require(previous_end <= start < end <= len(pairs), f"a changed group has the key indexes [{start}, {end})")
+            require(is_ascending(group) and self.pruner[1] not in group, "a changed group is not 7 other members in order")
+            proved -= set(range(start, end)) - find_proved(held_by_prover.get(position, []) for position in group)
+            previous_end = end
         deleted = fields.read_bitmap(len(pairs))
         require(proved.issuperset(deleted), f"a deleted key has fewer than {PROOF_QUORUM} proofs")
         self.deletions += [(nonce, pairs[index]) for index in deleted]
 
     def list_unconfirmed(self):
-        return [(nonce, pairs[index]) for nonce, pairs, proved in self.open_intents.values() for index in proved]
+        return [(nonce, pairs[index]) for nonce, pairs, held in self.open_intents.values() for index in find_proved(held.values())]
 
 
 def verify_chains(files):
@@ -304,7 +345,7 @@ def list_files(path):
         return [path]
     entries = [entry for entry in path.iterdir() if not entry.name.startswith(".") and not entry.name.endswith(".log.tmp")]
     files = sorted(entry for entry in entries if entry.suffix == ".log")
-    if entries and not files:
+    if entries and not files and not any(entry.suffix == ".netlog" for entry in entries):
         raise InvalidLog(f"directory {path} has {len(entries)} entries but no *.log file")
     return files
 

@@ -37,11 +37,11 @@ func init() {
 		{"pruning switched off", detectByCheck(sim.CheckConvergence), []edit{
 			{"server/node/node.go", "n.prune.Start()", ""},
 		}},
-		{"no group recheck at deletion", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/group changes"), []edit{
-			{"protocol/prune/commit.go", "!c.isSameGroup ||", ""},
+		{"no group recheck at deletion", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/a prover leaves the group"), []edit{
+			{"protocol/prune/commit.go", "proof.SelectByGroup(c.proofs, cell.Group)", "c.proofs"},
 		}},
 		{"deletion of retained keys", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner retains the key"), []edit{
-			{"protocol/prune/commit.go", "c.isRetained ||", ""},
+			{"protocol/prune/commit.go", " && !c.retained.Contains(c.keys[index])", ""},
 		}},
 		{"proof cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a proof"), []edit{
 			{"protocol/prune/prover.go", "s.Guard.CancelAudits(keys...)", ""},

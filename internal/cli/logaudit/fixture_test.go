@@ -150,7 +150,7 @@ func (l signedLog) writeTo(t testing.TB, directory string) string {
 
 // findFileName returns the name that a node gives to the file with content.
 func findFileName(content []byte) string {
-	const chainOffset = preambleSize + 57 + 160
+	const chainOffset = preambleSize + 57 + 162
 	chain, index := binary.BigEndian.Uint64(content[chainOffset:]), binary.BigEndian.Uint32(content[chainOffset+8:])
 	return prunelog.FileID{Chain: prunelog.ChainID(chain), Index: index}.FormatName()
 }

@@ -41,6 +41,8 @@ type Proof struct {
 	// Held has a set bit for each key of the challenge that Signature covers.
 	Held      Bitmap
 	Signature identity.Signature
+	// Checkpoints are the latest of each notary that the prover knew. Signature covers them.
+	Checkpoints []NotaryCheckpoint
 }
 
 type listHash = [sha256.Size]byte
@@ -62,19 +64,24 @@ func hashHeldList(keys []record.Key, digests []Digest, held Bitmap) listHash {
 	return listHash(hasher.Sum(nil))
 }
 
-func (c *Challenge) buildMessage(prover placement.Position, heldList listHash) []byte {
+func (c *Challenge) buildMessage(prover placement.Position, heldList listHash, checkpoints []NotaryCheckpoint) []byte {
 	message := slices.Concat([]byte(proofDomain), c.Network[:], c.Pruner[:], prover[:], c.Nonce[:], heldList[:])
 	for index := range c.Group {
 		message = append(message, c.Group[index][:]...)
+	}
+	for _, checkpoint := range checkpoints {
+		message = append(message, checkpoint.Encode()...)
 	}
 	return message
 }
 
 // Sign returns prover's proof for the keys that held selects. digests is parallel to challenge.Keys;
 // the digests of the other keys are ignored.
-func Sign(challenge Challenge, prover placement.Position, key identity.PrivateKey, held Bitmap, digests []Digest) Proof {
-	message := challenge.buildMessage(prover, hashHeldList(challenge.Keys, digests, held))
-	return Proof{Prover: prover, Held: held, Signature: key.Sign(message)}
+func Sign(challenge Challenge, prover placement.Position, key identity.PrivateKey, held Bitmap, digests []Digest,
+	checkpoints ...NotaryCheckpoint,
+) Proof {
+	message := challenge.buildMessage(prover, hashHeldList(challenge.Keys, digests, held), checkpoints)
+	return Proof{Prover: prover, Held: held, Signature: key.Sign(message), Checkpoints: checkpoints}
 }
 
 // Verifier checks the proofs for one challenge. It is safe for concurrent use.
@@ -98,7 +105,10 @@ func (v *Verifier) Verify(proof Proof, key identity.PublicKey) error {
 		return fmt.Errorf("%w: prover %s is not in the group", ErrInvalid, proof.Prover)
 	case !proof.Held.IsValidFor(len(v.challenge.Keys)):
 		return fmt.Errorf("%w: prover %s: bitmap of %d bytes is not valid for %d keys", ErrInvalid, proof.Prover, len(proof.Held), len(v.challenge.Keys))
-	case !key.Verify(v.challenge.buildMessage(proof.Prover, v.getHeldList(proof.Held)), proof.Signature):
+	case !AreCitable(proof.Checkpoints):
+		return fmt.Errorf("%w: prover %s cites %d checkpoints, expected at most %d, in strictly ascending order of notary",
+			ErrInvalid, proof.Prover, len(proof.Checkpoints), MaxCheckpointCount)
+	case !key.Verify(v.challenge.buildMessage(proof.Prover, v.getHeldList(proof.Held), proof.Checkpoints), proof.Signature):
 		return fmt.Errorf("%w: signature of prover %s does not match the pruner, group, nonce, keys and digests", ErrInvalid, proof.Prover)
 	}
 	return nil
@@ -136,4 +146,9 @@ func CountProofs(index int, proofs []Proof) int {
 		}
 	}
 	return count
+}
+
+// SelectByGroup returns those of proofs whose provers are in group.
+func SelectByGroup(proofs []Proof, group placement.Group) []Proof {
+	return slices.DeleteFunc(slices.Clone(proofs), func(item Proof) bool { return !group.Contains(item.Prover) })
 }

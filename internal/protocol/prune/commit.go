@@ -3,9 +3,12 @@ package prune
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
@@ -14,32 +17,46 @@ import (
 
 // commitState is what a pruner knows about an audit, under the commit lock, once the intent is durable.
 type commitState struct {
-	keyCount int
+	// keys are ascending.
+	keys            []record.Key
+	challengedGroup placement.Group
 	// proofs are verified, and from distinct members of the challenged group.
 	proofs []proof.Proof
 	// canceled has the keys for which the pruner has given a proof or a receipt since before the challenge.
 	canceled proof.Bitmap
-	// isSameGroup reports that the challenged group is still that of every key, and isRetained that the pruner must keep one of them.
-	isSameGroup, isRetained bool
+	// ring defines the present groups, and retained has the keys that the pruner must keep.
+	ring     *placement.Ring
+	retained record.RangeSet
 	// isDiskFailed reports that the store could not make a removal durable.
 	isDiskFailed bool
 	// age is the time since the challenge.
 	age, proofLifetime time.Duration
 }
 
-// selectDeletions is the commit rule. It returns the keys that the pruner may delete now.
-func (c commitState) selectDeletions() proof.Bitmap {
-	deleted := proof.NewBitmap(c.keyCount)
-	if !c.isSameGroup || c.isRetained || c.isDiskFailed || c.age >= c.proofLifetime {
-		return deleted
+// selectDeletions is the commit rule. It returns the keys that the pruner may delete now: those that it need not retain,
+// and that have a quorum of provers in their present group. changes has those of their groups that were not challenged.
+func (c *commitState) selectDeletions() (deleted proof.Bitmap, changes []prunelog.GroupChange) {
+	deleted = proof.NewBitmap(len(c.keys))
+	if c.isDiskFailed || c.age >= c.proofLifetime {
+		return deleted, nil
 	}
-	proved := proof.FindProvedKeys(c.keyCount, c.proofs)
-	for index := range c.keyCount {
-		if proved.Get(index) && !c.canceled.Get(index) {
-			deleted.Set(index)
+	for index := 0; index < len(c.keys) && len(changes) < prunelog.MaxGroupChangeCount; {
+		cell := c.ring.FindCell(record.Span(c.keys[index:]...))
+		proofs := proof.SelectByGroup(c.proofs, cell.Group)
+		isFullGroup := len(cell.Group) == quorum.GroupSize
+		start, hasDeletion := index, false
+		for ; index < len(c.keys) && cell.Range.Contains(c.keys[index]); index++ {
+			isProved := isFullGroup && proof.CountProofs(index, proofs) >= quorum.Proof
+			if isProved && !c.canceled.Get(index) && !c.retained.Contains(c.keys[index]) {
+				deleted.Set(index)
+				hasDeletion = true
+			}
+		}
+		if hasDeletion && !slices.Equal(cell.Group, c.challengedGroup) {
+			changes = append(changes, prunelog.GroupChange{Start: start, End: index, Group: cell.Group})
 		}
 	}
-	return deleted
+	return deleted, changes
 }
 
 // commitAudit logs the intent, deletes what the commit rule allows, logs the outcome and frees the space. It returns the number of deletions.
@@ -49,22 +66,23 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 		return 0, fmt.Errorf("log the intent: %w", err)
 	}
 	appendDuration := s.Runtime.Now().Sub(appendStartedAt)
-	state := commitState{keyCount: len(intent.Keys), proofs: intent.Proofs, proofLifetime: s.Network.ProofLifetime()}
+	state := commitState{keys: intent.Keys, challengedGroup: current.survey.group, proofs: intent.Proofs, proofLifetime: s.Network.ProofLifetime()}
 	var deleted proof.Bitmap
+	var changes []prunelog.GroupChange
 	var removal *store.Removal
 	s.Guard.runLocked(current.guarded, func(canceled proof.Bitmap) {
-		standing, span := s.Membership.GetStanding(), record.Span(intent.Keys...)
-		_, state.isSameGroup = standing.MatchGroup(span, current.survey.group.ComputeID())
-		state.isRetained = len(standing.Retained.Intersect(record.RangeSet{span})) > 0
+		standing := s.Membership.GetStanding()
+		state.ring, state.retained = standing.Ring, standing.Retained
 		state.isDiskFailed = s.Store.GetFailure() != nil
 		state.canceled, state.age = canceled, s.Runtime.Now().Sub(challengedAt)
-		if deleted = state.selectDeletions(); deleted.Count() > 0 {
+		deleted, changes = state.selectDeletions()
+		if deleted.Count() > 0 {
 			removal = s.Store.Remove(selectItems(intent.Keys, deleted.Get))
 		}
 	})
 	current.isLogTooSlow = state.age >= state.proofLifetime && appendDuration > state.proofLifetime-s.getRoundTimeout()
 	// The logged interval comes from the monotonic clock, so that a step of the wall clock does not distort it.
-	err := reservation.AppendOutcome(deleted, intent.ChallengedAt.Add(state.age))
+	err := reservation.AppendOutcome(deleted, intent.ChallengedAt.Add(state.age), changes...)
 	if removal != nil {
 		// The intent is durable, so the log covers the deletion even if the outcome could not be written.
 		err = errors.Join(err, removal.Commit())

@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	certificateSize   = len(identity.PublicKey{}) + len(placement.Position{}) + signatureSize
-	headerBodySize    = len(identity.PublicKey{}) + certificateSize + 8 + 4 + 8
-	intentPrefixSize  = len(proof.Nonce{}) + 8 + 4 + 1 + quorum.GroupSize*certificateSize
-	outcomePrefixSize = 4 + 8
+	maxCertificateSize = len(identity.PublicKey{}) + len(placement.Position{}) + signatureSize + 2 + identity.MaxTermsSize
+	maxHeaderBodySize  = len(identity.PublicKey{}) + maxCertificateSize + 8 + 4 + 8
+	keyAndDigestSize   = record.KeySize + len(proof.Digest{})
 )
 
 // header is the body of the first entry of a file.
@@ -42,21 +41,18 @@ type Intent struct {
 	Proofs  []proof.Proof
 }
 
-// outcome says which keys of an intent were deleted.
-type outcome struct {
-	intentNumber uint32
-	decidedAt    time.Time
-	deleted      proof.Bitmap
-}
-
 func appendCertificate(buffer []byte, certificate identity.Certificate) []byte {
-	return append(append(append(buffer, certificate.PublicKey[:]...), certificate.Position[:]...), certificate.Signature[:]...)
+	buffer = append(append(append(buffer, certificate.PublicKey[:]...), certificate.Position[:]...), certificate.Signature[:]...)
+	return append(byteOrder.AppendUint16(buffer, uint16(len(certificate.Terms))), certificate.Terms...)
 }
 
-func (d *decoder) readCertificate() (certificate identity.Certificate) {
+func (d *decoder) readCertificate(version uint32) (certificate identity.Certificate) {
 	d.readInto(certificate.PublicKey[:])
 	d.readInto(certificate.Position[:])
 	d.readInto(certificate.Signature[:])
+	if version >= notaryVersion {
+		certificate.Terms = identity.Terms(d.readBytes(int(d.readUint16())))
+	}
 	return certificate
 }
 
@@ -66,21 +62,29 @@ func (h header) encode() []byte {
 	return byteOrder.AppendUint64(body, uint64(h.deletionCount))
 }
 
-func decodeHeader(body []byte) (header, error) {
-	var decoded header
-	if len(body) != headerBodySize {
-		return decoded, fmt.Errorf("header body has %d bytes, expected %d", len(body), headerBodySize)
-	}
-	fields := decoder{body}
+func decodeHeader(body []byte, version uint32) (header, error) {
+	decoded, fields := header{version: version}, decoder{data: body}
 	fields.readInto(decoded.network[:])
-	decoded.pruner = fields.readCertificate()
+	decoded.pruner = fields.readCertificate(version)
 	decoded.id = FileID{Chain: ChainID(fields.readUint64()), Index: fields.readUint32()}
 	decoded.deletionCount = int64(fields.readUint64())
+	if fields.isShort || len(fields.data) > 0 {
+		return header{}, fmt.Errorf("header body of %d bytes does not match its fields", len(body))
+	}
 	return decoded, nil
 }
 
-func computeIntentBodySize(keyCount, proofCount int) int {
-	return intentPrefixSize + keyCount*(record.KeySize+len(proof.Digest{})) + proofCount*(1+signatureSize+proof.ComputeBitmapSize(keyCount))
+// listCheckpoints returns the distinct checkpoints that the proofs cite, in ascending order.
+func (i *Intent) listCheckpoints() (checkpoints []proof.NotaryCheckpoint) {
+	for _, item := range i.Proofs {
+		for _, cited := range item.Checkpoints {
+			if !slices.Contains(checkpoints, cited) {
+				checkpoints = append(checkpoints, cited)
+			}
+		}
+	}
+	slices.SortFunc(checkpoints, proof.CompareCheckpoints)
+	return checkpoints
 }
 
 func (i *Intent) listPositions() placement.Group {
@@ -131,84 +135,98 @@ func (i *Intent) checkStructure(pruner identity.Certificate) error {
 	return nil
 }
 
-// checkDeleted checks that deleted selects only keys of i that have a quorum of proofs.
-func (i *Intent) checkDeleted(deleted proof.Bitmap) error {
-	if !deleted.IsValidFor(len(i.Keys)) {
-		return fmt.Errorf("bitmap of deleted keys has %d bytes and is not valid for %d keys", len(deleted), len(i.Keys))
-	}
-	for index, key := range i.Keys {
-		if count := proof.CountProofs(index, i.Proofs); deleted.Get(index) && count < quorum.Proof {
-			return fmt.Errorf("deleted key %s has %d provers, expected at least %d", key, count, quorum.Proof)
-		}
-	}
-	return nil
-}
-
 func (i *Intent) encode() []byte {
-	body := make([]byte, 0, computeIntentBodySize(len(i.Keys), len(i.Proofs)))
-	body = appendTime(append(body, i.Nonce[:]...), i.ChallengedAt)
+	body := appendTime(slices.Clone(i.Nonce[:]), i.ChallengedAt)
 	body = append(byteOrder.AppendUint32(body, uint32(len(i.Keys))), byte(len(i.Proofs)))
 	for _, member := range i.Group {
 		body = appendCertificate(body, member)
 	}
+	group, checkpoints := i.listPositions(), i.listCheckpoints()
+	body = append(body, byte(len(checkpoints)))
+	for _, checkpoint := range checkpoints {
+		body = append(body, checkpoint.Encode()...)
+	}
+	body = slices.Grow(body, estimateIntentSize(len(i.Keys)))
 	for index := range i.Keys {
 		body = append(append(body, i.Keys[index][:]...), i.Digests[index][:]...)
 	}
-	group := i.listPositions()
 	for _, item := range i.Proofs {
+		cited := proof.NewBitmap(len(checkpoints))
+		for _, checkpoint := range item.Checkpoints {
+			cited.Set(slices.Index(checkpoints, checkpoint))
+		}
 		body = append(body, byte(slices.Index(group, item.Prover)))
-		body = append(append(body, item.Signature[:]...), item.Held...)
+		body = append(append(append(body, item.Signature[:]...), item.Held...), cited...)
 	}
 	return body
 }
 
 // decodeIntent returns the intent, whose certificates have no rings, and the parties whose ring assignments follow it.
-func decodeIntent(body []byte, pruner identity.Certificate) (*Intent, []identity.Certificate, error) {
-	if len(body) < intentPrefixSize {
-		return nil, nil, fmt.Errorf("intent body has %d bytes, expected at least %d", len(body), intentPrefixSize)
-	}
-	fields := decoder{body}
+func decodeIntent(body []byte, file *header) (*Intent, []identity.Certificate, error) {
+	fields := decoder{data: body}
 	intent := &Intent{Group: make([]identity.Certificate, quorum.GroupSize)}
 	fields.readInto(intent.Nonce[:])
 	intent.ChallengedAt = fields.readTime()
 	keyCount, proofCount := fields.readUint32(), int(fields.readByte())
-	if keyCount > proof.MaxBatchCount || len(body) < computeIntentBodySize(int(keyCount), proofCount) {
-		return nil, nil, fmt.Errorf("intent body of %d bytes does not match %d keys and %d proofs", len(body), keyCount, proofCount)
+	newSizeError := func() error {
+		return fmt.Errorf("intent body of %d bytes does not match %d keys and %d proofs", len(body), keyCount, proofCount)
+	}
+	if keyCount > proof.MaxBatchCount || len(body) < int(keyCount)*keyAndDigestSize+proofCount*signatureSize {
+		return nil, nil, newSizeError()
 	}
 	for index := range intent.Group {
-		intent.Group[index] = fields.readCertificate()
+		intent.Group[index] = fields.readCertificate(file.version)
+	}
+	var checkpoints []proof.NotaryCheckpoint
+	if file.version >= notaryVersion {
+		for range fields.readByte() {
+			var encoded [proof.NotaryCheckpointSize]byte
+			fields.readInto(encoded[:])
+			checkpoints = append(checkpoints, proof.DecodeNotaryCheckpoint(encoded))
+		}
 	}
 	intent.Keys, intent.Digests = make([]record.Key, keyCount), make([]proof.Digest, keyCount)
 	for index := range intent.Keys {
 		fields.readInto(intent.Keys[index][:])
 		fields.readInto(intent.Digests[index][:])
 	}
-	intent.Proofs = make([]proof.Proof, proofCount)
-	for index := range intent.Proofs {
+	err := intent.readProofs(&fields, proofCount, checkpoints)
+	if fields.isShort {
+		return nil, nil, newSizeError()
+	} else if err != nil {
+		return nil, nil, err
+	}
+	assigned, err := decodeAssignments(fields.data, intent.listParties(file.pruner))
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", newSizeError(), err)
+	}
+	return intent, assigned, intent.checkStructure(file.pruner)
+}
+
+// readProofs sets i.Proofs to the next proofCount proofs of fields, which cite checkpoints.
+func (i *Intent) readProofs(fields *decoder, proofCount int, checkpoints []proof.NotaryCheckpoint) error {
+	i.Proofs = make([]proof.Proof, proofCount)
+	for index := range i.Proofs {
 		memberIndex := int(fields.readByte())
 		if memberIndex >= quorum.GroupSize {
-			return nil, nil, fmt.Errorf("proof %d names group member %d, expected 0 to %d", index, memberIndex, quorum.GroupSize-1)
+			return fmt.Errorf("proof %d names group member %d, expected 0 to %d", index, memberIndex, quorum.GroupSize-1)
 		}
-		item := &intent.Proofs[index]
-		item.Prover = intent.Group[memberIndex].Position
+		item := &i.Proofs[index]
+		item.Prover = i.Group[memberIndex].Position
 		fields.readInto(item.Signature[:])
-		item.Held = fields.readBytes(proof.ComputeBitmapSize(int(keyCount)))
+		item.Held = fields.readBytes(proof.ComputeBitmapSize(len(i.Keys)))
+		cited := proof.Bitmap(fields.readBytes(proof.ComputeBitmapSize(len(checkpoints))))
+		if !cited.IsValidFor(len(checkpoints)) {
+			return fmt.Errorf("bitmap of the checkpoints of proof %d is not valid for %d checkpoints", index, len(checkpoints))
+		}
+		for checkpointIndex, checkpoint := range checkpoints {
+			if cited.Get(checkpointIndex) {
+				item.Checkpoints = append(item.Checkpoints, checkpoint)
+			}
+		}
 	}
-	assigned, err := decodeAssignments(fields.data, intent.listParties(pruner))
-	if err != nil {
-		return nil, nil, fmt.Errorf("intent body does not match %d keys and %d proofs: %w", keyCount, proofCount, err)
+	if !slices.Equal(checkpoints, i.listCheckpoints()) {
+		return fmt.Errorf("the %d checkpoints of the intent are not all cited, or not strictly ascending", len(checkpoints))
 	}
-	return intent, assigned, intent.checkStructure(pruner)
-}
-
-func (o outcome) encode() []byte {
-	return append(appendTime(byteOrder.AppendUint32(nil, o.intentNumber), o.decidedAt), o.deleted...)
-}
-
-func decodeOutcome(body []byte) (outcome, error) {
-	if len(body) <= outcomePrefixSize {
-		return outcome{}, fmt.Errorf("outcome body has %d bytes, expected more than %d", len(body), outcomePrefixSize)
-	}
-	fields := decoder{body}
-	return outcome{intentNumber: fields.readUint32(), decidedAt: fields.readTime(), deleted: body[outcomePrefixSize:]}, nil
+	return nil
 }

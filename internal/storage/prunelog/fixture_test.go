@@ -19,6 +19,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
+// These sizes hold for certificates without terms, and intents without checkpoints.
+const (
+	headerEnd        = maxHeaderEnd - identity.MaxTermsSize
+	intentPrefixSize = 45 + quorum.GroupSize*(maxCertificateSize-identity.MaxTermsSize) + 1
+)
+
 type testNode struct {
 	key         identity.PrivateKey
 	certificate identity.Certificate
@@ -74,9 +80,9 @@ func newFullBitmap(length int) proof.Bitmap {
 }
 
 // signProof returns prover's proof for the keys of intent that held selects.
-func signProof(intent *Intent, pruner, prover testNode, held proof.Bitmap) proof.Proof {
+func signProof(intent *Intent, pruner, prover testNode, held proof.Bitmap, checkpoints ...proof.NotaryCheckpoint) proof.Proof {
 	challenge := proof.Challenge{Network: testNetwork.Authority, Pruner: pruner.certificate.Position, Group: intent.listPositions(), Nonce: intent.Nonce, Keys: intent.Keys}
-	return proof.Sign(challenge, prover.certificate.Position, prover.key, held, intent.Digests)
+	return proof.Sign(challenge, prover.certificate.Position, prover.key, held, intent.Digests, checkpoints...)
 }
 
 // setGroup replaces the group of intent, and its proofs by those of the first 6 members for every key.

@@ -26,9 +26,12 @@ import (
 const Directory = "prune-log"
 
 const (
-	// formatVersion 2 adds ring assignments to intents. A network with one ring has none, and writes singleRingVersion.
-	formatVersion     = 2
 	singleRingVersion = 1
+	// multiRingVersion adds ring assignments to intents.
+	multiRingVersion = 2
+	// notaryVersion, for any ring count, adds the terms of certificates, notary checkpoints and the groups at the decision.
+	notaryVersion = 3
+	formatVersion = notaryVersion
 
 	fileMagic    = "fenwick-prunelog"
 	entryDomain  = "fenwick prune log entry v1\x00"
@@ -129,12 +132,12 @@ func encodePreamble(version uint32) []byte {
 	return appendChecksum(byteOrder.AppendUint32([]byte(fileMagic), version), 0)
 }
 
-// selectVersion returns the format version of the logs of a network with ringCount rings.
-func selectVersion(ringCount int) uint32 {
+// selectEarlierVersion returns the only format version below notaryVersion of a network with ringCount rings.
+func selectEarlierVersion(ringCount int) uint32 {
 	if ringCount == 1 {
 		return singleRingVersion
 	}
-	return formatVersion
+	return multiRingVersion
 }
 
 func decodePreamble(content []byte) (version uint32, err error) {
@@ -188,10 +191,17 @@ func appendTime(buffer []byte, value time.Time) []byte {
 	return byteOrder.AppendUint64(buffer, uint64(value.UnixNano()))
 }
 
-// decoder reads consecutive fields. The caller has checked that data is long enough.
-type decoder struct{ data []byte }
+// decoder reads consecutive fields. Past the end of data it returns zeros and sets isShort.
+type decoder struct {
+	data    []byte
+	isShort bool
+}
 
 func (d *decoder) readBytes(count int) []byte {
+	if count > len(d.data) {
+		d.data, d.isShort = nil, true
+		return make([]byte, count)
+	}
 	field := d.data[:count:count]
 	d.data = d.data[count:]
 	return field
@@ -199,6 +209,7 @@ func (d *decoder) readBytes(count int) []byte {
 
 func (d *decoder) readInto(destination []byte) { copy(destination, d.readBytes(len(destination))) }
 func (d *decoder) readByte() byte              { return d.readBytes(1)[0] }
+func (d *decoder) readUint16() uint16          { return byteOrder.Uint16(d.readBytes(2)) }
 func (d *decoder) readUint32() uint32          { return byteOrder.Uint32(d.readBytes(4)) }
 func (d *decoder) readUint64() uint64          { return byteOrder.Uint64(d.readBytes(8)) }
 func (d *decoder) readTime() time.Time         { return time.Unix(0, int64(d.readUint64())).UTC() }

@@ -7,8 +7,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 )
 
-// headerEnd is the size of a file's preamble and header entry.
-const headerEnd = preambleSize + entryOverhead + headerBodySize
+// maxHeaderEnd bounds the size of a file's preamble and header entry.
+const maxHeaderEnd = preambleSize + entryOverhead + maxHeaderBodySize
 
 // parsedFile is a file split into entries. No signature or hash has been checked.
 type parsedFile struct {
@@ -35,7 +35,7 @@ func (f *parsedFile) countDeletions() int64 {
 	count := f.header.deletionCount
 	for index := range f.entries {
 		if item := &f.entries[index]; item.kind == kindOutcome {
-			if decoded, err := decodeOutcome(item.body); err == nil {
+			if decoded, err := decodeOutcome(item.body, f.header.version); err == nil {
 				count += int64(decoded.deleted.Count())
 			}
 		}
@@ -43,7 +43,7 @@ func (f *parsedFile) countDeletions() int64 {
 	return count
 }
 
-// parseHeader parses the first headerEnd bytes of a file.
+// parseHeader parses the preamble and the header of a file.
 func parseHeader(content []byte) (entry, header, error) {
 	version, err := decodePreamble(content)
 	if err != nil {
@@ -56,8 +56,7 @@ func parseHeader(content []byte) (entry, header, error) {
 	if first.kind != kindHeader || first.number != 0 {
 		return entry{}, header{}, fmt.Errorf("first entry has type %q and number %d, expected a header with number 0", first.kind, first.number)
 	}
-	decoded, err := decodeHeader(first.body)
-	decoded.version = version
+	decoded, err := decodeHeader(first.body, version)
 	return first, decoded, err
 }
 
@@ -69,7 +68,7 @@ func parseFile(name string, content []byte) (*parsedFile, error) {
 	}
 	file := &parsedFile{name: name, header: decoded, entries: []entry{first}, size: len(content)}
 	marker := []byte(commitMarker)
-	offset := headerEnd
+	offset := preambleSize + first.getSize()
 	for offset < len(content) {
 		remainder := content[offset:]
 		if bytes.HasPrefix(remainder, marker) {
@@ -121,11 +120,11 @@ func (f *parsedFile) decodeBatches() (batches []*batch, problems []Problem) {
 		case kindIntent:
 			decoded := &batch{file: f, entry: item}
 			unconfirmed[item.number] = nil
-			if decoded.intent, decoded.assigned, err = decodeIntent(item.body, f.header.pruner); err == nil {
+			if decoded.intent, decoded.assigned, err = decodeIntent(item.body, &f.header); err == nil {
 				batches, unconfirmed[item.number] = append(batches, decoded), decoded
 			}
 		case kindOutcome:
-			err = attachOutcome(unconfirmed, item.body)
+			err = f.attachOutcome(unconfirmed, item.body)
 		case kindSeal:
 			if len(item.body) != 0 || index != len(f.entries)-1 {
 				err = fmt.Errorf("seal has a body of %d bytes and %d entries after it, expected none", len(item.body), len(f.entries)-1-index)
@@ -140,8 +139,8 @@ func (f *parsedFile) decodeBatches() (batches []*batch, problems []Problem) {
 	return batches, problems
 }
 
-func attachOutcome(unconfirmed map[uint32]*batch, body []byte) error {
-	decoded, err := decodeOutcome(body)
+func (f *parsedFile) attachOutcome(unconfirmed map[uint32]*batch, body []byte) error {
+	decoded, err := decodeOutcome(body, f.header.version)
 	if err != nil {
 		return err
 	}
@@ -154,7 +153,7 @@ func attachOutcome(unconfirmed map[uint32]*batch, body []byte) error {
 		return nil
 	}
 	target.outcome = &decoded
-	if err := target.intent.checkDeleted(decoded.deleted); err != nil {
+	if err := decoded.checkAgainst(target.intent, f.header.pruner.Position); err != nil {
 		return fmt.Errorf("outcome of entry %d: %w", decoded.intentNumber, err)
 	}
 	return nil

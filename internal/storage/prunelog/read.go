@@ -17,7 +17,9 @@ import (
 // Audit is what the deletions of one batch have in common. Visitors must not modify its slices.
 type Audit struct {
 	Pruner placement.Position `json:"pruner"`
-	Group  placement.Group    `json:"group"`
+	// Group is the one that was challenged. GroupAtDecision is nil unless a Deletion's key had another by then.
+	Group           placement.Group `json:"group"`
+	GroupAtDecision placement.Group `json:"group_at_decision,omitempty"`
 	// Provers are in ascending order.
 	Provers      []placement.Position `json:"provers"`
 	Nonce        proof.Nonce          `json:"nonce"`
@@ -97,6 +99,9 @@ func (b *batch) visitDeletions(visit func(Deletion) error) error {
 		}
 		if mask := b.computeProofMask(index); mask != proversMask || deletion.Provers == nil {
 			deletion.Provers, proversMask = b.listProvers(mask), mask
+		}
+		if b.outcome != nil {
+			deletion.GroupAtDecision = b.outcome.findChangedGroup(index)
 		}
 		deletion.Key, deletion.Digest = key, b.intent.Digests[index]
 		if err := visit(deletion); err != nil {

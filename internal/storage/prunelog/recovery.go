@@ -82,6 +82,9 @@ func (l *Log) resumeFile(file *parsedFile, content []byte) error {
 		size: int64(file.size), nextNumber: last.number + 1, hash: last.computeHash(), isStated: map[identity.Signature]bool{},
 	}
 	l.admittedSize = int64(file.validSize)
+	if file.header.version < formatVersion {
+		l.admittedSize = rotationSize // The next intent starts a file of the present format.
+	}
 	// After a kill, the file's name may not be durable yet.
 	if err := l.fs.SyncDirectory(Directory); err != nil {
 		return err

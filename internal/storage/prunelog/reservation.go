@@ -26,7 +26,21 @@ type Reservation struct {
 
 // computeOutcomeQuota returns the most quota that an outcome for keyCount keys uses, with its commit marker.
 func computeOutcomeQuota(keyCount int) int64 {
-	return vfs.RoundUp(int64(entryOverhead + outcomePrefixSize + proof.ComputeBitmapSize(keyCount) + len(commitMarker)))
+	return vfs.RoundUp(int64(entryOverhead + computeMaxOutcomeBodySize(keyCount) + len(commitMarker)))
+}
+
+// estimateIntentSize returns the size of the body of an intent with keyCount keys, and typical terms and checkpoints.
+func estimateIntentSize(keyCount int) int {
+	const typicalFixedSize = 2560
+	return typicalFixedSize + keyCount*keyAndDigestSize + quorum.GroupSize*proof.ComputeBitmapSize(keyCount)
+}
+
+// computeBatchQuota returns the most quota that an intent uses with its outcome. bodySize excludes ring assignments.
+func (l *Log) computeBatchQuota(bodySize, keyCount int) int64 {
+	if prefixes := l.certificate.RingPrefixes; prefixes != "" {
+		bodySize += partyCount * (assignmentPrefixSize + len(prefixes))
+	}
+	return vfs.RoundUp(int64(entryOverhead+bodySize+len(commitMarker))) + computeOutcomeQuota(keyCount)
 }
 
 // Reserve reserves quota for an intent of up to keyCount keys and its outcome, or returns an error wrapping
@@ -38,11 +52,7 @@ func (l *Log) Reserve(keyCount int) (*Reservation, error) {
 	if err := l.GetFailure(); err != nil {
 		return nil, err
 	}
-	intentSize := entryOverhead + computeIntentBodySize(keyCount, quorum.GroupSize) + len(commitMarker)
-	if prefixes := l.certificate.RingPrefixes; prefixes != "" {
-		intentSize += partyCount * (assignmentPrefixSize + len(prefixes))
-	}
-	bytes := vfs.RoundUp(int64(intentSize)) + computeOutcomeQuota(keyCount)
+	bytes := l.computeBatchQuota(estimateIntentSize(keyCount), keyCount)
 	if err := l.account.Reserve(quota.PriorityReserve, bytes); err != nil {
 		return nil, fmt.Errorf("reserve prune log space for %d keys: %w", keyCount, err)
 	}
@@ -59,6 +69,12 @@ func (r *Reservation) AppendIntent(intent Intent) error {
 		return fmt.Errorf("log intent: %w", err)
 	}
 	request := &appendRequest{kind: kindIntent, body: intent.encode(), parties: intent.listParties(r.log.certificate)}
+	if shortfall := r.log.computeBatchQuota(len(request.body), len(intent.Keys)) - r.reservedBytes; shortfall > 0 {
+		if err := r.log.account.Reserve(quota.PriorityReserve, shortfall); err != nil {
+			return fmt.Errorf("log intent: %w", err)
+		}
+		r.reservedBytes += shortfall
+	}
 	if err := r.log.admitIntent(entryOverhead + len(request.body)); err != nil {
 		return fmt.Errorf("log intent: %w", err)
 	}
@@ -72,16 +88,16 @@ func (r *Reservation) AppendIntent(intent Intent) error {
 }
 
 // AppendOutcome returns once it is durable that the intent's keys in deleted, which may be none, were deleted.
-// It refuses a key with fewer than quorum.Proof proofs.
-func (r *Reservation) AppendOutcome(deleted proof.Bitmap, decidedAt time.Time) error {
+// It refuses a key with fewer than quorum.Proof provers in its group, which is the challenged one except as in changes.
+func (r *Reservation) AppendOutcome(deleted proof.Bitmap, decidedAt time.Time, changes ...GroupChange) error {
 	if r.intent == nil {
 		return errors.New("log outcome: the reservation has no intent that awaits an outcome")
 	}
-	if err := r.intent.checkDeleted(deleted); err != nil {
+	decision := outcome{intentNumber: r.intentNumber, decidedAt: decidedAt, changes: changes, deleted: deleted}
+	if err := decision.checkAgainst(r.intent, r.log.certificate.Position); err != nil {
 		return fmt.Errorf("log outcome: %w", err)
 	}
-	body := outcome{intentNumber: r.intentNumber, decidedAt: decidedAt, deleted: deleted}.encode()
-	if err := r.log.appendDurably(&appendRequest{kind: kindOutcome, body: body, deletionCount: deleted.Count()}); err != nil {
+	if err := r.log.appendDurably(&appendRequest{kind: kindOutcome, body: decision.encode(), deletionCount: deleted.Count()}); err != nil {
 		return fmt.Errorf("log outcome: %w", err)
 	}
 	r.Release()

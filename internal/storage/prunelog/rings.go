@@ -34,11 +34,11 @@ func appendAssignments(body []byte, parties []identity.Certificate, isStated map
 
 // decodeAssignments returns the parties for which data has a ring assignment, with that assignment.
 func decodeAssignments(data []byte, parties []identity.Certificate) (assigned []identity.Certificate, err error) {
-	for fields, minIndex := (decoder{data}), 0; len(fields.data) > 0; {
+	for fields, minIndex := (decoder{data: data}), 0; len(fields.data) > 0; {
 		if len(fields.data) < assignmentPrefixSize {
 			return nil, fmt.Errorf("the last %d bytes are not a ring assignment", len(fields.data))
 		}
-		index, size := int(fields.readByte()), int(byteOrder.Uint16(fields.readBytes(2)))
+		index, size := int(fields.readByte()), int(fields.readUint16())
 		if index < minIndex || index >= len(parties) || size == 0 || signatureSize+size > len(fields.data) {
 			return nil, fmt.Errorf("ring assignment has party index %d and %d bytes of prefixes, expected ascending indexes below %d and 1 to %d bytes",
 				index, size, len(parties), len(fields.data)-signatureSize)

@@ -2,9 +2,7 @@ package prunelog
 
 import (
 	"bytes"
-	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -74,7 +72,7 @@ func TestVerifiersCheckRings(t *testing.T) {
 	}{
 		{"valid", func(*Intent) {}, twoRingNetwork, "", 0},
 		{"pruner nearer on the ring", func(i *Intent) { i.Group[2] = assignRings(i.Group[2], 0xc1000000, 1) }, twoRingNetwork, "", 1},
-		{"network with one ring", func(*Intent) {}, testNetwork, "has format version 2, expected 1", 0},
+		{"network with one ring", func(*Intent) {}, testNetwork, "has ring_count 1", 0},
 		{"missing assignment", func(i *Intent) { i.Group[2] = i.Group[2].WithoutRings() }, twoRingNetwork, "has the ring assignment of", 0},
 		{"altered prefixes", func(i *Intent) { i.Group[2].RingPrefixes = i.Group[3].RingPrefixes }, twoRingNetwork, "ring prefixes of position", 0},
 		{"another ring count", func(i *Intent) { i.Group[2] = assignRings(i.Group[2], 1, 1, 1, 1) }, twoRingNetwork, "for a ring count of 4", 0},
@@ -90,19 +88,12 @@ func TestVerifiersCheckRings(t *testing.T) {
 			root, intent := t.TempDir(), newTwoRingIntent(0)
 			testCase.alter(&intent)
 			requireNoError(t, logBatch(openTwoRingLog(root), intent))
-			directory, networkPath, isValid := filepath.Join(root, Directory), filepath.Join(root, "network.json"), testCase.expectedReason == ""
+			directory, isValid := filepath.Join(root, Directory), testCase.expectedReason == ""
 			report, err := Verify(t.Context(), []string{directory}, VerifyOptions{Network: testCase.network})
 			if (err == nil) != isValid || err != nil && !strings.Contains(err.Error(), testCase.expectedReason) || len(report.Notices) != testCase.expectedNoticeCount {
 				t.Errorf("Verify() = %v with notices %v, expected %q and %d notices", err, report.Notices, testCase.expectedReason, testCase.expectedNoticeCount)
 			}
-			if _, err := exec.LookPath("python3"); err != nil {
-				t.Skip("the second verifier needs python3")
-			}
-			writeFile(t, networkPath, must(json.Marshal(testCase.network)))
-			output, err := exec.CommandContext(t.Context(), "python3", "../../../tools/verify_prune_log.py", "--network", networkPath, directory).CombinedOutput()
-			if (err == nil) != isValid || bytes.HasPrefix(output, []byte("invalid:")) == isValid {
-				t.Errorf("the second verifier returned %v and %q, expected validity %t", err, output, isValid)
-			}
+			checkSecondVerifier(t, testCase.network, directory, isValid)
 		})
 	}
 }

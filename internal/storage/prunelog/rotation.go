@@ -109,7 +109,7 @@ func (l *Log) closeSealedFile() error {
 func (l *Log) createFile() error {
 	body := header{network: l.network, pruner: l.certificate, id: l.tail.id, deletionCount: l.deletionCount.Load()}.encode()
 	first := entry{kind: kindHeader, wallTime: l.runtime.WallTime(), uptime: l.GetUptime(), previousHash: l.tail.hash, body: body}
-	content, hash := appendEntry(encodePreamble(selectVersion(l.certificate.RingPrefixes.GetRingCount())), first, l.key)
+	content, hash := appendEntry(encodePreamble(formatVersion), first, l.key)
 	content = append(content, commitMarker...)
 	name := l.tail.id.formatPath()
 	err := l.account.RetryWithReserve(func() error {

@@ -1,6 +1,7 @@
 package prunelog
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 )
 
 func TestSecondVerifierRetriesTransientFailures(t *testing.T) {
@@ -52,5 +55,20 @@ func TestSecondVerifierRetriesTransientFailures(t *testing.T) {
 				t.Errorf("the second verifier returned %v and %q, expected exit code %d", err, output, testCase.expectedExitCode)
 			}
 		})
+	}
+}
+
+// checkSecondVerifier requires the verdict isValid of tools/verify_prune_log.py for directory.
+func checkSecondVerifier(t *testing.T, network *identity.Network, directory string, isValid bool, flags ...string) {
+	t.Helper()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("the second verifier needs python3")
+	}
+	networkPath := filepath.Join(t.TempDir(), "network.json")
+	writeFile(t, networkPath, must(json.Marshal(network)))
+	arguments := append([]string{"../../../tools/verify_prune_log.py", "--network", networkPath, directory}, flags...)
+	output, err := exec.CommandContext(t.Context(), "python3", arguments...).CombinedOutput()
+	if (err == nil) != isValid || bytes.HasPrefix(output, []byte("invalid:")) == isValid {
+		t.Errorf("the second verifier returned %v and %q, expected validity %t", err, output, isValid)
 	}
 }

@@ -23,7 +23,8 @@ func WriteDeletions(ctx context.Context, output io.Writer, paths []string, isSel
 		if current = deletion; !isSelected(&current) {
 			return ctx.Err()
 		}
-		if deletion.File != encodedAudit.File || deletion.Entry != encodedAudit.Entry || deletion.Nonce != encodedAudit.Nonce || !slices.Equal(deletion.Provers, encodedAudit.Provers) {
+		if deletion.File != encodedAudit.File || deletion.Entry != encodedAudit.Entry || deletion.Nonce != encodedAudit.Nonce ||
+			!slices.Equal(deletion.Provers, encodedAudit.Provers) || !slices.Equal(deletion.GroupAtDecision, encodedAudit.GroupAtDecision) {
 			encodedAudit = deletion.Audit
 			if auditJSON, err = json.Marshal(encodedAudit); err != nil {
 				return err

@@ -73,7 +73,7 @@ func (s source) readPrefix(limit int) ([]byte, error) {
 }
 
 func (s source) readHeader() (entry, header, error) {
-	content, err := s.readPrefix(headerEnd)
+	content, err := s.readPrefix(maxHeaderEnd)
 	if err != nil {
 		return entry{}, header{}, err
 	}

@@ -45,7 +45,7 @@ func newDraft() *draft {
 	log := &draft{signer: testPruner.key}
 	for fileIndex := range log.files {
 		log.headers[fileIndex] = header{
-			network: testNetwork.Authority, pruner: testPruner.certificate,
+			version: formatVersion, network: testNetwork.Authority, pruner: testPruner.certificate,
 			id: FileID{Chain: 7, Index: uint32(fileIndex)}, deletionCount: int64(3 * draftKeyCount * fileIndex),
 		}
 		for batchIndex := range 3 {
@@ -73,7 +73,7 @@ func (d *draft) sign() signedLog {
 	var log signedLog
 	var hash entryHash
 	for fileIndex, entries := range d.files {
-		parts := [][]byte{encodePreamble(singleRingVersion)}
+		parts := [][]byte{encodePreamble(formatVersion)}
 		for number := range len(entries) + 1 {
 			item := entry{kind: kindHeader, number: uint32(number), wallTime: testTime, previousHash: hash, body: d.headers[fileIndex].encode()}
 			if number > 0 {
@@ -126,6 +126,33 @@ func replaceMember(index int, member testNode) func(*draft) {
 	}
 }
 
+// changeGroup replaces the member at memberIndex by successor at the decision, for the keys from start to end.
+func changeGroup(memberIndex int, successor testNode, start, end int) func(*draft) {
+	return func(d *draft) {
+		group := append(slices.Delete(d.getIntent().listPositions(), memberIndex, memberIndex+1), successor.certificate.Position)
+		d.getEntry(4).outcome.changes = []GroupChange{{Start: start, End: end, Group: group}}
+	}
+}
+
+// citeCheckpoints makes each proof cite as many checkpoints as its index.
+func citeCheckpoints(d *draft) {
+	var checkpoints []proof.NotaryCheckpoint
+	for index := range d.getIntent().Proofs {
+		d.getIntent().Proofs[index] = signProof(d.getIntent(), testPruner, testGroup[index], newFullBitmap(draftKeyCount), checkpoints...)
+		checkpoints = append(checkpoints, proof.NotaryCheckpoint{Log: proof.NetworkLogID{Notary: identity.PublicKey{byte(index)}}})
+	}
+}
+
+func newRegistrar(signer identity.PrivateKey) identity.Issuer {
+	delegation := identity.Delegation{Role: identity.RoleRegistrar, PublicKey: testOutsider.key.Public(), ExpiresAt: 100, FirstSerial: 1, LastSerial: 9}
+	return identity.Issuer{Authority: testNetwork.Authority, Key: testOutsider.key, Delegation: delegation.Sign(signer)}
+}
+
+func reissueCertificate(node testNode, issuer identity.Issuer) testNode {
+	terms := identity.TermFields{Serial: 9, IssuedAt: 100, Domain: "rack"}
+	return testNode{node.key, issuer.IssueCertificate(node.key.Public(), node.certificate.Position, "", terms)}
+}
+
 // tamperingCase is an edit before signing (alterDraft), after it (alterSigned), or both.
 type tamperingCase struct {
 	name        string
@@ -163,6 +190,29 @@ func listTamperingCases() []tamperingCase {
 			d.getIntent().Proofs = append(d.getIntent().Proofs, signProof(d.getIntent(), testPruner, testGroup[6], proof.Bitmap{1, 0}))
 		}},
 
+		{name: "seventh member replaced before the decision", alterDraft: changeGroup(6, testOutsider, 2, 5)},
+		{name: "proofs with checkpoints", alterDraft: citeCheckpoints},
+		{name: "member with terms", alterDraft: replaceMember(6, reissueCertificate(testGroup[6], identity.NewRootIssuer(testAuthority)))},
+		{name: "member of a registrar", alterDraft: replaceMember(6, reissueCertificate(testGroup[6], newRegistrar(testAuthority)))},
+
+		{"member of a self-appointed registrar", replaceMember(6, reissueCertificate(testGroup[6], newRegistrar(foreignKey))), nil, 1, 3, "not signed by this network's authority"},
+		{"altered terms", func(d *draft) {
+			member := reissueCertificate(testGroup[6], identity.NewRootIssuer(testAuthority))
+			member.certificate.Terms += "x"
+			replaceMember(6, member)(d)
+		}, nil, 1, 3, "not signed by this network's authority"},
+		{"prover replaced before the decision", changeGroup(0, testOutsider, 2, 5), nil, 1, 4, "has 5 provers, expected at least 6"},
+		{"pruner in the group at the decision", changeGroup(6, testPruner, 2, 5), nil, 1, 4, "without the pruner"},
+		{"duplicate in the group at the decision", changeGroup(6, testGroup[5], 2, 5), nil, 1, 4, "is not 7 ascending positions"},
+		{"changed group past the keys", changeGroup(6, testOutsider, 2, draftKeyCount+1), nil, 1, 4, "has the key indexes"},
+		{"checkpoint removed from a proof", func(d *draft) {
+			citeCheckpoints(d)
+			d.getIntent().Proofs[1].Checkpoints = nil
+		}, nil, 1, 3, proofMismatch},
+		{"two checkpoints of one notary in a proof", func(d *draft) {
+			d.getIntent().Proofs[0] = signProof(d.getIntent(), testPruner, testGroup[0], newFullBitmap(draftKeyCount),
+				proof.NotaryCheckpoint{EntryCount: 1}, proof.NotaryCheckpoint{EntryCount: 2})
+		}, nil, 1, 3, "strictly ascending order of notary"},
 		{"re-signed key", func(d *draft) { d.getIntent().Keys[4][31] ^= 1 }, nil, 1, 3, proofMismatch},
 		{"re-signed digest", func(d *draft) { d.getIntent().Digests[4][0] ^= 1 }, nil, 1, 3, proofMismatch},
 		{"re-signed nonce", func(d *draft) { d.getIntent().Nonce[0] ^= 1 }, nil, 1, 3, proofMismatch},
@@ -215,7 +265,7 @@ func listTamperingCases() []tamperingCase {
 			other.getEntry(4).outcome.decidedAt = testTime.Add(time.Second)
 			log[1] = other.sign()[1]
 		}, 2, 0, "does not match the seal"},
-		{"newer format", nil, func(log signedLog) { log[2][0] = encodePreamble(formatVersion + 1) }, 2, 0, "has version 3"},
+		{"newer format", nil, func(log signedLog) { log[2][0] = encodePreamble(formatVersion + 1) }, 2, 0, "has version 4"},
 	}
 	firstProofOffset := intentPrefixSize + 64*draftKeyCount
 	for _, field := range []struct {
@@ -245,6 +295,7 @@ func TestVerifyTamperedLog(t *testing.T) {
 				writeCorpusCase(t, testCase, signed)
 			}
 			directory := signed.writeTo(t, t.TempDir())
+			defer checkSecondVerifier(t, testNetwork, directory, testCase.expectedReason == "")
 			report, err := verifyPaths(directory)
 			if testCase.expectedReason == "" {
 				requireNoError(t, err)

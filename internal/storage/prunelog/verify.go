@@ -145,8 +145,8 @@ func (v *verification) checkFile(file *parsedFile) {
 		v.problems.add(file.newProblem(&file.entries[0], "the log belongs to network %s, expected %s", file.header.network, authority))
 		return
 	}
-	if ringCount := v.options.Network.GetRingCount(); file.header.version != selectVersion(ringCount) {
-		v.problems.add(file.newProblem(&file.entries[0], "the file has format version %d, expected %d with ring_count %d", file.header.version, selectVersion(ringCount), ringCount))
+	if ringCount := v.options.Network.GetRingCount(); file.header.version < notaryVersion && file.header.version != selectEarlierVersion(ringCount) {
+		v.problems.add(file.newProblem(&file.entries[0], "the file has format version %d, expected %d with ring_count %d", file.header.version, selectEarlierVersion(ringCount), ringCount))
 		return
 	}
 	if err := v.checkCertificate(file.header.pruner); err != nil {

@@ -23,6 +23,8 @@ type Audit struct {
 	// Deleted is nil, and DecidedAt zero, if the log has no outcome.
 	Deleted   bitmap
 	DecidedAt time.Time
+	// ChangedGroups has, by index in Keys, each group at the decision that differs from Group, the challenged one.
+	ChangedGroups map[int][]Hash
 }
 
 // PruneLog is one copy of one node's log.

@@ -71,11 +71,16 @@ func computeDigest(nonce Hash, data []byte) Hash {
 
 func (j *judge) findDeletionDefect(audit *Audit, index int, provers []Hash) string {
 	key, window := audit.Keys[index], audit.getInterval().widen(j.clockSkew, j.clockSkew)
+	group := audit.Group
+	if changed, hasChanged := audit.ChangedGroups[index]; hasChanged {
+		group = changed
+		provers = slices.DeleteFunc(slices.Clone(provers), func(prover Hash) bool { return !slices.Contains(group, prover) })
+	}
 	if len(provers) < proofQuorum {
 		return fmt.Sprintf("%d valid proofs, expected at least %d", len(provers), proofQuorum)
 	}
-	if len(audit.Group) != groupSize || slices.Contains(audit.Group, audit.Pruner) {
-		return fmt.Sprintf("group %v is not %d other nodes", j.listNames(audit.Group), groupSize)
+	if len(group) != groupSize || slices.Contains(slices.Concat(group, audit.Group), audit.Pruner) {
+		return fmt.Sprintf("group %v is not %d other nodes", j.listNames(group), groupSize)
 	}
 	if age := audit.DecidedAt.Sub(audit.ChallengedAt); age > j.header.getProofLifetime() {
 		return fmt.Sprintf("challenge was %v old, proof_lifetime is %v", age, j.header.getProofLifetime())
@@ -91,8 +96,13 @@ func (j *judge) findDeletionDefect(audit *Audit, index int, provers []Hash) stri
 			return fmt.Sprintf("prover %s had a failed disk throughout", j.getName(prover))
 		}
 	}
-	if outsider, found := j.findOutsider(key, audit.Group, window); found {
-		return fmt.Sprintf("%s is in the logged group %v but outside the current close group", j.getName(outsider), j.listNames(audit.Group))
+	for _, logged := range [][]Hash{audit.Group, audit.ChangedGroups[index]} {
+		if logged == nil {
+			continue
+		}
+		if outsider, found := j.findOutsider(key, logged, window); found {
+			return fmt.Sprintf("%s is in the logged group %v but outside the current close group", j.getName(outsider), j.listNames(logged))
+		}
 	}
 	return ""
 }

@@ -136,3 +136,5 @@ func (l *testLog) writeFiles(t *testing.T) string {
 	}
 	return directory
 }
+
+const logPreamble = logMagic + "\x00\x00\x00\x01"

@@ -18,8 +18,10 @@ import (
 
 // The format of docs/prune-log.md.
 const (
-	logPreamble        = "fenwick-prunelog\x00\x00\x00\x01"
-	multiRingPreamble  = "fenwick-prunelog\x00\x00\x00\x02"
+	logMagic           = "fenwick-prunelog"
+	termsDomain        = "fenwick certificate v2\x00"
+	statementDomain    = "fenwick statement v1\x00"
+	checkpointSize     = 152
 	ringPrefixesDomain = "fenwick ring prefixes v1\x00"
 	commitMarker       = "--fenwick-commit"
 	certificateDomain  = "fenwick certificate v1\x00"
@@ -71,7 +73,7 @@ func (r *fieldReader) readTime() time.Time {
 }
 func (r *fieldReader) readBitmap(bitCount int) bitmap { return r.readBytes((bitCount + 7) / 8) }
 
-type certificate struct{ publicKey, position Hash }
+type certificate struct{ publicKey, position, issuer Hash }
 
 // logParser verifies the files of one node's log in order.
 type logParser struct {
@@ -83,7 +85,7 @@ type logParser struct {
 	fileIndex    uint32
 	previousHash Hash
 	isSealed     bool
-	isMultiRing  bool
+	version      uint32
 	// ringPrefixes has the latest ring assignment of each party.
 	ringPrefixes map[certificate][]byte
 	// intents maps entry numbers to indexes into audits.
@@ -124,12 +126,14 @@ func (p *logParser) parseFile(path string) error {
 	if err != nil {
 		return err
 	}
-	preambleSize := len(logPreamble) + checksumSize
-	p.isMultiRing, p.ringPrefixes = bytes.HasPrefix(content, []byte(multiRingPreamble)), map[certificate][]byte{}
-	if len(content) < preambleSize || !p.isMultiRing && !bytes.HasPrefix(content, []byte(logPreamble)) ||
+	preamble := &fieldReader{rest: content}
+	magic, version := string(preamble.readBytes(len(logMagic))), preamble.readUint32()
+	preambleSize := len(logMagic) + 4 + checksumSize
+	if len(content) < preambleSize || magic != logMagic || version < 1 || version > 3 ||
 		!hasValidChecksum(content[:preambleSize]) || cutEntry(content[preambleSize:]) == nil {
-		return fmt.Errorf("%s: no intact preamble and header of format version 1 or 2", path)
+		return fmt.Errorf("%s: no intact preamble and header of format version 1 to 3", path)
 	}
+	p.version, p.ringPrefixes = version, map[certificate][]byte{}
 	content = content[preambleSize:]
 	for number := uint32(0); ; number++ {
 		for bytes.HasPrefix(content, []byte(commitMarker)) {
@@ -186,11 +190,44 @@ func verifySignature(publicKey Hash, signature []byte, messageParts ...[]byte) b
 }
 
 func (p *logParser) parseCertificate(fields *fieldReader) (certificate, error) {
-	parsed := certificate{fields.readHash(), fields.readHash()}
-	if !verifySignature(p.authority, fields.readBytes(ed25519.SignatureSize), []byte(certificateDomain), p.authority[:], parsed.publicKey[:], parsed.position[:]) {
+	parsed := certificate{publicKey: fields.readHash(), position: fields.readHash(), issuer: p.authority}
+	signature, domain, isPermitted := fields.readBytes(ed25519.SignatureSize), certificateDomain, true
+	var terms []byte
+	if p.version >= 3 {
+		terms = fields.readBytes(int(binary.BigEndian.Uint16(fields.readBytes(2))))
+	}
+	if len(terms) > 0 {
+		domain = termsDomain
+		parsed.issuer, isPermitted = p.findIssuer(&fieldReader{rest: terms})
+	}
+	if !isPermitted || !verifySignature(parsed.issuer, signature, []byte(domain), p.authority[:], parsed.publicKey[:], parsed.position[:], terms) {
 		return parsed, fmt.Errorf("the certificate of %s is invalid", parsed.position)
 	}
 	return parsed, nil
+}
+
+// findIssuer returns the key that must have signed a certificate with terms, and whether that key may sign it.
+func (p *logParser) findIssuer(terms *fieldReader) (issuer Hash, isPermitted bool) {
+	const registrarRole = 3
+	serial, issuedAt, _ := terms.readUint64(), int64(terms.readUint64()), terms.readUint64()
+	terms.readBytes(int(terms.readBytes(1)[0]))
+	if hasDelegation := terms.readBytes(1)[0] != 0; !hasDelegation {
+		return p.authority, !terms.isShort
+	}
+	content, signature := terms.readBytes(65), terms.readBytes(ed25519.SignatureSize)
+	delegation := &fieldReader{rest: content}
+	role, issuer, _ := delegation.readBytes(1)[0], delegation.readHash(), delegation.readUint64()
+	expiresAt, firstSerial, lastSerial := int64(delegation.readUint64()), delegation.readUint64(), delegation.readUint64()
+	return issuer, role == registrarRole && issuedAt <= expiresAt && firstSerial <= serial && serial <= lastSerial &&
+		verifySignature(p.authority, signature, []byte(statementDomain), p.authority[:], content)
+}
+
+// readAddedCount reads a count that version 3 has added.
+func (p *logParser) readAddedCount(fields *fieldReader) int {
+	if p.version < 3 {
+		return 0
+	}
+	return int(fields.readBytes(1)[0])
 }
 
 func (p *logParser) parseHeader(fields *fieldReader, previousHash Hash) error {
@@ -227,6 +264,10 @@ func (p *logParser) parseIntent(fields *fieldReader, audit Audit) error {
 		parties = append(parties, member)
 		audit.Group, publicKeys, groupBytes = append(audit.Group, member.position), append(publicKeys, member.publicKey), append(groupBytes, member.position[:]...)
 	}
+	checkpoints := make([][]byte, p.readAddedCount(fields))
+	for index := range checkpoints {
+		checkpoints[index] = fields.readBytes(checkpointSize)
+	}
 	for range keyCount {
 		audit.Keys, audit.Digests = append(audit.Keys, fields.readHash()), append(audit.Digests, fields.readHash())
 	}
@@ -242,13 +283,19 @@ func (p *logParser) parseIntent(fields *fieldReader, audit Audit) error {
 				heldHash.Write(audit.Digests[index][:])
 			}
 		}
-		if !verifySignature(publicKeys[memberIndex], signature, []byte(proofDomain), p.authority[:], audit.Pruner[:], prover[:], audit.Nonce[:], heldHash.Sum(nil), groupBytes) {
+		cited, suffix := fields.readBitmap(len(checkpoints)), slices.Clone(groupBytes)
+		for index, checkpoint := range checkpoints {
+			if cited.hasBit(index) {
+				suffix = append(suffix, checkpoint...)
+			}
+		}
+		if !verifySignature(publicKeys[memberIndex], signature, []byte(proofDomain), p.authority[:], audit.Pruner[:], prover[:], audit.Nonce[:], heldHash.Sum(nil), suffix) {
 			return fmt.Errorf("the proof of %s is invalid", prover)
 		}
 		audit.Proofs[prover] = held
 	}
 	p.audits = append(p.audits, audit)
-	if p.isMultiRing {
+	if p.version == 2 || p.version == 3 && len(fields.rest)+len(p.ringPrefixes) > 0 {
 		return p.parseRingAssignments(fields, append(parties, p.pruner))
 	}
 	return nil
@@ -279,6 +326,16 @@ func (p *logParser) parseOutcome(fields *fieldReader) error {
 	}
 	delete(p.intents, number)
 	audit := &p.audits[index]
-	audit.DecidedAt, audit.Deleted = fields.readTime(), fields.readBitmap(len(audit.Keys))
+	audit.DecidedAt, audit.ChangedGroups = fields.readTime(), map[int][]Hash{}
+	for range p.readAddedCount(fields) {
+		start, end, group := int(fields.readUint32()), int(fields.readUint32()), make([]Hash, groupSize)
+		for memberIndex := range group {
+			group[memberIndex] = fields.readHash()
+		}
+		for keyIndex := start; keyIndex < min(end, len(audit.Keys)); keyIndex++ {
+			audit.ChangedGroups[keyIndex] = group
+		}
+	}
+	audit.Deleted = fields.readBitmap(len(audit.Keys))
 	return nil
 }

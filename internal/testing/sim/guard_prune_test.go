@@ -53,7 +53,10 @@ func TestAuditIsCheckedAtDeletion(t *testing.T) {
 	}{
 		{"no change", func(f *guardFixture, _ *member) { f.sleep(f.networkFile.ProofLifetime() / 2) }, true},
 		{"proofs expire", func(f *guardFixture, _ *member) { f.sleep(f.networkFile.ProofLifetime()) }, false},
-		{"group changes", func(f *guardFixture, pruner *member) { f.announceState(f.nearest[0], identity.StateLeaving, pruner) }, false},
+		{"a prover leaves the group", func(f *guardFixture, pruner *member) { f.announceState(f.nearest[0], identity.StateLeaving, pruner) }, false},
+		{"the seventh member leaves the group", func(f *guardFixture, pruner *member) {
+			f.announceState(f.nearest[proofQuorum], identity.StateLeaving, pruner)
+		}, true},
 		{"pruner retains the key", func(f *guardFixture, pruner *member) {
 			f.callThrough(pruner, func(*member, *trackedRecord) {
 				err := pruner.run.node.ApplyRevocations([]identity.Member{identity.NewRevocation(f.authority, pruner.certificate, identity.RevocationLost)})
@@ -65,7 +68,10 @@ func TestAuditIsCheckedAtDeletion(t *testing.T) {
 	} {
 		runGuardTest(t, testCase.name, guardMemberCount, func(f *guardFixture) {
 			pruner := f.displaceHolder()
-			release := f.blockDisk(pruner, prunelog.Directory, f.removeFilters, memfs.OperationSync)
+			release := f.blockDisk(pruner, prunelog.Directory, func() {
+				f.removeFilters()
+				f.limitResponders(wire.MethodChallenge, pruner, f.nearest[:proofQuorum]...)
+			}, memfs.OperationSync)
 			f.limitResponders(wire.MethodChallenge, pruner)
 			f.dropGossip()
 			testCase.interrupt(f, pruner)
