@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -86,7 +87,7 @@ func toFile(file osFile, err error) (File, error) {
 
 // openEntry opens the file or directory name.
 func (o *OS) openEntry(name string, flags int) (osFile, error) {
-	opened := osFile{fs: o, name: name}
+	opened := osFile{fs: o, name: name, direct: new(atomic.Pointer[osFile])}
 	err := runWithDescriptors(func() (err error) {
 		opened.File, err = o.root.OpenFile(name, flags, 0o644)
 		return err
@@ -167,10 +168,15 @@ type osFile struct {
 	fs *OS
 	// name is relative to the root of fs.
 	name string
+	// direct is the descriptor of uncached reads, once there has been one.
+	direct *atomic.Pointer[osFile]
 }
 
 func (f osFile) Close() error {
 	defer spareDescriptors.refill()
+	if direct := f.direct.Swap(nil); direct != nil {
+		_ = direct.Close() // Nothing was written to it.
+	}
 	return f.File.Close()
 }
 

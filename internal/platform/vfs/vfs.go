@@ -57,6 +57,7 @@ type File interface {
 	io.Closer
 	// ReadUncached is ReadAt from the device, even if the page cache has the bytes. The error may wrap fs.ErrNotExist
 	// once the name under which the file was opened no longer leads to it.
+	// It allocates and copies nothing if it reads whole blocks into a buffer from NewAlignedBuffer.
 	ReadUncached(buffer []byte, offset int64) (int, error)
 	// Sync makes the file's content and size durable. After a failure the unsynced content is undefined.
 	Sync() error

@@ -31,7 +31,8 @@ type batchItem struct {
 // span is the items that one read covers.
 type span struct {
 	extent
-	items   []batchItem
+	items []batchItem
+	// content is the span's part of a buffer, and after the read the bytes of extent.
 	content []byte
 	isRead  bool
 }
@@ -40,7 +41,11 @@ type span struct {
 type chunk struct {
 	spans  []span
 	buffer *[]byte
+	// reads has the tasks that fill the buffer of a large batch.
+	reads *sched.TaskGroup
 }
+
+func (c chunk) release() { releaseBuffer(c.buffer) }
 
 // batchReader reads the stored ones of keys in disk order.
 type batchReader struct {
@@ -91,27 +96,14 @@ func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(index
 		s.activity.recordTransfer(now)
 		s.mutex.Unlock()
 	}
-	if totalBytes <= max(2*bufferSize, min(int64(len(reader.unread))*minStreamedRecordSize, maxUnstreamedBytes)) {
+	unstreamedBytes := int64(maxUnstreamedBytes)
+	if level >= checkDevice {
+		unstreamedBytes = streamBufferSize
+	}
+	if totalBytes <= max(2*bufferSize, min(int64(len(reader.unread))*minStreamedRecordSize, unstreamedBytes)) {
 		reader.visitAll(visit)
-		return
-	}
-	var next chunk
-	if level < checkDevice {
-		reader.ahead.unrequested = reader.unread
-	}
-	readNext := func() {
-		s.streamMutex.Lock()
-		defer s.streamMutex.Unlock()
-		next = reader.readChunk(streamBufferSize)
-	}
-	readNext()
-	for tasks, shouldContinue := sched.NewTaskGroup(s.runtime, 1), true; next.buffer != nil; tasks.Wait() {
-		current := next
-		if next = (chunk{}); shouldContinue && len(reader.unread) > 0 {
-			tasks.Go(readNext)
-		}
-		shouldContinue = shouldContinue && reader.visitChunk(current, visit)
-		releaseBuffer(current.buffer)
+	} else {
+		reader.streamAll(visit)
 	}
 }
 
@@ -139,9 +131,10 @@ func (s *Store) newBatchReader(keys []record.Key, level checkLevel) *batchReader
 // visitAll is ReadChunks with one buffer of bufferSize, or of one larger record, and without waiting for other readers.
 func (r *batchReader) visitAll(visit func(indexes []int, contents [][]byte) bool) {
 	for shouldContinue := true; shouldContinue && len(r.unread) > 0; {
-		current := r.readChunk(bufferSize)
+		current := r.planChunk(bufferSize)
+		r.readSpans(current.spans)
 		shouldContinue = r.visitChunk(current, visit)
-		releaseBuffer(current.buffer)
+		current.release()
 	}
 }
 
@@ -158,30 +151,35 @@ func takeSpan(items []batchItem, maxBytes int64) span {
 	return span{extent: covered, items: items[:count]}
 }
 
-// readChunk reads the next unread item, and as many more as fit maxBytes. The caller releases the chunk's buffer.
-func (r *batchReader) readChunk(maxBytes int64) (filled chunk) {
-	byteCount, maxSpanBytes := int64(0), int64(bufferSize)
+// planChunk takes the next unread item, and as many more as fit maxBytes. The caller releases the chunk.
+func (r *batchReader) planChunk(maxBytes int64) (planned chunk) {
+	byteCount, maxSpanBytes, paddingBytes := int64(0), int64(bufferSize), int64(0)
 	if r.level >= checkDevice {
-		maxSpanBytes = prefetchSpanBytes // No prefetch fills the disk's queue.
+		maxSpanBytes, paddingBytes = prefetchSpanBytes, edgeBytes
 	}
 	for len(r.unread) > 0 {
-		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount))
-		if byteCount > 0 && byteCount+next.getLength() > maxBytes {
+		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount-paddingBytes))
+		readBytes := r.level.getReadExtent(next.extent).getLength()
+		if byteCount > 0 && byteCount+readBytes > maxBytes {
 			break
 		}
-		filled.spans, r.unread, byteCount = append(filled.spans, next), r.unread[len(next.items):], byteCount+next.getLength()
+		planned.spans, r.unread, byteCount = append(planned.spans, next), r.unread[len(next.items):], byteCount+readBytes
+		r.batchReadBytes.Add(next.getLength())
 	}
-	r.batchReadBytes.Add(byteCount)
-	filled.buffer = acquireBuffer(byteCount)
-	remaining := *filled.buffer
-	for index := range filled.spans {
-		covered := &filled.spans[index]
-		covered.content, remaining = remaining[:covered.getLength()], remaining[covered.getLength():]
+	planned.buffer = acquireBuffer(byteCount)
+	remaining := *planned.buffer
+	for index := range planned.spans {
+		covered := &planned.spans[index]
+		readBytes := r.level.getReadExtent(covered.extent).getLength()
+		covered.content, remaining = remaining[:readBytes], remaining[readBytes:]
 	}
-	for spans := filled.spans; len(spans) > 0; {
+	return planned
+}
+
+func (r *batchReader) readSpans(spans []span) {
+	for len(spans) > 0 {
 		spans = spans[r.readFirstSegment(spans):]
 	}
-	return filled
 }
 
 // visitChunk visits the intact records of current, in parts that fit the second-level cache if the records are small.
@@ -221,7 +219,8 @@ func (r *batchReader) readFirstSegment(spans []span) (count int) {
 	_ = r.files.useFile(owner, func(file vfs.File) error {
 		for index := range spans[:count] {
 			r.prefetchBeyond(spans[index])
-			spans[index].isRead = r.disk.read(file, spans[index].content, spans[index].start, r.level) == nil
+			content, err := r.disk.readExtent(file, spans[index].content, spans[index].extent, r.level)
+			spans[index].content, spans[index].isRead = content, err == nil
 		}
 		return r.disk.fs.VerifyPath(owner.name)
 	})

@@ -1,6 +1,10 @@
 package store
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
 
 const (
 	// bufferSize is the most bytes in one coalesced read or write. A smaller one has too few records for 16 hash lanes,
@@ -16,7 +20,7 @@ type bufferPool struct {
 }
 
 // bufferPools ascend by size. The smallest keeps a lightly loaded store's memory low.
-var bufferPools = [...]bufferPool{{size: 32 << 10}, {size: bufferSize}, {size: maxEntrySize}, {size: streamBufferSize}}
+var bufferPools = [...]bufferPool{{size: 32 << 10}, {size: bufferSize}, {size: maxEntrySize + edgeBytes}, {size: streamBufferSize}}
 
 func findPool(size int64) *bufferPool {
 	index := 0
@@ -26,13 +30,13 @@ func findPool(size int64) *bufferPool {
 	return &bufferPools[index]
 }
 
-// acquireBuffer returns a buffer of at least size bytes, at most streamBufferSize, whose content is arbitrary.
+// acquireBuffer returns an aligned buffer of at least size bytes, at most streamBufferSize, whose content is arbitrary.
 func acquireBuffer(size int64) *[]byte {
 	pool := findPool(size)
 	if buffer, isReused := pool.Get().(*[]byte); isReused {
 		return buffer
 	}
-	return new(make([]byte, pool.size))
+	return new(vfs.NewAlignedBuffer(pool.size))
 }
 
 func releaseBuffer(buffer *[]byte) { findPool(int64(len(*buffer))).Put(buffer) }

@@ -55,14 +55,25 @@ func (d *disk) create(name string) (file vfs.File, err error) {
 	return file, err
 }
 
-func (d *disk) read(file vfs.File, buffer []byte, offset uint32, level checkLevel) error {
-	readAt := file.ReadAt
-	if level >= checkDevice {
-		readAt = file.ReadUncached
-	}
-	count, err := readAt(buffer, int64(offset))
+func (d *disk) read(file vfs.File, buffer []byte, offset uint32) error {
+	count, err := file.ReadAt(buffer, int64(offset))
 	d.readBytes.Add(int64(count))
 	return err
+}
+
+// readExtent returns the bytes of target within buffer, which has room for level.getReadExtent(target) and is aligned for a device read.
+func (d *disk) readExtent(file vfs.File, buffer []byte, target extent, level checkLevel) ([]byte, error) {
+	blocks := level.getReadExtent(target)
+	content := buffer[target.start-blocks.start:][:target.getLength()]
+	if level < checkDevice {
+		return content, d.read(file, content, target.start)
+	}
+	count, err := file.ReadUncached(buffer[:blocks.getLength()], int64(blocks.start))
+	if count < int(target.end-blocks.start) { // Otherwise the file may end within the last block.
+		return content, err
+	}
+	d.readBytes.Add(target.getLength())
+	return content, nil
 }
 
 func (d *disk) write(file vfs.File, content []byte, offset int64) error {

@@ -18,6 +18,11 @@ func (e extent) getWholeBlocks() extent {
 	return extent{uint32(vfs.RoundUp(int64(e.start))), uint32(vfs.RoundDown(int64(e.end)))}
 }
 
+// getEnclosingBlocks returns the smallest block-aligned extent that contains e.
+func (e extent) getEnclosingBlocks() extent {
+	return extent{uint32(vfs.RoundDown(int64(e.start))), uint32(vfs.RoundUp(int64(e.end)))}
+}
+
 // extentSet is ascending, non-empty extents that neither overlap nor touch. Only append modifies its receiver.
 type extentSet []extent
 

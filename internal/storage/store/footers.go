@@ -188,7 +188,7 @@ func (s *Store) copyFooters(output vfs.File, segments []*segment, previous *foot
 		if !footer.matchesFile(size) {
 			footer = cachedFooter{salt: current.salt, offset: vfs.RoundUp(int64(current.dataEnd))}
 			footer.content = make([]byte, size-footer.offset)
-			if s.readAt(current, footer.content, uint32(footer.offset), checkCRC) != nil {
+			if _, err := s.readAt(current, footer.content, extent{uint32(footer.offset), uint32(size)}, checkCRC); err != nil {
 				footer.content = nil
 			}
 		}

@@ -45,7 +45,7 @@ func (s *Store) readPartOfCopy(owner *segment, entry indexEntry, offset int, par
 			if end < int(entry.getSize()) { // Further parts are about to be requested, and can share this seek.
 				file.Prefetch(int64(fileOffset), int64(entry.getExtent().end-fileOffset))
 			}
-			return s.disk.read(file, blocks, fileOffset, checkCRC)
+			return s.disk.read(file, blocks, fileOffset)
 		})
 	}
 	if end-start == len(part) {

@@ -25,6 +25,14 @@ const (
 	checkHash
 )
 
+// getReadExtent returns what a read of target transfers.
+func (l checkLevel) getReadExtent(target extent) extent {
+	if l >= checkDevice {
+		return target.getEnclosingBlocks()
+	}
+	return target
+}
+
 // Get returns the checksum-verified bytes of key, which the caller owns, or an error wrapping ErrNotFound or ErrDamaged.
 // It reads a copy that is flagged as damaged again, from the device, and clears the flag if its SHA-256 is right.
 func (s *Store) Get(key record.Key) ([]byte, error) {
@@ -77,19 +85,27 @@ func (s *Store) isIndexed(entry indexEntry) bool {
 	return current != nil && current.getDiskOrder() == entry.getDiskOrder()
 }
 
-func (s *Store) readAt(owner *segment, buffer []byte, offset uint32, level checkLevel) error {
-	return s.files.useFile(owner, func(file vfs.File) error {
-		err := s.disk.read(file, buffer, offset, level)
+// readAt is disk.readExtent for the file of owner.
+func (s *Store) readAt(owner *segment, buffer []byte, target extent, level checkLevel) (content []byte, err error) {
+	err = s.files.useFile(owner, func(file vfs.File) error {
+		content, err = s.disk.readExtent(file, buffer, target, level)
 		if level >= checkPath {
 			_ = s.disk.fs.VerifyPath(owner.name) // The error is sticky.
 		}
 		return err
 	})
+	return content, err
 }
 
 func (s *Store) readCopy(owner *segment, entry indexEntry, level checkLevel) ([]byte, error) {
-	encoded := make([]byte, entry.getExtent().getLength())
-	if err := s.readAt(owner, encoded, entry.offset, level); err != nil {
+	var buffer []byte
+	if size := level.getReadExtent(entry.getExtent()).getLength(); level >= checkDevice {
+		buffer = vfs.NewAlignedBuffer(size)
+	} else {
+		buffer = make([]byte, size)
+	}
+	encoded, err := s.readAt(owner, buffer, entry.getExtent(), level)
+	if err != nil {
 		return nil, err
 	}
 	data := encoded[entryHeaderSize:]

@@ -79,7 +79,8 @@ type Store struct {
 	endsFile vfs.File
 	epochs   []logEpochID
 	throttle atomic.Pointer[func(bytes int, isCompaction bool)]
-	// streamMutex is held while a large batch fills a buffer.
+	// streamMutex is held while a large batch starts the reads of a buffer. directSlots has a permit for each of directQueueDepth.
+	directSlots                            *sched.Semaphore
 	streamMutex                            sched.Mutex
 	pendingRewriteBytes, pendingWriteBytes atomic.Int64
 	batchReadBytes                         atomic.Int64
@@ -142,6 +143,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		files:         &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
 		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
 		streamMutex:   sched.NewMutex(runtime),
+		directSlots:   sched.NewSemaphore(runtime, directQueueDepth),
 		tasks:         sched.NewTaskGroup(runtime, 5),
 		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
 		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/batchhash"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
 // VerifyBatch compares the SHA-256 of each stored copy of keys, as the device has it, with its key, and sets or clears its damage flag. It also checks
@@ -44,14 +45,19 @@ func (s *Store) isIntactInParts(owner *segment, entry indexEntry) (isIntact bool
 		var header [entryHeaderSize]byte
 		var checksum uint32
 		hash := sha256.New()
-		err := s.readAt(owner, header[:], entry.offset, checkDevice)
-		for offset, end := entry.offset+entryHeaderSize, entry.getExtent().end; offset < end && err == nil; offset += bufferSize {
-			part := buffer[:min(end-offset, bufferSize)]
-			err = s.readAt(owner, part, offset, checkDevice)
-			checksum = crc32.Update(checksum, crc32cTable, part)
+		for unread := entry.getExtent(); unread.getLength() > 0; {
+			end := min(int64(unread.end), vfs.RoundDown(int64(unread.start))+bufferSize)
+			part, err := s.readAt(owner, buffer, extent{unread.start, uint32(end)}, checkDevice)
+			if err != nil {
+				return
+			}
+			if unread.start == entry.offset {
+				part = part[copy(header[:], part):]
+			}
+			checksum, unread.start = crc32.Update(checksum, crc32cTable, part), uint32(end)
 			hash.Write(part)
 		}
-		isIntact = err == nil && owner.salt.isMatchingHeader(header[:], entry, checksum) && record.Key(hash.Sum(nil)) == entry.key
+		isIntact = owner.salt.isMatchingHeader(header[:], entry, checksum) && record.Key(hash.Sum(nil)) == entry.key
 	})
 	return isIntact
 }
