@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	timelineInterval = 2 * time.Second
+	timelineInterval   = 2 * time.Second
+	firstProofInterval = 100 * time.Millisecond
 	// seeksPerStoredUpload are for the record and for the filesystem's journal.
 	seeksPerStoredUpload = 2
 )
@@ -37,6 +38,7 @@ type arrival struct {
 // measureArrival starts the nodes under load, and reports on the time until the surplus that they cause is freed.
 func (t *testbed) measureArrival(ctx context.Context, event arrival) (*wave, error) {
 	var initialCounters []emulation.DiskCounters
+	var firstProofSeconds float64
 	measured := &wave{
 		oldNodes:    slices.DeleteFunc(slices.Clone(t.running), func(current *node) bool { return current == event.paused }),
 		memberCount: t.placed.ring.Len() + len(event.nodes),
@@ -71,6 +73,7 @@ func (t *testbed) measureArrival(ctx context.Context, event arrival) (*wave, err
 				err = sleep(ctx, time.Until(startedAt))
 			}
 			timeline.Go(func() { t.printTimeline(timelineContext, measured, event.nodes, startedAt) })
+			timeline.Go(func() { firstProofSeconds = measureFirstProof(timelineContext, measured, startedAt) })
 			if event.observe != nil {
 				timeline.Go(func() { event.observe(timelineContext) })
 			}
@@ -102,6 +105,10 @@ func (t *testbed) measureArrival(ctx context.Context, event arrival) (*wave, err
 		return nil, err
 	}
 	diskSeconds, linkSeconds := t.setup.computeRoofline(before, t.placed, event.held)
+	if firstProofSeconds > 0 && firstProofSeconds < measured.totalSeconds { // The roofline leaves this time out.
+		t.report.Add("first_proof_seconds", firstProofSeconds)
+		t.report.Add("freed_mb_per_second_after_first_proof", measured.activity.prunedBytes/1e6/(measured.totalSeconds-firstProofSeconds))
+	}
 	t.report.Add("disk_roofline_seconds", diskSeconds)
 	t.report.Add("link_roofline_seconds", linkSeconds)
 	t.report.AddHeadline("roofline_ratio", measured.totalSeconds/max(diskSeconds, linkSeconds))
@@ -119,6 +126,17 @@ func (t *testbed) impairPeers(ctx context.Context, event arrival, processAction,
 		defer t.addEntries(event.paused)
 	}
 	return errors.Join(t.changeMachines(ctx, diskAction, event.slow), t.changeMachines(ctx, processAction, event.paused))
+}
+
+// measureFirstProof returns the seconds from startedAt until an old node has read for a proof, or 0 if ctx ends first.
+func measureFirstProof(ctx context.Context, measured *wave, startedAt time.Time) float64 {
+	for sleep(ctx, firstProofInterval) == nil {
+		statuses, err := getStatuses(ctx, measured.oldNodes)
+		if err == nil && sumActivity(measured.initialStatuses, statuses).provedBytes > 0 {
+			return time.Since(startedAt).Seconds()
+		}
+	}
+	return 0
 }
 
 // printTimeline prints the progress of an arrival until ctx is done. Nodes that do not answer count as zero.

@@ -126,6 +126,9 @@ func (d *disk) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int
 	done := d.model.submitRequest(offset, len(data), true)
 	size, err := d.image.WriteAt(data, offset)
 	<-done
+	if errors.Is(err, os.ErrClosed) { // A detached filesystem writes until its last user has gone.
+		return uint32(len(data)), fs.OK
+	}
 	return uint32(size), fs.ToErrno(err)
 }
 
