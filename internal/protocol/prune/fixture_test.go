@@ -80,6 +80,11 @@ func (s *modeledStore) ReadChunks(keys []record.Key, visit func(indexes []int, c
 	}
 }
 
+// ReadCachedChunks models a store that is far larger than the page cache.
+func (s *modeledStore) ReadCachedChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
+	s.ReadChunks(keys, visit)
+}
+
 type testNode struct {
 	*Service
 	position     placement.Position

@@ -100,13 +100,24 @@ func (s *Service) measureRecords(keys []record.Key) int {
 // readDigests runs job, which reads every byte of each of keys that the store holds intact. It returns false if the job was stopped.
 // With shouldVerifyHashes it also flags, and leaves out, the copies whose SHA-256 is not their key.
 func (s *Service) readDigests(job *readJob, keys []record.Key, shouldVerifyHashes bool) (held proof.Bitmap, digests []proof.Digest, isFinished bool) {
+	result := newDigestSet(job.nonce, keys)
+	if job.isProof && !shouldVerifyHashes {
+		s.sharedReads.addChallenge(result)
+		defer s.sharedReads.removeChallenge(result)
+	}
 	isFinished = s.queue.run(job, func(addProgress func(int) bool) {
-		if job.isProof {
-			s.Guard.CancelAudits(keys...)
+		s.sharedReads.removeChallenge(result)
+		keys, resultIndexes := result.listUnread()
+		if len(keys) == 0 {
+			return
 		}
-		held, digests = proof.NewBitmap(len(keys)), make([]proof.Digest, len(keys))
+		// A pruner's own digests only verify proofs, so they need not come from the device.
+		readChunks, recipients := s.Store.ReadCachedChunks, []*digestSet(nil)
+		if job.isProof {
+			readChunks, recipients = s.Store.ReadChunks, s.sharedReads.beginRead(s.Guard, keys)
+		}
 		hasher, readStart := batchhash.NewHMAC(job.nonce), s.Runtime.Now()
-		s.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) bool {
+		readChunks(keys, func(indexes []int, contents [][]byte) bool {
 			byteCount, readEnd := 0, s.Runtime.Now()
 			for position, digest := range hasher.ComputeSums(contents) {
 				index, data := indexes[position], contents[position]
@@ -114,8 +125,10 @@ func (s *Service) readDigests(job *readJob, keys []record.Key, shouldVerifyHashe
 					s.Store.VerifyBatch(keys[index : index+1])
 					continue
 				}
-				held.Set(index)
-				digests[index] = digest
+				result.setDigest(resultIndexes[index], digest)
+			}
+			for _, recipient := range recipients {
+				s.sharedReads.shareRecords(recipient, keys, indexes, contents)
 			}
 			if job.isProof {
 				s.provedBytes.Add(int64(byteCount))
@@ -126,7 +139,7 @@ func (s *Service) readDigests(job *readJob, keys []record.Key, shouldVerifyHashe
 			return shouldContinue
 		})
 	})
-	return held, digests, isFinished
+	return result.held, result.digests, isFinished
 }
 
 // isFetching reports whether the node is about to fetch keys by itself. In a deferred cell it is not, until a push or the deadline starts the copy.

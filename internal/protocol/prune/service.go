@@ -47,6 +47,7 @@ type recordStore interface {
 	AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry
 	CountRange(bounds record.Range) (count, bytes int64)
 	ReadBatch(keys []record.Key, visit func(index int, data []byte))
+	ReadCachedChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool)
 	ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool)
 	VerifyBatch(keys []record.Key)
 	BeginDiskCheck() store.DiskCheck
@@ -82,9 +83,10 @@ type Config struct {
 // Service is one node's pruner and prover.
 type Service struct {
 	Config
-	queue    readQueue
-	probes   probeSchedule
-	prepared preparedAudits
+	queue       readQueue
+	probes      probeSchedule
+	prepared    preparedAudits
+	sharedReads sharedReads
 
 	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
 

@@ -65,7 +65,7 @@ type batchReader struct {
 // It skips absent and damaged records, and fails the store if a restart would not find a file that it has read.
 // data is valid only during visit, which may block and may call the store.
 func (s *Store) ReadBatch(keys []record.Key, visit func(index int, data []byte)) {
-	s.readChunks(keys, checkPath, visitEach(visit))
+	s.ReadCachedChunks(keys, visitEach(visit))
 }
 
 func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
@@ -82,6 +82,11 @@ func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
 // take turns at the disk by whole buffers, and sorting and merging wait for them.
 func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
 	s.readChunks(keys, checkDevice, visit)
+}
+
+// ReadCachedChunks is ReadChunks through the page cache. Its bytes are no evidence that the device has them.
+func (s *Store) ReadCachedChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
+	s.readChunks(keys, checkPath, visit)
 }
 
 func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(indexes []int, contents [][]byte) bool) {
