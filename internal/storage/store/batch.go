@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
@@ -16,7 +15,7 @@ const (
 	maxReadGap = 256 << 10
 	// minVisitCount is the number of records that keeps 16 hash lanes busy.
 	minVisitCount = 64
-	// A batch of up to maxUnstreamedBytes whose records average under minStreamedRecordSize is usually cached,
+	// A cached read of up to maxUnstreamedBytes whose records average under minStreamedRecordSize usually needs no disk,
 	// and large buffers would cost it more processor time than they save.
 	minStreamedRecordSize = 16 << 10
 	maxUnstreamedBytes    = 64 << 20
@@ -41,8 +40,8 @@ type span struct {
 type chunk struct {
 	spans  []span
 	buffer *[]byte
-	// reads has the tasks that fill the buffer of a large batch.
-	reads *sched.TaskGroup
+	// direct is set for a large batch that bypasses the page cache.
+	direct *directReads
 }
 
 func (c chunk) release() { releaseBuffer(c.buffer) }
@@ -56,6 +55,8 @@ type batchReader struct {
 	// unread ascends by disk order.
 	unread []batchItem
 	ahead  readahead
+	// lastSpan is the end of the latest chunk of direct reads.
+	lastSpan span
 	// indexes and contents are the arguments of the next visit.
 	indexes  []int
 	contents [][]byte
@@ -103,7 +104,7 @@ func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(index
 	}
 	unstreamedBytes := int64(maxUnstreamedBytes)
 	if level >= checkDevice {
-		unstreamedBytes = streamBufferSize
+		unstreamedBytes = 0
 	}
 	if totalBytes <= max(2*bufferSize, min(int64(len(reader.unread))*minStreamedRecordSize, unstreamedBytes)) {
 		reader.visitAll(visit)
@@ -160,7 +161,7 @@ func takeSpan(items []batchItem, maxBytes int64) span {
 func (r *batchReader) planChunk(maxBytes int64) (planned chunk) {
 	byteCount, maxSpanBytes, paddingBytes := int64(0), int64(bufferSize), int64(0)
 	if r.level >= checkDevice {
-		maxSpanBytes, paddingBytes = prefetchSpanBytes, edgeBytes
+		maxSpanBytes, paddingBytes = maxBytes, edgeBytes
 	}
 	for len(r.unread) > 0 {
 		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount-paddingBytes))

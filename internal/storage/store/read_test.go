@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -74,6 +76,71 @@ func TestLargeBatchesTakeTurnsByWholeBuffers(t *testing.T) {
 		})
 		if readBytes = f.GetStats().ReadBytes - readBytes; visitCount != 1 || readBytes <= streamBufferSize || readBytes > 2*streamBufferSize {
 			t.Errorf("a stopped batch had %d visits and read %d bytes, expected 1 visit and two buffers", visitCount, readBytes)
+		}
+	})
+}
+
+// recordingFS records the direct reads of its files, each of which takes 10 ms.
+type recordingFS struct {
+	vfs.FS
+	runtime                       sched.Runtime
+	reads                         []extent
+	runningCount, overlappedCount int
+}
+
+type recordingFile struct {
+	vfs.File
+	fs *recordingFS
+}
+
+func (r *recordingFS) Open(name string) (vfs.File, error) {
+	file, err := r.FS.Open(name)
+	return recordingFile{file, r}, err
+}
+
+func (f recordingFile) ReadUncached(buffer []byte, offset int64) (int, error) {
+	f.fs.reads = append(f.fs.reads, extent{uint32(offset), uint32(offset) + uint32(len(buffer))})
+	f.fs.overlappedCount += f.fs.runningCount
+	f.fs.runningCount++
+	sched.Sleep(f.fs.runtime, 10*time.Millisecond)
+	f.fs.runningCount--
+	return f.File.ReadUncached(buffer, offset)
+}
+
+func TestDirectReadsAreConsecutiveAndQueued(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: maxSegmentBytes}, 1<<30, func(f *fixture) {
+		records := sortRecords(makeEqualRecords(1, 150, 200_000))
+		f.check(errors.Join(f.Put(quota.PriorityRepair, records), f.Close()))
+		recorder := &recordingFS{FS: f.fs, runtime: f.process}
+		opened, err := Open(f.process, recorder, f.account, f.options)
+		f.check(err)
+		visitCount := 0
+		opened.ReadChunks(getKeys(records), visitEach(func(int, []byte) { visitCount++ }))
+		for index, read := range recorder.reads[1:] {
+			if previous := recorder.reads[index]; read.start != previous.end {
+				t.Errorf("the read of %v follows that of %v, expected consecutive blocks", read, previous)
+			}
+		}
+		if visitCount != len(records) || recorder.overlappedCount != len(recorder.reads)-1 {
+			t.Errorf("%d visits, and %d of %d reads began during another, expected %d and all but the first",
+				visitCount, recorder.overlappedCount, len(recorder.reads), len(records))
+		}
+	})
+}
+
+// The pooled buffers still hold the bytes of the previous batch, which must not pass for a read.
+func TestUnreadableBlockBetweenChunksIsNotProved(t *testing.T) {
+	const entrySize = entryHeaderSize + 200_000
+	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: maxSegmentBytes}, 1<<30, func(f *fixture) {
+		records := sortRecords(makeEqualRecords(1, 60, entrySize-entryHeaderSize))
+		f.check(f.Put(quota.PriorityRepair, records))
+		for _, expected := range []int{len(records), len(records) - 2} {
+			visitCount := 0
+			f.ReadChunks(getKeys(records), visitEach(func(int, []byte) { visitCount++ }))
+			if visitCount != expected {
+				t.Errorf("ReadChunks visited %d records, expected %d", visitCount, expected)
+			}
+			f.fs.SetBlockUnreadable(f.listSegments()[0], streamBufferSize/entrySize*entrySize, true)
 		}
 	})
 }

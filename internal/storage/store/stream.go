@@ -1,6 +1,11 @@
 package store
 
-import "github.com/fenwick-commons/fenwick/internal/platform/sched"
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
 
 const (
 	// streamBufferCount lets a large batch fill one buffer while it visits another.
@@ -8,6 +13,8 @@ const (
 	// directQueueDepth is the number of direct reads of large batches in progress. With a second one the disk's queue never runs
 	// empty, so the head stays on its track. See journal/decisions/direct-reads.md.
 	directQueueDepth = 2
+	// submissionDelay lets a direct read reach the disk before the next one, which could otherwise overtake it.
+	submissionDelay = time.Millisecond
 )
 
 // streamAll is visitAll with buffers of streamBufferSize, which another task fills ahead.
@@ -28,12 +35,15 @@ func (r *batchReader) streamAll(visit func(indexes []int, contents [][]byte) boo
 	for range streamBufferCount {
 		requests.Push(true)
 	}
+	var lastBlock []byte
 	for shouldContinue := true; ; {
 		current, _ := started.Pop(sched.Forever)
 		if current.buffer == nil {
 			return
 		}
-		current.reads.Wait()
+		if current.direct != nil {
+			lastBlock = current.direct.finish(current.spans, lastBlock)
+		}
 		shouldContinue = shouldContinue && r.visitChunk(current, visit)
 		current.release()
 		requests.Push(shouldContinue)
@@ -45,22 +55,22 @@ func (r *batchReader) startChunk() chunk {
 	r.streamMutex.Lock()
 	defer r.streamMutex.Unlock()
 	next := r.planChunk(streamBufferSize)
-	next.reads = sched.NewTaskGroup(r.runtime, len(next.spans))
 	if r.level < checkDevice {
 		r.readSpans(next.spans)
 		return next
 	}
-	for remaining := next.spans; len(remaining) > 0; {
-		spans := takeLeadingSpans(remaining, prefetchSpanBytes/2)
-		remaining = remaining[len(spans):]
+	next.direct = planDirectReads(next.spans, r.lastSpan)
+	next.direct.tasks, r.lastSpan = sched.NewTaskGroup(r.runtime, len(next.direct.reads)), next.spans[len(next.spans)-1]
+	for remaining := next.direct.reads; len(remaining) > 0; {
+		reads, finished := takeLeadingSpans(remaining, prefetchSpanBytes/2), r.runtime.NewSignal()
+		remaining = remaining[len(reads):]
 		r.directSlots.Acquire()
-		isRunning := r.runtime.NewSignal()
-		next.reads.Go(func() {
-			defer r.directSlots.Release()
-			isRunning.Notify()
-			r.readSpans(spans)
+		next.direct.tasks.Go(func() {
+			r.readSpans(reads)
+			r.directSlots.Release()
+			finished.Notify()
 		})
-		isRunning.Wait(sched.Forever) // The scheduler would otherwise run the later read first.
+		finished.Wait(submissionDelay)
 	}
 	return next
 }
@@ -72,4 +82,55 @@ func takeLeadingSpans(spans []span, minBytes int64) []span {
 		minBytes -= spans[count].getLength()
 	}
 	return spans[:count]
+}
+
+// directReads fills the spans of a chunk. No two reads of a batch share a block, for which the head would have to return.
+type directReads struct {
+	// reads are parts of the spans that start at a block. spanIndexes is parallel to reads.
+	reads       []span
+	spanIndexes []int
+	// sharesFirstBlock reports that no read covers the first block, because it is the last one of the previous chunk.
+	sharesFirstBlock bool
+	tasks            *sched.TaskGroup
+}
+
+// planDirectReads divides spans, which follow previous, into reads of at most prefetchSpanBytes.
+func planDirectReads(spans []span, previous span) *directReads {
+	isSameFile := len(previous.items) > 0 && previous.items[0].owner == spans[0].items[0].owner
+	plan := &directReads{sharesFirstBlock: isSameFile && previous.getEnclosingBlocks().end == spans[0].getEnclosingBlocks().start+vfs.BlockSize}
+	for index, whole := range spans {
+		unread, buffer := extent{whole.getEnclosingBlocks().start, whole.end}, whole.content
+		if index == 0 && plan.sharesFirstBlock {
+			unread.start, buffer = unread.start+vfs.BlockSize, buffer[vfs.BlockSize:]
+		}
+		for unread.getLength() > 0 {
+			length := min(unread.getLength(), prefetchSpanBytes)
+			read := span{extent: extent{unread.start, unread.start + uint32(length)}, items: whole.items, content: buffer}
+			plan.reads, plan.spanIndexes = append(plan.reads, read), append(plan.spanIndexes, index)
+			unread.start, buffer = read.end, buffer[length:]
+		}
+	}
+	return plan
+}
+
+// finish waits for the reads, and sets the content and isRead of spans. previousBlock is its result for the previous chunk:
+// a copy of the last block, which is empty if that is unreadable.
+func (d *directReads) finish(spans []span, previousBlock []byte) (lastBlock []byte) {
+	d.tasks.Wait()
+	for index := range spans {
+		spans[index].isRead = true
+	}
+	if d.sharesFirstBlock {
+		spans[0].isRead = copy(spans[0].content, previousBlock) == vfs.BlockSize
+	}
+	for position, index := range d.spanIndexes {
+		spans[index].isRead = spans[index].isRead && d.reads[position].isRead
+	}
+	if last := spans[len(spans)-1]; last.isRead {
+		lastBlock = append(previousBlock[:0], last.content[len(last.content)-vfs.BlockSize:]...)
+	}
+	for index, whole := range spans {
+		spans[index].content = whole.content[whole.start%vfs.BlockSize:][:whole.getLength()]
+	}
+	return lastBlock
 }

@@ -1,0 +1,87 @@
+package emulation
+
+import (
+	"crypto/rand"
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store"
+)
+
+func drawRecords(count int) (records []record.Record) {
+	for range count {
+		data := make([]byte, 200_000)
+		rand.Read(data)
+		records = append(records, record.New(data))
+	}
+	slices.SortFunc(records, func(a, b record.Record) int { return a.Key.Compare(b.Key) })
+	return records
+}
+
+// BenchmarkProofsOnHardDisk reads 400 MB in challenges of 40 MB, alone and beside the uploads of the target's load.
+func BenchmarkProofsOnHardDisk(b *testing.B) {
+	requireNoError := func(err error) {
+		if b.Helper(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	device, err := mountDisk(filepath.Join(b.TempDir(), "disk"), 4<<30)
+	if err != nil {
+		b.Skip(err)
+	}
+	filesystem, err := vfs.NewOS(device.mountPoint)
+	requireNoError(err)
+	filesystem.MeasureCapabilities()
+	account, err := quota.Open(filesystem, 2<<30)
+	requireNoError(err)
+	opened, err := store.Open(sched.System{}, filesystem, account, store.Options{ArrivalOrder: true})
+	requireNoError(err)
+	defer func() { requireNoError(errors.Join(opened.Close(), filesystem.Close(), device.unmount())) }()
+	var keys []record.Key
+	records := drawRecords(2000)
+	for _, stored := range records {
+		keys = append(keys, stored.Key)
+	}
+	requireNoError(opened.Put(quota.PriorityRepair, records))
+	device.model.setLimits(DiskLimits{SeeksPerSecond: 150, BytesPerSecond: 150e6})
+
+	readProofs := func(b *testing.B) {
+		_, initial := device.model.getState()
+		b.SetBytes(opened.GetStats().RecordBytes)
+		for b.Loop() {
+			for challenged := range slices.Chunk(keys, 200) {
+				opened.ReadChunks(challenged, func(_ []int, contents [][]byte) bool {
+					for _, data := range contents {
+						record.ComputeKey(data)
+					}
+					return true
+				})
+			}
+		}
+		_, final := device.model.getState()
+		work := final.Add(initial, -1)
+		b.ReportMetric(float64(work.ReadBytes)/1e6/float64(work.ReadSeekCount), "MB/seek")
+	}
+	b.Run("idle", readProofs)
+	var uploader sync.WaitGroup
+	var isStopping atomic.Bool
+	uploader.Go(func() {
+		for ; !isStopping.Load(); time.Sleep(350 * time.Millisecond) {
+			if err := opened.Put(quota.PriorityClient, drawRecords(1)); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+	b.Run("uploads", readProofs)
+	isStopping.Store(true)
+	uploader.Wait()
+}
