@@ -18,7 +18,7 @@ func init() {
 				}
 			}
 			if !isFinished {`},
-			{"protocol/prune/prover.go", "digests[index] = digest\n", "_, digests[index] = digest, proof.NewDigester(job.nonce).Compute(keys[index][:])\n"},
+			{"protocol/prune/prover.go", "result.setDigest(", "digest = proof.NewDigester(job.nonce).Compute(keys[index][:])\nresult.setDigest("},
 		}},
 		{"no exclusion rule", detectByCheck(sim.CheckExclusion, "flapping member"), []edit{
 			{"protocol/prune/guard.go", "entry.canceled.Set(index)", "_ = index"},
@@ -44,7 +44,7 @@ func init() {
 			{"protocol/prune/commit.go", " && !c.retained.Contains(c.keys[index])", ""},
 		}},
 		{"proof cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a proof"), []edit{
-			{"protocol/prune/prover.go", "s.Guard.CancelAudits(keys...)", ""},
+			{"protocol/prune/sharedreads.go", "guard.CancelAudits(keys...)", ""},
 		}},
 		{"receipt cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a receipt"), []edit{
 			{"protocol/replication/write.go", "s.CancelAudits(header.Key)", ""},

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 
 // hardware holds the limits of this machine, each the best of several attempts so that no roofline is flattering.
 type hardware struct {
-	diskBytesPerSecond float64
+	diskBytesPerSecond, directReadBytesPerSecond float64
 	// freedBytesPerSecond is the rate at which unlinks return written blocks, which includes a discard on some filesystems.
 	freedBytesPerSecond float64
 	// hashBytesPerSecond is HMAC-SHA256 over 4 KiB messages on one core.
@@ -40,18 +42,20 @@ func (s *session) measureHardware() (limits hardware, err error) {
 	s.printProgress("measuring disk bandwidth, hash rate and TLS rate")
 	probeBytes := int(s.options.ProbeBytes)
 	for _, writerCount := range []int{4, 16, 48} {
-		diskRate, freeRate, diskError := measureDiskRates(s.directory, writerCount, probeBytes)
+		diskRate, readRate, freeRate, diskError := measureDiskRates(s.directory, writerCount, probeBytes)
 		transportRate, transportError := measureTransportRate(probeBytes / 8)
 		if err := errors.Join(diskError, transportError); err != nil {
 			return limits, err
 		}
 		limits.diskBytesPerSecond = max(limits.diskBytesPerSecond, diskRate)
+		limits.directReadBytesPerSecond = max(limits.directReadBytesPerSecond, readRate)
 		limits.freedBytesPerSecond = max(limits.freedBytesPerSecond, freeRate)
 		limits.transportBytesPerSecond = max(limits.transportBytesPerSecond, transportRate)
 		limits.hashBytesPerSecond = max(limits.hashBytesPerSecond, measureHashRate(probeBytes/8))
 	}
 	s.report.Add("core_count", float64(runtime.NumCPU()))
 	s.report.Add("disk_write_mb_per_second", limits.diskBytesPerSecond/1e6)
+	s.report.Add("disk_read_mb_per_second", limits.directReadBytesPerSecond/1e6)
 	s.report.Add("disk_free_mb_per_second", limits.freedBytesPerSecond/1e6)
 	s.report.Add("hash_mb_per_cpu_second", limits.hashBytesPerSecond/1e6)
 	s.report.Add("transport_mb_per_cpu_second", limits.transportBytesPerSecond/1e6)
@@ -59,18 +63,19 @@ func (s *session) measureHardware() (limits hardware, err error) {
 }
 
 // computeReclaimSeconds returns the two lower bounds on a wave's duration. Each byte handed off is sent, hashed and
-// written once, and each byte freed is hashed hashesPerDeletion times. The foreground load is assumed to be free.
-func (h hardware) computeReclaimSeconds(handoffBytes, freedBytes float64) (diskSeconds, cpuSeconds float64) {
+// written once, and each byte freed is hashed hashesPerDeletion times. A quorum reads each of distinctBytes from the device,
+// once for all its pruners. The foreground load is assumed to be free.
+func (h hardware) computeReclaimSeconds(handoffBytes, freedBytes, distinctBytes float64) (diskSeconds, cpuSeconds float64) {
 	cpuSeconds = (handoffBytes+hashesPerDeletion*freedBytes)/h.hashBytesPerSecond + handoffBytes/h.transportBytesPerSecond
-	return handoffBytes / h.diskBytesPerSecond, cpuSeconds / float64(runtime.NumCPU())
+	return handoffBytes/h.diskBytesPerSecond + quorum.Proof*distinctBytes/h.directReadBytesPerSecond, cpuSeconds / float64(runtime.NumCPU())
 }
 
 // measureDiskRates appends about totalBytes to writerCount new files at once, with an fsync after every 8 MiB of each.
-// It then unlinks them at once.
-func measureDiskRates(parentDirectory string, writerCount, totalBytes int) (writeRate, freeRate float64, err error) {
+// It then reads them from the device, and unlinks them at once.
+func measureDiskRates(parentDirectory string, writerCount, totalBytes int) (writeRate, readRate, freeRate float64, err error) {
 	directory, err := os.MkdirTemp(parentDirectory, "probe-")
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	defer os.RemoveAll(directory)
 	chunk := make([]byte, probeChunkBytes)
@@ -94,14 +99,19 @@ func measureDiskRates(parentDirectory string, writerCount, totalBytes int) (writ
 		})
 	}
 	if err := writers.Wait(); err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	writtenBytes, writtenAt := float64(writerCount*chunkCount*len(chunk)), time.Now()
+	readRate, err = measureDirectReadRate(directory, writerCount, chunkCount*len(chunk))
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	readAt := time.Now()
 	for writerIndex := range writerCount {
 		writers.Go(func() error { return os.Remove(filepath.Join(directory, strconv.Itoa(writerIndex))) })
 	}
 	err = writers.Wait()
-	return writtenBytes / writtenAt.Sub(start).Seconds(), writtenBytes / time.Since(writtenAt).Seconds(), err
+	return writtenBytes / writtenAt.Sub(start).Seconds(), readRate, writtenBytes / time.Since(readAt).Seconds(), err
 }
 
 func measureHashRate(totalBytes int) float64 {

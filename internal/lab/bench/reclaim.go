@@ -83,6 +83,8 @@ func (r Reclaim) run(ctx context.Context, s *session) error {
 type localWave struct {
 	wave
 	handoffBytes, surplusBytes float64
+	// distinctSurplusBytes counts each record once, however many nodes prune it.
+	distinctSurplusBytes float64
 }
 
 // measureWave pauses the nodes of blocked, measures the load by itself, and then under the same load adds the newcomers.
@@ -134,6 +136,15 @@ func (w *localWave) computeLeastWork(oldHolders, newcomers []placement.Holder, b
 	for _, old := range w.oldNodes {
 		w.surplusBytes += float64(before.sumBytes(old.position) - after.sumBytes(old.position))
 	}
+	isSurplus := make([]bool, len(before.entries))
+	for _, old := range w.oldNodes {
+		for _, index := range before.indexes[old.position] {
+			if _, isKept := slices.BinarySearch(after.indexes[old.position], index); !isKept && !isSurplus[index] {
+				isSurplus[index] = true
+				w.distinctSurplusBytes += float64(before.entries[index].Size)
+			}
+		}
+	}
 }
 
 // reportRoofline does nothing if the wave did not complete. The nodes must have stopped.
@@ -145,7 +156,9 @@ func (s *session) reportRoofline(ctx context.Context, measured *localWave) error
 	if err != nil {
 		return err
 	}
-	diskSeconds, cpuSeconds := limits.computeReclaimSeconds(measured.handoffBytes, measured.surplusBytes)
+	diskSeconds, cpuSeconds := limits.computeReclaimSeconds(measured.handoffBytes, measured.surplusBytes, measured.distinctSurplusBytes)
+	s.report.Add("required_proof_read_mb", quorum.Proof*measured.distinctSurplusBytes/1e6)
+	s.report.AddHeadline("proof_bytes_read_per_byte_freed", measured.activity.provedBytes/measured.activity.prunedBytes)
 	s.report.Add("required_handoff_mb", measured.handoffBytes/1e6)
 	s.report.Add("disk_roofline_seconds", diskSeconds)
 	s.report.Add("disk_free_seconds", measured.surplusBytes/limits.freedBytesPerSecond) // The roofline leaves this out.

@@ -74,3 +74,7 @@ func (f osFile) ReadUncached(buffer []byte, offset int64) (int, error) {
 // DisableReadahead and Prefetch leave readahead to macOS, where no alternative has been measured.
 func (osFile) DisableReadahead()   {}
 func (osFile) Prefetch(_, _ int64) {}
+
+// mapHugePages returns nil, because macOS has no transparent huge pages.
+func mapHugePages(int) []byte { return nil }
+func unmapPages([]byte)       {}

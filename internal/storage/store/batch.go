@@ -38,20 +38,20 @@ type span struct {
 
 // chunk is the spans that share a buffer.
 type chunk struct {
-	spans  []span
-	buffer *[]byte
+	spans []span
+	// release returns the buffer.
+	release func()
 	// direct is set for a large batch that bypasses the page cache.
 	direct *directReads
 }
-
-func (c chunk) release() { releaseBuffer(c.buffer) }
 
 // batchReader reads the stored ones of keys in disk order.
 type batchReader struct {
 	*Store
 	keys []record.Key
 	// level is checkPath or checkDevice.
-	level checkLevel
+	level   checkLevel
+	isProof bool
 	// unread ascends by disk order.
 	unread []batchItem
 	ahead  readahead
@@ -92,6 +92,7 @@ func (s *Store) ReadCachedChunks(keys []record.Key, visit func(indexes []int, co
 
 func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(indexes []int, contents [][]byte) bool) {
 	reader := s.newBatchReader(keys, level)
+	reader.isProof = level >= checkDevice
 	var totalBytes int64
 	for _, item := range reader.unread {
 		totalBytes += item.getExtent().getLength()
@@ -172,8 +173,8 @@ func (r *batchReader) planChunk(maxBytes int64) (planned chunk) {
 		planned.spans, r.unread, byteCount = append(planned.spans, next), r.unread[len(next.items):], byteCount+readBytes
 		r.batchReadBytes.Add(next.getLength())
 	}
-	planned.buffer = acquireBuffer(byteCount)
-	remaining := *planned.buffer
+	var remaining []byte
+	remaining, planned.release = acquireChunkBuffer(byteCount, r.isProof)
 	for index := range planned.spans {
 		covered := &planned.spans[index]
 		readBytes := r.level.getReadExtent(covered.extent).getLength()

@@ -47,3 +47,18 @@ func useBuffer(size int64, use func(buffer []byte)) {
 	use((*buffer)[:size:size])
 	releaseBuffer(buffer)
 }
+
+// minHugeBufferBytes is the smallest read for which a huge page is faster.
+const minHugeBufferBytes = 64 << 10
+
+// acquireChunkBuffer is acquireBuffer, with huge pages if those are allowed and worth their memory.
+func acquireChunkBuffer(size int64, mayUseHugePages bool) (buffer []byte, release func()) {
+	if mayUseHugePages && size >= minHugeBufferBytes && size <= vfs.HugeBufferBytes {
+		buffer, release = vfs.AcquireHugeBuffer()
+	}
+	if buffer != nil {
+		return buffer, release
+	}
+	pooled := acquireBuffer(size)
+	return *pooled, func() { releaseBuffer(pooled) }
+}

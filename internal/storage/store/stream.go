@@ -38,7 +38,7 @@ func (r *batchReader) streamAll(visit func(indexes []int, contents [][]byte) boo
 	var lastBlock []byte
 	for shouldContinue := true; ; {
 		current, _ := started.Pop(sched.Forever)
-		if current.buffer == nil {
+		if len(current.spans) == 0 {
 			return
 		}
 		if current.direct != nil {

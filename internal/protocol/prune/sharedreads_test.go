@@ -1,0 +1,76 @@
+package prune
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+func TestReadServesOnlyEarlierChallenges(t *testing.T) {
+	// A record takes 32 ms to read. The first job of each case keeps the disk busy for 128 ms.
+	type arrival struct {
+		delay           time.Duration
+		start, end      int
+		isOwnDigestRead bool
+	}
+	for name, testCase := range map[string]struct {
+		arrivals          []arrival
+		expectedReadCount int
+	}{
+		"equal keys":                 {[]arrival{{0, 4, 8, false}, {0, 4, 8, false}, {0, 4, 8, false}}, 4},
+		"overlapping keys":           {[]arrival{{0, 4, 9, false}, {0, 6, 12, false}}, 8},
+		"challenge during the read":  {[]arrival{{0, 4, 8, false}, {140 * time.Millisecond, 4, 8, false}}, 8},
+		"own digests serve no proof": {[]arrival{{0, 4, 8, true}, {0, 4, 8, false}}, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, 1, 8, 1)
+			n.addCellSurplus(12)
+			prover, allKeys, finishedCount := n.nodes[0], slices.SortedFunc(maps.Keys(n.surplus), record.Key.Compare), 0
+			for index, current := range append([]arrival{{0, 0, 4, false}}, testCase.arrivals...) {
+				n.scheduler.RunFor(current.delay + time.Millisecond)
+				prover.process.Go(func() {
+					keys, nonce := allKeys[current.start:current.end], proof.Nonce{byte(index)}
+					request := readRequest{peer: placement.Position{byte(index)}, nonce: nonce, byteCount: len(keys) * modeledRecordSize, isProof: !current.isOwnDigestRead}
+					held, digests, _ := prover.readDigests(prover.queue.enqueueLocal(request), keys, false)
+					for keyIndex, key := range keys {
+						if !held.Get(keyIndex) || digests[keyIndex] != proof.NewDigester(nonce).Compute(prover.offerable[key].Data) {
+							t.Errorf("job %d has a wrong digest, or none, at index %d", index, keyIndex)
+						}
+					}
+					finishedCount++
+				})
+			}
+			n.scheduler.RunFor(5 * time.Second)
+			if readCount := prover.disk.readCount - 4; readCount != testCase.expectedReadCount || finishedCount != 1+len(testCase.arrivals) {
+				t.Errorf("%d jobs finished after %d reads, expected all after %d", finishedCount, readCount, testCase.expectedReadCount)
+			}
+		})
+	}
+}
+
+// cacheOnlyStore has every record in the page cache, and none on the device.
+type cacheOnlyStore struct{ *modeledStore }
+
+func (cacheOnlyStore) ReadChunks([]record.Key, func([]int, [][]byte) bool) {}
+
+func TestOnlyOwnDigestsUseThePageCache(t *testing.T) {
+	n := startTestNetwork(t, 1, 8, 1)
+	n.addCellSurplus(1)
+	prover, keys := n.nodes[0], slices.Collect(maps.Keys(n.surplus))
+	prover.Store = cacheOnlyStore{prover.disk}
+	for _, isProof := range []bool{false, true} {
+		var held proof.Bitmap
+		prover.process.Go(func() {
+			held, _, _ = prover.readDigests(prover.queue.enqueueLocal(readRequest{isProof: isProof}), keys, false)
+		})
+		n.scheduler.RunFor(time.Second)
+		if held.Get(0) == isProof {
+			t.Errorf("isProof = %t: the cached record is held: %t, expected %t", isProof, held.Get(0), !isProof)
+		}
+	}
+}
