@@ -14,6 +14,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Placement and hand-off
 
 - [Placement](decisions/placement.md)
+- [Invitations and registrars](decisions/invitations.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Many rings per node](decisions/rings.md)
 - [Starting a whole network on many rings](decisions/ring-catch-up.md)

@@ -42,6 +42,8 @@ func addAuthorityFlags(command *cobra.Command) *authorityFlags {
 	return flags
 }
 
+var errNoArgument = errors.New("given as an argument or in --file")
+
 // collectArguments returns arguments followed by the lines of --file. name describes one of them in the error.
 func (f *authorityFlags) collectArguments(name string, arguments []string) ([]string, error) {
 	if f.argumentFile != "" {
@@ -52,7 +54,7 @@ func (f *authorityFlags) collectArguments(name string, arguments []string) ([]st
 		arguments = append(arguments, lines...)
 	}
 	if len(arguments) == 0 {
-		return nil, fmt.Errorf("no %s given as an argument or in --file", name)
+		return nil, fmt.Errorf("no %s %w", name, errNoArgument)
 	}
 	return arguments, nil
 }
@@ -192,10 +194,11 @@ func newRevokeCommand() *cobra.Command {
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
 	isLost := command.Flags().Bool("accept-loss", false, "declare the members' disks lost: records that only they have become \"not found\"")
 	isStolen := command.Flags().Bool("stolen", false, "declare the keys stolen: no member accepts records from them, and they never count as handed over")
+	admittedBy := addAdmittedByFlags(command)
 	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
-		if err != nil {
+		if err != nil && (admittedBy.registrar == "" || !errors.Is(err, errNoArgument)) {
 			return err
 		}
 		issuer, err := authority.Open(flags.directory)
@@ -218,12 +221,21 @@ func newRevokeCommand() *cobra.Command {
 		}
 		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
-		revocations, err := issuer.Revoke(arguments, identity.SelectRevocationKind(*isLost, *isStolen))
+		statement, admitted, err := admittedBy.planRevocation(issuer)
+		if err != nil {
+			return err
+		}
+		revocations, err := issuer.Revoke(append(arguments, admitted...), identity.SelectRevocationKind(*isLost, *isStolen))
 		if err != nil {
 			if count := len(issuer.ListUndelivered()); count > 0 {
 				command.PrintErrf("The network file already has %d revocations that the gateway lacks. Any node that starts with it delivers them.\n", count)
 			}
 			return errors.Join(err, importErr)
+		}
+		if statement != nil {
+			if err := issuer.SaveStatements(*statement); err != nil {
+				return err
+			}
 		}
 		for _, revocation := range revocations {
 			fmt.Fprintln(command.OutOrStdout(), revocation.Position())
@@ -237,6 +249,11 @@ func newRevokeCommand() *cobra.Command {
 		}
 		if importErr != nil {
 			return fmt.Errorf("the revocations are in the network file, but were not delivered, because they were not checked against a current member table; repeat the command: %w", importErr)
+		}
+		if statement != nil {
+			if err := gateway.publishStatement(command, *statement); err != nil {
+				return err
+			}
 		}
 		isTarget := map[placement.Position]bool{}
 		for _, revocation := range revocations {

@@ -25,9 +25,15 @@ func addDataDirectoryFlag(command *cobra.Command) *string {
 	return path
 }
 
-func newInitCommand() *cobra.Command {
-	command := &cobra.Command{Use: "init --data-dir DIR --capacity SIZE", Short: "Create a node's key and configuration, and print its public key", Args: cobra.NoArgs}
-	path, config := addDataDirectoryFlag(command), datadir.NewConfig()
+// initFlags are the flags of the commands that create a data directory.
+type initFlags struct {
+	path   *string
+	config datadir.Config
+}
+
+func addInitFlags(command *cobra.Command) *initFlags {
+	result := &initFlags{path: addDataDirectoryFlag(command), config: datadir.NewConfig()}
+	config := &result.config
 	flags := command.Flags()
 	flags.Var(&config.Capacity, "capacity", "limit on the directory's size, such as 2TB or \"2 TiB\"")
 	flags.Var(&config.Peers.UploadLimit, "upload-limit", "limit on the bytes per second sent to other nodes; 0 is unlimited")
@@ -37,19 +43,31 @@ func newInitCommand() *cobra.Command {
 	flags.BoolVar(&config.Peers.NATTraversal, "nat-traversal", config.Peers.NATTraversal, "use port mapping, relays and hole punching")
 	flags.StringVar(&config.Gateway.Listen, "gateway-listen", config.Gateway.Listen, "host and port of the HTTP gateway; off loopback, a token is generated")
 	cobra.CheckErr(command.MarkFlagRequired("capacity"))
+	return result
+}
+
+// createDirectory returns the new node's public key.
+func (f *initFlags) createDirectory() (identity.PublicKey, error) {
+	if !datadir.IsLoopback(f.config.Gateway.Listen) {
+		f.config.Gateway.Token = rand.Text()
+	}
+	if err := datadir.CheckFilesystem(*f.path); err != nil {
+		return identity.PublicKey{}, err
+	}
+	key := identity.GenerateKey()
+	return key.Public(), datadir.Create(*f.path, key, f.config, "")
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "init --data-dir DIR --capacity SIZE", Short: "Create a node's key and configuration, and print its public key", Args: cobra.NoArgs}
+	flags := addInitFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if !datadir.IsLoopback(config.Gateway.Listen) {
-			config.Gateway.Token = rand.Text()
-		}
-		if err := datadir.CheckFilesystem(*path); err != nil {
+		publicKey, err := flags.createDirectory()
+		if err != nil {
 			return err
 		}
-		key := identity.GenerateKey()
-		if err := datadir.Create(*path, key, config, ""); err != nil {
-			return err
-		}
-		command.PrintErrf("Wrote %s. Send this public key to the network's authority:\n", filepath.Join(*path, datadir.ConfigFile))
-		_, err := fmt.Fprintln(command.OutOrStdout(), key.Public())
+		command.PrintErrf("Wrote %s. Send this public key to the network's authority:\n", filepath.Join(*flags.path, datadir.ConfigFile))
+		_, err = fmt.Fprintln(command.OutOrStdout(), publicKey)
 		return err
 	}
 	return command

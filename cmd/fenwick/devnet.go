@@ -41,7 +41,7 @@ func newDevnetCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		flags.newUpCommand(), flags.newCreateCommand(), flags.newStartCommand(), flags.newAddCommand(), flags.newStatusCommand(),
-		flags.newRestartCommand(), flags.newLeaveCommand(), flags.newPartitionCommand(),
+		flags.newRestartCommand(), flags.newLeaveCommand(), flags.newPartitionCommand(), flags.newInviteCommand(),
 		newSignalCommand("kill", "Send SIGKILL to nodes", (*devnet.Cluster).Kill),
 		newSignalCommand("pause", "Send SIGSTOP to nodes", (*devnet.Cluster).Pause),
 		newSignalCommand("resume", "Send SIGCONT to nodes", (*devnet.Cluster).Resume),

@@ -32,7 +32,8 @@ func newNetworkRecoverCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	gateway := addGatewayFlags(command)
-	directory := command.Flags().String("authority-dir", "authority", "directory of the authority's key, ledger and network file")
+	directory := addAuthorityDirectoryFlag(command, new(string))
+	registrarDirectories := command.Flags().StringArray("registrar-dir", nil, "a registrar's data `directory`, whose certificates to add to the ledger (repeatable)")
 	var options authority.RecoveryOptions
 	command.Flags().BoolVar(&options.AssumesStopped, "assume-stopped", false, "declare that no member which does not answer is running; needed if they are 5 or more")
 	command.Flags().BoolVar(&options.IsForced, "force", false, "proceed although members hold leases, or the ledger lacks members that the gateway knows")
@@ -47,6 +48,9 @@ func newNetworkRecoverCommand() *cobra.Command {
 			return err
 		}
 		defer issuer.Close()
+		if err := importRegistrarLedgers(issuer, *registrarDirectories); err != nil {
+			return err
+		}
 		members, reports, err := probeNetwork(command.Context(), connection)
 		if err != nil {
 			return err

@@ -43,12 +43,6 @@ func (a Applicant) checkExisting(network *identity.Network, certificate identity
 const (
 	// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
 	pendingCertificateCount = 1000
-	// ReturnPeriod is how long after its eviction a member is expected to return with its disk. A later returner finds one newcomer
-	// beside it on most rings, whose disk then limits every return of either. See journal/decisions/late-surplus.md.
-	ReturnPeriod = 7 * 24 * time.Hour
-	// balancedPrefixSize is the number of bytes of a position that balance decides. The rest are from the public key,
-	// so positions are distinct even if the ledger lacks some.
-	balancedPrefixSize = 8
 )
 
 // Admit returns one admission per applicant, or an error and no new certificate. A key that is already admitted gets
@@ -71,6 +65,7 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 	updated.Certificates, updated.ReturnDeadlines = slices.Clone(updated.Certificates), a.findReturnDeadlines(time.Now())
 	positions, prefixes := a.listExpectedMembers(updated.ReturnDeadlines)
 	planner := placement.NewPlanner(a.network.GetRingCount(), prefixes)
+	terms := a.chooseFirstTerms(time.Now())
 	var admissions []identity.Admission
 	for _, applicant := range applicants {
 		certificate, isAdmitted := issued[applicant.PublicKey]
@@ -84,12 +79,13 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 				return nil, err
 			}
 		default:
-			if certificate = a.issueCertificate(applicant, positions, planner); isUsed[certificate.Position] {
+			if certificate = a.issueCertificate(applicant, positions, planner, terms); isUsed[certificate.Position] {
 				return nil, fmt.Errorf("position %s is already assigned to another key", certificate.Position)
 			}
 			issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
 			positions, updated.Certificates = append(positions, certificate.Position), append(updated.Certificates, certificate)
 			planner.AddMember(certificate.RingPrefixes)
+			terms.Serial++
 		}
 		admissions = append(admissions, identity.Admission{Certificate: certificate, Contacts: a.ledger.Contacts})
 	}
@@ -99,12 +95,23 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 	return admissions, nil
 }
 
+// chooseFirstTerms returns the terms of the next certificate. Its serial is at least the time in microseconds, so serials
+// ascend even if the ledger is from a backup.
+func (a *Authority) chooseFirstTerms(now time.Time) identity.TermFields {
+	terms := identity.TermFields{Serial: uint64(max(now.UnixMicro(), 1)), IssuedAt: now.Unix()}
+	for _, certificate := range a.ledger.Certificates {
+		if fields, _ := certificate.Terms.Parse(); !fields.IsDelegated() {
+			terms.Serial = max(terms.Serial, fields.Serial+1)
+		}
+	}
+	return terms
+}
+
 // issueCertificate places applicant among the members with positions, which planner has too.
-func (a *Authority) issueCertificate(applicant Applicant, positions []placement.Position, planner *placement.Planner) identity.Certificate {
+func (a *Authority) issueCertificate(applicant Applicant, positions []placement.Position, planner *placement.Planner, terms identity.TermFields) identity.Certificate {
 	position := applicant.Position
 	if position == nil {
-		position = new(placement.ChoosePosition(positions))
-		copy(position[balancedPrefixSize:], applicant.PublicKey[:])
+		position = new(placement.ChoosePosition(positions).WithOwner(applicant.PublicKey))
 	}
 	ringCount := a.network.CountAffordableRings(applicant.CapacityBytes)
 	prefixes := planner.ChoosePrefixes(*position, ringCount)
@@ -114,7 +121,7 @@ func (a *Authority) issueCertificate(applicant Applicant, positions []placement.
 		}
 		prefixes = prefixes.WithKey(record.Key(*position))
 	}
-	return identity.IssueCertificate(a.key, applicant.PublicKey, *position).AssignRings(a.key, cmp.Or(applicant.Prefixes, prefixes))
+	return identity.NewRootIssuer(a.key).IssueCertificate(applicant.PublicKey, *position, cmp.Or(applicant.Prefixes, prefixes), terms)
 }
 
 // findReturnDeadlines returns those that are after now, from the imported table and, for members that it does not list, from the ledger.
@@ -122,7 +129,7 @@ func (a *Authority) findReturnDeadlines(now time.Time) map[placement.Position]ti
 	deadlines := maps.Collect(maps.All(a.ledger.ReturnDeadlines))
 	for _, member := range a.members {
 		if delete(deadlines, member.Position); member.EvictedSecondsAgo != nil {
-			deadlines[member.Position] = now.Add(a.network.Scale(ReturnPeriod) - time.Duration(*member.EvictedSecondsAgo)*time.Second)
+			deadlines[member.Position] = now.Add(a.network.Scale(placement.ReturnPeriod) - time.Duration(*member.EvictedSecondsAgo)*time.Second)
 		}
 	}
 	maps.DeleteFunc(deadlines, func(_ placement.Position, deadline time.Time) bool { return deadline.Before(now) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -50,4 +51,24 @@ func TestInterruptedAdmissionSavesNothing(t *testing.T) {
 	}
 	// A saved certificate would conflict with this position.
 	mustAdmitKey(t, directory, Applicant{PublicKey: derivePublicKey(20), Position: &placement.Position{1}}, nil)
+}
+
+func TestSerialsAscendAfterAClockStepOrARestore(t *testing.T) {
+	directory, _ := createNetwork(t)
+	authority, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer authority.Close()
+	backup := authority.ledger
+	admissions, err := authority.Admit(t.Context(), []Applicant{{PublicKey: derivePublicKey(20)}, {PublicKey: derivePublicKey(21)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, last := admissions[0].GetSerial(), admissions[1].GetSerial()
+	afterClockStep := authority.chooseFirstTerms(time.Unix(0, 0)).Serial
+	authority.ledger = backup
+	if afterRestore := authority.chooseFirstTerms(time.Now()).Serial; first >= last || min(afterClockStep, afterRestore) <= last {
+		t.Errorf("serials %d and %d are followed by %d after a clock step and %d after a restore", first, last, afterClockStep, afterRestore)
+	}
 }

@@ -77,7 +77,9 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 		if len(founder.Addresses) == 0 {
 			return nil, fmt.Errorf("founder %s has no address", founder.PublicKey)
 		}
-		member := identity.NewFounder(key, identity.IssueCertificate(key, founder.PublicKey, position).AssignRings(key, prefixes[index]), founder.Addresses)
+		terms := identity.TermFields{Serial: uint64(index + 1), IssuedAt: time.Now().Unix()}
+		certificate := identity.NewRootIssuer(key).IssueCertificate(founder.PublicKey, position, prefixes[index], terms)
+		member := identity.NewFounder(key, certificate, founder.Addresses)
 		if err := errors.Join(datadir.ValidateAddresses("founder "+founder.PublicKey.String(), founder.Addresses), member.Verify(network.Authority)); err != nil {
 			return nil, err
 		}

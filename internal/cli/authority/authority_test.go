@@ -17,6 +17,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
+const balancedPrefixSize = 8
+
 const ringCount, standardBytes = 8, 8000
 
 func derivePublicKey(index int) identity.PublicKey {

@@ -20,8 +20,6 @@ const (
 	ledgerFormatVersion = 1
 	// maxLedgerSize holds 2 million certificates for 32 rings.
 	maxLedgerSize = 2 << 30
-	// maxContactCount contacts include one that is still a member with a probability of 99% after three quarters of a network have left.
-	maxContactCount = 16
 )
 
 // ledger lists every certificate that the authority has issued or seen in the network.
@@ -114,12 +112,10 @@ func (a *Authority) verifyMember(member api.Member) error {
 	return a.network.CheckRingCount(member.Certificate)
 }
 
-// drawContacts returns up to maxContactCount random active members.
-func drawContacts(members []api.Member) (contacts []identity.Contact) {
-	for _, index := range rand.Perm(len(members)) {
-		if member := &members[index]; member.State == identity.StateActive && len(member.Addresses) > 0 && len(contacts) < maxContactCount {
-			contacts = append(contacts, identity.Contact{PublicKey: member.PublicKey, Addresses: member.Addresses})
-		}
+func drawContacts(members []api.Member) []identity.Contact {
+	records := make([]*identity.Member, len(members))
+	for index, member := range members {
+		records[index] = &identity.Member{Certificate: identity.Certificate{PublicKey: member.PublicKey}, State: member.State, Addresses: member.Addresses}
 	}
-	return contacts
+	return identity.DrawContacts(records, rand.IntN)
 }

@@ -2,7 +2,6 @@ package authority
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 )
 
@@ -21,9 +19,8 @@ const snapshotFile = "snapshot"
 // those that have answered the gateway. After a refusal, the plan still has Silent.
 func (a *Authority) Recover(members []api.Member, reports []api.ProcessReport, options RecoveryOptions) (plan RecoveryPlan, snapshot []byte, err error) {
 	// The import would hide this from a repetition of the command.
-	if count := a.countUnlisted(members); count > 0 && !options.IsForced {
-		return plan, nil, fmt.Errorf("%w: it lacks %d members of the gateway's table, so it may lack stopped ones too, whose records would get 404; "+
-			"use the latest authority directory, or start every member and pass --force", ErrOutdatedLedger, count)
+	if err := a.checkLedger(members, reports); err != nil && !options.IsForced {
+		return plan, nil, err
 	}
 	if _, err := a.ImportMembers(members); err != nil {
 		return plan, nil, err
@@ -44,18 +41,6 @@ func (a *Authority) Recover(members []api.Member, reports []api.ProcessReport, o
 		return plan, nil, err
 	}
 	return plan, snapshot, errors.Join(textfile.Write(path, snapshot, 0o644), a.saveFounderContacts(plan.Body.Founders))
-}
-
-// countUnlisted counts those of members whose positions the ledger lacks.
-func (a *Authority) countUnlisted(members []api.Member) int {
-	unlisted := make(map[placement.Position]bool, len(members))
-	for _, member := range members {
-		unlisted[member.Position] = true
-	}
-	for _, certificate := range a.ledger.Certificates {
-		delete(unlisted, certificate.Position)
-	}
-	return len(unlisted)
 }
 
 // saveFounderContacts replaces the contacts from a lost table, which has the first founders as active.

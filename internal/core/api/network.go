@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 )
@@ -13,7 +14,7 @@ var (
 	ErrNoLogFile         = errors.New("prune log has no such file")
 )
 
-// Network is what a node can learn about the other members. Its methods are safe for concurrent use, and each returns within 30 seconds.
+// Network is what a node can learn about or do for the whole network. Its methods are safe for concurrent use, and each returns within 30 seconds.
 type Network interface {
 	// SurveyNetwork costs one request to every member.
 	SurveyNetwork() NetworkStatus
@@ -21,6 +22,8 @@ type Network interface {
 	ListStatements() []identity.Statement
 	// PublishStatements verifies and spreads statements, and returns nil once this node and another member have saved them.
 	PublishStatements(statements []identity.Statement) error
+	// CreateInvitation returns ErrRefused unless the node is a registrar that may admit another node.
+	CreateInvitation(lifetime time.Duration) (Invitation, error)
 	ListPruneLog(address PruneLogAddress) (PruneLogListing, error)
 	// ReadPruneLog returns the next bytes from offset in the file name, and none at its end.
 	ReadPruneLog(address PruneLogAddress, name string, offset int64) ([]byte, error)

@@ -22,4 +22,6 @@ type ProcessReport struct {
 	MayFound bool `json:"may_found"`
 	// SnapshotHeader is the encoded identity.SnapshotHeader of the member's generation. It is empty in generation 0.
 	SnapshotHeader []byte `json:"snapshot_header,omitempty"`
+	// AdmissionCount is the number of certificates that the member has issued as a registrar.
+	AdmissionCount int64 `json:"admission_count,omitempty"`
 }

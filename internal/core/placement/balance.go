@@ -7,7 +7,10 @@ import (
 )
 
 // ChoosePosition returns the midpoint of a gap in the widest neighborhood of positions.
-func ChoosePosition(positions []Position) Position {
+func ChoosePosition(positions []Position) Position { return GapShare{}.ChoosePosition(positions) }
+
+// ChoosePosition is the function of that name for the gaps of s.
+func (s GapShare) ChoosePosition(positions []Position) Position {
 	var chosen Position
 	switch len(positions) {
 	case 0:
@@ -20,7 +23,7 @@ func ChoosePosition(positions []Position) Position {
 		for rank := range widths {
 			widths[rank] = float64(order.getPoint(rank + 1).subtract(order.getPoint(rank)).w3)
 		}
-		scores := scoreGaps(widths)
+		scores := s.discountOthers(scoreGaps(widths), order.entries)
 		best := slices.Index(scores, slices.Max(scores))
 		chosen = computeMidpoint(order.getPoint(best), order.getPoint(best+1)).toBytes()
 	}
@@ -30,13 +33,17 @@ func ChoosePosition(positions []Position) Position {
 // scoreGaps returns the score of each gap of a ring: its width times the total width of the windows that extend 1 to GroupSize
 // members to each side. The highest score is that of the widest gap in a wide neighborhood.
 func scoreGaps(widths []float64) []float64 {
+	const radius = quorum.GroupSize - 1
+	wrapped := make([]float64, len(widths)+2*radius)
+	for index := range wrapped {
+		wrapped[index] = widths[wrapRank(index-radius, len(widths))]
+	}
 	scores := make([]float64, len(widths))
-	for rank, width := range widths {
-		score := 0.0
-		for offset := 1 - quorum.GroupSize; offset < quorum.GroupSize; offset++ {
-			score += width * widths[wrapRank(rank+offset, len(widths))] * float64(quorum.GroupSize-max(offset, -offset))
+	for offset := -radius; offset <= radius; offset++ { // As the outer loop, so that no addition waits for the previous one.
+		weight := float64(quorum.GroupSize - max(offset, -offset))
+		for rank, neighborWidth := range wrapped[radius+offset:][:len(widths)] {
+			scores[rank] += widths[rank] * neighborWidth * weight
 		}
-		scores[rank] = score
 	}
 	return scores
 }

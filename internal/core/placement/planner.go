@@ -23,6 +23,9 @@ func computeOverlap(distance int) int { return quorum.GroupSize + 1 - distance }
 // Planner chooses the ring prefixes of newcomers. It balances each ring separately, and gives a newcomer different neighbors
 // on each, so that the work that its departure or return causes is spread evenly over many disks.
 type Planner struct {
+	// Share limits the gaps of later choices.
+	Share GapShare
+
 	rings       [][]ringEntry // each ascending by prefix; slots are in order of addition
 	memberCount int
 }
@@ -31,12 +34,17 @@ type Planner struct {
 func NewPlanner(ringCount int, members []RingPrefixes) *Planner {
 	planner := &Planner{rings: make([][]ringEntry, ringCount), memberCount: len(members)}
 	for ringIndex := range planner.rings {
-		for slot, prefixes := range members {
+		planner.rings[ringIndex] = make([]ringEntry, 0, len(members))
+	}
+	for slot, prefixes := range members { // As the outer loop, so that each member's prefixes miss the cache once.
+		for ringIndex := range planner.rings {
 			if prefixes != "" && prefixes.HasRing(ringIndex) {
 				planner.rings[ringIndex] = append(planner.rings[ringIndex], ringEntry{prefixes.getPrefix(ringIndex), uint32(slot)})
 			}
 		}
-		slices.SortFunc(planner.rings[ringIndex], comparePrefixes)
+	}
+	for _, entries := range planner.rings {
+		sortByPrefix(entries)
 	}
 	return planner
 }
@@ -76,7 +84,7 @@ func (p *Planner) ChoosePrefixes(position Position, assignedCount int) RingPrefi
 		for rank, entry := range entries {
 			widths[rank] = float64(entries[wrapRank(rank+1, len(entries))].prefix - entry.prefix)
 		}
-		rank := chooseGap(neighbors, entries, scoreGaps(widths), random.IntN(len(entries)))
+		rank := chooseGap(neighbors, entries, p.Share.discountOthers(scoreGaps(widths), entries), random.IntN(len(entries)))
 		neighbors.AddGap(listGapNeighbors(entries, rank))
 		prefixes[ringIndex] = max(entries[rank].prefix+uint32(widths[rank]/2), 1)
 	}

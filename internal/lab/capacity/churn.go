@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
@@ -140,14 +139,14 @@ func (m *model) evictNode(member *node) {
 	m.countMemberRecord(m.costs.memberRecordBytes + evictionBytes)
 	m.rankAround(member)
 	member.missing = nil
-	m.schedule(m.now+authority.ReturnPeriod.Seconds(), member, func() {
+	m.schedule(m.now+placement.ReturnPeriod.Seconds(), member, func() {
 		for ringIndex, removed := range member.positions {
 			m.rings[ringIndex].remove(removed)
 		}
 	})
 }
 
-// admitNode varies the low bits of each point, because a node that has been away for longer than authority.ReturnPeriod may have the same.
+// admitNode varies the low bits of each point, because a node that has been away for longer than placement.ReturnPeriod may have the same.
 func (m *model) admitNode() {
 	member, tally := &node{hash: m.random.Uint32()}, placement.NewNeighborTally[*node](m.rings[0].gaps.Len(), len(m.rings))
 	for ringIndex := range m.rings {

@@ -28,7 +28,7 @@ type position struct {
 	heapIndex int
 }
 
-// ring is one ring's key ranges, and the nodes that are members or have left within authority.ReturnPeriod. It keeps the gap scores of
+// ring is one ring's key ranges, and the nodes that are members or have left within placement.ReturnPeriod. It keeps the gap scores of
 // placement.ChoosePosition up to date, because calling that for each admission would take hours. A test compares the two.
 type ring struct {
 	ranges     []keyRange

@@ -112,9 +112,13 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 		}
 		drafts = append(drafts, node)
 	}
-	network, err := authority.Create(cluster.GetAuthorityDirectory(), authority.Settings{
+	_, err = authority.Create(cluster.GetAuthorityDirectory(), authority.Settings{
 		Hour: cmp.Or(options.Hour, DefaultHour), RingCount: options.RingCount, StandardCapacityBytes: state.Defaults.CapacityBytes, RepairDelayBytes: options.RepairDelayBytes,
 	}, founders)
+	if err != nil {
+		return nil, err
+	}
+	network, err := cluster.delegateRegistrar(founders[0].PublicKey)
 	if err != nil {
 		return nil, err
 	}

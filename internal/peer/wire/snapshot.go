@@ -27,4 +27,6 @@ type ProcessReport struct {
 	MayFound bool
 	// SnapshotHeader is the encoded identity.SnapshotHeader of the member's generation. It is empty in generation 0.
 	SnapshotHeader []byte
+	// AdmissionCount is the number of certificates that the member has issued as a registrar.
+	AdmissionCount int64
 }

@@ -52,6 +52,9 @@ func (s *Service) ListAlarms() (alarms []string) {
 	if s.table.isKeyRevoked(s.key.Public()) && s.getSelf().State != identity.StateRevoked {
 		alarms = append(alarms, "the authority has revoked this node's key under another certificate; create a new node, and have it admitted")
 	}
+	if err := s.checkNotVoid(s.getSelf(), nil); err != nil {
+		alarms = append(alarms, err.Error())
+	}
 	if other := s.findOtherPosition(); other != nil {
 		alarms = append(alarms, describeSharedKey(other.Position()))
 	}

@@ -10,12 +10,14 @@ import (
 type StatementSource interface {
 	GetSet() *identity.StatementSet
 	NoteDigest(peer *identity.Member, digest identity.StatementID)
+	StartFetch(peer *identity.Member)
 }
 
 // noStatements is the default StatementSource.
 type noStatements struct{}
 
 func (noStatements) GetSet() *identity.StatementSet                    { return identity.NewStatementSet(nil) }
+func (noStatements) StartFetch(*identity.Member)                       {}
 func (noStatements) NoteDigest(*identity.Member, identity.StatementID) {}
 
 // featureGate compares builds with the network's feature level.

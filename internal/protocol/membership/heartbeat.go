@@ -196,6 +196,9 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		if !ok {
 			break
 		}
+		if message.GetStatus() == wire.StatusRefused { // The reason may be a statement that this node lacks.
+			s.features.StartFetch(message.Peer)
+		}
 		reply := decodeHeartbeatReply(message)
 		if reply == nil || s.IsKeyRevoked(message.Peer.Certificate.PublicKey) {
 			continue

@@ -202,7 +202,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
 		s.recordGrantee(request)
 		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
-		isFit := !request.DiskFailed && s.features.allowsBuild(request.MaxFeatureLevel)
+		isFit := !request.DiskFailed && s.features.allowsBuild(request.MaxFeatureLevel) && s.checkNotVoid(known.member, nil) == nil
 		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && isFit && !s.table.isKeyRevoked(senderKey) {
 			known.lastHeardAt = now
 			reply.EvictionSigned = s.leases.grantor.HasVoted(getMemberID(known.member))

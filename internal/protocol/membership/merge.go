@@ -113,7 +113,7 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 			}
 			continue
 		}
-		err := cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known))
+		err := cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known), s.checkNotVoid(&member, known))
 		if err == nil && member.State != identity.StateRevoked { // The holder of a certificate can strip its ring prefixes.
 			err = s.network.CheckRingCount(member.Certificate)
 		}

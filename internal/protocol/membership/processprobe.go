@@ -12,7 +12,7 @@ import (
 func (s *Service) DescribeProcess() wire.ProcessReport {
 	return wire.ProcessReport{
 		Position: s.position, ProcessID: s.heartbeats.processID, HasLease: s.hasLease(),
-		MayFound: !s.HasLeft() && !s.isDiskFailed(), SnapshotHeader: s.snapshots.encodeHeader(),
+		MayFound: !s.HasLeft() && !s.isUnfit(), SnapshotHeader: s.snapshots.encodeHeader(),
 	}
 }
 

@@ -26,13 +26,19 @@ const (
 // NoteDigest takes the digest of peer's set from a heartbeat reply. It starts a fetch if that differs from the node's own,
 // and repeats a failed save. It never blocks.
 func (s *Service) NoteDigest(peer *identity.Member, digest identity.StatementID) {
-	set := s.GetSet()
-	if digest == set.GetDigest() && s.file.has(set) || s.isRepairing.Swap(true) {
+	if set := s.GetSet(); digest != set.GetDigest() || !s.file.has(set) {
+		s.StartFetch(peer)
+	}
+}
+
+// StartFetch runs Fetch in a task, unless the previous such task is still running.
+func (s *Service) StartFetch(peer *identity.Member) {
+	if s.isRepairing.Swap(true) {
 		return
 	}
 	s.config.Runtime.Go(func() {
 		defer s.isRepairing.Store(false)
-		if err := s.syncFrom(peer, digest); err != nil {
+		if err := s.Fetch(peer); err != nil {
 			s.config.Logger.Debug("cannot update the statements", "error", err)
 		}
 	})

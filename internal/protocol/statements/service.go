@@ -40,7 +40,7 @@ type Service struct {
 	config Config
 	set    atomic.Pointer[identity.StatementSet] // stored under mutex
 	file   *setFile
-	// isRepairing is set while the task that NoteDigest has started runs.
+	// isRepairing is set while the task that StartFetch has started runs.
 	isRepairing atomic.Bool
 
 	mutex       sync.Mutex // protects subscribers

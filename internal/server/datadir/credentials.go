@@ -52,9 +52,16 @@ func (d *Directory) LoadCredentials(networkPath, certificatePath string) (Creden
 	if installedError == nil && reflect.DeepEqual(installed, offered) {
 		return installed, nil // No write, so that a node with a full disk starts.
 	}
-	return offered, errors.Join(
-		textfile.WriteJSON(d.GetPath(NetworkFile), offered.Network, 0o644),
-		textfile.WriteJSON(d.GetPath(CertificateFile), identity.Admission{Certificate: offered.Certificate, Contacts: offered.Contacts}, 0o644))
+	return offered, d.InstallCredentials(offered)
+}
+
+// InstallCredentials writes the network file and then the certificate, which therefore marks a complete admission.
+func (d *Directory) InstallCredentials(credentials Credentials) error {
+	if err := textfile.WriteJSON(d.GetPath(NetworkFile), credentials.Network, 0o644); err != nil {
+		return err
+	}
+	admission := identity.Admission{Certificate: credentials.Certificate, Contacts: credentials.Contacts}
+	return textfile.WriteJSON(d.GetPath(CertificateFile), admission, 0o644)
 }
 
 func (d *Directory) readCredentials(networkPath, certificatePath string) (credentials Credentials, err error) {
@@ -70,7 +77,7 @@ func (d *Directory) readCredentials(networkPath, certificatePath string) (creden
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return credentials, fmt.Errorf("%w; have the network's authority admit public key %s, then pass --network and --certificate", err, publicKey)
+		return credentials, fmt.Errorf("%w; run \"fenwick join\" with an invitation, or have the network's authority admit public key %s, then pass --network and --certificate", err, publicKey)
 	case err != nil:
 		return credentials, err
 	}

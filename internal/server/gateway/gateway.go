@@ -134,6 +134,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
 		"POST /v1/members/sync":    g.syncMembers,
 		"POST /v1/revocations":     g.applyRevocations,
+		"POST /v1/invitations":     g.access.requireAdmin(g.createInvitation),
 		"GET /v1/statements":       g.serveStatements,
 		"POST /v1/statements":      g.publishStatement,
 		"GET /v1/prune-log":        g.listPruneLog,

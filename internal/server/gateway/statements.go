@@ -11,11 +11,7 @@ import (
 const maxStatementBytes = 2*identity.MaxStatementBodySize + 4096
 
 func (g *Gateway) serveStatements(w http.ResponseWriter, _ *http.Request) error {
-	if !g.relayBudget.TryAcquire(1) { // A response can take megabytes, and needs no token.
-		return newError(schema.CodeBusy, "%d lists and log files are being sent, which is the limit", maxConcurrentRelays)
-	}
-	defer g.relayBudget.Release(1)
-	return writeJSON(w, http.StatusOK, schema.StatementList{Statements: append([]identity.Statement{}, g.network.ListStatements()...)})
+	return g.documentBudget.writeDocument(w, schema.StatementList{Statements: append([]identity.Statement{}, g.network.ListStatements()...)})
 }
 
 func (g *Gateway) publishStatement(w http.ResponseWriter, r *http.Request) error {

@@ -17,6 +17,11 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	if method == wire.MethodFetchStatements {
 		return wire.Handle(request, n.statements.HandleFetch)
 	}
+	if method == wire.MethodRedeemInvitation {
+		return wire.Handle(request, func(header *wire.RedeemInvitation) transport.Message {
+			return n.registrar.HandleRedeem(senderKey, header)
+		})
+	}
 	sender := n.membership.FindSender(senderKey)
 	if sender == nil && n.membership.IsKeyRevoked(senderKey) {
 		return n.replication.HandleRevokedRequest(senderKey, request)

@@ -24,6 +24,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/statements"
 	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/server/monitor"
+	"github.com/fenwick-commons/fenwick/internal/server/registrar"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
 )
@@ -82,6 +83,7 @@ type Node struct {
 	prune       *prune.Service
 	monitor     *monitor.Service
 	logKeeper   *logkeeper.Service
+	registrar   *registrar.Service
 	departed    sched.Signal
 	// getReachabilityAlarm may be nil.
 	getReachabilityAlarm func() error
@@ -156,6 +158,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	})
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs)
+	n.registrar = n.newRegistrar(fs)
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
 	n.replication.Start()

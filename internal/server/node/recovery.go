@@ -14,7 +14,7 @@ func (n *Node) ProbeMembers(positions []placement.Position) (reports []api.Proce
 	for _, report := range n.membership.ProbeProcesses(positions) {
 		reports = append(reports, api.ProcessReport{
 			Position: report.Position, ProcessID: report.ProcessID, HasLease: report.HasLease,
-			MayFound: report.MayFound, SnapshotHeader: report.SnapshotHeader,
+			MayFound: report.MayFound, SnapshotHeader: report.SnapshotHeader, AdmissionCount: report.AdmissionCount,
 		})
 	}
 	return reports
@@ -32,5 +32,6 @@ func (n *Node) ApplySnapshot(content []byte) error {
 func (n *Node) handleProbeProcess() transport.Message {
 	report := n.membership.DescribeProcess()
 	report.MayFound = report.MayFound && n.checkCapacity() == nil
+	report.AdmissionCount = n.registrar.CountAdmissions()
 	return wire.Encode(wire.StatusOK, &report)
 }

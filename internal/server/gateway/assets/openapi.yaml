@@ -165,6 +165,7 @@ paths:
                         process_id: {type: string, description: A decimal number that each start draws.}
                         has_lease: {type: boolean}
                         may_found: {type: boolean, description: "False if the member has left, has a failed disk or is too small."}
+                        admission_count: {type: integer, description: The certificates that the member has issued as a registrar.}
                         snapshot_header: {type: string, format: byte, description: Absent before the first recovery.}
         default: *error
   /v1/members/snapshot:
@@ -179,6 +180,23 @@ paths:
             schema: {type: string, format: binary, description: Up to 64 MiB.}
       responses:
         "204": {description: The node is in that generation.}
+        default: *error
+  /v1/invitations:
+    post:
+      operationId: createInvitation
+      summary: Issue a one-time code with which a volunteer joins, if the node is a registrar
+      security: [{adminToken: []}]
+      parameters:
+        - {name: expires_in, in: query, description: A duration from 1s to 8760h., schema: {type: string, default: 168h}}
+      responses:
+        "201":
+          description: The registrar has saved the invitation.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [code, expires_at]
+                properties: {code: {type: string}, expires_at: {type: string, format: date-time}}
         default: *error
   /v1/statements:
     get:

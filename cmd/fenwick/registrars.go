@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fenwick-commons/fenwick/internal/cli/authority"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/server/registrar"
+)
+
+// admittedByFlags make revoke cover a registrar and what it has admitted.
+type admittedByFlags struct{ registrar, exceptionFile string }
+
+func addAdmittedByFlags(command *cobra.Command) *admittedByFlags {
+	flags := &admittedByFlags{}
+	command.Flags().StringVar(&flags.registrar, "admitted-by", "", "revoke the role of the registrar with this public `key`, and every certificate that it has signed or will sign")
+	command.Flags().StringVar(&flags.exceptionFile, "except", "", "`path` of a file with the positions or public keys that --admitted-by keeps, one per line")
+	return flags
+}
+
+// planRevocation returns the statement to publish and the positions to revoke, or nil without --admitted-by.
+func (f *admittedByFlags) planRevocation(issuer *authority.Authority) (_ *identity.Statement, targets []string, err error) {
+	if f.registrar == "" && f.exceptionFile != "" {
+		return nil, nil, errors.New("--except applies only to --admitted-by")
+	} else if f.registrar == "" {
+		return nil, nil, nil
+	}
+	var exceptions []string
+	if f.exceptionFile != "" {
+		exceptions, err = textfile.ReadLines(f.exceptionFile)
+	}
+	var key identity.PublicKey
+	if err := errors.Join(err, key.UnmarshalText([]byte(f.registrar))); err != nil {
+		return nil, nil, err
+	}
+	statement, targets, err := issuer.PlanRegistrarRevocation(key, exceptions, time.Now())
+	return &statement, targets, err
+}
+
+// importRegistrarLedgers adds the certificates of the registrars with the data directories to the ledger of issuer.
+func importRegistrarLedgers(issuer *authority.Authority, directories []string) error {
+	for _, directory := range directories {
+		filesystem, err := vfs.NewReadOnlyOS(directory)
+		if err != nil {
+			return err
+		}
+		certificates, err := registrar.ReadCertificates(filesystem)
+		if err == nil {
+			err = issuer.ImportCertificates(certificates)
+		}
+		if err != nil {
+			return fmt.Errorf("--registrar-dir %s: %w", directory, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+)
+
+// PlanRegistrarRevocation returns the statement that revokes registrar and voids its certificates, and the positions of
+// those in the ledger. It keeps the certificates with the positions or public keys in exceptions, and saves nothing.
+func (a *Authority) PlanRegistrarRevocation(
+	registrar identity.PublicKey, exceptions []string, now time.Time,
+) (statement identity.Statement, targets []string, _ error) {
+	statements := a.GetStatements()
+	if statements.Find(identity.KindRegistrar, registrar) == nil {
+		return statement, nil, fmt.Errorf("public key %s is not a registrar", registrar)
+	}
+	matchCounts := map[string]int{}
+	for _, name := range exceptions {
+		matchCounts[strings.ToLower(name)] = 0
+	}
+	var kept []identity.Certificate
+	for _, certificate := range a.ledger.Certificates {
+		if certificate.GetIssuer(a.network.Authority) != registrar {
+			continue
+		}
+		isKept := false
+		for _, name := range []string{certificate.Position.String(), certificate.PublicKey.String()} {
+			if count, isListed := matchCounts[name]; isListed {
+				matchCounts[name], isKept = count+1, true
+			}
+		}
+		if isKept {
+			kept = append(kept, certificate)
+		} else {
+			targets = append(targets, certificate.Position.String())
+		}
+	}
+	for _, name := range exceptions {
+		if matchCounts[strings.ToLower(name)] == 0 {
+			return statement, nil, fmt.Errorf("the ledger has no certificate of registrar %s with the position or public key %.80q", registrar, name)
+		}
+	}
+	sequence := uint64(now.Unix())
+	if previous := statements.Find(identity.KindRegistrarRevocation, registrar); previous != nil {
+		sequence = max(sequence, previous.Sequence+1)
+	}
+	statement = identity.NewRootIssuer(a.key).SignStatement(identity.KindRegistrarRevocation, registrar, sequence, identity.EncodeKeptCertificates(kept))
+	return statement, targets, statement.Verify(a.network.Authority)
+}
+
+// ImportCertificates verifies those of certificates whose positions the ledger lacks, and adds them.
+func (a *Authority) ImportCertificates(certificates []identity.Certificate) error {
+	updated, isListed := a.ledger, map[placement.Position]bool{}
+	updated.Certificates = slices.Clone(updated.Certificates)
+	for _, certificate := range updated.Certificates {
+		isListed[certificate.Position] = true
+	}
+	for _, certificate := range certificates {
+		if isListed[certificate.Position] {
+			continue
+		}
+		if err := certificate.Verify(a.network.Authority); err != nil {
+			return err
+		}
+		updated.Certificates, isListed[certificate.Position] = append(updated.Certificates, certificate), true
+	}
+	return a.saveLedger(updated)
+}
+
+// checkLedger returns an error wrapping ErrOutdatedLedger if the ledger and members together may lack a certificate.
+// A registrar's report counts its own. For any other issuer, one member that the ledger lacks suggests further ones.
+func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessReport) error {
+	keys := make(map[placement.Position]identity.PublicKey, len(a.ledger.Certificates))
+	knownCounts, unlistedCounts := map[identity.PublicKey]int64{}, map[identity.PublicKey]int64{}
+	for _, certificate := range a.ledger.Certificates {
+		keys[certificate.Position] = certificate.PublicKey
+		knownCounts[certificate.GetIssuer(a.network.Authority)]++
+	}
+	for _, member := range members {
+		if _, isListed := keys[member.Position]; !isListed {
+			keys[member.Position] = member.PublicKey
+			unlistedCounts[member.Certificate.GetIssuer(a.network.Authority)]++
+		}
+	}
+	for _, report := range reports {
+		registrar := keys[report.Position]
+		switch missingCount := report.AdmissionCount - knownCounts[registrar] - unlistedCounts[registrar]; {
+		case missingCount > 0:
+			return fmt.Errorf("%w: it lacks %d members that registrar %s has admitted, whose records would get 404; "+
+				"pass its data directory as --registrar-dir, or start every member and pass --force", ErrOutdatedLedger, missingCount, registrar)
+		case missingCount == 0:
+			delete(unlistedCounts, registrar)
+		}
+	}
+	var unlistedCount int64
+	for _, count := range unlistedCounts {
+		unlistedCount += count
+	}
+	if unlistedCount > 0 {
+		return fmt.Errorf("%w: it lacks %d members of the gateway's table, so it may lack stopped ones too, whose records would get 404; "+
+			"use the latest authority directory, or start every member and pass --force", ErrOutdatedLedger, unlistedCount)
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/server/registrar"
+)
+
+func (n *Node) newRegistrar(fs vfs.FS) *registrar.Service {
+	return registrar.New(registrar.Config{
+		Runtime: n.runtime, FS: fs, Account: n.account, Logger: n.config.Logger, Network: n.config.Network, Key: n.config.Key,
+		Table: n.membership, GetStatements: n.statements.GetSet,
+		HasLease: func() bool { return n.membership.GetStanding().HasLease(n.runtime.Now()) },
+	})
+}
+
+// CreateInvitation implements api.Network.
+func (n *Node) CreateInvitation(lifetime time.Duration) (api.Invitation, error) {
+	code, expiresAt, err := n.registrar.CreateInvitation(lifetime)
+	if err != nil {
+		return api.Invitation{}, fmt.Errorf("%w: %w", api.ErrRefused, err)
+	}
+	return api.Invitation{Code: code.Format(), ExpiresAt: expiresAt}, nil
+}
