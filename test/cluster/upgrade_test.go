@@ -93,6 +93,13 @@ func TestUpgradeFromRelease(t *testing.T) {
 					return nil
 				})
 			}
+			runCommand(t, "network", "delegate", "--role", "registrar", evicted.PublicKey.String(),
+				"--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", evicted.Gateway)
+			invited := cluster.newInvitee(0)
+			runCommand(t, invited.buildJoinArguments(runCommand(t, "invite", "--data-dir", evicted.DataDirectory))...)
+			invited.startNode()
+			waitForPlacement(t, keys, append(members, evicted, invited.Node))
+
 			logs := t.TempDir()
 			fetchArguments := []string{"prune-log", "fetch", "--all", "--gateway", evicted.Gateway, logs}
 			if release == "42cce5c" { // Its leaver handed over no manifest.

@@ -190,7 +190,7 @@ func (a *archive) appendFile(tombstones []*entry) error {
 	if _, err := binary.Encode(content, binary.BigEndian, &file.header); err != nil {
 		return err
 	}
-	if err := replaceFile(a.fs, a.account, file.getName(), content, &file.size); err != nil {
+	if err := a.account.ReplaceFile(a.fs, file.getName(), content, &file.size); err != nil {
 		return err
 	}
 	a.setFiles(append(files, file))

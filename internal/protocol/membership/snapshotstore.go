@@ -32,7 +32,7 @@ func (s *snapshotStore) load(authority identity.PublicKey) (*identity.Snapshot, 
 
 // save durably stores content, which has header. After an error the file has either that or the previous snapshot.
 func (s *snapshotStore) save(header identity.SnapshotHeader, content []byte) error {
-	err := replaceFile(s.file.fs, s.file.account, s.file.name, content, &s.file.size)
+	err := s.file.account.ReplaceFile(s.file.fs, s.file.name, content, &s.file.size)
 	if err == nil {
 		s.header.Store(&header)
 	}

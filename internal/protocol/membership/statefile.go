@@ -146,7 +146,7 @@ func (f *stateFile) replaceState(state savedState) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(f.fs, f.account, f.name, content, &f.size)
+	return f.account.ReplaceFile(f.fs, f.name, content, &f.size)
 }
 
 // loadLog returns the intact entries of generation. No entry is appended after a torn one, so invalid bytes before an entry are damage,
@@ -216,18 +216,4 @@ func (f *stateFile) appendEntry(state savedState) error {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
-}
-
-// replaceFile writes content to name, whose size is *accountedBytes, and updates that and account.
-func replaceFile(fileSystem vfs.FS, account *quota.Account, name string, content []byte, accountedBytes *int64) error {
-	size := int64(len(content))
-	err := account.Reserve(quota.PriorityReserve, size)
-	if err != nil {
-		return err
-	}
-	if err = account.RetryWithReserve(func() error { return vfs.ReplaceFile(fileSystem, name, content) }); err == nil {
-		size, *accountedBytes = *accountedBytes, size
-	}
-	account.Release(size)
-	return err
 }
