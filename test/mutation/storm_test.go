@@ -11,6 +11,24 @@ func init() {
 		{"late replies widen the window", detectByTest("protocol/replication", "TestRequestWindow"), []edit{
 			{"protocol/replication/requestwindow.go", "isLate || len(w.waiting) == 0", "len(w.waiting) == 0"},
 		}},
+		{"a request's size does not count in the window", detectByTest("protocol/replication", "TestRequestWindow"), []edit{
+			{"protocol/replication/requestwindow.go", "1 + next.countQueries()/queriesPerSlot", "1"},
+		}},
+		{"a sudden queue stalls every peer", detectByTest("peer/rpc", "TestSuddenQueueStallsNoPeer"), []edit{
+			{"peer/rpc/stall.go", "reference != nil", "false"},
+		}},
+		{"pings of a stopped peer have no backoff", detectByTest("peer/rpc", "TestStoppedPeerGetsFewCalls"), []edit{
+			{"peer/rpc/stall.go", "silenceDivisor = 4", "silenceDivisor = 1 << 20"},
+		}},
+		{"a silent member makes every round full", detectByTest("testing/sim", "TestSilentMemberAddsOneHeartbeatToARound"), []edit{
+			{"protocol/membership/heartbeat.go", "len(responsive) < quorum.Majority(len(panel))", "len(responsive) < len(panel)"},
+		}},
+		{"blocked cells repeat their surveys", detectByTest("protocol/prune", "TestBlockedCellsWaitInOneRequestPerMember"), []edit{
+			{"protocol/prune/scheduler.go", "state.waitForQuorum(now)", ""},
+		}},
+		{"a member that can prove again waits for the timeout", detectByTest("protocol/prune", "TestBlockedCellsWaitInOneRequestPerMember"), []edit{
+			{"protocol/prune/await.go", "s.pruners.forwardNotifications(source)", "_ = source"},
+		}},
 		{"a member that replies late is silent", detectByTest("testing/sim", "TestLateRepliesDoNotMakeEveryRoundFull"), []edit{
 			{"protocol/membership/heartbeat.go", "h.lateReplies.removeFrom(silent)", "silent"},
 		}},
@@ -21,8 +39,8 @@ func init() {
 		{"attempts to evict ignore the congestion", detectByTest("protocol/membership", "TestLostRepliesCauseFewEvictionAttempts"), []edit{
 			{"protocol/membership/eviction.go", "at.isDue(now, timeout, congestion)", "at.isDue(now, timeout, 0*congestion)"},
 		}},
-		{"health probes ignore the congestion", detectByTest("server/health", "TestCongestionLimitsFollowUpProbes"), []edit{
-			{"server/health/neighbors.go", "(halvingCongestion+t.Congestion)", "halvingCongestion"},
+		{"health probes ignore the budget", detectByTest("server/health", "TestBudgetLimitsFollowUpProbes"), []edit{
+			{"server/health/neighbors.go", "+followUpLimit,", "+maxProbeCount,"},
 		}},
 		{"the periodic check ignores the congestion", detectByTest("testing/sim", "TestPeriodicCheckWaitsForACongestion"), []edit{
 			{"protocol/replication/periodic.go", "checkDelayFactor = 2048", "checkDelayFactor = 0"},

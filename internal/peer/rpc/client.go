@@ -17,12 +17,6 @@ import (
 )
 
 const (
-	// probeDelay is the silence, beyond the round-trip time, after which a peer with unanswered requests is pinged.
-	probeDelay = 50 * time.Millisecond
-	// maxProbeDelay bounds the growth of that silence under load.
-	maxProbeDelay = 4 * time.Second
-	// minStallTimeout is the part of a ping's allowed time that does not depend on the round-trip time.
-	minStallTimeout = 150 * time.Millisecond
 	// A peer's base round trip is its shortest in one baseRoundTripInterval.
 	baseRoundTripInterval = 10 * time.Second
 	// minTransferBytes is the size of a body whose latency depends on the link's rate.
@@ -87,6 +81,9 @@ type peerHealth struct {
 
 // Client sends requests. A request to the local node goes directly to its handler.
 type Client struct {
+	// Retries is the budget of the whole node.
+	Retries RetryBudget
+
 	runtime   sched.Runtime
 	transport transport.Transport
 	self      identity.PublicKey
@@ -107,15 +104,18 @@ type Client struct {
 	// writeLatency is smoothed over the replies to wire.MethodWrite.
 	writeLatency time.Duration
 	// queueDelay is smoothed over all peers.
-	queueDelay time.Duration
-	unqueued   unqueuedStreak
+	queueDelay  time.Duration
+	unqueued    unqueuedStreak
+	sharedQueue sharedQueue
 	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived.
 	lastArrivalAt sched.Instant
 }
 
 // NewClient returns a client for the node with the key self.
 func NewClient(runtime sched.Runtime, network transport.Transport, self identity.PublicKey) *Client {
-	return &Client{runtime: runtime, transport: network, self: self, peers: map[identity.PublicKey]*peerHealth{}}
+	c := &Client{runtime: runtime, transport: network, self: self, peers: map[identity.PublicKey]*peerHealth{}}
+	c.Retries.getSpacing = c.GetRetryDelay
+	return c
 }
 
 // Serve starts answering requests. It must precede every request.
@@ -187,10 +187,13 @@ func (c *Client) Send(peer *identity.Member, class transport.Class, request tran
 	if wire.Method(request.Kind) == wire.MethodReadPart {
 		health.pendingPartCount++
 	}
-	needsProbe := c.startProbe(health, class, sentAt, health.waitingSince)
+	var sendProbe func()
+	if health.unansweredSince == 0 { // The reply to request shows the recovery of a stalled peer as well as that to a ping.
+		sendProbe = c.startProbe(peer, health, class, sentAt, health.waitingSince)
+	}
 	c.mutex.Unlock()
-	if needsProbe {
-		c.sendProbe(peer, health)
+	if sendProbe != nil {
+		sendProbe()
 	}
 	c.call(peer, health, class, request, sentAt, timeout, done)
 }
@@ -211,6 +214,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 		switch {
 		case err == nil:
 			c.receivedBytes.Add(measureMessage(message))
+			c.sharedQueue.addReply(peer, sentAt)
 			c.observeReply(health, method, class, max(requestBodySize, len(message.Body)), sentAt, now)
 		case errors.Is(err, transport.ErrOverloaded):
 			message = wire.StatusBusy.NewReply()
@@ -258,7 +262,7 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	if isTransfer {
 		health.lastTransferAt[class] = now
 	}
-	if health.isOverdue(now) {
+	if c.isOverdue(health, now) {
 		health.stallEndedAt = now
 	}
 	health.lastReplyAt, health.waitingSince, health.unansweredSince, health.downAt = now, 0, 0, 0
@@ -298,104 +302,15 @@ func (c *Client) getHealth(peer *identity.Member) *peerHealth {
 	return health
 }
 
-func (h *peerHealth) getStallTimeout() time.Duration {
-	if h.lastReplyAt == 0 {
-		return 2*minStallTimeout + 8*h.roundTrip // The first request also pays for a handshake.
-	}
-	return minStallTimeout + 4*h.roundTrip
-}
-
-// isOverdue reports whether the peer is unreachable or has not answered a ping in time.
-func (h *peerHealth) isOverdue(now sched.Instant) bool {
-	return h.unansweredSince == 1 || h.unansweredSince != 0 && now.Sub(h.unansweredSince) > h.getStallTimeout()
-}
-
-// isTransferring reports whether a large message to or from peer has advanced within interval. A ping can wait behind its bytes.
-func (c *Client) isTransferring(peer *identity.Member, interval time.Duration) bool {
-	reporter, isSupported := c.transport.(transport.ProgressReporter)
-	return isSupported && reporter.HasProgressed(peer.Certificate.PublicKey, interval)
-}
-
-// startProbe reports whether the caller, which has waited for a reply of class since waitingSince, must call sendProbe.
-//
-// The silence before a ping grows with the usual latency of writes, and doubles with each ping that the peer answers while the
-// request stays pending. At a fixed rate, the pings for slow requests take the CPU that those need. See journal/decisions/overload-collapse.md.
-func (c *Client) startProbe(health *peerHealth, class transport.Class, now, waitingSince sched.Instant) bool {
-	delay := probeDelay
-	if waitingSince != 0 {
-		delay = max(delay, health.lastReplyAt.Sub(waitingSince))
-		if class == transport.ClassWrite {
-			delay = max(delay, 2*c.writeLatency)
-		}
-	}
-	if delay = min(delay, maxProbeDelay); class != transport.ClassRead && class != transport.ClassWrite {
-		delay += c.computeRetryDelay()
-	}
-	if health.isProbing || now.Sub(max(waitingSince, health.lastReplyAt, health.probeSentAt)) < delay+health.roundTrip {
-		return false
-	}
-	health.isProbing, health.probeSentAt = true, now
-	if health.unansweredSince == 0 {
-		health.unansweredSince = now
-	}
-	return true
-}
-
-func (c *Client) sendProbe(peer *identity.Member, health *peerHealth) {
-	c.call(peer, health, transport.ClassControl, wire.MethodPing.NewRequest(), c.runtime.Now(), 2*time.Second+c.GetRetryDelay()/2, func(Reply) {
-		c.mutex.Lock()
-		health.isProbing = false
-		c.mutex.Unlock()
-	})
-}
-
-// Health is the client's current estimate of a peer.
-type Health struct {
-	// IsStalled reports that the peer is unreachable or that a ping is overdue, and that no large message is advancing.
-	IsStalled bool
-	// IsSuspect reports a recent call of MarkSuspect.
-	IsSuspect bool
-	// LastTransferAt is the time of the last reply in the class for which a large body was sent or received.
-	LastTransferAt sched.Instant
-	// PendingPartCount counts the unanswered requests of wire.MethodReadPart.
-	PendingPartCount int
-	// Delay is the round-trip time, or the age of an unanswered ping if that is longer.
-	Delay time.Duration
-}
-
-// GetHealth returns the health of peer. It pings a stalled peer, to notice its recovery.
-func (c *Client) GetHealth(peer *identity.Member) Health {
-	return c.CheckHealth(peer, transport.ClassControl, 0)
-}
-
-// CheckHealth is GetHealth for a caller that waits for a reply of class. It also pings peer if it has been silent for a while since waitingSince, unless that is zero.
-func (c *Client) CheckHealth(peer *identity.Member, class transport.Class, waitingSince sched.Instant) Health {
-	if peer.Certificate.PublicKey == c.self {
-		return Health{}
-	}
-	c.mutex.Lock()
-	health := c.getHealth(peer)
-	result, needsProbe := Health{Delay: health.roundTrip, LastTransferAt: health.lastTransferAt[class], PendingPartCount: health.pendingPartCount}, false
-	result.IsSuspect = health.suspectUntil != 0 && c.runtime.Now() < health.suspectUntil
-	if waitingSince != 0 || health.unansweredSince != 0 {
-		now := c.runtime.Now()
-		if health.unansweredSince != 0 {
-			result.Delay = max(result.Delay, now.Sub(health.unansweredSince))
-			result.IsStalled = health.isOverdue(now)
-		}
-		needsProbe = c.startProbe(health, class, now, waitingSince)
-	}
-	stallTimeout := health.getStallTimeout()
-	c.mutex.Unlock()
-	result.IsStalled = result.IsStalled && !c.isTransferring(peer, stallTimeout+transport.ProgressInterval)
-	if needsProbe {
-		c.sendProbe(peer, health)
-	}
-	return result
-}
-
-// Call sends request and waits for the reply, or until peer has stalled.
+// Call sends request and waits for the reply, or until peer has stalled. A peer that has stalled already gets only control requests,
+// because it would have to answer all abandoned ones when it recovers.
 func (c *Client) Call(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration) Reply {
+	if class != transport.ClassControl && c.GetHealth(peer).IsStalled {
+		sched.Sleep(c.runtime, probeDelay) // A ping may show that the stall is over.
+		if c.GetHealth(peer).IsStalled {
+			return Reply{Peer: peer, Message: wire.StatusNoReply.NewReply()}
+		}
+	}
 	fanout := c.NewFanout(class, timeout)
 	fanout.Send(peer, request)
 	if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {

@@ -22,6 +22,8 @@ type Fanout struct {
 	// Quorum, if set before the first Send, delays the wake-up of a waiting Receive until that many replies have arrived,
 	// one has not succeeded, or the timeout expires. It must be at most the number of requests.
 	Quorum int
+	// QuorumTimeout, if positive, is the wait after which Quorum no longer applies.
+	QuorumTimeout time.Duration
 
 	signal     sched.Signal
 	mutex      sync.Mutex // protects the fields below
@@ -115,6 +117,14 @@ func (f *Fanout) Receive(timeout time.Duration) (Reply, bool) {
 		return Reply{}, false
 	}
 	reply, ok := f.takeReply()
+	if !ok && f.Quorum > 0 && f.QuorumTimeout > 0 && f.QuorumTimeout < timeout {
+		if !f.signal.Wait(f.QuorumTimeout) {
+			f.mutex.Lock()
+			f.Quorum, timeout = 0, timeout-f.QuorumTimeout
+			f.mutex.Unlock()
+		}
+		reply, ok = f.takeReply()
+	}
 	for isNotified := true; !ok && isNotified; reply, ok = f.takeReply() {
 		isNotified = f.signal.Wait(timeout)
 	}

@@ -83,12 +83,16 @@ func isControlMethod(method wire.Method) bool {
 }
 
 func (c *Client) observeRequest(sender identity.PublicKey, method wire.Method) {
-	if !isControlMethod(method) {
-		return
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if health := c.peers[sender]; health != nil {
+	health := c.peers[sender]
+	if health == nil {
+		return
+	}
+	if health.unansweredSince == 1 {
+		health.probeSentAt = 0 // The peer runs, so its next ping needs no backoff.
+	}
+	if isControlMethod(method) {
 		c.lastArrivalAt = c.runtime.Now()
 		health.lastRequestAt = c.lastArrivalAt
 	}

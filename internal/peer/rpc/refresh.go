@@ -50,7 +50,7 @@ func (c *Client) WaitForRecovery(peers []*identity.Member, maxSilence time.Durat
 	for _, peer := range peers {
 		c.mutex.Lock()
 		health, now := c.getHealth(peer), c.runtime.Now()
-		isOverdue, timeout := health.isOverdue(now), health.waitingSince.Add(maxSilence).Sub(now)
+		isOverdue, timeout := c.isOverdue(health, now), health.waitingSince.Add(maxSilence).Sub(now)
 		c.mutex.Unlock()
 		if isOverdue && timeout > 0 {
 			c.Send(peer, transport.ClassControl, wire.MethodPing.NewRequest(), timeout, replies.Push)

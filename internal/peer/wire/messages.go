@@ -369,6 +369,8 @@ type Challenge struct {
 	MaxDelay time.Duration
 	// IsUnsurveyed reports that the pruner has not asked who can give proofs, and so may not need this one.
 	IsUnsurveyed bool
+	// Timeout, if positive, is the time after which the pruner has no use for the proof.
+	Timeout time.Duration
 }
 
 // ChallengeReply is a possession proof.

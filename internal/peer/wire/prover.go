@@ -1,12 +1,45 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
+
+// MethodAwaitProver has the headers AwaitProver and AwaitProverReply.
+const MethodAwaitProver Method = 80
+
+// MaxAwaitedCellCount bounds AwaitProver.Cells.
+const MaxAwaitedCellCount = 1024
+
+// AwaitProver asks a member to reply once it can serve one of Cells. It supersedes the sender's previous request.
+type AwaitProver struct {
+	_     struct{} `cbor:",toarray"`
+	Cells []AwaitedCell
+}
+
+// AwaitedCell is served by a member that would answer a challenge in Range, and has MinFreeBytes for a push.
+type AwaitedCell struct {
+	_            struct{} `cbor:",toarray"`
+	Group        placement.GroupID
+	Range        record.Range
+	MinFreeBytes uint32
+}
+
+// IsValid reports whether a has 1 to MaxAwaitedCellCount cells, all with valid ranges.
+func (a *AwaitProver) IsValid() bool {
+	hasInvalidRange := slices.ContainsFunc(a.Cells, func(cell AwaitedCell) bool { return !cell.Range.IsValid() })
+	return len(a.Cells) > 0 && len(a.Cells) <= MaxAwaitedCellCount && !hasInvalidRange
+}
+
+// AwaitProverReply has the cells that the member can serve. There are none if the request has expired or was superseded.
+type AwaitProverReply struct {
+	_     struct{} `cbor:",toarray"`
+	Ready proof.Bitmap
+}
 
 // QueryProver asks a member when it could answer a challenge in Range. The member reads no record for it.
 type QueryProver struct {

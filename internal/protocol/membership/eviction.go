@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -21,6 +22,10 @@ const (
 	reservationTimeout = 2 * controlTimeout
 	// attemptWindowFactor times the congestion is added to the window of attemptTime. The first of a member's monitors waits for 1/19 of it on average.
 	attemptWindowFactor = 256
+	// signatureTimeout outlasts a stall of the signers' disks. Each has saved its vote by then, so giving up earlier only repeats the work.
+	signatureTimeout = 30 * time.Second
+	// maxYieldCount bounds the delay that a collector whose attempts all fail, or a dishonest one, can cause.
+	maxYieldCount = 4
 )
 
 func isEvictionQuorum(voteCount, panelSize int) bool {
@@ -33,6 +38,8 @@ type evictionMonitor struct {
 	service *Service
 	// dueAt has the time of the next attempt for each silent member.
 	dueAt map[placement.Position]attemptTime
+	// running has the placement.Position of each running attempt.
+	running sync.Map
 }
 
 // attemptTime is the time of an attempt to evict a member. About 18 nodes monitor each member, and a random delay lets one of them
@@ -41,6 +48,8 @@ type attemptTime struct {
 	earliest sched.Instant
 	// delayPermille selects the delay within the window.
 	delayPermille int
+	// yieldCount is the number of times that the attempt of another monitor has postponed this one.
+	yieldCount int
 }
 
 // isDue reports whether the attempt may start at now. The window grows with congestion, which slows each attempt and makes it fail more often.
@@ -49,28 +58,49 @@ func (a attemptTime) isDue(now sched.Instant, departureTimeout, congestion time.
 	return now >= a.earliest.Add(window/1000*time.Duration(a.delayPermille))
 }
 
+// isSilent reports whether member was silent at the last update.
+func (m *evictionMonitor) isSilent(member *identity.Member) bool {
+	_, isSilent := m.dueAt[member.Position()]
+	return isSilent
+}
+
 func (m *evictionMonitor) update(silent []*identity.Member) {
 	s := m.service
 	now, timeout, congestion := s.runtime.Now(), s.network.DepartureTimeout(), s.client.GetCongestion()
 	s.mutex.Lock()
 	due, isReaching := s.leases.disputed, s.leases.holder.IsReachingPanel(now)
-	s.leases.disputed = nil
+	polled := s.leases.polled
+	s.leases.disputed, s.leases.polled = nil, nil
 	s.mutex.Unlock()
 	dueAt := map[placement.Position]attemptTime{}
 	for _, member := range silent {
 		at, found := m.dueAt[member.Position()]
-		if !found {
-			at = attemptTime{now.Add(timeout), sched.DrawInt(s.runtime, 1000)}
-		} else if at.isDue(now, timeout, congestion) {
-			due, at = append(due, member.Position()), attemptTime{now.Add(timeout / 4), sched.DrawInt(s.runtime, 1000)}
+		switch {
+		case !found:
+			at = attemptTime{earliest: now.Add(timeout), delayPermille: sched.DrawInt(s.runtime, 1000)}
+		case slices.Contains(polled, member.Position()) && at.yieldCount < maxYieldCount:
+			at.earliest, at.yieldCount = max(at.earliest, now.Add(timeout/4)), at.yieldCount+1
+		case at.isDue(now, timeout, congestion):
+			due, at = append(due, member.Position()), attemptTime{earliest: now.Add(timeout / 4), delayPermille: sched.DrawInt(s.runtime, 1000)}
 		}
 		dueAt[member.Position()] = at
 	}
 	m.dueAt = dueAt
 	for _, position := range due {
 		if isReaching {
-			s.runtime.Go(func() { s.collectEviction(position) })
+			m.startAttempt(position)
 		}
+	}
+}
+
+// startAttempt does nothing while the previous attempt for position is running.
+func (m *evictionMonitor) startAttempt(position placement.Position) {
+	_, isRunning := m.running.LoadOrStore(position, true)
+	if !isRunning {
+		m.service.runtime.Go(func() {
+			m.service.collectEviction(position)
+			m.running.Delete(position)
+		})
 	}
 }
 
@@ -100,18 +130,25 @@ func (s *Service) collectEviction(position placement.Position) {
 
 // requestVotes returns the votes of the panel of subject, or nil unless they are a quorum. Those of a poll have no signatures.
 func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool) (votes []identity.EvictionVote) {
-	panel, fanout := view.findPanel(subject.Position(), 1), s.client.NewFanout(transport.ClassControl, controlTimeout)
+	timeout := signatureTimeout
+	if isPoll {
+		timeout = controlTimeout
+	}
+	panel, fanout := view.findPanel(subject.Position(), 1), s.client.NewFanout(transport.ClassControl, timeout)
 	request := wire.Encode(wire.MethodEvict, &wire.Evict{Position: subject.Position(), Incarnation: subject.Incarnation, IsPoll: isPoll})
 	for _, member := range panel {
 		fanout.Send(member, request)
 	}
 	message, tally := subject.BuildEvictionMessage(s.network.Authority), lease.EvictionTally{PanelSize: len(panel)}
 	var hidden lease.HiddenGrantTally
-	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
+	for reply, ok := fanout.ReceiveUnlessStalled(timeout); ok; reply, ok = fanout.ReceiveUnlessStalled(timeout) {
 		if vote, _ := rpc.Decode[wire.EvictReply](reply); vote != nil && (isPoll || reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature)) {
 			votes = append(votes, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
 			tally.AddVote(vote.IsWitness, int(vote.KnownPanelSize))
 			hidden.AddVote(int(vote.UnacknowledgedCount), int(vote.RevokedCount), vote.IsWitness && vote.IsNewcomer)
+		}
+		if tally.IsQuorum() || !view.isPanelQuorum(len(votes)+fanout.CountPending(), len(panel)) {
+			timeout = controlTimeout
 		}
 	}
 	if !view.isPanelQuorum(len(votes), len(panel)) {
@@ -179,6 +216,9 @@ func (s *Service) decideEviction(collectorKey identity.PublicKey, request *wire.
 		return nil, vote
 	case !known.member.IsPresent():
 		return known.member, wire.EvictReply{IsWitness: true}
+	}
+	if request.IsPoll && collectorKey != s.key.Public() && len(s.leases.polled) < maxDisputedCount {
+		s.leases.polled = append(s.leases.polled, request.Position)
 	}
 	s.flushView() // A vote must not be forgotten because the view lacks its subject.
 	standing, now, grantor := s.GetStanding(), s.runtime.Now(), &s.leases.grantor

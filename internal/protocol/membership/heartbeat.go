@@ -37,17 +37,13 @@ func (s *Service) getExchangeInterval() time.Duration {
 	return min(time.Duration(len(s.GetStanding().members))*exchangeIntervalPerMember, s.network.LeaseDuration()/2)
 }
 
-// computeRoundTimeout returns how long a round waits for its replies. It grows with retryDelay, the result of rpc.Client.GetRetryDelay:
-// a partial round that fails only for a congestion adds a full one to it, and a reply after the timeout starts no lease.
-func computeRoundTimeout(network *identity.Network, isPartial, hasLease bool, retryDelay time.Duration) time.Duration {
-	switch interval := getHeartbeatInterval(network); {
-	case isPartial:
-		return min(interval/partialTimeoutDivisor+retryDelay, network.LeaseDuration()/4)
-	case hasLease: // Late replies extend it, and a longer wait would delay the next round.
-		return interval
-	default:
-		return min(interval+retryDelay, network.LeaseDuration()/2)
+// computeRoundTimeout returns how long a round waits for its replies. Without a lease it grows with retryDelay,
+// the result of rpc.Client.GetRetryDelay, because a reply after the timeout starts no lease.
+func computeRoundTimeout(network *identity.Network, hasLease bool, retryDelay time.Duration) time.Duration {
+	if hasLease { // Late replies extend it, and a longer wait would delay the next round.
+		return getHeartbeatInterval(network)
 	}
+	return min(getHeartbeatInterval(network)+retryDelay, network.LeaseDuration()/2)
 }
 
 func newRetryBackoff(network *identity.Network) sched.Backoff {
@@ -84,8 +80,7 @@ func (h *heartbeater) run() {
 			h.syncWithAnyMember()
 		}
 		startedAt, interval := s.runtime.Now(), getHeartbeatInterval(s.network)
-		var silent []*identity.Member
-		isQuiet := len(monitor.dueAt) == 0 && h.runPartialRound()
+		silent, isQuiet := h.runPartialRound(monitor.isSilent)
 		if !isQuiet {
 			silent = h.runFullRound()
 		}
@@ -137,26 +132,43 @@ func (h *heartbeater) runFullRound() (silent []*identity.Member) {
 	standing, position := h.service.GetStanding(), h.service.position
 	panel := standing.findPanel(position, 1)
 	h.partialMembers = nil
-	return h.runRound(standing.Self, panel, appendDistinct(slices.Clone(panel), standing.listNeighbors(position, 1)...), false)
+	silent, _ = h.runRound(standing.Self, panel, appendDistinct(slices.Clone(panel), standing.listNeighbors(position, 1)...), false)
+	return silent
 }
 
 // runPartialRound sends a heartbeat to the next lease quorum of the panel and to one neighbor, and reports whether they all replied
-// and renewed the lease. Two such rounds in a row reach a majority of the panel.
-func (h *heartbeater) runPartialRound() bool {
+// and renewed the lease. Two such rounds in a row reach a majority of the panel. The members for which isSilent holds are not among those:
+// they get a heartbeat in every round, whose reply is not awaited, and are returned.
+func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (silent []*identity.Member, isRenewed bool) {
 	s := h.service
 	standing, sentAt := s.GetStanding(), s.runtime.Now()
 	panel, neighbors := standing.findPanel(s.position, 1), standing.listNeighbors(s.position, 1)
-	if len(panel) == 0 || len(neighbors) == 0 || !standing.HasLease(sentAt) || standing.SupportExpiry < sentAt.Add(s.network.LeaseDuration()/4) {
-		return false
+	responsive := slices.DeleteFunc(slices.Clone(panel), isSilent)
+	// During a congestion the replies that extend the support are on their way, and a full round would only delay them.
+	isSupportEnding := standing.SupportExpiry < sentAt.Add(s.network.LeaseDuration()/4) && s.client.GetCongestion() == 0
+	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !standing.HasSupport(sentAt) || isSupportEnding {
+		return nil, false
 	}
 	h.partialIndex++
 	members := make([]*identity.Member, quorum.OverOneThird(len(panel)))
 	for offset := range members {
-		members[offset] = panel[(h.partialIndex*len(members)+offset)%len(panel)]
+		members[offset] = responsive[(h.partialIndex*len(members)+offset)%len(responsive)]
 	}
-	targets := appendDistinct(slices.Clone(members), neighbors[h.partialIndex%len(neighbors)])
-	if len(h.runRound(standing.Self, panel, targets, true)) > 0 || s.GetStanding().LeaseExpiry <= standing.LeaseExpiry {
-		return false
+	targets := slices.DeleteFunc(appendDistinct(slices.Clone(members), neighbors[h.partialIndex%len(neighbors)]), isSilent)
+	silent = slices.DeleteFunc(appendDistinct(slices.Clone(panel), neighbors...), func(member *identity.Member) bool { return !isSilent(member) })
+	switch missing, isQueued := h.runRound(standing.Self, panel, targets, true); {
+	case isQueued:
+		return silent, true
+	case len(missing) > 0 || s.GetStanding().LeaseExpiry <= standing.LeaseExpiry:
+		return nil, false
+	}
+	for _, member := range silent {
+		s.client.Send(member, transport.ClassControl, h.buildRequest(standing.Self, panel), s.network.LeaseDuration(), func(reply rpc.Reply) {
+			h.observeReply(reply)
+			if !s.IsKeyRevoked(member.Certificate.PublicKey) {
+				h.lateReplies.addReply(reply)
+			}
+		})
 	}
 	reached := slices.DeleteFunc(panel, func(member *identity.Member) bool {
 		return !slices.Contains(h.partialMembers, member) && !slices.Contains(members, member)
@@ -165,13 +177,22 @@ func (h *heartbeater) runPartialRound() bool {
 		s.notePanelReached(h.partialSentAt)
 	}
 	h.partialMembers, h.partialSentAt = members, sentAt
-	return true
+	return silent, true
+}
+
+func (h *heartbeater) buildRequest(self *identity.Member, panel []*identity.Member) transport.Message {
+	s := h.service
+	return wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
+		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
+		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(), MaxFeatureLevel: s.features.maxLevel,
+	})
 }
 
 // runRound takes ownership of targets, and returns those that gave no healthy reply.
-func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity.Member, isPartial bool) (silent []*identity.Member) {
+// isQueued reports that a partial round has ended before it could tell a silent member from a queue that delays all of them.
+func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity.Member, isPartial bool) (silent []*identity.Member, isQueued bool) {
 	s := h.service
-	round, timeout := s.beginLeaseRound(self, panel), computeRoundTimeout(s.network, isPartial, s.hasLease(), s.client.GetRetryDelay())
+	round, timeout := s.beginLeaseRound(self, panel), computeRoundTimeout(s.network, s.hasLease(), s.client.GetRetryDelay())
 	fanout := s.client.NewFanout(transport.ClassControl, s.network.LeaseDuration())
 	fanout.Observe = func(reply rpc.Reply) {
 		if h.observeReply(reply); reply.Elapsed > timeout {
@@ -179,25 +200,27 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		}
 	}
 	if isPartial {
-		fanout.Quorum = len(targets) // One wake-up for all replies.
+		fanout.Quorum, fanout.QuorumTimeout = len(targets), timeout/partialTimeoutDivisor // One wake-up for all replies.
 	}
-	s.sendToAll(fanout, targets, wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
-		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
-		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(), MaxFeatureLevel: s.features.maxLevel,
-	}))
+	s.sendToAll(fanout, targets, h.buildRequest(self, panel))
 	silent = targets
+	// A member is missing from a partial round only once it is much slower than the others.
+	missingTimeout := sched.Forever
 	var tombstoneSources []*identity.Member
 	for isTableCompared := s.hasLease() && round.SentAt < h.nextExchangeAt; s.GetStanding().Self.Incarnation == self.Incarnation; {
 		receive := fanout.Receive
 		if !s.hasLease() {
 			receive = fanout.ReceiveUnlessStalled // The next round may find members that have a lease by now.
 		}
-		message, ok := receive(timeout - s.runtime.Now().Sub(round.SentAt))
+		message, ok := receive(min(timeout, missingTimeout) - s.runtime.Now().Sub(round.SentAt))
 		if !ok {
 			break
 		}
 		if message.GetStatus() == wire.StatusRefused { // The reason may be a statement that this node lacks.
 			s.features.StartFetch(message.Peer)
+		}
+		if isPartial {
+			missingTimeout = 2*message.Elapsed + timeout/partialTimeoutDivisor
 		}
 		reply := decodeHeartbeatReply(message)
 		if reply == nil || s.IsKeyRevoked(message.Peer.Certificate.PublicKey) {
@@ -214,7 +237,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		}
 		if reply.IsTableEstablished && s.getTableState() == lifecycle.TableLost && h.recoverTable(message.Peer, reply) {
 			h.signal.Notify() // The panel of this round is from the lost table.
-			return nil
+			return nil, false
 		}
 		if !isTableCompared && reply.TableDigest != s.computeTableDigest() {
 			isTableCompared = true
@@ -230,10 +253,11 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	}
 	s.startTombstonePull(tombstoneSources)
 	s.finishLeaseRound(round)
+	isQueued = fanout.CountPending() > len(targets)/2 && missingTimeout > timeout
 	if fanout.CountPending() > 0 && s.mayExtendLease(round) {
 		s.runtime.Go(func() { s.addLateReplies(round, panel, fanout) })
 	}
-	return silent
+	return silent, isQueued
 }
 
 // decodeHeartbeatReply returns nil unless the member that was asked has answered. Its key may run at another position.

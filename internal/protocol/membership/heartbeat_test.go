@@ -25,7 +25,7 @@ func TestLateRepliesExtendALeaseButStartNone(t *testing.T) {
 	delayReplies(n.file.LeaseDuration(), 2*n.file.LeaseDuration())
 	n.expectLeases("with replies after a whole lease", 0, 1, false)
 	for range 100 {
-		delayReplies(lateDelay, n.file.LeaseDuration()/50)
+		delayReplies(n.file.LeaseDuration()*5/8, n.file.LeaseDuration()/50) // Without a lease, a round waits for up to half of one.
 		n.expectLeases("with late replies after a lapse", 0, 1, false)
 	}
 }

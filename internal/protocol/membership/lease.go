@@ -23,6 +23,8 @@ type leaseState struct {
 	isDuplicated bool
 	// evictedSinceLapse has the evictions that the node has learned of since it last held a lease. It survives restarts.
 	evictedSinceLapse []lease.MemberID
+	// polled has the members that other collectors have tried to evict since the last round of heartbeats.
+	polled []placement.Position
 	// disputed has the members with an eviction that did not verify in this view.
 	disputed       []placement.Position
 	disputes       disputeQueue

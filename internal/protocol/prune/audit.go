@@ -11,6 +11,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
+// Up to maxSmallBatchCount records and seekBytes, an audit costs mostly messages and syncs. Halving it would only double those.
+const maxSmallBatchCount = 32
+
 var reasonTooFewProofs = fmt.Sprintf("fewer than %d members proved possession", quorum.Proof)
 
 // audit is one attempt to prune a batch.
@@ -36,8 +39,10 @@ type auditResult struct {
 	blockers []api.BlockingMember
 	// isGroupFailed reports fewer than quorum.Proof valid replies, which other batches of the cell would meet too.
 	isGroupFailed bool
-	// hasWastedReads reports that a challenge deleted nothing, for a cause that a smaller batch may avoid, or make cheaper.
-	hasWastedReads bool
+	// hasWastedReads reports that a challenge deleted nothing. isBatchLarge reports that a smaller batch may avoid that, or make it cheaper.
+	hasWastedReads, isBatchLarge bool
+	// isLogTooSlow is that of the audit.
+	isLogTooSlow bool
 	// hasProgressed reports that a retry can succeed at once, after a push or without the damaged records.
 	hasProgressed bool
 	// isBlocked reports that no retry can succeed until a member gains space or becomes available.
@@ -58,6 +63,10 @@ func selectItems[Item any](items []Item, isSelected func(index int) bool) []Item
 
 // runAudit prunes the records that enough members have, and then pushes the others.
 func (s *Service) runAudit(current *audit) (result auditResult) {
+	defer func() {
+		result.isLogTooSlow = current.isLogTooSlow
+		result.isBatchLarge = len(current.entries) > maxSmallBatchCount || record.SumSizes(current.entries) > seekBytes
+	}()
 	if !current.needsInventory {
 		return s.proveAndDelete(current)
 	}
@@ -131,7 +140,7 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 	}
 	result.reason, result.blockers, result.hasWastedReads = reasonTooFewProofs, listBlockers(r.provers), result.deletedCount == 0
 	if current.isLogTooSlow {
-		result.reason, result.blockers = "the proofs expired, because this node's disk synced its prune log too slowly", nil
+		result.reason, result.blockers = "the proofs expired, because this node synced its prune log too slowly: its disk or CPU is overloaded", nil
 	} else if result.deletedCount < provedCount {
 		result.reason = "the proofs expired, the group changed or a peer challenged this node before the deletion"
 	} else if r.digests == nil && s.Runtime.Now() >= r.deadline {

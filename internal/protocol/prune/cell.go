@@ -5,14 +5,15 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
 	firstBackoff = 20 * time.Millisecond
-	// maxSkippedPassCount is the number of passes in a row that a survey replaces while a cell is blocked.
-	maxSkippedPassCount = 16
+	// A cell waits for members for at most waitFactor times its longest backoff. They may have got the records from others meanwhile.
+	waitFactor = 16
 	// firstHalvingCount keeps the first batches small, which all pruners start at once after a return, on surveys of empty queues.
 	firstHalvingCount = 2
 	maxHalvingCount   = 12
@@ -20,7 +21,8 @@ const (
 
 // cellState is the scheduler's progress in one cell with surplus. A pass takes each record of the cell once.
 type cellState struct {
-	cell placement.Cell
+	cell    placement.Cell
+	groupID placement.GroupID
 	// remainder is the keys that the current pass has not taken yet; it is empty at the end of a pass.
 	remainder    record.RangeSet
 	pass         passOutcome
@@ -39,9 +41,9 @@ type cellState struct {
 	surveyAt    sched.Instant
 	// unavailableSince is the first of the latest surveys that found no quorum, or zero.
 	unavailableSince sched.Instant
-	// The next skippedPassCount passes are left out if their surveys have the same capacity.
-	capacity         capacityDigest
-	skippedPassCount int
+	// capacity is from the latest survey that found a quorum.
+	capacity capacityDigest
+	wait     cellWait
 
 	// failureCount is the number of backoffs since the last deletion.
 	failureCount int
@@ -74,25 +76,37 @@ func (c *cellState) backOff(runtime sched.Runtime) {
 // startPass backs off first if the last pass failed without any progress.
 func (c *cellState) startPass(runtime sched.Runtime) {
 	if c.pass.hasFailed && !c.pass.hasProgressed {
-		if c.backOff(runtime); !c.pass.isRetryUseful {
-			c.skippedPassCount = maxSkippedPassCount
+		c.backOff(runtime)
+		if !c.pass.isRetryUseful {
+			c.waitForCapacity(runtime.Now())
 		}
 	}
 	c.remainder, c.needsInventory, c.pass = record.RangeSet{c.cell.Range}, c.pass.hasFailed, passOutcome{}
 }
 
-// skipBlockedPass reports whether the cell is still blocked at capacity, and then backs off.
-func (c *cellState) skipBlockedPass(runtime sched.Runtime, capacity capacityDigest) bool {
+// setCapacity takes the result of a survey. A change makes it useful to repeat the audits that the pass has started so far.
+func (c *cellState) setCapacity(capacity capacityDigest) {
 	if capacity != c.capacity {
-		c.capacity, c.skippedPassCount = capacity, 0
-		c.pass.isRetryUseful = c.pass.isRetryUseful || c.pass.hasFailed || c.runningCount > 0
+		c.capacity, c.pass.isRetryUseful = capacity, c.pass.isRetryUseful || c.pass.hasFailed || c.runningCount > 0
 	}
-	if c.skippedPassCount == 0 {
-		return false
+}
+
+// waitForCapacity starts a wait until any member becomes available, or gains room for a larger record.
+func (c *cellState) waitForCapacity(now sched.Instant) {
+	c.wait = cellWait{requiredCount: 1, deadline: now.Add(waitFactor * c.backoff.Max)}
+	for index, position := range c.cell.Group {
+		if minFreeBytes := uint32(1) << c.capacity[index] / 2; minFreeBytes <= record.MaxSize {
+			c.wait.provers = append(c.wait.provers, &awaitedProver{position: position, minFreeBytes: minFreeBytes})
+		}
 	}
-	c.skippedPassCount--
-	c.backOff(runtime)
-	return true
+}
+
+// waitForQuorum starts a wait until enough of blockers, the members that cannot give proofs, are available.
+func (c *cellState) waitForQuorum(now sched.Instant) {
+	c.wait = cellWait{requiredCount: len(c.blockers) - (quorum.GroupSize - quorum.Proof), deadline: now.Add(waitFactor * c.backoff.Max)}
+	for _, blocker := range c.blockers {
+		c.wait.provers = append(c.wait.provers, &awaitedProver{position: blocker.Position})
+	}
 }
 
 func (c *cellState) applyResult(runtime sched.Runtime, result auditResult) {
@@ -113,7 +127,7 @@ func (c *cellState) applyResult(runtime sched.Runtime, result auditResult) {
 	if result.hasProgressed && c.failureCount%4 == 0 {
 		c.failureCount, c.pass.hasProgressed = c.failureCount+1, true
 	}
-	if result.hasWastedReads {
+	if result.hasWastedReads && result.isBatchLarge {
 		c.halvingCount = min(c.halvingCount+1, maxHalvingCount)
 	}
 	if result.isGroupFailed && runtime.Now() >= c.retryAt {

@@ -108,6 +108,8 @@ func (n *testNode) handleRequest(senderKey identity.PublicKey, _ transport.Class
 		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.HandleChallenge(sender, header) })
 	case wire.MethodQueryProver:
 		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.HandleQueryProver(sender, header) })
+	case wire.MethodAwaitProver:
+		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message { return n.HandleAwaitProver(sender, header) })
 	case wire.MethodPush:
 		for _, entry := range *requireValue(wire.Decode[wire.EntryList](request)) {
 			requireValue(0, n.disk.Put(quota.PriorityRepair, []record.Record{n.offerable[entry.Key]}))

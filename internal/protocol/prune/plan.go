@@ -53,6 +53,8 @@ type prover struct {
 	finishAt, dueAt sched.Instant
 	// Until movableUntil the challenge can be withdrawn before its first read. That shortens the whole queue, which ends at idleAt.
 	movableUntil, idleAt sched.Instant
+	// queryAt is when a challenged member is asked for its estimate, unless it is zero. A spare one is asked no earlier.
+	queryAt sched.Instant
 	// hasConfirmed reports that the member has the challenge in its queue.
 	hasConfirmed bool
 	wasCanceled  bool

@@ -31,12 +31,15 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	if byteCount > maxChallengeBytes {
 		return wire.StatusTooLarge.NewReply()
 	}
-	maxDelay, diskCheck := s.getMaxQueueDelay(), s.Store.BeginDiskCheck()
+	timeout := cmp.Or(min(max(request.Timeout, 0), maxEstimate), maxEstimate)
+	deadline := s.Runtime.Now().Add(timeout)
+	maxDelay, diskCheck := min(s.getMaxQueueDelay(), timeout), s.Store.BeginDiskCheck()
 	described := readRequest{peer: sender.Position(), nonce: request.Nonce, firstKey: keys.First, byteCount: byteCount, isProof: true}
 	job := s.queue.enqueue(described, min(cmp.Or(request.MaxDelay, maxDelay), maxDelay))
 	if job == nil {
 		return wire.StatusBusy.NewReply()
 	}
+	job.deadline = min(job.deadline, deadline)
 	var probeAt sched.Instant
 	if request.IsUnsurveyed {
 		probeAt = s.probes.reserveProbe(s.Runtime.Now())
@@ -53,6 +56,9 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	}
 	if diskCheck.Finish() != nil {
 		return wire.StatusDiskFailed.NewReply()
+	}
+	if s.Runtime.Now() >= deadline {
+		return wire.StatusBusy.NewReply()
 	}
 	group, status := s.checkStanding(keys, request.Group)
 	if status != wire.StatusOK {

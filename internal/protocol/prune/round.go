@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// minPollInterval is added to the round-trip time to give the shortest interval between queries of a round's members.
+	// minMargin is added to the round-trip time to give the delay from which a round reacts to a late member.
 	// Shorter delays are noise of the scheduler, and reacting to them wastes reads.
-	minPollInterval = 200 * time.Millisecond
+	minMargin = 200 * time.Millisecond
 	// checkInterval is how often a round looks for stalled members, and for those that it may challenge again.
 	checkInterval = 25 * time.Millisecond
 	// confirmationDelay lets a challenge arrive before the query that asks whether it was accepted.
@@ -39,8 +39,8 @@ type round struct {
 	// events has the results of other tasks, which the owner applies.
 	events *sched.Queue[func()]
 
-	startedAt, deadline, nextPollAt sched.Instant
-	pollInterval                    time.Duration
+	startedAt, deadline sched.Instant
+	margin              time.Duration
 	// lastActiveAt is the last time at which a responsive member was still working on the challenge.
 	lastActiveAt sched.Instant
 
@@ -53,13 +53,13 @@ type round struct {
 
 // newRound prepares the challenge of keys, which must be ascending, have byteCount bytes, and belong to the group of surveyed.
 func (s *Service) newRound(surveyed *survey, nonce proof.Nonce, keys []record.Key, byteCount int, timeout time.Duration) *round {
-	now, pollInterval := s.Runtime.Now(), minPollInterval+surveyed.roundTrip
+	now, margin := s.Runtime.Now(), minMargin+surveyed.roundTrip
 	r := &round{
 		service:         s,
 		challenge:       proof.Challenge{Network: s.Network.Authority, Pruner: surveyed.self, Group: surveyed.group, Nonce: nonce, Keys: keys},
 		query:           wire.QueryProver{Group: surveyed.group.ComputeID(), Range: record.Span(keys...), Bytes: uint32(byteCount), Nonce: nonce},
 		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.predictedAt != 0,
-		startedAt: now, deadline: now.Add(timeout), nextPollAt: now.Add(pollInterval), pollInterval: pollInterval, lastActiveAt: now,
+		startedAt: now, deadline: now.Add(timeout), margin: margin, lastActiveAt: now,
 	}
 	for _, known := range surveyed.provers {
 		added := &prover{member: known.member, reason: known.reason, isIncomplete: known.isIncomplete}
@@ -86,10 +86,8 @@ func (r *round) collectProofs() {
 		if r.applyActions(now); !r.canImproveResult(now) {
 			break
 		}
-		if now >= r.nextPollAt {
-			r.pollProvers(now)
-		}
-		timeout := min(min(r.nextPollAt, r.deadline).Sub(now), max(checkInterval, now.Sub(r.startedAt)/16))
+		nextQueryAt := r.queryLateProvers(now)
+		timeout := min(min(nextQueryAt, r.deadline).Sub(now), max(checkInterval, now.Sub(r.startedAt)/16))
 		for apply, ok := r.events.Pop(timeout); ok; apply, ok = r.events.Pop(0) {
 			apply()
 		}
@@ -149,7 +147,7 @@ func (r *round) canImproveResult(now sched.Instant) bool {
 
 func (r *round) applyActions(now sched.Instant) {
 	for {
-		switch next := chooseAction(r.provers, r.challengedCount, now, r.pollInterval); next.kind {
+		switch next := chooseAction(r.provers, r.challengedCount, now, r.margin); next.kind {
 		case actionChallenge:
 			r.sendChallenge(next.target, next.maxDelay)
 		case actionCancel:
@@ -175,11 +173,18 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 		estimate = target.getEstimate()
 	}
 	target.state, target.status, target.hasConfirmed, target.attempt = stateChallenged, nil, false, target.attempt+1
-	target.challengedAt, target.finishAt, target.dueAt, target.movableUntil = now, now.Add(estimate), now.Add(2*(estimate+r.pollInterval)), 0
-	if maxDelay > 0 {
-		r.nextPollAt = now.Add(confirmationDelay)
+	target.challengedAt, target.finishAt, target.dueAt, target.movableUntil = now, now.Add(estimate), now.Add(2*(estimate+r.margin)), 0
+	switch {
+	case r.isUnsurveyed: // Its reads take less than a query.
+	case maxDelay > 0:
+		target.queryAt = now.Add(confirmationDelay)
+	default:
+		target.queryAt = now.Add(r.margin + r.service.Client.GetRetryDelay())
 	}
-	request := &wire.Challenge{Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof, MaxDelay: maxDelay, IsUnsurveyed: r.isUnsurveyed}
+	request := &wire.Challenge{
+		Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof,
+		MaxDelay: maxDelay, IsUnsurveyed: r.isUnsurveyed, Timeout: r.deadline.Sub(now),
+	}
 	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodChallenge, request), func(message rpc.Reply, isCurrent bool) {
 		switch reply, status := rpc.Decode[wire.ChallengeReply](message); {
 		case target.state == stateReplied || target.state == stateFailed:
@@ -242,36 +247,61 @@ func (r *round) cancelChallenge(target *prover) {
 	request := r.query
 	request.Cancel, target.latency = true, r.service.Runtime.Now().Sub(target.challengedAt)
 	target.state, target.status, target.wasCanceled, target.attempt = stateSpare, nil, true, target.attempt+1
-	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodQueryProver, &request), func(rpc.Reply, bool) {})
-}
-
-// pollProvers updates the estimates, at intervals that grow with the age of the round.
-func (r *round) pollProvers(now sched.Instant) {
-	r.nextPollAt = now.Add(max(r.pollInterval, min(now.Sub(r.startedAt)/2, r.deadline.Sub(r.startedAt)/64)))
-	request := wire.Encode(wire.MethodQueryProver, &r.query)
-	for _, target := range r.provers {
-		if target.isStalled || target.state != stateSpare && target.state != stateChallenged {
-			continue
-		}
-		r.sendRequest(target, transport.ClassControl, request, func(message rpc.Reply, isCurrent bool) {
-			if status, _ := rpc.Decode[wire.ProverStatus](message); status != nil && isCurrent {
-				r.applyStatus(target, status)
-			}
-		})
+	if r.service.Runtime.Now() < r.deadline { // From then on the member drops the challenge by itself.
+		r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodQueryProver, &request), func(rpc.Reply, bool) {})
 	}
 }
 
+// queryLateProvers asks each member whose queryAt has passed when it will finish, and the spare one when it could.
+// It returns the time of the next query.
+func (r *round) queryLateProvers(now sched.Instant) sched.Instant {
+	nextQueryAt, hasLateProver := r.deadline, false
+	for _, target := range selectProvers(r.provers, func(p *prover) bool { return p.state == stateChallenged && !p.isStalled && p.queryAt != 0 }) {
+		if now < target.queryAt {
+			nextQueryAt = min(nextQueryAt, target.queryAt)
+			continue
+		}
+		target.queryAt, hasLateProver = 0, true
+		r.queryProver(target)
+	}
+	for _, target := range r.provers {
+		if hasLateProver && target.state == stateSpare && !target.isStalled && now >= target.queryAt {
+			target.queryAt = now.Add(r.margin)
+			r.queryProver(target)
+		}
+	}
+	return nextQueryAt
+}
+
+func (r *round) queryProver(target *prover) {
+	r.sendRequest(target, transport.ClassControl, wire.Encode(wire.MethodQueryProver, &r.query), func(message rpc.Reply, isCurrent bool) {
+		if status, _ := rpc.Decode[wire.ProverStatus](message); status != nil && isCurrent {
+			r.applyStatus(target, status)
+		}
+	})
+}
+
+// applyStatus also schedules the next query of a challenged member. One that is reading is asked again only once it is overdue.
 func (r *round) applyStatus(target *prover, status *wire.ProverStatus) {
 	if target.state == stateSpare {
 		target.status = status
 	}
-	if target.state != stateChallenged || !status.HasChallenge {
+	if target.state != stateChallenged {
 		return
 	}
 	now, reported := r.service.Runtime.Now(), prover{status: status}
+	target.queryAt = now.Add(max(r.margin, now.Sub(target.challengedAt)))
+	if !status.HasChallenge {
+		return
+	}
 	estimate := reported.getEstimate()
-	target.movableUntil, target.idleAt = now.Add(reported.getDelay()-r.pollInterval), now.Add(min(max(status.Backlog, 0), maxEstimate))
+	if delay := reported.getDelay(); delay > r.margin { // Later challenges may make it worth moving this one before it starts.
+		target.queryAt = min(target.queryAt, now.Add(max(r.margin, delay/2)))
+	} else {
+		target.queryAt = max(target.queryAt, now.Add(estimate+r.margin))
+	}
+	target.movableUntil, target.idleAt = now.Add(reported.getDelay()-r.margin), now.Add(min(max(status.Backlog, 0), maxEstimate))
 	if target.finishAt = now.Add(estimate); !target.hasConfirmed {
-		target.hasConfirmed, target.dueAt = true, now.Add(2*(estimate+r.pollInterval))
+		target.hasConfirmed, target.dueAt = true, now.Add(2*(estimate+r.margin))
 	}
 }

@@ -39,13 +39,17 @@ const (
 	// so the interval doubles with each empty scan, up to maxIdleScanInterval or half the departure timeout.
 	idleScanInterval    = time.Second
 	maxIdleScanInterval = 30 * time.Second
-	// stalledScanInterval applies while a cell waits for stalled members, which costs pings but no reads.
-	stalledScanInterval = 100 * time.Millisecond
+	// holdScanInterval applies while Options.HoldFile exists.
+	holdScanInterval = 100 * time.Millisecond
 	// settleDelay postpones the audits of a cell that a joining member is about to take over, which would void their proofs.
 	settleDelay    = 10 * time.Second
 	minSettleDelay = 2 * time.Second
 	// fetchingPassCount is the number of failed passes for which a prover that is fetching gets no push.
 	fetchingPassCount = 8
+	// A retry is charged its survey, and a failed audit its inventory and its challenges. A retry that succeeds pays for several more.
+	surveyCallCount   = quorum.GroupSize
+	auditCallCount    = quorum.GroupSize + quorum.Proof
+	refundedCallCount = 4 * (surveyCallCount + auditCallCount)
 )
 
 // scheduler starts audits round-robin across the cells with surplus. One task owns it.
@@ -67,8 +71,10 @@ type scheduler struct {
 	// hasDeleted reports a deletion since the node last had no surplus that it could prune.
 	hasDeleted bool
 	window     auditWindow
-	pacer      pacer
 	latencies  latencyTable
+	// awaitRequests has the latest request to each member that a cell waits for.
+	awaitRequests map[placement.Position]*awaitRequest
+	slowLog       slowLogBreaker
 }
 
 func (s *scheduler) run() {
@@ -77,17 +83,17 @@ func (s *scheduler) run() {
 		for apply, ok := s.events.Pop(0); ok; apply, ok = s.events.Pop(0) {
 			apply()
 		}
-		timeout, view, now := stalledScanInterval, s.service.Membership.GetStanding().View, s.service.Runtime.Now()
+		timeout, view, now := holdScanInterval, s.service.Membership.GetStanding().View, s.service.Runtime.Now()
 		if view != s.latestView {
 			s.latestView, s.viewChangedAt = view, now
 		}
-		if s.pacer.congestion = s.service.Client.GetCongestion(); !s.isHeld() {
-			if view != s.scannedView || s.runningCount == 0 && s.pacer.getRetryDelay(now) <= 0 || now.Sub(s.scannedAt) >= idleScanInterval {
+		if !s.isHeld() {
+			if view != s.scannedView || s.runningCount == 0 && s.service.Client.Retries.GetDelay(now) == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.scannedView, s.scannedAt = view, now
 				s.findCells(view)
 				s.latencies.removeExpired(now)
 			}
-			timeout = s.startAudits(view)
+			timeout = min(s.startAudits(view), s.awaitProvers(view))
 			s.reportBlockedCells()
 			if len(s.cells) == 0 {
 				timeout = emptyScanInterval
@@ -141,7 +147,7 @@ func (s *scheduler) findCells(view *membership.View) {
 
 // newCellState starts the first pass of a large cell at a random key, so that frequent restarts still reach every record.
 func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cellState {
-	state := &cellState{cell: cell, remainder: record.RangeSet{cell.Range}, halvingCount: firstHalvingCount}
+	state := &cellState{cell: cell, groupID: cell.Group.ComputeID(), remainder: record.RangeSet{cell.Range}, halvingCount: firstHalvingCount}
 	state.backoff = sched.Backoff{First: firstBackoff, Max: max(s.service.Network.Scale(15*time.Second), 250*time.Millisecond)}
 	state.smallAuditAt = s.viewChangedAt.Add(takeOverDelay - 2*s.service.Client.GetBaseRoundTrip())
 	if isAboutToChange {
@@ -201,18 +207,29 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	if delay := max(state.retryAt, state.surveyAt).Sub(now); delay > 0 {
 		return delay
 	}
-	if delay := s.pacer.getRetryDelay(now); delay > 0 && state.isFailing() {
+	if delay := s.slowLog.getDelay(now); delay > 0 {
 		return delay
 	}
-	smallAuditDelay := max(state.smallAuditAt.Sub(now), s.pacer.getAttemptDelay(now))
-	if !s.window.hasRoom(now, service.Client.GetBaseRoundTrip()) {
+	if state.wait.listPending(now) != nil {
+		return state.wait.deadline.Sub(now)
+	}
+	if delay := service.Client.Retries.GetDelay(now); delay > 0 && state.isFailing() {
+		return delay
+	}
+	// A congestion lengthens the round trip too, but then neither a survey nor a wider window helps.
+	roundTrip := service.Client.GetBaseRoundTrip()
+	if service.Client.GetCongestion() > 0 {
+		roundTrip = 0
+	}
+	smallAuditDelay := state.smallAuditAt.Sub(now)
+	if !s.window.hasRoom(now, roundTrip) {
 		smallAuditDelay = idleScanInterval
 	}
 	if state.isSmall && smallAuditDelay > 0 {
 		return smallAuditDelay
 	}
 	if !s.checkGroup(view, state) {
-		return stalledScanInterval
+		return idleScanInterval
 	}
 	keys, byteCount, isFound := s.findNextRange(state)
 	if !isFound {
@@ -224,20 +241,20 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	surveyed := newSurvey(view, state.cell.Group)
 	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked(); {
 	case !state.isSmall:
-		if s.startSurvey(state, surveyed, keys, byteCount); state.isFailing() {
-			s.pacer.countRetry(now)
+		s.startSurvey(state, surveyed, keys, byteCount)
+		if state.isFailing() {
+			service.Client.Retries.ChargeCalls(now, surveyCallCount)
 		}
 	case smallAuditDelay > 0:
 		return smallAuditDelay
-	case service.Client.GetBaseRoundTrip() >= maxUnsurveyedRoundTrip:
-		s.pacer.countAttempt(now)
+	case roundTrip >= maxUnsurveyedRoundTrip:
 		s.startSurvey(state, surveyed, keys, byteCount)
 	default:
-		s.pacer.countAttempt(now)
 		s.latencies.predictSurvey(service.Runtime, surveyed)
 		surveyed.roundTrip, state.reason, state.blockers = max(surveyed.roundTrip, service.Client.GetBaseRoundTrip()), "", nil
 		s.startAudit(state, surveyed)
 	}
+	s.slowLog.countAttempt(now)
 	return 0
 }
 
@@ -269,6 +286,7 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 	service, now := s.service, s.service.Runtime.Now()
 	if len(surveyed.listAvailable()) < quorum.Proof {
 		state.reason, state.blockers = fmt.Sprintf("fewer than %d members can give proofs", quorum.Proof), listBlockers(surveyed.provers)
+		state.waitForQuorum(now)
 		state.unavailableSince = cmp.Or(state.unavailableSince, now)
 		state.surveyAt = now.Add(min(minSurveyInterval+now.Sub(state.unavailableSince)/4, state.backoff.Max))
 		if now.Sub(state.unavailableSince) >= state.backoff.Max { // Shorter waits follow every change of view.
@@ -276,13 +294,14 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 		}
 		return
 	}
-	if state.unavailableSince = 0; now < state.retryAt {
+	if state.unavailableSince != 0 && !state.needsInventory {
+		service.Client.Retries.RefundCalls(2 * surveyCallCount)
+	}
+	state.unavailableSince = 0
+	if now < state.retryAt {
 		return
 	}
-	if state.skipBlockedPass(service.Runtime, surveyed.computeCapacityDigest()) {
-		service.countBlockedAudit()
-		return
-	}
+	state.setCapacity(surveyed.computeCapacityDigest())
 	if !state.needsInventory {
 		state.reason, state.blockers = "", nil
 	}
@@ -292,7 +311,7 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 		maxDelay = min(maxDelay, surveyed.getQuorumTime((*prover).getReadTime)+2*surveyed.roundTrip+minQueueTime)
 	}
 	if excess := surveyed.getQuorumTime((*prover).getDelay) - maxDelay; excess > 0 {
-		state.surveyAt = now.Add(sched.AddJitter(service.Runtime, min(minSurveyInterval+excess+maxDelay/8, service.getBatchTime())))
+		state.surveyAt = now.Add(sched.AddJitter(service.Runtime, min(minSurveyInterval+excess+maxDelay/8, service.getProgressTimeout())))
 		return
 	}
 	s.startAudit(state, surveyed)
@@ -365,6 +384,7 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 	for _, member := range stalled {
 		state.blockers = append(state.blockers, api.BlockingMember{Position: member.Position(), Reason: wire.StatusNoReply.String()})
 	}
+	state.waitForQuorum(s.service.Runtime.Now())
 	state.failureCount = 0 // The wait for these members replaces the backoff.
 	state.backoff.Reset()
 	return false
@@ -372,19 +392,21 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 
 func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result auditResult) {
 	if state.runningCount--; surveyed.predictedAt != 0 {
-		s.window.removeAudit(surveyed, s.service.Runtime.IsOverloaded())
+		s.window.removeAudit(surveyed, s.service.Client.GetCongestion() > 0 || s.service.Runtime.IsOverloaded())
 		s.latencies.addSamples(s.service.Runtime.Now(), result.provers)
+	}
+	switch now := s.service.Runtime.Now(); {
+	case result.deletedCount > 0 && state.isBlocked():
+		s.service.Client.Retries.RefundCalls(refundedCallCount)
+	case result.deletedCount == 0 && (result.isGroupFailed || result.hasWastedReads):
+		s.service.Client.Retries.ChargeCalls(now, auditCallCount)
 	}
 	state.applyResult(s.service.Runtime, result)
 	if count, _ := s.service.Store.CountRange(state.cell.Range); count == 0 {
 		s.cells = slices.DeleteFunc(s.cells, func(other *cellState) bool { return other == state })
 	}
-	if result.deletedCount > 0 {
-		s.hasDeleted = true
-		s.pacer.countSuccess()
-	} else if result.isGroupFailed || result.hasWastedReads {
-		s.pacer.countFailure(s.service.Runtime.Now())
-	}
+	s.hasDeleted = s.hasDeleted || result.deletedCount > 0
+	s.slowLog.applyResult(s.service.Runtime, result)
 	if s.service.auditCount.Add(1); result.reason != "" {
 		s.service.failedAuditCount.Add(1)
 		s.service.Logger.Debug("audit left records", "first_key", state.cell.Range.First, "reason", result.reason, "members", result.blockers)

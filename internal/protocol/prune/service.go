@@ -87,6 +87,7 @@ type Service struct {
 	probes      probeSchedule
 	prepared    preparedAudits
 	sharedReads sharedReads
+	pruners     prunerList
 
 	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
 
@@ -110,10 +111,16 @@ func (s *Service) getMaxQueueDelay() time.Duration { return s.Network.ProofLifet
 // getRoundTimeout leaves an eighth of the proof lifetime for logging the intent.
 func (s *Service) getRoundTimeout() time.Duration { return s.Network.ProofLifetime() * 7 / 8 }
 
+// getAwaitTimeout returns how long a member keeps a request of wire.MethodAwaitProver. That bounds the delay after a lost
+// request, and after a change of which the member is not notified, such as that of its free space.
+func (s *Service) getAwaitTimeout() time.Duration {
+	return max(s.Network.Scale(15*time.Second), 2*time.Second)
+}
+
 // Start starts pruning.
 func (s *Service) Start() {
 	scheduler := &scheduler{service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime), latencies: latencyTable{}}
-	scheduler.window.size = firstWindowSize
+	scheduler.window.size, scheduler.slowLog = firstWindowSize, newSlowLogBreaker(s.Network.ProofLifetime())
 	s.Runtime.Go(scheduler.run)
 }
 

@@ -118,7 +118,7 @@ type capacityDigest [quorum.GroupSize]int
 func (v *survey) computeCapacityDigest() (digest capacityDigest) {
 	for index, current := range v.provers {
 		if current.status != nil {
-			digest[index] = 1 + bits.Len32(current.status.FreeBytes)
+			digest[index] = 1 + bits.Len32(min(current.status.FreeBytes, record.MaxSize))
 		}
 	}
 	return digest

@@ -12,11 +12,8 @@ import (
 const (
 	// maxComparisonCount covers all cells of a node on 32 rings, and applies without congestion.
 	maxComparisonCount = 512
-	// With a congestion of halvingCongestion the limit is half of congestedComparisonCount, with twice that a third, and so on.
-	congestedComparisonCount = 128
-	halvingCongestion        = 100 * time.Millisecond
-	// minComparisonCount still lets the cells of a ring share their requests.
-	minComparisonCount = 8
+	// congestedComparisonCount is few enough to finish before the next change of the view, and enough to share requests.
+	congestedComparisonCount = 64
 	// A comparison counts for at most maxAdmissionDuration, so that a long transfer or a slow member delays no other cell for longer.
 	maxAdmissionDuration = 4 * time.Second
 )
@@ -40,17 +37,6 @@ type admission struct {
 	state      voting.State
 	granted    sched.Signal
 	admittedAt sched.Instant
-}
-
-// computeComparisonLimit returns how many comparisons may be running once that of a cell in state has started.
-func computeComparisonLimit(state voting.State, congestion time.Duration) int {
-	switch {
-	case congestion == 0:
-		return maxComparisonCount
-	case state == voting.StateComplete: // No vote waits for it, so it leaves the CPU to the catch-ups of other nodes.
-		return 1
-	}
-	return max(int(congestedComparisonCount*halvingCongestion/(halvingCongestion+congestion)), minComparisonCount)
 }
 
 // admitComparison blocks until the comparison of a cell in state may start. Cells that have not been compared yet go first, and complete ones last.
@@ -77,17 +63,16 @@ func (w *admissionWindow) admitComparison(state voting.State) (release func()) {
 	}
 }
 
-// getLimit returns the limit for the first waiting comparison, or zero if there is none. The caller holds mutex.
 func (w *admissionWindow) getLimit() int {
-	if len(w.waiting) == 0 {
-		return 0
+	if w.getCongestion() > 0 {
+		return congestedComparisonCount
 	}
-	return computeComparisonLimit(w.waiting[0].state, w.getCongestion())
+	return maxComparisonCount
 }
 
 // admitWaiting fills the window. The caller holds mutex.
 func (w *admissionWindow) admitWaiting() {
-	for len(w.admitted) < w.getLimit() {
+	for len(w.waiting) > 0 && len(w.admitted) < w.getLimit() {
 		next := w.waiting[0]
 		w.waiting, w.admitted, next.admittedAt = w.waiting[1:], append(w.admitted, next), w.runtime.Now()
 		next.granted.Notify()

@@ -19,11 +19,11 @@ func TestAdmissionWindow(t *testing.T) {
 		expected             startCounts
 	}{
 		{"all cells start at once without congestion", 0, time.Second, startCounts{voting.StateCatchingUp: {0: 300}, voting.StateComplete: {0: 200}}},
-		{"congestion narrows the window", halvingCongestion, time.Second, startCounts{voting.StateFetching: {0: 64, 1: 64, 2: 2}}},
-		{"complete cells go last and one at a time", time.Minute, time.Second, startCounts{
-			voting.StateComplete: {0: 1, 3: 1, 4: 1}, voting.StateIncomplete: {0: 7, 2: 3}, voting.StateCatchingUp: {1: 8},
+		{"congestion narrows the window", time.Millisecond, time.Second, startCounts{voting.StateFetching: {0: 64, 1: 64, 2: 2}}},
+		{"complete cells go last", time.Minute, time.Second, startCounts{
+			voting.StateComplete: {0: 64, 2: 61, 3: 1}, voting.StateIncomplete: {2: 3}, voting.StateCatchingUp: {1: 64},
 		}},
-		{"long transfers stop counting", time.Minute, time.Minute, startCounts{voting.StateFetching: {0: 8, 4: 8, 8: 1}}},
+		{"long transfers stop counting", time.Minute, time.Minute, startCounts{voting.StateFetching: {0: 64, 4: 64, 8: 1}}},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			scheduler, actual := simsched.New(1), startCounts{}

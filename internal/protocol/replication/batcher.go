@@ -44,7 +44,7 @@ type summaryBatcher struct {
 	// getCongestion is rpc.Client.GetCongestion.
 	getCongestion func() time.Duration
 	// admitRequest blocks until the member may be sent a request. See requestWindow.
-	admitRequest func(*identity.Member) (release func())
+	admitRequest func(member *identity.Member, countQueries func() int) (release func())
 	// syncTable starts a comparison of the member tables.
 	syncTable  func(*identity.Member)
 	nextSyncAt atomic.Int64 // a sched.Instant
@@ -76,7 +76,7 @@ func (b *summaryBatcher) sendQueries(member *identity.Member) {
 		if b.removeEmptyQueue(member) {
 			return
 		}
-		release, replied := b.admitRequest(member), b.runtime.NewSignal()
+		release, replied := b.admitRequest(member, func() int { return b.countQueries(member) }), b.runtime.NewSignal()
 		for batch := range slices.Chunk(b.takeQueries(member), wire.MaxQueryCount) {
 			b.runtime.Go(func() {
 				b.sendBatch(member, batch)
@@ -96,6 +96,12 @@ func (b *summaryBatcher) removeEmptyQueue(member *identity.Member) (isEmpty bool
 		delete(b.pending, member)
 	}
 	return isEmpty
+}
+
+func (b *summaryBatcher) countQueries(member *identity.Member) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.pending[member])
 }
 
 // takeQueries empties the queue of member.

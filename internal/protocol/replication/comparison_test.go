@@ -67,7 +67,7 @@ func createNumberedRecords(count int) (records []record.Record) {
 func newTestBatcher(runtime sched.Runtime, answer func(transport.Message) transport.Message) *summaryBatcher {
 	return &summaryBatcher{getCongestion: func() time.Duration { return 0 }, runtime: runtime, pending: map[*identity.Member][]pendingQuery{}, call: func(member *identity.Member, request transport.Message) rpc.Reply {
 		return rpc.Reply{Peer: member, Message: answer(request)}
-	}, admitRequest: func(*identity.Member) func() { return func() {} }}
+	}, admitRequest: func(*identity.Member, func() int) func() { return func() {} }}
 }
 
 // keyCollector is a fetchQueue that fetches nothing.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxConfirmationWait = 400 * time.Millisecond
 	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
 	minComparisonInterval = time.Second
+	// maxPostponement bounds their delay by a congestion.
+	maxPostponement = time.Minute
 	// After a departure, a node waits for half to all of departureDelayPerMember for each member, or of maxDepartureDelay.
 	// Its peers then have the new view, and hundreds of neighbors do not send their requests at one instant.
 	departureDelayPerMember = 2 * time.Millisecond
@@ -70,12 +73,16 @@ type repairScheduler struct {
 	previous *membership.Standing
 	results  *sched.Queue[comparisonResult]
 	running  record.RangeSet
-	// window limits a catch-up, and incompleteWindow the repeated comparisons of incomplete cells.
+	// window limits a catch-up, and incompleteWindow the repeated comparisons of incomplete cells, until wasComplete.
 	window, incompleteWindow ringWindow
+	// wasComplete reports that this process has had every cell complete.
+	wasComplete bool
 
 	// requested has the complete keys to compare again, from requestedAt on.
 	requested   record.RangeSet
 	requestedAt sched.Instant
+	// postponedSince is when a congestion began to delay them, or zero.
+	postponedSince sched.Instant
 	// firstRetries has the keys whose first comparison has failed, and completeRetries those that were complete before a failed one.
 	firstRetries, completeRetries retryQueue
 	// undecidedRetries has the keys that vote, and wait for other members to vote absent. Each attempt asks every nearby member.
@@ -173,22 +180,19 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	r.undecidedRetries.takeDueKeys(now)
 	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
 	due = due.Subtract(waiting).Subtract(r.listAwaitingConfirmation(standing, now))
-	r.window.roundTrip, r.incompleteWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
-	if !standing.Ledger.IsCatchingUp() {
-		r.window = ringWindow{}
-	} else if ringCount := standing.Ring.GetRingCount(); !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
-		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, waiting)
-	}
 	incomplete := standing.Ledger.ListKeys(voting.StateIncomplete)
-	due = due.Subtract(incomplete).Add(r.incompleteWindow.selectKeys(now, standing.Ring.GetRingCount(),
-		due.Intersect(incomplete).Subtract(r.running), r.running.Intersect(incomplete), waiting)...)
+	due = r.limitRings(standing, due, waiting, now)
 	r.collectRequests(standing, now)
 	fetching := standing.Ledger.ListKeys(voting.StateFetching)
 	due = due.Subtract(r.evicted.Intersect(fetching))
-	unresolved := r.takeUnresolvedKeys(standing)
+	var unresolved record.RangeSet
+	isPostponed := r.postponeCompleteCells(now)
+	if !isPostponed {
+		unresolved = r.takeUnresolvedKeys(standing)
+	}
 	due, sampled := due.Add(unresolved...), fetching.Add(unresolved...).Subtract(s.ListShortKeys())
 	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
-	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt {
+	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt && !isPostponed {
 		due = due.Add(startable.Intersect(standing.Ledger.ListKeys(voting.StateComplete))...)
 		sampled = sampled.Subtract(startable)
 		r.requested, r.requestedAt = r.requested.Subtract(startable), now.Add(minComparisonInterval)
@@ -203,6 +207,25 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	if len(r.running)+len(r.requested)+len(r.completeRetries.keys) == 0 {
 		r.completeRetries.backoff.Reset()
 	}
+}
+
+// limitRings returns the part of due that may start while the whole network may be starting. A later catch-up, as after a lapse,
+// compares all rings together: two at a time would share few requests, and cost more than the overload that caused the lapse.
+func (r *repairScheduler) limitRings(standing *membership.Standing, due, waiting record.RangeSet, now sched.Instant) record.RangeSet {
+	r.wasComplete = r.wasComplete || !standing.Ledger.IsCatchingUp() && standing.Ledger.IsComplete()
+	if r.wasComplete {
+		r.window, r.incompleteWindow = ringWindow{}, ringWindow{}
+		return due
+	}
+	s, ringCount, incomplete := r.service, standing.Ring.GetRingCount(), standing.Ledger.ListKeys(voting.StateIncomplete)
+	r.window.roundTrip, r.incompleteWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
+	if !standing.Ledger.IsCatchingUp() {
+		r.window = ringWindow{}
+	} else if !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
+		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, waiting)
+	}
+	retried := r.incompleteWindow.selectKeys(now, ringCount, due.Intersect(incomplete).Subtract(r.running), r.running.Intersect(incomplete), waiting)
+	return due.Subtract(incomplete).Add(retried...)
 }
 
 // startComparisons starts a task for each of cells. Those within sampled ask a sample of their group first.
@@ -231,6 +254,16 @@ func (r *repairScheduler) takeUnresolvedKeys(standing *membership.Standing) reco
 	}
 	r.unresolved = r.unresolved.Subtract(startable)
 	return record.RangeSet(nil).Add(listTouchedCells(standing, startable)...).Intersect(standing.Ledger.ListKeys(voting.StateComplete))
+}
+
+// postponeCompleteCells reports whether the comparisons of complete cells wait for the end of a congestion.
+// No vote depends on them, so they leave the CPU to the catch-ups of other nodes, and then share their requests.
+func (r *repairScheduler) postponeCompleteCells(now sched.Instant) bool {
+	r.postponedSince = cmp.Or(r.postponedSince, now)
+	if len(r.requested)+len(r.unresolved) == 0 || r.service.Client.GetCongestion() == 0 || now.Sub(r.postponedSince) >= maxPostponement {
+		r.postponedSince = 0
+	}
+	return r.postponedSince != 0
 }
 
 // listAwaitingConfirmation returns the gained keys while a take-over is being confirmed. Their comparisons would delay that, and with it writes,
@@ -323,7 +356,9 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 			next = min(next, queue.retryAt)
 		}
 	}
-	if len(r.requested.Subtract(r.running)) > 0 {
+	if r.postponedSince != 0 {
+		next = min(next, now.Add(minComparisonInterval))
+	} else if len(r.requested.Subtract(r.running)) > 0 {
 		next = min(next, r.requestedAt)
 	}
 	if len(r.departed) > 0 {

@@ -148,8 +148,8 @@ func New(config Config) *Service {
 	window := &requestWindow{runtime: config.Runtime, leaseDuration: config.Network.LeaseDuration()}
 	s.summaries = &summaryBatcher{
 		runtime: config.Runtime, call: s.callForComparison, getCongestion: config.Client.GetCongestion, pending: map[*identity.Member][]pendingQuery{},
-		admitRequest: func(member *identity.Member) func() {
-			return window.admitRequest(config.Client.GetIdleRoundTrip(member))
+		admitRequest: func(member *identity.Member, countQueries func() int) func() {
+			return window.admitRequest(config.Client.GetIdleRoundTrip(member), countQueries)
 		},
 		syncTable: func(member *identity.Member) { config.Membership.SyncTable(member) },
 	}

@@ -148,15 +148,15 @@ func countRoundsToDetection(t *testing.T, random *rand.Rand, ring *placement.Rin
 	held := NewSpans(ring.FindResponsibility(self))
 	tracker.SetCells(self, slices.Collect(ring.SplitCells(ring.FindResponsibility(self))), random.IntN)
 	runRound := func(isFaulty bool) int {
-		probed := tracker.StartRound(held, func(placement.Position) bool { return false })
+		probed := tracker.StartRound(held, maxProbeCount, func(placement.Position) bool { return false })
 		for _, position := range probed {
 			tracker.RecordProbe(position, !isFaulty || !isDown(position), nil)
 		}
 		return len(probed)
 	}
 	for range 3 {
-		if probeCount := runRound(false); probeCount != routineProbeCount {
-			t.Fatalf("a round in a healthy network has %d probes, expected %d", probeCount, routineProbeCount)
+		if probeCount := runRound(false); probeCount != RoutineProbeCount {
+			t.Fatalf("a round in a healthy network has %d probes, expected %d", probeCount, RoutineProbeCount)
 		}
 	}
 	for ; tracker.ComputeCoverage(held).UnwritableShare == 0 && roundCount < 1000; roundCount++ {
@@ -214,8 +214,8 @@ func TestTrackerLimitsFollowUps(t *testing.T) {
 		tracker := Tracker{IsCatchingUp: isCatchingUp}
 		tracker.SetCells(positions[0], slices.Collect(ring.SplitCells(keys)), random.IntN)
 		for round := range roundCount {
-			probed := tracker.StartRound(NewSpans(keys), func(placement.Position) bool { return false })
-			if len(probed) > downFailureCount*routineProbeCount {
+			probed := tracker.StartRound(NewSpans(keys), maxProbeCount, func(placement.Position) bool { return false })
+			if len(probed) > downFailureCount*RoutineProbeCount {
 				t.Fatalf("IsCatchingUp is %v: round %d has %d probes, expected only the routine ones and their repetitions", isCatchingUp, round, len(probed))
 			}
 			for _, position := range probed {

@@ -3,7 +3,6 @@ package health
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -12,11 +11,9 @@ import (
 )
 
 const (
-	// routineProbeCount is the number of neighbors that a round probes without a suspicion, and maxProbeCount the most that it probes with one.
-	routineProbeCount = 4
+	// RoutineProbeCount is the number of neighbors that a round probes without a suspicion, and maxProbeCount the most that it probes with one.
+	RoutineProbeCount = 4
 	maxProbeCount     = 128
-	// halvingCongestion halves maxProbeCount, and twice that leaves a third.
-	halvingCongestion = 10 * time.Millisecond
 	// downFailureCount is the number of consecutive unanswered probes from which a neighbor counts as down.
 	downFailureCount = 2
 	// suspectInterval is the number of rounds between two probes of a member of a degraded cell.
@@ -67,8 +64,6 @@ type trackedCell struct {
 type Tracker struct {
 	// IsCatchingUp suspends the follow-ups of a node with many neighbors. When a whole network starts, most neighbors fail at first, and the follow-ups would delay the catch-up.
 	IsCatchingUp bool
-	// Congestion is rpc.Client.GetCongestion. Probes that time out in an overloaded network cause follow-ups, which must not add to the overload.
-	Congestion time.Duration
 
 	self      neighbor
 	round     int
@@ -139,10 +134,11 @@ func (c *trackedCell) countLiveCopies(held Spans) api.CopyShares {
 }
 
 // StartRound returns the neighbors to probe now. isStalled reports whether other requests to a member are going unanswered.
-func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool) (probed []placement.Position) {
+// followUpLimit bounds the probes that are neither routine nor the repetition of an unanswered one.
+func (t *Tracker) StartRound(held Spans, followUpLimit int, isStalled func(placement.Position) bool) (probed []placement.Position) {
 	t.round++
 	mayFollowUp := !t.IsCatchingUp || len(t.order) <= maxProbeCount/2
-	limit := max(int(maxProbeCount*halvingCongestion/(halvingCongestion+t.Congestion)), 2*routineProbeCount)
+	limit := min(2*RoutineProbeCount+followUpLimit, maxProbeCount)
 	isSuspect := map[*neighbor]bool{}
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
@@ -153,10 +149,10 @@ func (t *Tracker) StartRound(held Spans, isStalled func(placement.Position) bool
 			}
 		}
 	}
-	sampleCount := routineProbeCount // Each failure makes others likelier, so it enlarges the sample.
+	sampleCount := RoutineProbeCount // Each failure makes others likelier, so it enlarges the sample.
 	for _, member := range t.order {
 		if member.failureCount >= downFailureCount && mayFollowUp {
-			sampleCount = min(sampleCount+routineProbeCount, limit/2)
+			sampleCount = min(sampleCount+RoutineProbeCount, limit/2)
 		}
 	}
 	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })

@@ -56,9 +56,15 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 	view, held := snapshot.View, health.NewSpans(snapshot.Held.Add(snapshot.PreviouslyHeld...))
 	s.mutex.Lock()
 	s.tracker.SetOwnProblems(listProblemCodes(snapshot.Status.Problems))
-	s.tracker.IsCatchingUp, s.tracker.Congestion = snapshot.IsCatchingUp, s.Client.GetCongestion()
-	positions := s.tracker.StartRound(held, func(position placement.Position) bool { return s.Client.GetHealth(view.GetMember(position)).IsStalled })
+	s.tracker.IsCatchingUp = snapshot.IsCatchingUp
+	followUpLimit := s.Client.Retries.CountOptionalCalls(s.Runtime.Now())
+	positions := s.tracker.StartRound(held, followUpLimit, func(position placement.Position) bool {
+		return s.Client.GetHealth(view.GetMember(position)).IsStalled
+	})
 	s.mutex.Unlock()
+	if followUpCount := len(positions) - 2*health.RoutineProbeCount; followUpCount > 0 && followUpLimit > 0 {
+		s.Client.Retries.ChargeCalls(s.Runtime.Now(), min(followUpCount, followUpLimit))
+	}
 	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout), view.GetMembers(positions)
 	fanout.Quorum = len(members)
 	for _, member := range members {

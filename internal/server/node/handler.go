@@ -75,6 +75,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(offered *wire.EntryList) transport.Message { return n.replication.HandlePush(sender, *offered) })
 	case wire.MethodQueryProver:
 		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.prune.HandleQueryProver(sender, header) })
+	case wire.MethodAwaitProver:
+		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message { return n.prune.HandleAwaitProver(sender, header) })
 	case wire.MethodChallenge:
 		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.prune.HandleChallenge(sender, header) })
 	case wire.MethodHintRepair:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // errBusyBeforePause is a failed set-up, as when the periodic checks of most members fall together.
@@ -70,12 +69,14 @@ func TestOverloadEndsAfterAPause(t *testing.T) {
 func TestOverloadOfABusyProcessorEndsInTime(t *testing.T) {
 	t.Parallel()
 	var symptom error
-	for seed := uint64(1); seed <= 12 && symptom == nil; seed++ { // About half of the seeds recover in time.
+	for seed := uint64(1); seed <= 12 && symptom == nil; seed++ {
 		if err := pauseOnASharedProcessor(t, seed, 950*time.Microsecond); !errors.Is(err, errBusyBeforePause) {
 			symptom = err
 		}
 	}
-	knownbug.Expect(t, "K28", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }
 
 func TestLateRepliesDoNotMakeEveryRoundFull(t *testing.T) {
@@ -117,5 +118,28 @@ func TestLateSummariesLimitTheUnansweredRequests(t *testing.T) {
 				s.fail(checkScript, "requests that take %v were sent at %v, expected at most %d at a time", delay, sendTimes, maxCount)
 			}
 		}
+	})
+}
+
+func TestSilentMemberAddsOneHeartbeatToARound(t *testing.T) {
+	runSimpleScript(t, func(s *simulation) {
+		s.startRingNetwork(1, 17, time.Hour)
+		heartbeatCount := 0
+		s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
+			if packet.Request == nil && getMethod(packet) == wire.MethodHeartbeat {
+				heartbeatCount++
+			}
+		}}}
+		countHeartbeats := func() int {
+			s.sleep(time.Minute)
+			heartbeatCount = 0
+			s.sleep(3 * time.Minute)
+			return heartbeatCount
+		}
+		idleCount, resume := countHeartbeats(), s.pauseNode(s.members[0])
+		if count := countHeartbeats(); count > idleCount*8/7 {
+			s.fail(checkScript, "%d heartbeats with a silent member, expected at most 8/7 of the %d without", count, idleCount)
+		}
+		resume()
 	})
 }
