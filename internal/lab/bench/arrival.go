@@ -104,7 +104,7 @@ func (t *testbed) measureArrival(ctx context.Context, event arrival) (*wave, err
 	if err := t.waitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
-	diskSeconds, linkSeconds := t.setup.computeRoofline(before, t.placed, event.held)
+	diskSeconds, linkSeconds := t.setup.computeRoofline(before, t.placed, event)
 	if firstProofSeconds > 0 && firstProofSeconds < measured.totalSeconds { // The roofline leaves this time out.
 		t.report.Add("first_proof_seconds", firstProofSeconds)
 		t.report.Add("freed_mb_per_second_after_first_proof", measured.activity.prunedBytes/1e6/(measured.totalSeconds-firstProofSeconds))
@@ -197,8 +197,13 @@ func (f FullSize) computeSpareRates() (diskRate, linkRate float64) {
 
 // computeRoofline returns the time of the busiest disk and of the busiest downlink in a change from before to after.
 // A displaced node reads each of its surplus records, and so do the least busy members that make a proof quorum, all without a seek.
-// A member that enters a group receives and writes the record, unless it had the record in held, which may be nil.
-func (f FullSize) computeRoofline(before, after, held *layout) (diskSeconds, linkSeconds float64) {
+// A member that enters a group receives and writes the record, unless it had the record in event.held.
+// An impaired member reads nothing, which leaves its groups no choice. Its own surplus, and groups with both, do not count.
+func (f FullSize) computeRoofline(before, after *layout, event arrival) (diskSeconds, linkSeconds float64) {
+	held := event.held
+	isImpaired := func(member placement.Position) bool {
+		return event.paused != nil && (member == event.paused.position || member == event.slow.position)
+	}
 	diskBytes, linkBytes := map[placement.Position]float64{}, map[placement.Position]float64{}
 	type audit struct {
 		group placement.Group
@@ -213,8 +218,14 @@ func (f FullSize) computeRoofline(before, after, held *layout) (diskSeconds, lin
 			}
 		}
 		for _, displaced := range slices.DeleteFunc(oldGroup, newGroup.Contains) {
-			audits = append(audits, audit{newGroup, size})
-			for _, reader := range append(placement.Group{displaced}, newGroup...) {
+			provers := slices.DeleteFunc(slices.Clone(newGroup), isImpaired)
+			if isImpaired(displaced) || len(provers) < quorum.Proof {
+				continue
+			}
+			if len(provers) > quorum.Proof {
+				audits = append(audits, audit{provers, size})
+			}
+			for _, reader := range append(placement.Group{displaced}, provers...) {
 				diskBytes[reader] += size
 			}
 		}
