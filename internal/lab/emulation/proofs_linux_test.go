@@ -74,14 +74,21 @@ func BenchmarkProofsOnHardDisk(b *testing.B) {
 	b.Run("idle", readProofs)
 	var uploader sync.WaitGroup
 	var isStopping atomic.Bool
+	var uploadCount, uploadMilliseconds atomic.Int64
 	uploader.Go(func() {
 		for ; !isStopping.Load(); time.Sleep(350 * time.Millisecond) {
+			startedAt := time.Now()
 			if err := opened.Put(quota.PriorityClient, drawRecords(1)); err != nil {
 				b.Error(err)
 			}
+			uploadCount.Add(1)
+			uploadMilliseconds.Add(time.Since(startedAt).Milliseconds())
 		}
 	})
-	b.Run("uploads", readProofs)
+	b.Run("uploads", func(b *testing.B) {
+		readProofs(b)
+		b.ReportMetric(float64(uploadMilliseconds.Load())/float64(uploadCount.Load()), "ms/upload")
+	})
 	isStopping.Store(true)
 	uploader.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -30,10 +31,13 @@ func TestPageCacheHidesNoDamageOnRealFilesystems(t *testing.T) {
 	for typeName, sizeBytes := range map[string]int{"ext4": 128 << 20, "xfs": 320 << 20, "btrfs": 256 << 20} {
 		t.Run(typeName, func(t *testing.T) {
 			volume := vfstest.Mount(t, typeName, int64(sizeBytes))
-			s, records := openRealStore(t, volume.Path, Options{ArrivalOrder: true}), makeEqualRecords(1, len(deviceChecks), 20_000)
-			requireNoError(t, s.Put(quota.PriorityClient, records))
+			records := makeEqualRecords(1, len(deviceChecks), 20_000)
 			for name, isIntact := range deviceChecks {
-				stored := records[:1]
+				// In a shared store, the replacement of one copy starts a compaction, which writes the others anew.
+				directory := filepath.Join(volume.Path, name)
+				requireNoError(t, os.Mkdir(directory, 0o700))
+				s, stored := openRealStore(t, directory, Options{ArrivalOrder: true}), records[:1]
+				requireNoError(t, s.Put(quota.PriorityClient, stored))
 				isIntactBefore := isIntact(s, stored)
 				requireRecords(t, s, stored)
 				count := overwriteInImage(t, volume, sizeBytes, stored[0].Data[10_000:10_016])
