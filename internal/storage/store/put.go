@@ -78,7 +78,11 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 		return err
 	}
 	s.pendingWriteBytes.Add(storedBytes)
-	defer s.pendingWriteBytes.Add(-storedBytes)
+	defer func() {
+		if s.pendingWriteBytes.Add(-storedBytes) == 0 {
+			s.writesFinished.Notify()
+		}
+	}()
 	if priority == quota.PriorityClient {
 		s.recordRequest()
 	}

@@ -144,3 +144,24 @@ func TestUnreadableBlockBetweenChunksIsNotProved(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesSlowAProofButDoNotStopIt(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: maxSegmentBytes}, 1<<30, func(f *fixture) {
+		records := makeEqualRecords(1, 150, 200_000)
+		f.check(f.Put(quota.PriorityRepair, records))
+		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			f.sleep(map[memfs.Operation]time.Duration{memfs.OperationRead: 20 * time.Millisecond, memfs.OperationSync: 5 * time.Second}[operation])
+			return nil
+		})
+		measureProof := func() time.Duration {
+			startedAt := f.process.Now()
+			f.ReadChunks(getKeys(records), visitEach(func(int, []byte) {}))
+			return f.process.Now().Sub(startedAt)
+		}
+		idle := measureProof()
+		f.process.Go(func() { f.putEach(makeRecords(2, 1000)) })
+		if actual, limit := measureProof(), 2*idle+maxWritePause; actual <= idle || actual > limit {
+			t.Errorf("a proof beside a write took %v, expected over %v and at most %v", actual, idle, limit)
+		}
+	})
+}

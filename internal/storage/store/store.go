@@ -84,6 +84,9 @@ type Store struct {
 	streamMutex                            sched.Mutex
 	pendingRewriteBytes, pendingWriteBytes atomic.Int64
 	batchReadBytes                         atomic.Int64
+	// writesFinished is notified when pendingWriteBytes falls to zero. streamMutex protects streamResumedAt.
+	writesFinished  sched.Signal
+	streamResumedAt sched.Instant
 	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
 	hasServedRequest atomic.Bool
 
@@ -146,7 +149,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		directSlots:   sched.NewSemaphore(runtime, directQueueDepth),
 		tasks:         sched.NewTaskGroup(runtime, 5),
 		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
-		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
+		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(), writesFinished: runtime.NewSignal(),
 		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
 	}
 	for id := range s.lanes {

@@ -15,6 +15,9 @@ const (
 	directQueueDepth = 2
 	// submissionDelay lets a direct read reach the disk before the next one, which could otherwise overtake it.
 	submissionDelay = time.Millisecond
+	// A disk on which a slot takes minSeekingWait to come free gives way to writes, for up to maxWritePause at a time.
+	minSeekingWait = 5 * time.Millisecond
+	maxWritePause  = 100 * time.Millisecond
 )
 
 // streamAll is visitAll with buffers of streamBufferSize, which another task fills ahead.
@@ -64,7 +67,7 @@ func (r *batchReader) startChunk() chunk {
 	for remaining := next.direct.reads; len(remaining) > 0; {
 		reads, finished := takeLeadingSpans(remaining, prefetchSpanBytes/2), r.runtime.NewSignal()
 		remaining = remaining[len(reads):]
-		r.directSlots.Acquire()
+		r.acquireDirectSlot()
 		next.direct.tasks.Go(func() {
 			r.readSpans(reads)
 			r.directSlots.Release()
@@ -73,6 +76,18 @@ func (r *batchReader) startChunk() chunk {
 		finished.Wait(submissionDelay)
 	}
 	return next
+}
+
+// acquireDirectSlot also lets the running writes finish on a slow disk, in at most half of the time. An fsync is several requests
+// in a row, each of which would otherwise wait for the stream and cost it a seek. The caller holds streamMutex.
+func (s *Store) acquireDirectSlot() {
+	startedAt := s.runtime.Now()
+	s.directSlots.Acquire()
+	s.writesFinished.Wait(0)
+	if now := s.runtime.Now(); now.Sub(startedAt) >= minSeekingWait && s.pendingWriteBytes.Load() > 0 {
+		s.writesFinished.Wait(min(now.Sub(s.streamResumedAt), maxWritePause))
+		s.streamResumedAt = s.runtime.Now()
+	}
 }
 
 // takeLeadingSpans returns the shortest prefix of spans that has minBytes, or all.

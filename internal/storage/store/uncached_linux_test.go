@@ -28,7 +28,7 @@ func overwriteInImage(t *testing.T, volume *vfstest.Volume, sizeBytes int, patte
 }
 
 func TestPageCacheHidesNoDamageOnRealFilesystems(t *testing.T) {
-	for typeName, sizeBytes := range map[string]int{"ext4": 128 << 20, "xfs": 320 << 20, "btrfs": 256 << 20} {
+	for typeName, sizeBytes := range map[string]int{"ext4": 128 << 20, "xfs": 320 << 20, "btrfs": 400 << 20} {
 		t.Run(typeName, func(t *testing.T) {
 			volume := vfstest.Mount(t, typeName, int64(sizeBytes))
 			records := makeEqualRecords(1, len(deviceChecks), 20_000)
