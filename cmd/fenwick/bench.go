@@ -35,6 +35,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchmarkCommand("read", "Measure peak read rates, faults at 70% of the peak, a hot record and large transfers", addBenchReadFlags),
 		newBenchmarkCommand("deep", "Crash, reconcile and prune a node with millions of records", addBenchDeepFlags),
 		newBenchmarkCommand("churn", "Run 1,000 nodes idle, and then under departures, joins and pauses", addBenchChurnFlags),
+		newBenchmarkCommand("members", "Measure one node with the member table of a large, old network", addBenchMembersFlags),
 		newBenchmarkCommand("peak", "Sustain 15,000 uploads per second under churn, locally or through --gateway", addBenchPeakFlags),
 		newBenchmarkCommand("return", "Time a node's return until its last surplus byte is freed, on hard disks and home links", addBenchReturnFlags),
 		newBenchmarkCommand("home", "Time joins until their last surplus byte is freed, on hard disks and home links", addBenchHomeFlags),
@@ -208,6 +209,15 @@ func addBenchDeepFlags(flags *pflag.FlagSet) benchmarkBuilder {
 		deep.SurplusCount = cmp.Or(deep.SurplusCount, deep.RecordCount/5)
 		return deep
 	}
+}
+
+func addBenchMembersFlags(flags *pflag.FlagSet) benchmarkBuilder {
+	var members bench.Members
+	flags.IntVar(&members.MemberCount, "members", 40_000, "active members")
+	flags.IntVar(&members.DepartureCount, "departures", 900_000, "members that were evicted for good; the default is a year's")
+	flags.Float64Var(&members.ChurnFraction, "churn", 0.05, "fraction of the members that joins or leaves in each hour")
+	flags.DurationVar(&members.Duration, "duration", 5*time.Minute, "real time under churn")
+	return func() bench.Benchmark { return members }
 }
 
 func addFaultFlags(flags *pflag.FlagSet, churn *bench.Churn, defaults bench.Churn) {

@@ -29,24 +29,17 @@ func (s *Service) getDigests() [wire.BucketCount]wire.Version {
 	return s.table.digests
 }
 
-func (s *Service) computeTableDigest() (digest wire.Version) {
-	for _, bucketDigest := range s.getDigests() {
-		digest ^= bucketDigest
-	}
-	return digest
+func (s *Service) computeTableDigest() wire.Version {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.computeDigest()
 }
 
 // handleCompareMembers answers wire.MethodCompareMembers.
 func (s *Service) handleCompareMembers(request *wire.CompareMembers) transport.Message {
-	var reply wire.CompareMembersReply
-	for bucket, digest := range s.getDigests() {
-		if digest != request.Digests[bucket] {
-			reply.Buckets = append(reply.Buckets, uint8(bucket))
-		}
-	}
-	for _, known := range s.listEntries(reply.Buckets) {
-		reply.Versions = append(reply.Versions, known.version)
-	}
+	s.mutex.RLock()
+	reply := s.table.compareMembers(request)
+	s.mutex.RUnlock()
 	return wire.Encode(wire.StatusOK, &reply)
 }
 

@@ -36,7 +36,9 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, snapshot *identity
 	if err != nil {
 		s.logger.Warn("skipped a damaged tombstone file", "error", err)
 	}
-	s.table.tombstones = newTombstoneIndex(archived)
+	for _, version := range slices.Backward(archived) {
+		s.table.tombstones.setVersion(version)
+	}
 	for _, members := range [][]identity.Member{s.network.Founders, s.network.Revocations} {
 		for index := range members {
 			s.storeMember(&members[index])

@@ -76,13 +76,7 @@ func (m missedRemovalsByGrantee) restoreCounts(saved savedMissedRemovals, revoca
 }
 
 // computeFullDigest covers every record and every tombstone.
-func (t *table) computeFullDigest() wire.Version {
-	digest := t.tombstones.digest
-	for _, bucketDigest := range t.digests {
-		digest ^= bucketDigest
-	}
-	return digest
-}
+func (t *table) computeFullDigest() wire.Version { return t.computeDigest() ^ t.tombstones.digest }
 
 func (s *Service) computeFullDigest() wire.Version {
 	s.mutex.RLock()

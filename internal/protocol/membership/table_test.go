@@ -44,7 +44,7 @@ func TestArchivedTombstoneSupersedesAnOldRecord(t *testing.T) {
 	if count := countCorrections(); count != tombstoneCount-1 {
 		t.Errorf("with one damaged byte, %d old records are corrected, expected %d", count, tombstoneCount-1)
 	}
-	if versionCount := len(newIdleService(t, config).table.tombstones.versions); versionCount != tombstoneCount-1 {
+	if versionCount := len(newIdleService(t, config).table.tombstones.listVersions()); versionCount != tombstoneCount-1 {
 		t.Errorf("after a restart with one damaged byte, the digest covers %d tombstones, expected %d", versionCount, tombstoneCount-1)
 	}
 }

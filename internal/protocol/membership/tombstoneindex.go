@@ -1,9 +1,9 @@
 package membership
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -19,6 +19,8 @@ const (
 	digitBitCount  = 4
 	digitCount     = 1 << digitBitCount
 	maxPrefixDepth = (64 - endBitCount) / digitBitCount
+	// The first shardBitCount bits select a shard, so that an insertion among a million versions moves about 16 kB.
+	shardBitCount = 8
 )
 
 // computePositionPrefix returns the least version of a tombstone at position.
@@ -52,55 +54,68 @@ func computeDigest(versions ...wire.Version) (digest wire.Version) {
 
 // tombstoneIndex has the version of each member's tombstone, in the table or in the archive, unless a later record supersedes it.
 type tombstoneIndex struct {
-	versions []wire.Version // ascending
-	digest   wire.Version
+	shards [1 << shardBitCount][]wire.Version // each ascending
+	digest wire.Version
 }
 
-// newTombstoneIndex takes ownership of versions. Of those of one position, it keeps the first.
-func newTombstoneIndex(versions []wire.Version) tombstoneIndex {
-	slices.SortStableFunc(versions, func(a, b wire.Version) int { return cmp.Compare(a>>endBitCount, b>>endBitCount) })
-	versions = slices.CompactFunc(versions, func(a, b wire.Version) bool { return a>>endBitCount == b>>endBitCount })
-	return tombstoneIndex{versions: versions, digest: computeDigest(versions...)}
+func getShardIndex(version wire.Version) int { return int(version >> (64 - shardBitCount)) }
+
+// removePosition removes the version of the position of version, if any, and returns the index in its shard at which that belongs.
+func (x *tombstoneIndex) removePosition(version wire.Version) int {
+	shard := &x.shards[getShardIndex(version)]
+	index, _ := slices.BinarySearch(*shard, version>>endBitCount<<endBitCount)
+	if index < len(*shard) && (*shard)[index]>>endBitCount == version>>endBitCount {
+		x.digest ^= computeDigest((*shard)[index])
+		*shard = slices.Delete(*shard, index, index+1)
+	}
+	return index
+}
+
+// setVersion makes version that of the latest record of its position.
+func (x *tombstoneIndex) setVersion(version wire.Version) {
+	index, shard := x.removePosition(version), &x.shards[getShardIndex(version)]
+	*shard, x.digest = slices.Insert(*shard, index, version), x.digest^computeDigest(version)
 }
 
 // setMember makes member the latest record of its position.
 func (x *tombstoneIndex) setMember(member *identity.Member) {
-	prefix := computePositionPrefix(member.Position())
-	index, _ := slices.BinarySearch(x.versions, prefix)
-	if index < len(x.versions) && x.versions[index]>>endBitCount == prefix>>endBitCount {
-		x.digest ^= computeDigest(x.versions[index])
-		x.versions = slices.Delete(x.versions, index, index+1)
-	}
 	if member.GetState() == identity.StateDeparted {
-		version := computeTombstoneVersion(member)
-		x.digest ^= computeDigest(version)
-		x.versions = slices.Insert(x.versions, index, version)
+		x.setVersion(computeTombstoneVersion(member))
+	} else {
+		x.removePosition(computePositionPrefix(member.Position()))
 	}
 }
 
 func (x *tombstoneIndex) hasVersion(version wire.Version) bool {
-	_, found := slices.BinarySearch(x.versions, version)
+	_, found := slices.BinarySearch(x.shards[getShardIndex(version)], version)
 	return found
 }
 
-// listVersions returns the versions that begin with the first depth digits of prefix. The result is valid until the next setMember.
-func (x *tombstoneIndex) listVersions(prefix wire.Version, depth uint8) []wire.Version {
-	shift := 64 - digitBitCount*depth
-	first, _ := slices.BinarySearch(x.versions, prefix>>shift<<shift)
-	count, _ := slices.BinarySearchFunc(x.versions[first:], prefix>>shift, func(version, target wire.Version) int {
-		if version>>shift > target {
-			return 1
+// walkVersions yields the versions that begin with the first depth digits of prefix, in ascending parts.
+func (x *tombstoneIndex) walkVersions(prefix wire.Version, depth uint8) iter.Seq[[]wire.Version] {
+	suffixMask := ^wire.Version(0) >> (digitBitCount * depth)
+	first, last := prefix&^suffixMask, prefix|suffixMask
+	return func(yield func([]wire.Version) bool) {
+		for _, shard := range x.shards[getShardIndex(first) : getShardIndex(last)+1] {
+			start, _ := slices.BinarySearch(shard, first)
+			end, hasLast := slices.BinarySearch(shard, last)
+			if hasLast {
+				end++
+			}
+			if !yield(shard[start:end]) {
+				return
+			}
 		}
-		return -1
-	})
-	return x.versions[first:][:count]
+	}
 }
 
 // computeChildDigests returns the digest of the versions for each digit that can follow the first depth digits of prefix.
 func (x *tombstoneIndex) computeChildDigests(prefix wire.Version, depth uint8) []wire.Version {
 	digests := make([]wire.Version, digitCount)
 	for digit := range digests {
-		digests[digit] = computeDigest(x.listVersions(getChildPrefix(prefix, depth, digit), depth+1)...)
+		for part := range x.walkVersions(getChildPrefix(prefix, depth, digit), depth+1) {
+			digests[digit] ^= computeDigest(part...)
+		}
 	}
 	return digests
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -125,26 +124,11 @@ func (s *Service) handleCompareTombstones(request *wire.CompareTombstones) trans
 	var reply wire.CompareTombstonesReply
 	if len(request.Positions) > 0 {
 		for _, position := range request.Positions {
-			reply.Versions = append(reply.Versions, s.findVersion(position))
+			reply.Versions = append(reply.Versions, computeVersion(s.findRecord(position)))
 		}
 		return wire.Encode(wire.StatusOK, &reply)
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if reply.Versions = s.table.tombstones.listVersions(request.Prefix, request.Depth); len(reply.Versions) > tombstonePageSize {
-		reply.Versions, reply.Digests = nil, s.table.tombstones.computeChildDigests(request.Prefix, request.Depth)
-	}
-	return wire.Encode(wire.StatusOK, &reply)
-}
-
-// findVersion returns the version of the record at position, or zero.
-func (s *Service) findVersion(position placement.Position) wire.Version {
-	switch known := s.findRecord(position); {
-	case known == nil:
-		return 0
-	case known.GetState() == identity.StateDeparted:
-		return computeTombstoneVersion(known)
-	default:
-		return computeRecordID(known)
-	}
+	return wire.Encode(wire.StatusOK, new(s.table.compareTombstones(request.Prefix, request.Depth)))
 }

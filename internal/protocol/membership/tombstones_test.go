@@ -81,7 +81,7 @@ func TestArchivedTombstonesLastAndAreServed(t *testing.T) {
 		t.Fatal(err)
 	}
 	restarted := newIdleService(t, config)
-	versions := restarted.table.tombstones.versions
+	versions := restarted.table.tombstones.listVersions()
 	if len(restarted.archive.files) != 1 || len(versions) != tombstoneCount-1 || restarted.getTombstoneDigest() != service.getTombstoneDigest() {
 		t.Fatalf("after a restart there are %d files and %d tombstones, expected 1, %d and the same digest", len(restarted.archive.files), len(versions), tombstoneCount-1)
 	}
@@ -165,4 +165,8 @@ func TestNonMemberAddsOnlyItsOwnRecord(t *testing.T) {
 			t.Fatalf("after gossip from %s the table has %d records, expected %d", step.name, len(n.services[0].ListMembers()), step.expectedCount)
 		}
 	}
+}
+
+func (x *tombstoneIndex) listVersions() []wire.Version {
+	return slices.Concat(slices.Collect(x.walkVersions(0, 0))...)
 }

@@ -1,0 +1,100 @@
+package membership
+
+import (
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+// SharedTable answers the membership requests of a node on behalf of any number of members, which all have this table and a lease.
+// It verifies nothing, and exists for "fenwick bench members".
+type SharedTable struct {
+	mutex sync.RWMutex // protects table
+	table table
+}
+
+// NewSharedTable returns an empty table of generation 0.
+func NewSharedTable() *SharedTable { return &SharedTable{table: newTable(0)} }
+
+// StoreMembers stores those of members that supersede known records. It is fastest if they ascend by position.
+func (s *SharedTable) StoreMembers(members ...*identity.Member) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, member := range members {
+		s.table.storeMember(member, 0, time.Time{})
+	}
+}
+
+// FindMember returns the record at position, or nil.
+func (s *SharedTable) FindMember(position placement.Position) *identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.findMember(position)
+}
+
+// ComputeFullDigest returns the wire.Heartbeat.FullDigest of a node with the same records and tombstones.
+func (s *SharedTable) ComputeFullDigest() wire.Version {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.computeFullDigest()
+}
+
+// SelectPanel returns the panel of subject, if the holders of active are the active members.
+func SelectPanel(active *placement.Ring, subject placement.Position) []placement.Position {
+	return selectPanel(active, subject, 1, nil)
+}
+
+// HandleRequest returns the reply of replier.
+func (s *SharedTable) HandleRequest(replier *identity.Member, request transport.Message) transport.Message {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	switch wire.Method(request.Kind) {
+	case wire.MethodPing:
+		return wire.StatusOK.NewReply()
+	case wire.MethodHeartbeat:
+		return wire.Encode(wire.StatusOK, &wire.HeartbeatReply{
+			Granted: true, Position: replier.Position(), Incarnation: replier.Incarnation, Leased: true,
+			TableDigest: s.table.computeDigest(), TombstoneDigest: s.table.tombstones.digest, IsTableEstablished: true,
+		})
+	case wire.MethodCompareMembers:
+		return wire.Handle(request, func(header *wire.CompareMembers) transport.Message {
+			return wire.Encode(wire.StatusOK, new(s.table.compareMembers(header)))
+		})
+	case wire.MethodCompareTombstones:
+		return wire.Handle(request, s.handleCompareTombstones)
+	case wire.MethodGossip:
+		return wire.Handle(request, s.handleGossip)
+	}
+	return wire.StatusRefused.NewReply()
+}
+
+func (s *SharedTable) handleCompareTombstones(request *wire.CompareTombstones) transport.Message {
+	var reply wire.CompareTombstonesReply
+	for _, position := range request.Positions {
+		reply.Versions = append(reply.Versions, computeVersion(s.table.findMember(position)))
+	}
+	if len(request.Positions) == 0 {
+		reply = s.table.compareTombstones(request.Prefix, request.Depth)
+	}
+	return wire.Encode(wire.StatusOK, &reply)
+}
+
+func (s *SharedTable) handleGossip(request *wire.Gossip) transport.Message {
+	var reply wire.Gossip
+	for index := range request.Members {
+		pushed := &request.Members[index]
+		if known := s.table.findMember(pushed.Position()); known != nil && identity.CompareMembers(pushed, known) < 0 {
+			reply.Members = append(reply.Members, *known)
+		}
+	}
+	for _, version := range request.Requested {
+		if known := s.table.findVersion(version); known != nil {
+			reply.Members = append(reply.Members, *known)
+		}
+	}
+	return wire.Encode(wire.StatusOK, &reply)
+}
