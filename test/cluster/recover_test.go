@@ -54,7 +54,7 @@ func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 	cluster.runDevnet("restart", late.Name)
 	waitForPlacement(t, listKeys(records), nodes[:groupSize+1])
 	requireMissingKey(client.ErrUnavailable)
-	runCommand(t, slices.Concat([]string{"revoke"}, flags, listPositionTexts(lost))...)
+	runCommand(t, slices.Concat([]string{"revoke", "--accept-loss"}, flags, listPositionTexts(lost))...)
 	requireMissingKey(client.ErrNotFound)
 
 	// The backup has neither that generation nor the revocations.

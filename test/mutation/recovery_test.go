@@ -24,6 +24,12 @@ func init() {
 		{"the authority's record counts as an answer", inMembership("TestEvictionOfAFounderIsNoAnswer"), []edit{
 			{"protocol/membership/recovery.go", "!member.IsFounderRecord()", "true"},
 		}},
+		{"a pending revocation counts as an answer", inMembership("TestOnlyAnAcceptedLossReplacesAnAnswer"), []edit{
+			{"protocol/membership/recovery.go", " && !member.IsPendingRevocation()", ""},
+		}},
+		{"a record of an earlier generation counts as an answer", inMembership("TestOnlyAnAcceptedLossReplacesAnAnswer"), []edit{
+			{"protocol/membership/recovery.go", " && generation.Includes(member.Incarnation)", ""},
+		}},
 		{"any process relies on a snapshot", inMembership("TestOldSnapshotStartsNoNetwork"), []edit{
 			{"rules/lifecycle/snapshot.go", "return TableLost", "return TableEstablished"},
 		}},

@@ -27,7 +27,7 @@ func init() {
 			{"protocol/membership/tombstonepull.go", "s.selectConfirmedEvictions(unverified)", "unverified"},
 		}},
 		{"the digest leaves the archive out", detectByTest("protocol/membership", "TestArchivedTombstonesLastAndAreServed"), []edit{
-			{"protocol/membership/persist.go", "newTombstoneIndex(archived)", "newTombstoneIndex(archived[:0])"},
+			{"protocol/membership/persist.go", "s.table.tombstones.setVersion", "new(tombstoneIndex).setVersion"},
 		}},
 		{"a nearby eviction is archived", detectByTest("protocol/membership", "TestNearbyEvictionsAreNotArchived"), []edit{
 			{"protocol/membership/tombstones.go", "return !known.hasLeft &&", "return false &&"},

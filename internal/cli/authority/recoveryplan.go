@@ -49,16 +49,16 @@ type RecoveryPlan struct {
 	Silent []placement.Position
 }
 
-// PlanRecovery makes the running members the founders of a new generation, and lists every other certificate that is not revoked.
+// PlanRecovery makes the running members the founders of a new generation, and lists every other certificate that is not declared lost.
 // It performs no I/O.
 func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 	plan := RecoveryPlan{
 		Generation: input.chooseGeneration(),
 		Body:       identity.SnapshotBody{Revocations: input.Network.Revocations, AssumesStopped: input.AssumesStopped},
 	}
-	isRevoked, isKeyRevoked := map[placement.Position]bool{}, map[identity.PublicKey]bool{}
+	isGone, isKeyRevoked := map[placement.Position]bool{}, map[identity.PublicKey]bool{}
 	for _, revocation := range input.Network.Revocations {
-		isRevoked[revocation.Position()], isKeyRevoked[revocation.Certificate.PublicKey] = true, true
+		isGone[revocation.Position()], isKeyRevoked[revocation.Certificate.PublicKey] = !revocation.IsPendingRevocation(), true
 	}
 	addresses, reports, leasedCount := map[placement.Position][]string{}, map[placement.Position]api.ProcessReport{}, 0
 	for _, member := range input.Members {
@@ -73,7 +73,7 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 	for _, certificate := range input.Certificates {
 		position := certificate.Position
 		switch report, isRunning := reports[position]; {
-		case isRevoked[position]:
+		case isGone[position]:
 		case !isRunning:
 			plan.Body.Others, plan.Silent = append(plan.Body.Others, position), append(plan.Silent, position)
 		case !report.MayFound || isKeyRevoked[certificate.PublicKey]:

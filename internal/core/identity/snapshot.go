@@ -42,7 +42,7 @@ type SnapshotHeader struct {
 type SnapshotBody struct {
 	// Founders are active from the start of the generation.
 	Founders []SnapshotFounder `cbor:"1,keyasint,omitempty"`
-	// Others are the admitted members that are neither founders nor revoked. They enter through StateJoining.
+	// Others are the admitted members that are neither founders nor declared lost. They can enter only through StateJoining.
 	Others      []placement.Position `cbor:"2,keyasint,omitempty"`
 	Revocations []Member             `cbor:"3,keyasint,omitempty"`
 	// AssumesStopped is the authority's declaration that the members which never answer run no network of their own.

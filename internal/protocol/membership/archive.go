@@ -21,13 +21,14 @@ import (
 )
 
 const (
-	archivePrefix        = "tombstones-"
-	archiveFormatVersion = 1
+	archivePrefix = "tombstones-"
+	// archiveFormatVersion 2 adds the trailer.
+	archiveFormatVersion = 2
 	// archiveFileCapacity is the number of tombstones in one file. The table keeps between one and two times as many.
 	archiveFileCapacity = 4096
 )
 
-// archiveHeader starts an archive file, in big-endian order. One CBOR member record per slot follows it.
+// archiveHeader starts an archive file, in big-endian order. One CBOR member record per slot follows it, and then an archiveTrailer.
 type archiveHeader struct {
 	Version uint32
 	// StoredAtUnix is when the node learned the newest of the tombstones.
@@ -39,10 +40,20 @@ type archiveHeader struct {
 // archiveSlot describes a record that starts where the previous one ends. Both hashes are CRC-32.
 type archiveSlot struct{ PositionHash, EndOffset, Checksum uint32 }
 
-var archiveHeaderSize = binary.Size(&archiveHeader{})
+// archiveTrailer ends an archive file, in big-endian order. With it, a start reads no record.
+type archiveTrailer struct {
+	Generation identity.Generation
+	// VersionEnds has the low half of each slot's version. PositionHash is the high half.
+	VersionEnds [archiveFileCapacity]uint32
+	// Checksum is the CRC-32 of the header and the other fields.
+	Checksum uint32
+}
+
+var archiveHeaderSize, archiveTrailerSize = binary.Size(&archiveHeader{}), binary.Size(&archiveTrailer{})
 
 type archiveFile struct {
 	header   archiveHeader
+	trailer  archiveTrailer
 	sequence uint64
 	size     int64
 }
@@ -51,11 +62,22 @@ func (f *archiveFile) getName() string {
 	return fmt.Sprintf("%s/%s%010d", stateDirectory, archivePrefix, f.sequence)
 }
 
-// archive holds old tombstones in immutable files, for 12 bytes of memory each. After the start they are read only when a peer
-// asks for one, or sends a record for a position that the table lacks. Calls of load, appendFile and removeFiles must not overlap.
+func (f *archiveFile) getVersion(index int) wire.Version {
+	return wire.Version(f.header.Slots[index].PositionHash)<<32 | wire.Version(f.trailer.VersionEnds[index])
+}
+
+// computeArchiveChecksum returns archiveTrailer.Checksum for an encoded header and trailer.
+func computeArchiveChecksum(header, trailer []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(header), crc32.IEEETable, trailer[:len(trailer)-crc32.Size])
+}
+
+// archive holds old tombstones in immutable files, for 16 bytes of memory each. They are read only by the scrub, and when a peer
+// asks for one or sends a record of its member. Calls of load, appendFile and removeFiles must not overlap.
 type archive struct {
 	fs      vfs.FS
 	account *quota.Account
+	// scrubIndex selects the next file to scrub. It starts at random, so that frequent restarts leave no file out.
+	scrubIndex uint64
 
 	mutex sync.Mutex     // protects files, whose elements are never overwritten
 	files []*archiveFile // oldest first
@@ -91,6 +113,7 @@ func (a *archive) readBytes(file *archiveFile, start, end int64) []byte {
 	if err != nil {
 		return nil
 	}
+	opened.DisableReadahead()
 	content := make([]byte, end-start)
 	if _, err := opened.ReadAt(content, start); errors.Join(err, opened.Close()) != nil {
 		return nil
@@ -98,8 +121,8 @@ func (a *archive) readBytes(file *archiveFile, start, end int64) []byte {
 	return content
 }
 
-// load reads every file, and returns the versions of the intact tombstones of generation, newest first. Peers supply the others again.
-func (a *archive) load(generation identity.Generation) (versions []wire.Version, err error) {
+// load calls addVersion with each tombstone of generation, oldest file first. Peers supply those that it finds damaged again.
+func (a *archive) load(generation identity.Generation, addVersion func(wire.Version)) error {
 	names, err := a.fs.List(stateDirectory)
 	for _, name := range names {
 		digits, isArchive := strings.CutPrefix(name, archivePrefix)
@@ -108,24 +131,74 @@ func (a *archive) load(generation identity.Generation) (versions []wire.Version,
 			continue
 		}
 		file := &archiveFile{sequence: sequence}
-		content, readErr := vfs.ReadFile(a.fs, file.getName())
-		if file.size = int64(len(content)); readErr == nil {
-			_, readErr = binary.Decode(content, binary.BigEndian, &file.header)
-		}
-		if readErr == nil && file.header.Version != archiveFormatVersion {
-			readErr = fmt.Errorf("%s has version %d, expected %d", file.getName(), file.header.Version, archiveFormatVersion)
-			file.header = archiveHeader{}
-		}
-		for index := range file.header.Slots {
-			member := file.readSlot(index, func(start, end int64) []byte { return content[start:end] })
-			if member != nil && generation.Includes(member.Incarnation) {
-				versions = append(versions, computeTombstoneVersion(member))
+		a.files = append(a.files, file)
+		if !a.loadHeaderAndTrailer(file) {
+			err = errors.Join(err, a.loadRecords(file, generation, addVersion))
+		} else if file.trailer.Generation == generation {
+			for index := range archiveFileCapacity {
+				addVersion(file.getVersion(index))
 			}
 		}
-		a.files, err = append(a.files, file), errors.Join(err, readErr)
 	}
-	slices.Reverse(versions)
-	return versions, err
+	return err
+}
+
+// loadHeaderAndTrailer reports whether file has both, intact.
+func (a *archive) loadHeaderAndTrailer(file *archiveFile) bool {
+	information, err := a.fs.Stat(file.getName())
+	if err != nil || information.Size < int64(archiveHeaderSize+archiveTrailerSize) {
+		return false
+	}
+	file.size = information.Size
+	header, trailer := a.readBytes(file, 0, int64(archiveHeaderSize)), a.readBytes(file, file.size-int64(archiveTrailerSize), file.size)
+	_, headerErr := binary.Decode(header, binary.BigEndian, &file.header)
+	_, trailerErr := binary.Decode(trailer, binary.BigEndian, &file.trailer)
+	return headerErr == nil && trailerErr == nil && file.header.Version == archiveFormatVersion &&
+		file.trailer.Checksum == computeArchiveChecksum(header, trailer)
+}
+
+// loadRecords is load for a file of format version 1, or with a damaged header or trailer. It reads the whole file.
+func (a *archive) loadRecords(file *archiveFile, generation identity.Generation, addVersion func(wire.Version)) error {
+	content, err := vfs.ReadFile(a.fs, file.getName())
+	file.size = int64(len(content))
+	if err == nil {
+		_, err = binary.Decode(content, binary.BigEndian, &file.header)
+	}
+	if err == nil && file.header.Version > archiveFormatVersion {
+		err = fmt.Errorf("%s has version %d, expected up to %d", file.getName(), file.header.Version, archiveFormatVersion)
+	}
+	if err != nil {
+		file.header = archiveHeader{}
+		return err
+	}
+	for index := range archiveFileCapacity {
+		member := file.readSlot(index, func(start, end int64) []byte { return content[start:end] })
+		if member != nil && generation.Includes(member.Incarnation) {
+			file.trailer.VersionEnds[index] = uint32(computeTombstoneVersion(member))
+			addVersion(file.getVersion(index))
+		}
+	}
+	return nil
+}
+
+// scrubNextFile returns the versions of the damaged tombstones in one file. One task calls it.
+func (a *archive) scrubNextFile() (damaged []wire.Version) {
+	files := a.listFiles()
+	if len(files) == 0 {
+		return nil
+	}
+	a.scrubIndex++
+	file := files[a.scrubIndex%uint64(len(files))]
+	content, _ := vfs.ReadFile(a.fs, file.getName()) // Every slot of an unreadable file is damaged.
+	readBytes := func(start, end int64) []byte {
+		return content[min(start, int64(len(content))):min(end, int64(len(content)))]
+	}
+	for index := range archiveFileCapacity {
+		if file.readSlot(index, readBytes) == nil {
+			damaged = append(damaged, file.getVersion(index))
+		}
+	}
+	return damaged
 }
 
 // readSlot returns the record at index, or nil if it is damaged. readBytes returns a part of the file.
@@ -185,12 +258,18 @@ func (a *archive) appendFile(tombstones []*entry) error {
 		}
 		content = append(content, encoded...)
 		file.header.Slots[index] = archiveSlot{hashPosition(member.Position()), uint32(len(content)), crc32.ChecksumIEEE(encoded)}
+		file.trailer.Generation, file.trailer.VersionEnds[index] = identity.ExtractGeneration(member.Incarnation), uint32(computeTombstoneVersion(&member))
 		file.header.StoredAtUnix = max(file.header.StoredAtUnix, tombstone.storedAt.Unix())
 	}
 	if _, err := binary.Encode(content, binary.BigEndian, &file.header); err != nil {
 		return err
 	}
-	if err := a.account.ReplaceFile(a.fs, file.getName(), content, &file.size); err != nil {
+	trailer, err := binary.Append(nil, binary.BigEndian, &file.trailer)
+	if err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(trailer[len(trailer)-crc32.Size:], computeArchiveChecksum(content[:archiveHeaderSize], trailer))
+	if err := a.account.ReplaceFile(a.fs, file.getName(), append(content, trailer...), &file.size); err != nil {
 		return err
 	}
 	a.setFiles(append(files, file))

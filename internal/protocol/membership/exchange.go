@@ -101,6 +101,14 @@ func (s *Service) exchangeRecords(peer *identity.Member) (disputed []*identity.M
 		offered[0], offered[index] = offered[index], offered[0]
 	}
 	requested := slices.Sorted(maps.Keys(unmatched))
+	if len(requested) > gossipPageSize {
+		newer, isDownloaded := s.downloader.downloadRecords(peer, requested)
+		if !isDownloaded {
+			return nil, false
+		}
+		isSuperseded := func(member identity.Member) bool { return s.findByVersion(computeRecordID(&member)) == nil }
+		offered, requested = append(slices.DeleteFunc(offered, isSuperseded), newer...), nil
+	}
 	// The second pass sends the tombstones that supersede records received in the first.
 	for range 2 {
 		var corrections []identity.Member
@@ -135,6 +143,7 @@ func (s *Service) isPendingEviction(member *identity.Member) bool {
 
 // runEvictedProbes offers the table to the evicted members between this node and the next present one, so that each has one such node.
 // Every member that they know may have left while they were cut off, and they could then never find the network again.
+// It also runs the other jobs that are due once per lease duration.
 func (s *Service) runEvictedProbes() {
 	for {
 		sched.Sleep(s.runtime, sched.AddJitter(s.runtime, s.network.LeaseDuration()))
@@ -145,6 +154,7 @@ func (s *Service) runEvictedProbes() {
 		}
 		s.probeRevoked()
 		s.probeBootstrapPeers()
+		s.scrubArchive()
 	}
 }
 

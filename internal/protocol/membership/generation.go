@@ -43,6 +43,7 @@ func (s *Service) ApplySnapshot(content []byte) error {
 		return fmt.Errorf("save the snapshot of generation %d: %w", snapshot.Generation, err)
 	}
 	s.enterGeneration(snapshot)
+	s.startAnswerPoll()
 	return nil
 }
 
@@ -103,7 +104,10 @@ func (s *Service) replaceTable(snapshot *identity.Snapshot) {
 
 // setSnapshot derives what the node needs of snapshot, which is that of the table's generation. The caller holds mutex.
 func (s *Service) setSnapshot(snapshot *identity.Snapshot, findRecord func(placement.Position) *identity.Member) {
-	s.recovery, s.isFounder = newRecoveryProgress(snapshot, s.runtime.Now(), findRecord), map[placement.Position]bool{}
+	hasAnswered := func(position placement.Position) bool {
+		return isAnswer(findRecord(position), snapshot.Generation) || isAnswer(s.table.revokedRecords[position], snapshot.Generation)
+	}
+	s.recovery, s.isFounder = newRecoveryProgress(snapshot, s.runtime.Now(), hasAnswered), map[placement.Position]bool{}
 	for index := range snapshot.Founders {
 		s.isFounder[snapshot.Founders[index].Record.Position()] = true
 	}

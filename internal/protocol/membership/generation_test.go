@@ -210,3 +210,44 @@ func TestEvictionOfAFounderIsNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAcceptedLossReplacesAnAnswer(t *testing.T) {
+	n := startTestNetwork(t, 10)
+	n.services[9].SetAddresses([]string{"/ip4/127.0.0.1/tcp/1"}) // Its last record is then its own.
+	n.scheduler.RunFor(time.Second)
+	n.processes[9].Crash()
+	revoke := func(kind identity.RevocationKind) {
+		if err := n.services[0].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[9], kind)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	revoke(identity.RevocationPlain)
+	n.deliverSnapshot(0, n.signSnapshot(1, identity.SnapshotBody{}, func(index int) bool { return index < 9 }))
+	if count := len(n.services[0].GetStanding().Unanswered); count != 1 {
+		t.Errorf("%d members are unanswered with a pending revocation, expected 1", count)
+	}
+	revoke(identity.RevocationLost)
+	if count := len(n.services[0].GetStanding().Unanswered); count != 0 {
+		t.Errorf("%d members are unanswered after the loss was accepted, expected none", count)
+	}
+}
+
+func TestNewcomerFindsTheAnswerOfARevokedMember(t *testing.T) {
+	n := startTestNetwork(t, 10)
+	n.recoverAll(1)
+	n.processes[9].Crash()
+	if err := n.services[0].ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[9], identity.RevocationPlain)}); err != nil {
+		t.Fatal(err)
+	}
+	n.scheduler.RunFor(n.file.DepartureTimeout())
+	n.restartAfterPowerLoss(0)
+	if count := len(n.services[0].GetStanding().Unanswered); count != 0 {
+		t.Errorf("%d members are unanswered after a restart, expected none", count)
+	}
+	n.admitMember(placement.Position{7})
+	n.startMember(10)
+	n.scheduler.RunFor(2 * time.Second)
+	if standing := n.services[10].GetStanding(); !n.hasLease(10) || len(standing.Unanswered) > 0 {
+		t.Errorf("the newcomer has lease = %t and the unanswered members %v, expected true and none", n.hasLease(10), standing.Unanswered)
+	}
+}

@@ -138,26 +138,6 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 	ledger.SetResponsibility(next.Responsibility, evictedKeys.Subtract(otherKeys), s.runtime.Now().Add(delay))
 }
 
-// listGroupExits returns the members that are in a group in previous but not in next, for the keys that the node retains in either.
-func listGroupExits(previous, next *View) (exits []voting.FormerHolder) {
-	tracked := previous.listTrackedKeys().Add(next.listTrackedKeys()...)
-	for oldCell := range previous.Ring.SplitCells(tracked.Intersect(previous.Ring.FindChangedKeys(next.Ring))) {
-		for newCell := range next.Ring.SplitCells(record.RangeSet{oldCell.Range}) {
-			for _, position := range oldCell.Group {
-				if newCell.Group.Contains(position) {
-					continue
-				}
-				index := slices.IndexFunc(exits, func(exit voting.FormerHolder) bool { return exit.Position == position })
-				if index < 0 {
-					index, exits = len(exits), append(exits, voting.FormerHolder{Tenure: getTenure(previous.GetMember(position))})
-				}
-				exits[index].Keys = record.AppendRange(exits[index].Keys, newCell.Range)
-			}
-		}
-	}
-	return exits
-}
-
 // listTrackedKeys is Retained, except for a node that is not present, which retains every key only because it prunes nothing.
 func (v *View) listTrackedKeys() record.RangeSet {
 	if !v.Self.IsPresent() {

@@ -91,7 +91,15 @@ func (s *Service) listSuperseding(members []identity.Member) (newer []identity.M
 // merge stores the valid records that supersede known ones. It returns the known records that supersede any of members
 // or show its sender a later generation, and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
 func (s *Service) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
-	var accepted []*identity.Member
+	accepted, newer, firstErr := s.selectSuperseding(members, replier)
+	if len(accepted) > 0 {
+		s.storeMembers(accepted, from)
+	}
+	return newer, firstErr
+}
+
+// selectSuperseding is merge, but returns the records in place of storing them.
+func (s *Service) selectSuperseding(members []identity.Member, replier *identity.Member) (accepted []*identity.Member, newer []identity.Member, firstErr error) {
 	generation, hasEarlierGeneration := s.getGeneration(), false
 	for _, member := range members {
 		known, order := s.findRecord(member.Position()), 1
@@ -133,13 +141,10 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 			s.logger.Debug("rejected a member record", "error", err)
 		}
 	}
-	if len(accepted) > 0 {
-		s.storeMembers(accepted, from)
-	}
 	if hasEarlierGeneration && len(newer) == 0 {
 		newer = append(newer, *s.GetStanding().Self)
 	}
-	return newer, firstErr
+	return accepted, newer, firstErr
 }
 
 // storeMembers returns once the view has those of members that are near the node.
@@ -166,10 +171,11 @@ func (s *Service) updateTable(members []*identity.Member, from origin) tableVers
 			continue
 		}
 		// Each completion of a node without a history follows this departure, and so accounts for it.
-		if from == originHistory && (previous == nil || !previous.IsPresent()) && !s.GetStanding().Ledger.HasHistory() {
+		isAccountedFor := from == originHistory && (previous == nil || !previous.IsPresent()) && !s.GetStanding().Ledger.HasHistory()
+		if isAccountedFor {
 			s.departures = s.departures[:departureCount]
 		}
-		isChanged, isUrgent = true, isUrgent || s.GetStanding().isInNeighborhood(member)
+		isChanged, isUrgent = true, isUrgent || !isAccountedFor && s.GetStanding().isInNeighborhood(member)
 		if s.findOtherPosition() == member {
 			s.logger.Error(describeSharedKey(member.Position()))
 			s.dropLease()

@@ -32,12 +32,8 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, snapshot *identity
 	if hasOwnSnapshot {
 		s.table.generation = snapshot.Generation
 	}
-	archived, err := s.archive.load(s.table.generation)
-	if err != nil {
+	if err := s.archive.load(s.table.generation, s.table.tombstones.setVersion); err != nil {
 		s.logger.Warn("skipped a damaged tombstone file", "error", err)
-	}
-	for _, version := range slices.Backward(archived) {
-		s.table.tombstones.setVersion(version)
 	}
 	for _, members := range [][]identity.Member{s.network.Founders, s.network.Revocations} {
 		for index := range members {

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -65,6 +64,10 @@ func (s *Service) beginViewChange() *viewChange {
 // buildView returns the view of the snapshot. base is as in newView.
 func (c *viewChange) buildView(base *placement.Ring) *View {
 	view := newView(c.self, c.present, base)
+	if c.previous != nil {
+		view.evictionIndex = c.previous.evictionIndex
+	}
+	view.evictionIndex = view.evictionIndex.derive(c.evicted, base.GetRingCount())
 	view.evicted = c.evicted
 	view.Unanswered = c.unanswered
 	var revocations revocation.Index
@@ -80,7 +83,7 @@ func (c *viewChange) compute() {
 	c.next = c.buildView(c.previous.presentRing)
 	c.next.inheritPanels(c.previous)
 	c.exits, c.nearbyDepartures = listGroupExits(c.previous, c.next), c.listNearbyDepartures()
-	c.entries = listGroupExits(c.next, c.previous)
+	c.entries = compareGroups(c.next, c.previous, c.next.listTrackedKeys()).holders // The ledger has no entrant elsewhere.
 }
 
 // publishView publishes the table. The caller holds mutex.
@@ -155,7 +158,6 @@ func (s *Service) runViewUpdates() {
 
 // isInNeighborhood reports whether, on some ring, fewer than neighborhoodSize active members lie between the local node and member.
 func (v *View) isInNeighborhood(member *identity.Member) bool {
-	self := v.Self.Position()
-	return v.ActiveCount <= 2*neighborhoodSize || member.Position() == self ||
-		slices.Contains(v.getActiveRing().ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), self)
+	return v.ActiveCount <= 2*neighborhoodSize || member.Position() == v.Self.Position() ||
+		v.getNeighborhood().Contains(member.Certificate.GetRingPositions())
 }

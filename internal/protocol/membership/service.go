@@ -67,6 +67,7 @@ type Service struct {
 	archive         *archive
 	snapshots       *snapshotStore
 	snapshotFetcher *snapshotFetcher
+	downloader      *tableDownloader
 	allowances      *HandOverAllowances
 	viewSignal      sched.Signal
 
@@ -124,6 +125,8 @@ func New(config Config) (*Service, error) {
 	s.features = newFeatureGate(config)
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
 	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
+	s.archive.scrubIndex = s.heartbeats.processID
+	s.downloader = &tableDownloader{service: s, mutex: sched.NewMutex(runtime)}
 	s.snapshots = &snapshotStore{file: newStateFile(config, "snapshot")}
 	s.snapshotFetcher = &snapshotFetcher{runtime: runtime, client: s.client, logger: s.logger, authority: s.network.Authority, receiver: s}
 	for _, peer := range config.Bootstrap {
@@ -186,6 +189,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runConfirmations)
 	s.runtime.Go(s.runEvictedProbes)
 	s.runtime.Go(s.runJoinerDials)
+	s.startAnswerPoll()
 }
 
 // HandleRequest answers the methods up to wire.MethodEvict, wire.MethodCompareTombstones, wire.MethodGetSnapshot and wire.MethodExcludeLeases.

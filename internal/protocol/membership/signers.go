@@ -55,11 +55,11 @@ func (s *Service) FetchRecords(peer *identity.Member, positions []placement.Posi
 		if known == nil || len(known.Versions) != len(page) {
 			break
 		}
-		reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &wire.Gossip{Requested: known.Versions}), controlTimeout))
-		if reply == nil || len(reply.Members) > len(page) {
+		records, ok := s.requestRecords(peer, known.Versions)
+		if !ok {
 			break
 		}
-		members = append(members, reply.Members...)
+		members = append(members, records...)
 	}
 	return members
 }

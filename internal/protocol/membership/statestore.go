@@ -23,8 +23,8 @@ const (
 type stateSource interface {
 	// takeChanges returns the state with every member, or with those that changed since the previous call.
 	takeChanges(hasEveryMember bool) savedState
-	// retireTombstones precedes each rewrite of the table file.
-	retireTombstones() error
+	// archiveOldTombstones precedes each rewrite of the table file.
+	archiveOldTombstones() error
 	listVotes() []lease.MemberID
 }
 
@@ -133,6 +133,14 @@ func (s *stateStore) rewriteTable() error {
 	return s.saveState(true)
 }
 
+// archiveTombstones does that part of a rewrite. The next save is a rewrite, because the log may lack the archived tombstones.
+func (s *stateStore) archiveTombstones() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.generation = 0
+	return s.source.archiveOldTombstones()
+}
+
 // saveBefore makes a record that is not in the table durable, and then calls publish, before a rewrite can drop the record.
 func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) error {
 	s.mutex.Lock()
@@ -156,7 +164,7 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 		}
 	}
 	s.generation = 0
-	archiveErr := s.source.retireTombstones()
+	archiveErr := s.source.archiveOldTombstones()
 	state := s.source.takeChanges(true)
 	state.Members, state.Generation = append(state.Members, unpublished...), drawID(s.runtime)
 	if err := s.tableFile.replaceState(state); err != nil {

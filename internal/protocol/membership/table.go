@@ -157,7 +157,6 @@ func (t *table) removeTombstones(tombstones []*entry) {
 			t.indexKey(known.member.Certificate.PublicKey, position)
 		}
 	}
-	t.members = slices.DeleteFunc(t.members, func(member *identity.Member) bool {
-		return !member.IsPresent() && t.entries[member.Position()] == nil
-	})
+	isRemoved := func(member *identity.Member) bool { return !member.IsPresent() && t.entries[member.Position()] == nil }
+	t.members, t.unsaved = slices.DeleteFunc(t.members, isRemoved), slices.DeleteFunc(t.unsaved, isRemoved)
 }

@@ -37,15 +37,19 @@ func TestArchivedTombstoneSupersedesAnOldRecord(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	content[len(content)-1]++
+	content[len(content)-archiveTrailerSize-1]++
 	if err := vfs.ReplaceFile(config.FS, name, content); err != nil {
 		t.Fatal(err)
 	}
 	if count := countCorrections(); count != tombstoneCount-1 {
 		t.Errorf("with one damaged byte, %d old records are corrected, expected %d", count, tombstoneCount-1)
 	}
-	if versionCount := len(newIdleService(t, config).table.tombstones.listVersions()); versionCount != tombstoneCount-1 {
-		t.Errorf("after a restart with one damaged byte, the digest covers %d tombstones, expected %d", versionCount, tombstoneCount-1)
+	service = newIdleService(t, config)
+	for range service.archive.listFiles() {
+		service.scrubArchive()
+	}
+	if versionCount := len(service.table.tombstones.listVersions()); versionCount != tombstoneCount-1 {
+		t.Errorf("after a restart and a scrub with one damaged byte, the digest covers %d tombstones, expected %d", versionCount, tombstoneCount-1)
 	}
 }
 

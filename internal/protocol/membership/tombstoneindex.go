@@ -60,11 +60,18 @@ type tombstoneIndex struct {
 
 func getShardIndex(version wire.Version) int { return int(version >> (64 - shardBitCount)) }
 
-// removePosition removes the version of the position of version, if any, and returns the index in its shard at which that belongs.
+// searchPosition returns the index in its shard that the position of version has, or would have.
+func (x *tombstoneIndex) searchPosition(version wire.Version) (index int, found bool) {
+	shard := x.shards[getShardIndex(version)]
+	index, _ = slices.BinarySearch(shard, version>>endBitCount<<endBitCount)
+	return index, index < len(shard) && shard[index]>>endBitCount == version>>endBitCount
+}
+
+// removePosition removes the version of the position of version, if any, and returns the index of searchPosition.
 func (x *tombstoneIndex) removePosition(version wire.Version) int {
 	shard := &x.shards[getShardIndex(version)]
-	index, _ := slices.BinarySearch(*shard, version>>endBitCount<<endBitCount)
-	if index < len(*shard) && (*shard)[index]>>endBitCount == version>>endBitCount {
+	index, found := x.searchPosition(version)
+	if found {
 		x.digest ^= computeDigest((*shard)[index])
 		*shard = slices.Delete(*shard, index, index+1)
 	}
@@ -84,6 +91,12 @@ func (x *tombstoneIndex) setMember(member *identity.Member) {
 	} else {
 		x.removePosition(computePositionPrefix(member.Position()))
 	}
+}
+
+// mayHavePosition is false unless the member at position, or one with the same 48 bits of hashes, has a tombstone.
+func (x *tombstoneIndex) mayHavePosition(position placement.Position) bool {
+	_, found := x.searchPosition(computePositionPrefix(position))
+	return found
 }
 
 func (x *tombstoneIndex) hasVersion(version wire.Version) bool {

@@ -35,60 +35,97 @@ func (s *Service) startTombstonePull(peers []*identity.Member) {
 	if len(peers) == 0 || !s.mayPullTombstones() || !s.isPullingTombstones.CompareAndSwap(false, true) {
 		return
 	}
-	peer := peers[sched.DrawInt(s.runtime, len(peers))]
+	pull := tombstonePull{service: s, peer: peers[sched.DrawInt(s.runtime, len(peers))], deadline: s.runtime.Now().Add(s.network.LeaseDuration())}
 	s.runtime.Go(func() {
-		s.pullTombstones(peer, 0, 0, s.runtime.Now().Add(s.network.LeaseDuration()))
+		if pull.comparePrefix(0, 0) {
+			pull.fetchMissing()
+		}
 		sched.Sleep(s.runtime, s.getExchangeInterval())
 		s.isPullingTombstones.Store(false)
 	})
 }
 
-// pullTombstones fetches those tombstones of peer that the node lacks and whose versions begin with depth digits of prefix.
-// It returns false if the pull must end. The deadline keeps a dishonest peer from prolonging it.
-func (s *Service) pullTombstones(peer *identity.Member, prefix wire.Version, depth uint8, deadline sched.Instant) bool {
-	request := wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Prefix: prefix, Depth: depth})
-	reply, _ := rpc.Decode[wire.CompareTombstonesReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
-	if reply == nil || len(reply.Versions) > tombstonePageSize || len(reply.Digests) > digitCount || depth == maxPrefixDepth || s.runtime.Now() > deadline {
+// tombstonePull fetches the tombstones of peer that the node lacks. Its methods return false if the pull must end.
+type tombstonePull struct {
+	service *Service
+	peer    *identity.Member
+	// deadline keeps a dishonest peer from prolonging the pull.
+	deadline sched.Instant
+	// missing has the versions for the next page.
+	missing []wire.Version
+	// unarchivedCount tombstones have been stored since the pull last moved any to the archive.
+	unarchivedCount int
+}
+
+// comparePrefix finds the missing versions that begin with depth digits of prefix, and fetches each full page of them.
+func (p *tombstonePull) comparePrefix(prefix wire.Version, depth uint8) bool {
+	s, request := p.service, wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Prefix: prefix, Depth: depth})
+	reply, _ := rpc.Decode[wire.CompareTombstonesReply](s.client.Call(p.peer, transport.ClassControl, request, controlTimeout))
+	if reply == nil || len(reply.Versions) > tombstonePageSize || len(reply.Digests) > digitCount || depth == maxPrefixDepth || s.runtime.Now() > p.deadline {
 		return false
 	}
 	s.mutex.RLock()
-	missing, ownDigests := slices.DeleteFunc(reply.Versions, s.table.tombstones.hasVersion), s.table.tombstones.computeChildDigests(prefix, depth)
+	p.missing = append(p.missing, slices.DeleteFunc(reply.Versions, s.table.tombstones.hasVersion)...)
+	ownDigests := s.table.tombstones.computeChildDigests(prefix, depth)
 	s.mutex.RUnlock()
-	if len(reply.Digests) == 0 {
-		return len(missing) == 0 || s.fetchTombstones(peer, missing)
+	if len(p.missing) >= tombstonePageSize && !p.fetchMissing() {
+		return false
 	}
 	for digit, digest := range reply.Digests {
-		if digest == 0 || digest == ownDigests[digit] {
-			continue
-		}
-		if !s.pullTombstones(peer, getChildPrefix(prefix, depth, digit), depth+1, deadline) {
+		if digest != 0 && digest != ownDigests[digit] && !p.comparePrefix(getChildPrefix(prefix, depth, digit), depth+1) {
 			return false
 		}
 	}
 	return true
 }
 
-// fetchTombstones returns false if the pull must end.
-func (s *Service) fetchTombstones(peer *identity.Member, versions []wire.Version) bool {
-	reply, _ := rpc.Decode[wire.Gossip](s.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &wire.Gossip{Requested: versions}), controlTimeout))
-	if reply == nil || len(reply.Members) > len(versions) || !s.mayPullTombstones() {
+// fetchMissing fetches up to a page of missing.
+func (p *tombstonePull) fetchMissing() bool {
+	s, page := p.service, p.missing[:min(len(p.missing), tombstonePageSize)]
+	if len(page) == 0 {
+		return true
+	}
+	p.missing = p.missing[len(page):]
+	members, ok := s.requestRecords(p.peer, page)
+	if !ok || !s.mayPullTombstones() {
 		return false
 	}
+	p.storeTombstones(members)
+	// The next rewrite of the table would come too late for a newcomer, which pulls thousands per second.
+	p.unarchivedCount += len(members)
+	if p.unarchivedCount < archiveFileCapacity {
+		return true
+	}
+	p.unarchivedCount = 0
+	return s.state.archiveTombstones() == nil
+}
+
+// storeTombstones stores those of members that verify, and the old evictions that the panel confirms.
+func (p *tombstonePull) storeTombstones(members []identity.Member) {
+	s := p.service
+	// An archived eviction has one vote. merge would check its other signatures only to reject it.
+	verifiable := slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool {
+		return len(member.Evictions) == 1 && p.isMissingOldEviction(&member)
+	})
+	_, _ = s.merge(verifiable, originHistory, p.peer) // The panel decides about the rejected ones.
 	var unverified []*identity.Member
-	if _, err := s.merge(reply.Members, originHistory, peer); err != nil {
-		for index := range reply.Members {
-			member := &reply.Members[index]
-			known := s.findRecord(member.Position())
-			if len(member.Evictions) > 0 && member.Position() != s.position && (known == nil || !known.IsPresent() && identity.CompareMembers(member, known) > 0) &&
-				member.VerifyUpdate(s.network.Authority, known) == nil {
-				unverified = append(unverified, member)
-			}
+	for _, member := range members {
+		if p.isMissingOldEviction(&member) && member.Verify(s.network.Authority) == nil {
+			unverified = append(unverified, &member)
 		}
 	}
 	if len(unverified) > 0 {
 		s.storeMembers(s.selectConfirmedEvictions(unverified), originHistory)
 	}
-	return true
+}
+
+// isMissingOldEviction reports whether member is an eviction that the node lacks, of a member that is not present in its table.
+func (p *tombstonePull) isMissingOldEviction(member *identity.Member) bool {
+	if len(member.Evictions) == 0 || member.Position() == p.service.position {
+		return false
+	}
+	known := p.service.findRecord(member.Position())
+	return known == nil || !known.IsPresent() && identity.CompareMembers(member, known) > 0
 }
 
 // tombstoneTally counts a panel's answers about an old eviction of a member that is not present in the asker's table.

@@ -12,18 +12,18 @@ import (
 
 // A tombstone never expires: an old table, or a replayed record, would bring its member back.
 
-// retireTombstones moves the oldest tombstones to the archive.
-func (s *Service) retireTombstones() (err error) {
-	tombstones, retiredCount := s.listRemovableTombstones(), 0
-	for err == nil && len(tombstones)-retiredCount >= 2*archiveFileCapacity {
-		if err = s.archive.appendFile(tombstones[retiredCount:][:archiveFileCapacity]); err == nil {
-			retiredCount += archiveFileCapacity
+// archiveOldTombstones moves the oldest tombstones to the archive.
+func (s *Service) archiveOldTombstones() (err error) {
+	tombstones, archivedCount := s.listRemovableTombstones(), 0
+	for err == nil && len(tombstones)-archivedCount >= 2*archiveFileCapacity {
+		if err = s.archive.appendFile(tombstones[archivedCount:][:archiveFileCapacity]); err == nil {
+			archivedCount += archiveFileCapacity
 		}
 	}
-	if retiredCount > 0 {
+	if archivedCount > 0 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.table.removeTombstones(tombstones[:retiredCount])
+		s.table.removeTombstones(tombstones[:archivedCount])
 	}
 	return err
 }
@@ -54,13 +54,31 @@ func (s *Service) listRemovableTombstones() (tombstones []*entry) {
 
 // findRecord returns the record at position from the table or the archive, or nil.
 func (s *Service) findRecord(position placement.Position) *identity.Member {
-	if known := s.FindMember(position); known != nil {
+	s.mutex.RLock()
+	known, generation := s.table.findMember(position), s.table.generation
+	mayBeArchived := known == nil && s.table.tombstones.mayHavePosition(position)
+	s.mutex.RUnlock()
+	if !mayBeArchived {
 		return known
 	}
-	if archived := s.archive.findTombstone(position); archived != nil && s.getGeneration().Includes(archived.Incarnation) {
+	if archived := s.archive.findTombstone(position); archived != nil && generation.Includes(archived.Incarnation) {
 		return archived
 	}
 	return nil
+}
+
+// scrubArchive checks one archive file, and removes its damaged tombstones from the index, so that peers supply them again.
+func (s *Service) scrubArchive() {
+	for _, version := range s.archive.scrubNextFile() {
+		if s.findByVersion(version) != nil { // The table or a later file has it too.
+			continue
+		}
+		s.mutex.Lock()
+		if s.table.tombstones.hasVersion(version) && s.table.findVersion(version) == nil {
+			s.table.tombstones.removePosition(version)
+		}
+		s.mutex.Unlock()
+	}
 }
 
 // HasIncarnation reports whether the table or the archive has a record of position from incarnation or a later one.

@@ -48,6 +48,9 @@ type View struct {
 	presentRing *placement.Ring
 	// getActiveRing returns the ring of the active members and the local node.
 	getActiveRing func() *placement.Ring
+	// getNeighborhood returns the arcs of neighborhoodSize active members on each side of the local node.
+	getNeighborhood func() placement.Neighborhood
+	evictionIndex   evictionIndex
 	// cells has the results of MatchGroup. A comparison checks the group of its cell for every request and reply.
 	cells memo[record.Range, matchedCell]
 	// panels has the panel of each subject. Consecutive views with the same candidates for panels share it.
@@ -83,6 +86,9 @@ func newView(self *identity.Member, members []*identity.Member, base *placement.
 	view.Ring = view.presentRing.Derive(holders)
 	view.GetFutureRing = view.deferRing(func(member *identity.Member) bool { return member.State == identity.StateJoining })
 	view.getActiveRing = view.deferRing(func(member *identity.Member) bool { return member == self })
+	view.getNeighborhood = sync.OnceValue(func() placement.Neighborhood {
+		return view.getActiveRing().FindNeighborhood(self.Certificate.GetRingPositions(), neighborhoodSize)
+	})
 	view.Responsibility = view.Ring.FindResponsibility(self.Position())
 	switch self.GetState() {
 	case identity.StateActive:
@@ -207,16 +213,11 @@ func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
 
 // ListNearbyEvictions returns at most limit evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
 func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.NearbyEvictions) {
-	if len(v.evicted) == 0 {
-		return nearby
-	}
-	isNearFirst, isNearLast := v.newNearbyFilter(keys.First), v.newNearbyFilter(keys.Last)
-	for _, member := range v.evicted {
-		switch positions := member.Certificate.GetRingPositions(); {
-		case len(nearby.Evicted)+len(nearby.Returned) == limit || !isNearFirst(positions) && !isNearLast(positions):
-		case member.IsPresent():
+	members := v.listEvictedNear(keys)
+	for _, member := range members[:min(len(members), limit)] {
+		if member.IsPresent() {
 			nearby.Returned = append(nearby.Returned, member.Position())
-		default:
+		} else {
 			nearby.Evicted = append(nearby.Evicted, getTenure(member))
 		}
 	}
