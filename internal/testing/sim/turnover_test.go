@@ -50,7 +50,9 @@ func (s *simulation) evictBeforeTurnover() (absent *member) {
 		m.run.process.StepWallClock(365 * 24 * time.Hour)
 		m.run.process.Go(func() { _ = m.run.node.SaveState() })
 	}
+	absent.isRetired = true // No newcomer then has it as a bootstrap peer.
 	s.joinMembers(8)
+	absent.isRetired = false
 	s.askToLeave(founders)
 	s.waitForRunningMembers()
 	return absent
