@@ -35,6 +35,8 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Gossip with 32 rings](decisions/gossip.md)
 - [A table of 40,000 members](decisions/member-table.md)
 - [A log in place of rewrites of the member table](decisions/member-log.md)
+- [The member table of an old network](decisions/old-member-table.md)
+- [Retiring old departures: a design that is not built](decisions/retirement.md)
 - [Leases while half of a network is unreachable](decisions/lease-quorum.md)
 - [An eviction needs witnesses](decisions/eviction-witnesses.md)
 - [Recovering the authority's ledger](decisions/authority-recovery.md)

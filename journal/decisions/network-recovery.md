@@ -14,6 +14,8 @@ No node has what would fix them. The authority's ledger does.
 | Who is active? | The members that answer the authority's gateway. | Every certificate: in an old network most have departed, so no panel has a quorum. Nobody, with everyone joining: two sides could activate without confirming each other. |
 | For which keys is a silent member a possible holder? | All. | Those within 14 or 64 active members: the lost tables may have had far fewer active members, so distance proves nothing. With 5% silent, a bound of 64 blocks 96% of the keys anyway (1 - 0.95^64). |
 | What is an answer? | The member's own record in the generation, which it signs once the snapshot is durable and its lease has ended. | The reply to the probe: the member may then miss the snapshot, and keep its lease. `TestRecoveryWaitsForALeasedSide` fails without the wait. |
+| Does a revocation replace an answer? | Only with an accepted loss or a finished hand-over. | Any revocation: the disk may have the last copy. |
+| How does a later node learn the answer of a member that has departed or been revoked since? | It asks its panel for that record, and checks only the signature. | The pull of tombstones: it waits for a catch-up, which waits for the answer. |
 | How is the old generation fenced? | No lease while 5 members are unanswered, because fewer are no quorum. | A separate round that stops every member before the authority decides: a refusal would then leave a working network stopped. |
 | Who may rely on the snapshot as a table? | The process that it names. | Any listed member: years later, founders with replaced disks would start a second network, as in [K4](../bugs/k4-emptied-founders-start-a-network.md). An expiry would make that depend on wall clocks. |
 | How does it spread? | A record of a later generation makes the receiver fetch it. A record of an earlier one is answered with a current one. No message gained a field. | In the network file: every operator would have to install it, and it could name no process. |
@@ -33,6 +35,7 @@ If it is false, the side that is cut off answers 404 for the new generation's re
 ## Costs
 
 - Each member that ever left must be revoked with `--accept-loss` before any key gets 404. An old record of its leave proves nothing, because it may have rejoined.
-- A snapshot lists every certificate that is not revoked, in 32 bytes, and is limited to 64 MiB: about a million departures beside 40,000 members.
+- A snapshot lists every certificate that is not declared lost, in 32 bytes, and is limited to 64 MiB: about a million departures beside 40,000 members. [Retirement](retirement.md) would remove both costs.
 - The command probes 256 members at a time, and waits 5 s for silent ones: by arithmetic, 13 minutes for 40,000.
+- Once a member has answered, the ordinary rules decide for which keys it is a possible holder, with their bounds on distance.
 - A recovery cancels unfinished leaves, and makes running joiners active.
