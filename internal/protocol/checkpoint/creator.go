@@ -28,9 +28,10 @@ type creator struct {
 func (s *Service) Start(hasUnfetchableKey func(record.Range) bool) {
 	c := &creator{Service: s, hasUnfetchableKey: hasUnfetchableKey}
 	s.Runtime.Go(func() {
+		// All cells that become due between two passes share one write. The first passes are early, because an upgraded node has no checkpoint.
+		interval := sched.Backoff{First: s.Network.DepartureTimeout() / 8, Max: s.Network.DepartureTimeout()}
 		for {
-			// All cells that have become due meanwhile share one write.
-			sched.Sleep(s.Runtime, s.Network.DepartureTimeout())
+			sched.Sleep(s.Runtime, interval.NextDelay())
 			c.runPass()
 		}
 	})

@@ -22,8 +22,6 @@ const (
 	summaryTimeout = 20 * time.Second
 	// stragglerDelay bounds the wait for members that respond to pings but send no summary, once the outcome does not depend on them.
 	stragglerDelay = 500 * time.Millisecond
-	// maxCellSplitCount bounds the divisions of a cell in one call of compareCell, because a source can make its history up.
-	maxCellSplitCount = 32
 )
 
 // cellSync is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
@@ -36,15 +34,10 @@ type cellSync struct {
 	// matchedView is the latest view in which cell was found to have its group.
 	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
-	isCopy bool
-	// maySplit lets run set parts, which the caller must compare instead of cell. It then applies no verdict.
-	maySplit bool
-	parts    []record.Range
-	fetcher  *fetcher
+	isCopy  bool
+	fetcher *fetcher
 	// sample, unless nil, has the only members of the group to ask for as long as they may suffice.
 	sample []*identity.Member
-	// awaited has the members without which the applied verdict was not complete.
-	awaited []placement.Position
 	// ownReport is this node's report, and answers has those of the other sources.
 	ownReport voting.Report
 	answers   []sourceAnswer
@@ -95,46 +88,16 @@ func (s *Service) compareCell(cell placement.Cell, sample []*identity.Member) bo
 		return false
 	}
 	defer s.comparisons.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
-	isComplete, cellSplitCount := true, 0
-	var awaited []placement.Position
-	for pending := []record.Range{cell.Range}; len(pending) > 0; pending = pending[1:] {
-		c := s.newCellSync(placement.Cell{Range: pending[0], Group: cell.Group}, transport.ClassRepair)
-		if c == nil {
-			return false
-		}
-		c.maySplit = cellSplitCount < maxCellSplitCount
-		c.sample, sample = sample, nil
-		if outcome := c.run(); c.parts != nil {
-			pending, cellSplitCount = append(pending, c.parts...), cellSplitCount+1
-		} else if outcome == voting.OutcomeFailed {
-			return false
-		} else if outcome != voting.OutcomeComplete {
-			isComplete, awaited = false, append(awaited, c.awaited...)
-		}
+	c := s.newCellSync(cell, transport.ClassRepair)
+	if c == nil {
+		return false
 	}
-	if len(awaited) > 0 {
-		s.noteUndecided(cell, awaited)
+	c.sample = sample
+	isComplete := c.run() == voting.OutcomeComplete
+	if isComplete && sample != nil {
+		c.concludeSample()
 	}
 	return isComplete && !s.ListShortKeys().Overlaps(cell.Range)
-}
-
-// splitUndecidedCell returns the ranges to compare in place of the cell if a history may account for the evicted holders of verdict there, or nil.
-func (c *cellSync) splitUndecidedCell(verdict voting.Verdict) []record.Range {
-	if !c.maySplit || verdict.Outcome != voting.OutcomeIncomplete || len(verdict.Evicted) == 0 {
-		return nil
-	}
-	// With verdict the node would adopt those holders for keys in which it has resolved them.
-	parts := voting.SplitByHistory(&c.ownReport, c.cell.Range)
-	if parts == nil {
-		parts = c.standing.Ledger.SplitByCopies(c.cell.Range)
-	}
-	// The histories of the other sources are worth no delay of a catch-up, and no repeated wait for a silent member.
-	if len(c.answers) == len(c.asked) && c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
-		for index := 0; parts == nil && index < len(c.answers); index++ {
-			parts = voting.SplitByHistory(&c.answers[index].answer.Report, c.cell.Range)
-		}
-	}
-	return parts
 }
 
 // copyCell fetches a cell that the node is about to take over, and returns pieceCopied, pieceFull or pieceFailed. Any number of calls may run at a time.
@@ -190,9 +153,6 @@ func (c *cellSync) run() voting.Outcome {
 	}
 	if verdict.NeedsDistantSources && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
 		verdict = c.askDistantMembers()
-	}
-	if c.parts = c.splitUndecidedCell(verdict); c.parts != nil {
-		return verdict.Outcome
 	}
 	return c.applyVerdict(verdict)
 }
@@ -405,8 +365,8 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
 	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.standing.Self.Position())
 	finished.LacksOnlySpace = verdict.Outcome == voting.OutcomeComplete && c.fetcher.isFull
-	if verdict.Outcome != voting.OutcomeComplete {
-		c.awaited = listAwaited(verdict)
+	if verdict.Outcome == voting.OutcomeIncomplete && !c.isCopy {
+		s.noteUndecided(c.cell, listAwaited(verdict))
 	}
 	s.updateUnfetchable(keys, c.fetcher.unfetched, c.sample == nil && verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed || c.fetcher.isAbandoned.Load() {
@@ -435,9 +395,6 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	}
 	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)
-	if c.sample != nil && finished.Outcome == voting.OutcomeComplete {
-		c.concludeSample()
-	}
 	return finished.Outcome
 }
 

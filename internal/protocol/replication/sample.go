@@ -61,14 +61,23 @@ func (c *cellSync) needsWholeGroup(answer *wire.SummaryAnswer) bool {
 	return answer.Parts[0].Bytes-ownBytes > smallDifferenceBytes
 }
 
-// concludeSample does the work of a periodic check. If a member of the sample lacks records, the group compares.
-// Otherwise a majority has the node's keys. Two majorities share a member, so a group that differs has a member that finds that.
+// concludeSample follows a complete comparison that began with a sample. The other members' samples may omit this node,
+// so it has the group compare if a source lacks one of its records. If instead a majority has the node's keys, the cell needs
+// no periodic check: two majorities share a member, so a group that differs has a member that finds that.
 func (c *cellSync) concludeSample() {
-	s := c.service
+	s, equalCount := c.service, 1
 	version := cellVersion{c.groupID, s.summarizeCell(c.cell.Range).Fingerprint}
-	if slices.ContainsFunc(c.answers, func(result sourceAnswer) bool { return result.answer.Parts[0].Fingerprint != version.fingerprint }) {
-		s.reportDifference(c.fetcher.sources, c.cell.Range, c.groupID)
-	} else {
+	for _, result := range c.answers {
+		if !c.cell.Group.Contains(result.member.Position()) || !result.answer.IsWholeCopy() {
+			continue
+		}
+		if result.answer.Parts[0].Fingerprint != version.fingerprint {
+			s.reportDifference(c.fetcher.sources, c.cell.Range, c.groupID)
+			return
+		}
+		equalCount++
+	}
+	if 2*equalCount > len(c.cell.Group) {
 		s.agreements.add(c.cell.Range, version)
 	}
 }

@@ -80,6 +80,9 @@ func listAwaited(verdict voting.Verdict) []placement.Position {
 
 // noteUndecided records that a comparison of cell waits for the members at positions.
 func (s *Service) noteUndecided(cell placement.Cell, positions []placement.Position) {
+	if len(positions) == 0 { // No change would end the backoff.
+		return
+	}
 	now, timeout := s.Runtime.Now(), s.Network.DepartureTimeout()
 	next := undecidedCell{group: cell.Group.ComputeID(), leasedAt: s.Membership.GetStanding().LeasedAt, since: now}
 	slices.SortFunc(positions, placement.Position.Compare)

@@ -14,7 +14,7 @@ func (s *Source) accountsFor(evicted Tenure) bool {
 	})
 }
 
-// appendForgottenEvictions appends the evicted members near the cell that no source accounts for to evicted.
+// appendForgottenEvictions appends the evicted members near the cell that the asker does not account for to evicted.
 func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 	isExamined := map[Tenure]bool{}
 	for _, source := range s.Sources {
@@ -28,11 +28,10 @@ func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 	return evicted
 }
 
+// isForgotten believes only the asker's history, because one liar could otherwise dismiss every holder. Other members need checkpoints.
 func (s *Survey) isForgotten(evicted Tenure) bool {
-	// A node drops its history of a cell when it leaves the group, so only a dishonest source claims one from outside.
-	isAccounting := func(source Source) bool { return s.Group.Contains(source.Position) && source.accountsFor(evicted) }
-	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone &&
-		(!s.hasCredibleHistory() || !slices.ContainsFunc(s.Sources, isAccounting))
+	isAccounted := s.Sources[0].accountsFor(evicted) && s.hasCredibleHistory()
+	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone && !isAccounted
 }
 
 // hasCredibleHistory reports whether more sources have completed the cell with their present disks than may lie.

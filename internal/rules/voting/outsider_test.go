@@ -1,13 +1,11 @@
 package voting
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // evaluateRestoredGroup returns the outcome for a group that is restored to snapshots from before an evicted holder joined.
@@ -35,10 +33,8 @@ func TestSourceOutsideTheGroupAccountsForNoEviction(t *testing.T) {
 }
 
 // See journal/bugs/liar-accounts-for-evictions.md.
-func TestKnownBugLiarInARestoredGroupHidesARecord(t *testing.T) {
-	var symptom error
-	if evaluateRestoredGroup(t, 1) == OutcomeComplete {
-		symptom = errors.New("one false report completes a cell whose records are only on an evicted member")
+func TestLiarInARestoredGroupHidesNoRecord(t *testing.T) {
+	if actual := evaluateRestoredGroup(t, 1); actual != OutcomeIncomplete {
+		t.Errorf("the outcome is %d, expected %d", actual, OutcomeIncomplete)
 	}
-	knownbug.Expect(t, "K69", symptom)
 }

@@ -41,7 +41,7 @@ const (
 type Survey struct {
 	Keys  record.Range
 	Group placement.Group
-	// Sources includes the asker itself.
+	// Sources begins with the asker itself.
 	Sources      []Source
 	FindPresence func(Tenure) Presence
 	// IsNearer reports whether the member at a is nearer to key than the one at b. It is false if either is unknown.

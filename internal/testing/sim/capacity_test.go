@@ -71,8 +71,16 @@ func TestFullMembersBecomeActiveAfterCanceledLeaves(t *testing.T) {
 	})
 }
 
+// admitOnEveryRing is admitMember with a founder's share. One other newcomer in four is on fewer rings.
+func (s *simulation) admitOnEveryRing(position placement.Position) *member {
+	founders := s.networkFile.Founders
+	defer func() { s.networkFile.Founders = founders }()
+	s.networkFile.Founders = nil
+	return s.admitMember(position)
+}
+
 func (s *simulation) admitSmallNewcomer() *member {
-	newcomer := s.admitMember(placement.Position{0x31})
+	newcomer := s.admitOnEveryRing(placement.Position{0x31})
 	newcomer.capacityBytes = 256 << 10
 	return newcomer
 }

@@ -9,12 +9,17 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/storage/checkpointlog"
-	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 func (m *member) hasCheckpoints() bool {
 	_, err := m.disk.fs.CloneDurable().Stat(checkpointlog.FileName)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (m *member) removeCheckpoints() {
+	if m.hasCheckpoints() {
+		m.disk.fs.LoseFile(checkpointlog.FileName)
+	}
 }
 
 // evictAndCheckpoint destroys the member nearest to the saved record, and returns it once the group has checkpoints of that eviction.
@@ -54,11 +59,12 @@ func TestOutageAfterAnOldDepartureRaisesNoAlarm(t *testing.T) {
 			}
 		},
 		"upgrade from a release without checkpoints": func(f *guardFixture) {
+			f.writeRandomRecords(60, 100) // An empty store has no history, which the first start relies on.
 			for _, m := range f.nearest {
 				f.stopNode(m, false)
-				m.disk.fs.LoseFile(checkpointlog.FileName)
-				f.restartAndSettle(m)
+				m.removeCheckpoints()
 			}
+			f.restartAndSettle(f.nearest...)
 		},
 	} {
 		runGuardTest(t, name, 20, func(f *guardFixture) {
@@ -82,7 +88,7 @@ func TestFullMembersSaveCheckpoints(t *testing.T) {
 	})
 }
 
-// The other members of the group report no history, and get no summaries, so none of them completes the cell first.
+// The other members of the group get no summaries, so none of them completes the cell first.
 func TestEmptyDiskReliesOnTheCheckpointsOfItsGroup(t *testing.T) {
 	for name, keptCount := range map[string]int{"3 checkpoints": 3, "2 checkpoints": 2} {
 		runGuardTest(t, name, 2*groupSize, func(f *guardFixture) {
@@ -91,20 +97,12 @@ func TestEmptyDiskReliesOnTheCheckpointsOfItsGroup(t *testing.T) {
 			for index, m := range group {
 				f.stopNode(m, false)
 				if index > keptCount {
-					m.disk.fs.LoseFile(checkpointlog.FileName)
+					m.removeCheckpoints()
 				}
 				if index > 0 {
 					f.limitResponders(wire.MethodSummarize, m)
 				}
 			}
-			f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, _, _ *member) {
-				if reply, err := wire.Decode[wire.SummarizeReply](packet.Message); packet.Request != nil && err == nil {
-					for index := range reply.Answers {
-						reply.Answers[index].Report.HasHistory = false
-					}
-					packet.Message = wire.Encode(wire.StatusOK, reply)
-				}
-			})
 			f.wipeDisk(group[0])
 			f.restartAndSettle(group...)
 			f.sleep(f.networkFile.DepartureTimeout())
@@ -119,7 +117,7 @@ func TestLostTableDiscardsCheckpoints(t *testing.T) {
 		f.evictAndCheckpoint()
 		lost, intact := f.nearest[0], f.nearest[1]
 		f.removeMemberTables([]*member{lost})
-		f.restartAndSettle(lost, intact)
+		f.restartMembers([]*member{lost, intact})
 		f.require(!lost.hasCheckpoints() && intact.hasCheckpoints(), "expected checkpoints on %v, and none on %v", intact, lost)
 	})
 }

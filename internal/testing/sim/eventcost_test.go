@@ -61,10 +61,8 @@ func TestMembershipEventCostsWhatItChanges(t *testing.T) {
 		s.sleep(duration)
 		idle := s.countCalls(duration, callCounts{}, func() {})
 		t.Logf("idle: %v", idle)
-		founders := s.networkFile.Founders
-		s.networkFile.Founders = nil // The newcomer is then on every ring, like a founder.
-		newcomer := s.impair(s.admitMember(placement.Position(s.drawBytes())))[0]
-		s.networkFile.Founders, newcomer.disk.syncLatency = founders, time.Millisecond
+		newcomer := s.impair(s.admitOnEveryRing(placement.Position(s.drawBytes())))[0]
+		newcomer.disk.syncLatency = time.Millisecond
 		for _, event := range []struct {
 			name                                  string
 			maxQueriesPerCell, maxGossipPerMember int

@@ -123,6 +123,7 @@ func (f *guardFixture) upgradeAfterRepairedEviction(isUnsettled bool) error {
 	for _, m := range f.nearest {
 		f.stopNode(m, false)
 		f.writeVersion2Table(m, unsettled)
+		m.removeCheckpoints()
 	}
 	f.restartAndSettle(f.nearest...)
 	f.sleep(3 * f.networkFile.DepartureTimeout())
