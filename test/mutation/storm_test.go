@@ -2,7 +2,7 @@ package mutation
 
 func init() {
 	registerMutations("storm", []mutation{
-		{"pings and heartbeats ignore the congestion", detectByTest("testing/sim", "TestOverloadEndsAfterAPause"), []edit{
+		{"pings and heartbeats ignore the congestion", detectByTest("peer/rpc", "TestTimeoutsDelayRetriesOnlyIfThePeerIsSending"), []edit{
 			{"peer/rpc/queuedelay.go", "retryDelayFactor = 8", "retryDelayFactor = 0"},
 		}},
 		{"requests for summaries have no window", detectByTest("testing/sim", "TestLateSummariesLimitTheUnansweredRequests"), []edit{
@@ -29,7 +29,7 @@ func init() {
 		{"a member that can prove again waits for the timeout", detectByTest("protocol/prune", "TestBlockedCellsWaitInOneRequestPerMember"), []edit{
 			{"protocol/prune/await.go", "s.pruners.forwardNotifications(source)", "_ = source"},
 		}},
-		{"a member that replies late is silent", detectByTest("testing/sim", "TestLateRepliesDoNotMakeEveryRoundFull"), []edit{
+		{"a member that replies late is silent", detectByTest("testing/sim", "TestSilentMemberAddsOneHeartbeatToARound"), []edit{
 			{"protocol/membership/heartbeat.go", "h.lateReplies.removeFrom(silent)", "silent"},
 		}},
 		{"members that reply late cause prompt attempts to evict", detectByTest("protocol/membership", "TestSlowRepliesCauseFewEvictionAttempts"), []edit{
@@ -45,7 +45,7 @@ func init() {
 		{"the periodic check ignores the congestion", detectByTest("testing/sim", "TestPeriodicCheckWaitsForACongestion"), []edit{
 			{"protocol/replication/periodic.go", "checkDelayFactor = 2048", "checkDelayFactor = 0"},
 		}},
-		{"a queue beyond the timeouts is no congestion", detectByTest("testing/sim", "TestOverloadEndsAfterAPause"), []edit{
+		{"a queue beyond the timeouts is no congestion", detectByTest("peer/rpc", "TestTimeoutsDelayRetriesOnlyIfThePeerIsSending"), []edit{
 			{"peer/rpc/queuedelay.go", "health.lastRequestAt > sentAt", "false"},
 		}},
 	})

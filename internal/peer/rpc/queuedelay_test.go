@@ -38,3 +38,16 @@ func TestGetCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeoutsDelayRetriesOnlyIfThePeerIsSending(t *testing.T) {
+	const sentAt = sched.Instant(time.Hour)
+	for lastRequestAt, expected := range map[sched.Instant]bool{sentAt - 1: false, sentAt + 1: true} {
+		var client Client
+		for range 64 {
+			client.sampleTimeout(&peerHealth{lastRequestAt: lastRequestAt}, sentAt, sentAt.Add(minPingTimeout))
+		}
+		if delay := client.GetRetryDelay(); (delay > minPingTimeout) != expected {
+			t.Errorf("GetRetryDelay() = %v with lastRequestAt = %d, expected over %v: %t", delay, lastRequestAt, minPingTimeout, expected)
+		}
+	}
+}

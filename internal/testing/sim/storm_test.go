@@ -141,5 +141,8 @@ func TestSilentMemberAddsOneHeartbeatToARound(t *testing.T) {
 			s.fail(checkScript, "%d heartbeats with a silent member, expected at most 8/7 of the %d without", count, idleCount)
 		}
 		resume()
+		if count := countHeartbeats(); count > idleCount*15/14 {
+			s.fail(checkScript, "%d heartbeats after the member has resumed, expected about the %d before", count, idleCount)
+		}
 	})
 }
