@@ -24,7 +24,7 @@ const (
 	MethodWrite                            // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
 	MethodWritePart                        // WritePart with a body, none
 	MethodGatherPart                       // GatherPart, a body
-	MethodRead                             // Read, a body or RecordSize with StatusTooLarge
+	MethodRead                             // Read, a body or RecordSize with StatusTooLarge; after a miss, the body names distant holders
 	MethodReadPart                         // ReadPart, a body
 	MethodReadFirstPart                    // ReadFirstPart, a body
 	MethodDigestParts                      // DigestParts, a body with each part's SHA-256

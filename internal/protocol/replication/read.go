@@ -111,7 +111,7 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 			service: s, view: standing.View, key: key, admit: admit, startedAt: startedAt, isBackground: isBackground,
 			attempt: attempt{deadline: retries.getAttemptDeadline()},
 		}
-		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askFallbackMembers() {
+		if standing.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askFallbackMembers() || read.askDistantHolders() {
 			if read.refusal != nil {
 				return nil, read.refusal
 			}
@@ -161,6 +161,8 @@ type readAttempt struct {
 	isListed bool
 	// deferredSources have the record but did not return it, because they are catching up.
 	deferredSources []*identity.Member
+	// distantHolders may have the record as surplus, according to the replies.
+	distantHolders []*identity.Member
 }
 
 func (r *readAttempt) isAbsent() bool {
@@ -222,6 +224,9 @@ func (r *readAttempt) accept(reply rpc.Reply) bool {
 		r.deferredSources, r.isListed = append(r.deferredSources, reply.Peer), true
 	case wire.StatusListed:
 		r.isListed = true
+		r.addDistantHolders(reply)
+	case wire.StatusAbsent, wire.StatusNotHeld:
+		r.addDistantHolders(reply)
 	}
 	r.service.recordReply(&r.attempt, reply)
 	return false
@@ -416,7 +421,7 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 	case !isSameGroup || latest.View != standing.View:
 		return wire.StatusViewMismatch.NewReply()
 	case !mayVote || latest.LeasedAt != standing.LeasedAt || !latest.MayVoteAbsent(s.Runtime.Now(), keys):
-		return wire.StatusNotHeld.NewReply()
+		return s.nameDistantHolders(request.Key, wire.StatusNotHeld)
 	}
-	return wire.StatusAbsent.NewReply()
+	return s.nameDistantHolders(request.Key, wire.StatusAbsent)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/surplusindex"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -76,6 +77,7 @@ type Service struct {
 	stalls           stallTable
 	agreements       agreementTable
 	cache            *recordCache
+	surplusIndex     surplusindex.Index
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
 	overdueReadCount atomic.Int32
@@ -136,6 +138,7 @@ func New(config Config) *Service {
 		link.GetCongestion = config.Client.GetCongestion
 	}
 	s.downlink.HasLargeTransfers = true
+	s.surplusIndex.Retention = config.Network.DepartureTimeout()
 	s.blocks = blockCache{runtime: config.Runtime, readStore: config.Store.ReadPart, blocks: map[blockID]*cachedBlock{}}
 	s.Stage = bulk.NewStage(config.Runtime, config.Store)
 	s.downloader = bulk.NewDownloader(bulk.Config{

@@ -74,9 +74,21 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodPush:
 		return wire.Handle(request, func(offered *wire.EntryList) transport.Message { return n.replication.HandlePush(sender, *offered) })
 	case wire.MethodQueryProver:
-		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.prune.HandleQueryProver(sender, header) })
+		return wire.Handle(request, func(header *wire.QueryProver) transport.Message {
+			if header.IsBlocked {
+				n.replication.NoteBlockedPruner(sender, header.Range.First)
+			}
+			return n.prune.HandleQueryProver(sender, header)
+		})
 	case wire.MethodAwaitProver:
-		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message { return n.prune.HandleAwaitProver(sender, header) })
+		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message {
+			if header.IsValid() {
+				for _, cell := range header.Cells {
+					n.replication.NoteBlockedPruner(sender, cell.Range.First)
+				}
+			}
+			return n.prune.HandleAwaitProver(sender, header)
+		})
 	case wire.MethodChallenge:
 		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.prune.HandleChallenge(sender, header) })
 	case wire.MethodHintRepair:

@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // wipeFullNewcomers has waves of full newcomers displace holders to behind the 14 nearest members, and wipes the last wave.
@@ -63,36 +64,82 @@ func TestEmptiedGroupFindsDistantHolders(t *testing.T) {
 	}
 }
 
-// See journal/bugs/emptied-group-forgets-distant-holders.md.
-func TestKnownBugRestoredGroupForgetsDistantHolders(t *testing.T) {
-	runKnownBug(t, "emptied-group-forgets-distant-holders", groupSize, func(f *guardFixture) error {
-		restored := slices.Concat(f.joinAtOffsets(-4, 1, defaultCapacityBytes), f.joinAtOffsets(0, 2, defaultCapacityBytes))
-		var snapshots []*memfs.FS
-		f.sleep(f.networkFile.DepartureTimeout())
-		for _, m := range restored {
-			snapshots = append(snapshots, m.disk.fs.CloneDurable())
+// restoreGroupWithoutHolders restores 3 of a group from old snapshots and empties the others, while the distant holders of lacking are isolated.
+func (f *guardFixture) restoreGroupWithoutHolders() (holders []*member, lacking *trackedRecord) {
+	restored := slices.Concat(f.joinAtOffsets(-4, 1, defaultCapacityBytes), f.joinAtOffsets(0, 2, defaultCapacityBytes))
+	var snapshots []*memfs.FS
+	f.sleep(f.networkFile.DepartureTimeout())
+	for _, m := range restored {
+		snapshots = append(snapshots, m.disk.fs.CloneDurable())
+	}
+	holders = f.joinAtOffsets(24, 4, defaultCapacityBytes)
+	wiped, lacking := f.wipeFullNewcomers(holders, 4)
+	for index, m := range restored {
+		f.restoreSnapshot(m, snapshots[index])
+	}
+	f.isolateMembers(holders)
+	for _, displaced := range f.members[holders[len(holders)-1].index+1 : wiped[0].index] { // They have listed the holders' keys.
+		f.restartMembers([]*member{displaced})
+	}
+	f.startAndWaitForVotes(slices.Concat(restored, wiped))
+	f.inspectSyncedDisks()
+	copies := f.listHolders(lacking.Key)
+	f.require(len(copies) >= len(holders), "%.8s is on %v, expected all of %v", lacking.Key, copies, holders)
+	return copies, lacking
+}
+
+// runWithForgottenHolders runs script after restoreGroupWithoutHolders, with the first seed for which the group completes the cell.
+// With the others, the order of gossip shows it the holders' exits.
+func runWithForgottenHolders(t *testing.T, script func(f *guardFixture, holders []*member, lacking *trackedRecord)) {
+	t.Parallel()
+	const seedCount = 16
+	for seed := range uint64(seedCount) {
+		isForgotten := false
+		result := runScript(1+seed, Options{}, func(s *simulation) {
+			f := newGuardFixture(s, groupSize)
+			holders, lacking := f.restoreGroupWithoutHolders()
+			isForgotten = !slices.ContainsFunc(f.listNearest(lacking.Key, f.members)[:groupSize], func(m *member) bool {
+				return f.requestSummary(m, lacking.Key).Report.Disk != voting.DiskComplete
+			})
+			if isForgotten {
+				script(f, holders, lacking)
+			}
+		})
+		if result.Violation != nil {
+			t.Fatal(result.Violation)
+		} else if isForgotten {
+			return
 		}
-		holders := f.joinAtOffsets(24, 4, defaultCapacityBytes)
-		wiped, lacking := f.wipeFullNewcomers(holders, 4)
-		for index, m := range restored {
-			f.restoreSnapshot(m, snapshots[index])
-		}
-		f.isolateMembers(holders)
-		f.startAndWaitForVotes(slices.Concat(restored, wiped))
+	}
+	t.Fatalf("the group has forgotten its holders with none of %d seeds", seedCount)
+}
+
+func TestRestoredGroupLearnsOfDistantHolders(t *testing.T) {
+	runWithForgottenHolders(t, func(f *guardFixture, holders []*member, lacking *trackedRecord) {
 		f.removeFilters()
 		f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
 		f.sleep(settleDuration)
-		f.inspectSyncedDisks()
-		copies := f.listHolders(lacking.Key)
-		f.require(len(copies) >= len(holders), "%.8s is on %v, expected all of %v", lacking.Key, copies, holders)
+		unwritten := lacking.Key
+		unwritten[len(unwritten)-1]++
+		f.requireRead("with running holders", f.members[1], lacking.Key, nil)
+		f.requireRead("with running holders", f.members[1], unwritten, api.ErrNotFound)
+		for _, m := range holders {
+			f.stopNode(m, false)
+		}
+		f.requireRead("with stopped holders", f.members[0], lacking.Key, api.ErrUnavailable)
+	})
+}
 
-		// checkAbsentVote would end the run before the read returns.
-		delete(f.recordsByKey, lacking.Key)
+// See journal/bugs/emptied-group-forgets-distant-holders.md.
+func TestKnownBugRestoredGroupForgetsUnreachableHolders(t *testing.T) {
+	var symptom error
+	runWithForgottenHolders(t, func(f *guardFixture, holders []*member, lacking *trackedRecord) {
+		delete(f.recordsByKey, lacking.Key) // checkAbsentVote would end the run before the read returns.
 		err := f.readThrough(f.members[1], lacking.Key)
 		if errors.Is(err, api.ErrNotFound) {
-			return fmt.Errorf("a saved record is on %v, and its read returned: %w", copies, err)
+			symptom = fmt.Errorf("a saved record is on %v, and its read returned: %w", holders, err)
 		}
-		f.require(err == nil || errors.Is(err, api.ErrUnavailable), "the read returned %v", err)
-		return nil
+		f.require(symptom != nil || errors.Is(err, api.ErrUnavailable), "the read returned %v", err)
 	})
+	knownbug.Expect(t, "emptied-group-forgets-distant-holders", symptom)
 }
