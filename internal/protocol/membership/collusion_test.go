@@ -52,10 +52,22 @@ func TestSixMembersCannotForgeAnEviction(t *testing.T) {
 	}
 }
 
-// The victim sees the same after a long absence. See journal/bugs/k70-three-members-forge-evictions.md.
-func TestKnownBugColludersDeceiveACutOffMember(t *testing.T) {
-	const colluderCount = 5
+// deceiveCutOffMember is reportForgedEviction for a victim that reaches only the colluders.
+func deceiveCutOffMember(t *testing.T, colluderCount int) error {
 	n := startTestNetwork(t, collusionMemberCount)
 	n.links.Partition(n.keys[collusionVictim:], n.keys[colluderCount:collusionVictim])
-	knownbug.Expect(t, "K70", n.reportForgedEviction(colluderCount))
+	return n.reportForgedEviction(colluderCount)
+}
+
+func TestFiveMembersCannotDeceiveACutOffMember(t *testing.T) {
+	for _, colluderCount := range []int{3, 5} {
+		if err := deceiveCutOffMember(t, colluderCount); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// See journal/bugs/k70-three-members-forge-evictions.md.
+func TestKnownBugColludersDeceiveACutOffMember(t *testing.T) {
+	knownbug.Expect(t, "K70", deceiveCutOffMember(t, 6))
 }

@@ -60,9 +60,10 @@ func (s *Service) takeDisputes() (evicted, reporters, peers []*identity.Member) 
 func (s *Service) pollDisputes() {
 	for evicted, reporters, peers := s.takeDisputes(); len(evicted) > 0; evicted, reporters, peers = s.takeDisputes() {
 		var confirmed []*identity.Member
-		tallies, _ := s.pollEvictions(peers, evicted)
+		tallies, replyCount := s.pollEvictions(peers, evicted)
 		keys := signerKeys{}
 		for index, member := range evicted {
+			tallies[index].SilentCount = len(peers) - replyCount
 			if tallies[index].NeedsSigners() {
 				tallies[index].SignerCount = s.countSigners(member, keys, reporters)
 			}

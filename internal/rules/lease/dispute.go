@@ -7,6 +7,8 @@ import "github.com/fenwick-commons/fenwick/internal/core/quorum"
 type DisputeTally struct {
 	// AgreeingCount members have that eviction, and ObjectingCount another record of its subject.
 	AgreeingCount, ObjectingCount int
+	// SilentCount members were asked and have not answered.
+	SilentCount int
 	// SignerCount admitted members, on any panel and in any state, have validly signed it. It matters only if NeedsSigners.
 	SignerCount int
 }
@@ -18,12 +20,25 @@ func (t DisputeTally) IsCredible() bool { return t.AgreeingCount >= quorum.Inter
 // Members that return together may all lack each other's evictions. The first of those has more signers than they are, or 2/3 of a full panel.
 func (t DisputeTally) IsConfirmed() bool {
 	isOutsigned := t.SignerCount >= min(t.ObjectingCount+1, quorum.TwoThirds(quorum.PanelSize))
-	return t.IsCredible() && t.AgreeingCount > t.ObjectingCount || t.NeedsSigners() && isOutsigned
+	isAgreed := t.IsCredible() && t.AgreeingCount > t.ObjectingCount || t.isLargeMinority() && isOutsigned
+	return isAgreed && (!t.isCutOff() || t.explainsSilence())
 }
 
-// NeedsSigners reports whether more than a third of a full panel have the eviction, but no majority.
-func (t DisputeTally) NeedsSigners() bool {
+// NeedsSigners reports whether IsConfirmed can depend on SignerCount.
+func (t DisputeTally) NeedsSigners() bool { return t.isLargeMinority() || t.IsCredible() && t.isCutOff() }
+
+// isLargeMinority reports whether more than a third of a full panel have the eviction, but no majority.
+func (t DisputeTally) isLargeMinority() bool {
 	return quorum.OverOneThird(quorum.PanelSize) <= t.AgreeingCount && t.AgreeingCount <= t.ObjectingCount
+}
+
+// isCutOff reports whether most members were silent, so that a few colluders can be a majority of the others.
+func (t DisputeTally) isCutOff() bool { return t.SilentCount > t.AgreeingCount+t.ObjectingCount }
+
+// explainsSilence reports whether the eviction can be the first of those of the silent members. The rest of them were then active,
+// so its panel was at least as large. Its adoption leaves fewer silent members, and the next one follows.
+func (t DisputeTally) explainsSilence() bool {
+	return t.SignerCount >= quorum.TwoThirds(min(t.SilentCount-1, quorum.PanelSize))
 }
 
 // IsContested reports whether some tables keep the eviction although the others do not adopt it. Only a later incarnation supersedes it there.
