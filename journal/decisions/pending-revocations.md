@@ -41,3 +41,6 @@ Each row is one mutation, which its test detects.
 - A node looks the holders up only for a miss or a write, and only if the table has a pending revocation: 19 µs with 1,000 of them among 40,000 members (`BenchmarkFindHolders`).
 
 **Wrong guess.** The first test expected 404 once the loss of 3 of 5 destroyed members was accepted. The other 2 may have the last copies, so 503 is right until all 5 are.
+
+**Found by** a tester, a model that did not write the code: a plain revocation superseded a finished leave, so 5 members without any record caused an alarm and 503s.
+`revoke` now accepts the loss of a member that the gateway lists as having left. Without a gateway, or with an archived tombstone, the alarm asks for the flag.

@@ -116,3 +116,19 @@ func TestRevocationOfAnUnlistedKeyIsUndelivered(t *testing.T) {
 		t.Errorf("ListUndelivered returned %v, expected the revocation of %s", undelivered, unlisted)
 	}
 }
+
+func TestRevocationAfterAFinishedLeaveIsNotPending(t *testing.T) {
+	authority := openWithActiveFounders(t)
+	member := &authority.members[0]
+	member.State = identity.StateDeparted
+	for _, evictedSecondsAgo := range []*int64{new(int64(1)), nil} {
+		member.EvictedSecondsAgo = evictedSecondsAgo
+		revocations, err := authority.Revoke([]string{member.Position.String()}, identity.RevocationPlain)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, isEvicted := revocations[0].IsPendingRevocation(), evictedSecondsAgo != nil; actual != isEvicted {
+			t.Errorf("IsPendingRevocation() = %v with isEvicted = %v, expected the same", actual, isEvicted)
+		}
+	}
+}

@@ -31,7 +31,7 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 			issued[name] = append(issued[name], certificate)
 		}
 	}
-	isRevoked, indexes := a.findRevoked(), a.indexRevocations()
+	isRevoked, indexes, hasLeft := a.findRevoked(), a.indexRevocations(), a.findFinishedLeaves()
 	var revocations []identity.Member
 	for _, target := range targets {
 		certificates := issued[strings.ToLower(target)]
@@ -40,8 +40,11 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 		}
 		for _, certificate := range certificates {
 			merged := kind
+			if hasLeft[certificate.Position] {
+				merged = merged.Merge(identity.RevocationLost)
+			}
 			if index, found := indexes[certificate.Position]; found {
-				merged = kind.Merge(a.network.Revocations[index].GetRevocationKind())
+				merged = merged.Merge(a.network.Revocations[index].GetRevocationKind())
 			}
 			revocations, isRevoked[certificate.Position] = append(revocations, identity.NewRevocation(a.key, certificate, merged)), true
 		}
@@ -193,6 +196,17 @@ func (a *Authority) ListRevokedTargets(targets []string) (positions []placement.
 		}
 	}
 	return positions
+}
+
+// findFinishedLeaves returns the members of the imported table that have left. Their disks no longer count as copies, and they hand nothing over.
+func (a *Authority) findFinishedLeaves() map[placement.Position]bool {
+	hasLeft := map[placement.Position]bool{}
+	for _, member := range a.members {
+		if member.State == identity.StateDeparted && member.EvictedSecondsAgo == nil {
+			hasLeft[member.Position] = true
+		}
+	}
+	return hasLeft
 }
 
 // restoreRevocation returns the revocation of certificate that has signature, and false if this authority has issued none.
