@@ -8,9 +8,19 @@
   None is behind 7 founders that have always been active, so a network's first start asks nobody more. A full node adopts those with records as former holders, so reads find them.
 - **Tests.** `TestEmptiedGroupFindsDistantHolders`, whose 2 cases failed on 6 of 6 seeds before the fix, `TestGroupWithoutHistoryNeedsDistantSources`, and three mutations.
 - **Cost.** Such a comparison asks up to 64 active members in place of 14. A silent one among them keeps missing keys "unavailable" until it answers or is evicted.
-- **Open.** The 404 remains if 3 of the group are restored from snapshots from before the write, and the others are emptied: `TestKnownBugRestoredGroupForgetsDistantHolders` is expected to fail.
+- **Second symptom.** The 404 remained if 3 of the group are restored from snapshots from before the write, and the others are emptied.
   Those 3 cannot be told from restarted members, so the same rule would make each start of a grown network wait for 64 members in every cell. By reading, it also remains for holders behind the 64 nearest.
 - **Rejected, by reading.**
   - A limit on full newcomers in a group. Two of them suffice to keep every displaced holder from its 6 proofs, and the other 5 then resolve those holders.
     A limit of one brings [K32](k32-full-returner-stays-joining.md) back, and newcomers that join at once cannot count each other.
   - A blocked pruner that has the group name it again. The group answers 404 until that message arrives, and any member could end the absent votes of a complete cell at any time.
+
+## Second fix: the group lists a blocked holder's keys
+
+A holder that cannot prune already queries or awaits the members that block it. If it is behind the 14 nearest, such a member lists its keys once per start, and keeps 8 bytes for each that it lacks (`protocol/surplusindex`, at most 32 MiB).
+It never votes those absent, and names the holder in its reply, so the read gets the record at any distance. There is no new method, timer or saved state. A liar can make only the keys that it lists "unavailable", and delay another miss by 2 s.
+
+- **Tests.** `TestRestoredGroupLearnsOfDistantHolders`: 200 while the holders run, 503 once they stop, and 404 for an unwritten key. Each of the three parts has a mutation.
+- **Wrong guess.** The first test of the remaining case gave 503: displaced members still had their index. The script now restarts them. In 4 of 12 seeds the group also sees the holders' exits in its gossip, so the script takes the first seed in which it does not.
+- **Rejected.** Marking the keys as unfetchable: each complete comparison clears that set, and it does not tell a read whom to ask.
+- **Open.** The group answers 404 until a holder has reached it: `TestKnownBugRestoredGroupForgetsUnreachableHolders`. That is no limit of the fault model, because waiting for the distant members at every start would end it, at the cost above.

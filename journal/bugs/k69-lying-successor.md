@@ -13,9 +13,21 @@
 
 ## A liar that gave a receipt
 
-That is a limit of the threat model, and `TestKnownBugLiarWithAReceiptHidesARecord` is expected to fail. In a group A to G, let A to D be unreachable, and E to G complete without a key.
+That is open, and `TestKnownBugLiarWithAReceiptHidesARecord` is expected to fail. In a group A to G, let A to D be unreachable, and E to G complete without a key.
 
 1. Nothing was written, and E is honest.
 2. A to E gave receipts, and E lies.
 
 Every message is the same. So the only other rule is 503 in both, for every key of a group that has lost 4 members. That rule would move the limit to 2 liars and 3 unreachable members, and none removes it: 5 liars can acknowledge a write that nobody has.
+
+### Independent check: refuted as a limit
+
+A model that did not write the argument checked it. The two histories are indistinguishable, but no promise requires 404 in the first: P2 covers 2 members that are down, and P3 allows 503.
+
+| Prototype | The test's read |
+| --- | --- |
+| Rule 1 needs 4 sources, and rule 2 allows 3 faulty holders | Still 404: the liar is one of the 3 nearer continuous sources that dismiss holders. |
+| The same, and 4 such sources | 503 |
+
+The second passed the 8 short seeds. In a partial run of the scripts it failed 5 that require an answer without an operator, among them `TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts` and `TestCatchUpNeedsThreeCompleteSources`.
+One destroyed member beside 3 restarts would need the authority, and a returner with 3 sources would give no receipts. It was not adopted, and the row stays an open bug.

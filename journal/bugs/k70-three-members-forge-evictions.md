@@ -8,8 +8,18 @@
 - **Failed attempts.** With a majority alone, a tester found that 10 evicted founders which returned together to 7 members outvoted each other's evictions for good. Letting 6 agreeing members outweigh any objections let 6 colluders do the same.
   They now do so only if the eviction's valid signers, of any panel and in any state, outnumber the objectors or are 11. The node fetches their certificates from the reporters.
   The first of k evictions left at least 7 members, so it has 2/3 of k + 6 votes or 11, which is enough. Its adoption removes one objector, and the next one follows.
-- **What remains, and why.** Colluders that outnumber the honest members which a node reaches on its panel can deceive it: 9, or 3 if it is cut off from nearly all.
+- **What remained, and the argument at the time.** Colluders that outnumber the honest members which a node reaches on its panel can deceive it: 9, or 3 if it is cut off from nearly all.
   With 5 or more, no rule avoids that. The others may really have been evicted one by one, until 5 signers were enough, and a node that returns then gets exactly these messages. If it refused, its panel would stay one of departed members, and it would never get a lease.
   Requiring 5 signers would stop 3 or 4 colluders. It was rejected because earlier releases dropped the signers' certificates with their tombstones, so honest old evictions would fail.
 - **Tests.** `TestThreeMembersCannotForgeAnEviction`, `TestSixMembersCannotForgeAnEviction`, `TestReturnersDoNotOutvoteTheirEvictions`, `TestDisputeTally`. `TestKnownBugColludersDeceiveACutOffMember` is expected to fail.
 - **Cost.** One request to at most 19 members per 64 such evictions. One member can make any other raise its incarnation once per lease; before, only the 16 whose panels it is on. Three on its panel can make it catch up as often. Returners that outnumber the members cannot adopt an eviction whose signers every node forgot before the upgrade.
+
+## Independent check: refuted
+
+A model that did not write the argument checked it. The messages are not the same. If the silent members were really evicted one by one, the first of those evictions had the others on its panel, and tombstones no longer expire. Five colluders cannot show one with that many signers.
+
+- **Fix.** A node that hears from less than half of the members that it asks also needs valid signers that are 2/3 of the other silent ones. Each adoption leaves fewer of those, so a returner adopts a real history in order.
+  A node that reaches half of them needs no signers, which keeps most evictions with forgotten signers adoptable.
+- **Gain.** Deceiving a cut-off node takes 6 admitted keys in place of 3: `TestFiveMembersCannotDeceiveACutOffMember`. `TestKnownBugColludersDeceiveACutOffMember` now has 6 colluders.
+- **Cost, by reading.** A node whose panel consists mostly of members that were evicted by forgotten signers, under 42cce5c or earlier, cannot adopt those evictions until the members are revoked.
+- **Open.** Six can still sign 2/3 of the 9 other silent members, 5 outvote 3 where a node reaches just half of its panel, and 9 outvote all of it. Evictions that the authority countersigns would end each, so this is no limit of the fault model.

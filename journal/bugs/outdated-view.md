@@ -18,6 +18,18 @@ Their disks, clocks and messages are equal in both. The first must end in votes 
 
 `TestKnownBugSnapshotsOfOneTimeVoteInTheirView` is expected to fail. An operator avoids the case by deleting `membership/` from a restored directory, which makes its table lost.
 
+**Independent check: confirmed.** A model that did not write the argument tried these, with any interface open to change.
+
+| Attempt | Why it fails |
+| --- | --- |
+| Signed epochs, checkpoints or generations | The later ones are on the other side. The earlier ones are valid in both histories. |
+| Keys that evolve with each change of the table | The snapshot restores the old key, and only the other side knows that it is old. |
+| A mark of a clean stop | A power loss leaves none, and a snapshot of a stopped node has it. |
+| Growth only after a date that the table announces | A power loss can outlast that date, and every long outage would need the authority. |
+| A hardware counter, or an outside witness | Each is state that the fault neither restores nor cuts off. Volunteers' machines need not have it, so that is another fault model. |
+
+It is a limit as long as a network must restart from a power loss without its authority.
+
 ## Departures that were forgotten before the upgrade
 
 Earlier releases dropped tombstones after 30 days. A table from before then has those members as active, and spreads them. They give no votes, so they cost availability until they are evicted, or revoked if they are over a third.

@@ -12,3 +12,11 @@
   and the others cannot tell it from the loss of the revoked members, after which they must answer 404. A timeout would end one of those two guarantees. Only a service with a permanent address, which the network does not have, could carry the revocation.
 - **Tests.** `TestRevokedSideWithLeasesDialsItsBootstrapPeer`, `TestBootstrapPeersThatNeedAProbe`. `TestKnownBugRevokedSideWithNewAddressesIsNotNotified`, in which no such address exists, is expected to fail.
 - **Cost.** One dial per lease to each bootstrap peer or certificate contact that is evicted, silent or no longer in the table.
+
+## Independent check
+
+A model that did not write the argument checked it.
+
+- **The 404 is refuted.** The others need not treat the revocation as a loss, and [now answer 503](../decisions/pending-revocations.md).
+- **The missing notification is confirmed.** Without an address no message crosses, whatever it contains. A public rendezvous service or a DNS name is a bootstrap peer by another name, and the same fault can remove it.
+  Certificates that expire would stop the revoked side, but also every network whose authority is offline. A side that stopped after a long silence of the others would also stop after their loss, with only 2 of a group down.

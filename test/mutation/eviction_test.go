@@ -6,7 +6,10 @@ func init() {
 			{"rules/lease/dispute.go", " && t.AgreeingCount > t.ObjectingCount", ""},
 		}},
 		{"returners outvote their evictions", detectByTest("protocol/membership", "TestReturnersDoNotOutvoteTheirEvictions"), []edit{
-			{"rules/lease/dispute.go", "t.NeedsSigners() && isOutsigned", "false && isOutsigned"},
+			{"rules/lease/dispute.go", "t.isLargeMinority() && isOutsigned", "false && isOutsigned"},
+		}},
+		{"cut-off member counts no signers", detectByTest("protocol/membership", "TestFiveMembersCannotDeceiveACutOffMember"), []edit{
+			{"rules/lease/dispute.go", " && (!t.isCutOff() || t.explainsSilence())", ""},
 		}},
 		{"six members outweigh the panel without signatures", detectByTest("protocol/membership", "TestSixMembersCannotForgeAnEviction"), []edit{
 			{"rules/lease/dispute.go", "t.SignerCount >= min(", "quorum.PanelSize >= min("},

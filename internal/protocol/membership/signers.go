@@ -41,7 +41,7 @@ func (s *Service) countSigners(evicted *identity.Member, keys signerKeys, report
 // fetchSignerKeys adds the keys of the valid certificates that peer has for positions.
 func (s *Service) fetchSignerKeys(peer *identity.Member, positions []placement.Position, keys signerKeys) {
 	for _, member := range s.FetchRecords(peer, positions) {
-		if member.Certificate.Verify(s.network.Authority) == nil {
+		if member.Certificate.Verify(s.network.Authority) == nil && !s.features.GetSet().IsCertificateVoid(member.Certificate) {
 			keys[member.Position()] = member.Certificate.PublicKey
 		}
 	}

@@ -25,7 +25,9 @@ func (t DisputeTally) IsConfirmed() bool {
 }
 
 // NeedsSigners reports whether IsConfirmed can depend on SignerCount.
-func (t DisputeTally) NeedsSigners() bool { return t.isLargeMinority() || t.IsCredible() && t.isCutOff() }
+func (t DisputeTally) NeedsSigners() bool {
+	return t.isLargeMinority() || t.IsCredible() && t.isCutOff()
+}
 
 // isLargeMinority reports whether more than a third of a full panel have the eviction, but no majority.
 func (t DisputeTally) isLargeMinority() bool {

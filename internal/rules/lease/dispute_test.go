@@ -15,6 +15,9 @@ func TestDisputeTally(t *testing.T) {
 		{AgreeingCount: 6, ObjectingCount: 8, SignerCount: 9}:   {true, false},
 		{AgreeingCount: 6, ObjectingCount: 13, SignerCount: 10}: {false, true},
 		{AgreeingCount: 6, ObjectingCount: 13, SignerCount: 11}: {true, false},
+		{AgreeingCount: 8, SilentCount: 8}:                      {true, false},
+		{AgreeingCount: 5, SilentCount: 11, SignerCount: 6}:     {false, false},
+		{AgreeingCount: 5, SilentCount: 11, SignerCount: 7}:     {true, false},
 		{ObjectingCount: 16}:                                    {false, false},
 	} {
 		if actual := [2]bool{tally.IsConfirmed(), tally.IsContested()}; actual != expected {
