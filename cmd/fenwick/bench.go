@@ -36,6 +36,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchmarkCommand("deep", "Crash, reconcile and prune a node with millions of records", addBenchDeepFlags),
 		newBenchmarkCommand("churn", "Run 1,000 nodes idle, and then under departures, joins and pauses", addBenchChurnFlags),
 		newBenchmarkCommand("members", "Measure one node with the member table of a large, old network", addBenchMembersFlags),
+		newBenchmarkCommand("events", "Measure the CPU time, calls and handshakes of one join, eviction and return", addBenchEventsFlags),
 		newBenchmarkCommand("peak", "Sustain 15,000 uploads per second under churn, locally or through --gateway", addBenchPeakFlags),
 		newBenchmarkCommand("return", "Time a node's return until its last surplus byte is freed, on hard disks and home links", addBenchReturnFlags),
 		newBenchmarkCommand("home", "Time joins until their last surplus byte is freed, on hard disks and home links", addBenchHomeFlags),
@@ -233,6 +234,17 @@ func addFaultFlags(flags *pflag.FlagSet, churn *bench.Churn, defaults bench.Chur
 	flags.Var(&churn.RepairDelayBytes, "repair-delay-bytes", "data of a node for which the repair of a seventh copy waits one scaled hour (default: that of \"devnet up\")")
 	flags.DurationVar(&churn.IdleDuration, "idle", defaults.IdleDuration, "length of each idle measurement; 0 skips them")
 	flags.StringVar(&churn.CheckCommand, "check", "", "`command` of a history checker, split at spaces, such as 'fenwick-check follow --dir evidence'")
+}
+
+func addBenchEventsFlags(flags *pflag.FlagSet) benchmarkBuilder {
+	var events bench.Events
+	flags.IntVar(&events.NodeCount, "nodes", 400, "nodes")
+	flags.IntVar(&events.RecordCount, "records", 25_000, "records of mixed sizes to upload first")
+	flags.IntVar(&events.RoundCount, "rounds", 4, "events of each kind")
+	flags.DurationVar(&events.Hour, "hour", 2*time.Minute, "the network's time scale")
+	flags.DurationVar(&events.IdleDuration, "idle", time.Minute, "length of the rest after the upload, and of the idle measurement")
+	flags.DurationVar(&events.SettleDuration, "settle", 20*time.Second, "time for which the measurement goes on after each event")
+	return func() bench.Benchmark { return events }
 }
 
 func addDeploymentFlags(flags *pflag.FlagSet, deployment *bench.Deployment) {

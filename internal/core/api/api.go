@@ -162,6 +162,8 @@ type Status struct {
 	BlockedCells []BlockedCell `json:"blocked_cells"`
 	// PeerCallCounts has the number of requests sent to peers, by method.
 	PeerCallCounts map[string]int64 `json:"peer_call_counts,omitempty"`
+	// HandshakeCount is the number of connections to and from peers that the process has authenticated.
+	HandshakeCount int64 `json:"handshake_count,omitempty"`
 	// Alarms are conditions that need an operator, such as a failed disk or possible data loss.
 	Alarms []string `json:"alarms"`
 }

@@ -79,7 +79,9 @@ func (b Churn) run(ctx context.Context, s *session) error {
 		return b.runEmulated(ctx, s)
 	}
 	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour, repairDelayBytes: int64(b.RepairDelayBytes)}, func(c *cluster) error {
-		s.report.Add("start_seconds", time.Since(s.startedAt).Seconds())
+		if err := c.reportStart(ctx); err != nil {
+			return err
+		}
 		if err := b.measureIdle(ctx, c, "idle_empty_"); err != nil {
 			return err
 		}
@@ -165,25 +167,34 @@ func checkSynchronizedOrDeferred(current *node, status api.Status) error {
 func (b Churn) uploadRecords(ctx context.Context, c *cluster) error {
 	s, nodes := c.session, c.listRunning()
 	overloadCount := min(b.RecordCount, overloadRecordsPerNode*len(nodes))
-	ring, gateways := buildRing(listHolders(nodes)), map[placement.Position]string{}
-	for _, current := range nodes {
-		gateways[current.position] = current.gateway
-	}
 	if orderedCount := b.RecordCount - overloadCount; orderedCount > 0 {
-		s.printProgress("uploading %d records in key order", orderedCount)
-		measurement, err := s.workload.PreloadInKeyOrder(ctx, s.driver, min(orderedClientCount, preloadClientsPerNode*len(nodes)), orderedCount, load.DrawMixedSize,
-			func(key record.Key) string { return gateways[ring.FindGroup(key)[rand.IntN(quorum.GroupSize)]] })
-		if err != nil {
-			return fmt.Errorf("preload: %w", err)
+		if err := c.uploadInKeyOrder(ctx, orderedCount); err != nil {
+			return err
 		}
-		s.report.Add("ordered_upload_per_second", measurement.ComputeRate())
-		s.driver.CloseIdle()
 	}
 	startedAt := time.Now()
 	if err := s.preloadMixed(ctx, overloadCount); err != nil {
 		return err
 	}
 	s.report.Add("overload_upload_per_second", float64(overloadCount)/time.Since(startedAt).Seconds())
+	return nil
+}
+
+// uploadInKeyOrder uploads recordCount records of mixed sizes, each through a member of its group.
+func (c *cluster) uploadInKeyOrder(ctx context.Context, recordCount int) error {
+	s, nodes := c.session, c.listRunning()
+	ring, gateways := buildRing(listHolders(nodes)), map[placement.Position]string{}
+	for _, current := range nodes {
+		gateways[current.position] = current.gateway
+	}
+	s.printProgress("uploading %d records in key order", recordCount)
+	measurement, err := s.workload.PreloadInKeyOrder(ctx, s.driver, min(orderedClientCount, preloadClientsPerNode*len(nodes)), recordCount, load.DrawMixedSize,
+		func(key record.Key) string { return gateways[ring.FindGroup(key)[rand.IntN(quorum.GroupSize)]] })
+	if err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	s.report.Add("ordered_upload_per_second", measurement.ComputeRate())
+	s.driver.CloseIdle()
 	return nil
 }
 
@@ -302,19 +313,28 @@ func (b Churn) measureIdle(ctx context.Context, c *cluster, prefix string) error
 	usage, usageError := c.measureUsage(ctx, prefix, func() error { return sleep(ctx, b.IdleDuration) })
 	finalStatuses, finalError := getStatuses(ctx, nodes)
 	nodeCount, seconds := float64(len(nodes)), time.Since(startedAt).Seconds()
+	if err := errors.Join(initialError, usageError, finalError, c.reportMemory(prefix)); err != nil {
+		return err
+	}
+	s.report.AddHeadline(prefix+"core_percent", 100*usage.CPUSeconds/b.IdleDuration.Seconds()/nodeCount)
+	s.report.AddHeadline(prefix+"sent_bytes_per_second", sumActivity(initialStatuses, finalStatuses).sentBytes/seconds/nodeCount)
+	return nil
+}
+
+// reportMemory reports the memory of the running nodes, with names that start with prefix.
+func (c *cluster) reportMemory(prefix string) error {
+	nodes, report := c.listRunning(), c.session.report
 	var resident, proportional, maxProportional float64
-	memoryError := visitNodes(nodes, 1, func(_ int, current *node) error {
+	err := visitNodes(nodes, 1, func(_ int, current *node) error {
 		memory, err := readMemoryUsage(current.pid)
 		resident, proportional, maxProportional = resident+memory.resident, proportional+memory.proportional, max(maxProportional, memory.proportional)
 		return err
 	})
-	if err := errors.Join(initialError, usageError, finalError, memoryError); err != nil {
+	if err != nil {
 		return err
 	}
-	s.report.Add(prefix+"rss_mib", resident/nodeCount)
-	s.report.Add(prefix+"max_pss_mib", maxProportional)
-	s.report.AddHeadline(prefix+"pss_mib", proportional/nodeCount)
-	s.report.AddHeadline(prefix+"core_percent", 100*usage.CPUSeconds/b.IdleDuration.Seconds()/nodeCount)
-	s.report.AddHeadline(prefix+"sent_bytes_per_second", sumActivity(initialStatuses, finalStatuses).sentBytes/seconds/nodeCount)
+	report.Add(prefix+"rss_mib", resident/float64(len(nodes)))
+	report.Add(prefix+"max_pss_mib", maxProportional)
+	report.AddHeadline(prefix+"pss_mib", proportional/float64(len(nodes)))
 	return nil
 }

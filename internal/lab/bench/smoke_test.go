@@ -67,6 +67,8 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"read", Read{throughput, wave.Rates}, []string{"read_4kib_cli_per_second", "pause_read_per_second", "hot_read_per_second", "large_read_per_second"}},
 		{"deep", Deep{RecordCount: 1000, SurplusCount: 200, RecordSize: 1 << 10, ScaleFactor: 2}, []string{"deletion_count", "peak_resident_mib_growth"}},
 		{"members", Members{MemberCount: 500, DepartureCount: 500, ChurnFraction: 20, Duration: time.Second}, []string{"first_table_seconds", "start_seconds", "download_mb"}},
+		{"events", Events{NodeCount: 8, RecordCount: 100, RoundCount: 1, Hour: 12 * time.Second, IdleDuration: 200 * time.Millisecond},
+			[]string{"start_handshakes", "start_cpu_seconds", "join_gossip_calls", "eviction_evict_calls", "final_pss_mib"}},
 		{"churn", Churn{
 			NodeCount: 12, RecordCount: 500, Rates: wave.Rates, Hour: 10 * time.Second, Duration: 3 * time.Second,
 			ChurnFraction: 0.4, PausedFraction: 0.1, ReturningFraction: 0.5, FullFraction: 0.1, IdleDuration: 100 * time.Millisecond,

@@ -80,6 +80,7 @@ type connection struct {
 // startConnection registers an authenticated connection and starts reading from it. The caller holds remote.mutex.
 func (t *Transport) startConnection(remote *remote, secured io.ReadWriter, socket *socket, isServer bool, handshakeTime time.Duration) *connection {
 	socket.startBuffering()
+	t.handshakeCount.Add(1)
 	c := &connection{
 		transport: t, remote: remote, secured: secured, socket: socket, isServer: isServer,
 		probeTimeout: max(minProbeTimeout, 2*handshakeTime), closed: make(chan struct{}), tunnelOpened: make(chan struct{}),

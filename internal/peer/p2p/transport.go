@@ -100,6 +100,8 @@ type Transport struct {
 	handler                              atomic.Pointer[transport.Handler]
 	filter                               atomic.Pointer[Filter]
 	lastReclaimAt, lastOutsiderReclaimAt atomic.Int64
+	// handshakeCount counts the connections that have been authenticated.
+	handshakeCount atomic.Int64
 	// idleSweepCount counts the sweeps since the last message of a read or a write.
 	idleSweepCount atomic.Int32
 	// neighbors has the result of Config.ListNeighbors at the last sweep.
@@ -283,6 +285,9 @@ func (t *Transport) HasProgressed(publicKey identity.PublicKey, interval time.Du
 	progressAt := instant(r.progressAt.Load())
 	return progressAt != 0 && readClock()-progressAt <= interval && t.IsConnected(publicKey)
 }
+
+// GetHandshakeCount returns the number of inbound and outbound connections that have been authenticated.
+func (t *Transport) GetHandshakeCount() int64 { return t.handshakeCount.Load() }
 
 // SetFilter silently drops the requests and replies that filter selects, on open and on new connections. nil removes the filter.
 func (t *Transport) SetFilter(filter Filter) { t.filter.Store(&filter) }

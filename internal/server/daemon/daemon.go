@@ -97,6 +97,7 @@ func Run(ctx context.Context, options Options) error {
 	}, node.Environment{
 		Runtime: sched.System{}, FS: filesystem, Transport: link.transport,
 		CheckReachable: link.transport.CheckReachable, GetReachabilityAlarm: link.transport.GetReachabilityAlarm,
+		GetHandshakeCount: link.transport.GetHandshakeCount,
 	})
 	if err != nil {
 		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)

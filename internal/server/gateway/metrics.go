@@ -87,6 +87,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		help      string
 	}{
 		{"health", gauge, int64(status.Health.GetSeverity()), "0 for ok, 1 for warning, 2 for critical."},
+		{"handshakes_total", counter, status.HandshakeCount, "Connections to and from peers."},
 		{"unreachable_neighbors", gauge, int64(len(status.UnreachableNeighbors)), "Members that share keys with the node and do not answer."},
 		{"freed_bytes_total", counter, status.FreedBytes, "Record bytes deleted and reclaimed, across restarts."},
 		{"surplus_age_seconds", gauge, status.SurplusAgeSeconds, "Time for which the process has had its oldest surplus."},

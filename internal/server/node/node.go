@@ -67,6 +67,8 @@ type Environment struct {
 	CheckReachable func() error
 	// GetReachabilityAlarm, if not nil, returns an error once peers have failed to connect to this node for a while.
 	GetReachabilityAlarm func() error
+	// GetHandshakeCount, if not nil, returns api.Status.HandshakeCount.
+	GetHandshakeCount func() int64
 }
 
 // Node is a running node. It stops only with its process.
@@ -85,8 +87,9 @@ type Node struct {
 	logKeeper   *logkeeper.Service
 	registrar   *registrar.Service
 	departed    sched.Signal
-	// getReachabilityAlarm may be nil.
+	// getReachabilityAlarm and getHandshakeCount may be nil.
 	getReachabilityAlarm func() error
+	getHandshakeCount    func() int64
 }
 
 var _ api.Node = (*Node)(nil)
@@ -100,7 +103,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	config.Logger = logger
 	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
 	n.client.SetStableAddresses(config.Network.Founders)
-	n.getReachabilityAlarm = environment.GetReachabilityAlarm
+	n.getReachabilityAlarm, n.getHandshakeCount = environment.GetReachabilityAlarm, environment.GetHandshakeCount
 	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
 		return nil, fmt.Errorf("open the disk quota: %w", err)
 	}

@@ -37,6 +37,9 @@ func (n *Node) collectStatus() api.Status {
 	status.Counters.BatchReadBytes = stored.BatchReadBytes
 	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
 	status.PeerCallCounts = n.client.GetCallCounts()
+	if n.getHandshakeCount != nil {
+		status.HandshakeCount = n.getHandshakeCount()
+	}
 	n.prune.AddStatus(&status)
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
 	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)

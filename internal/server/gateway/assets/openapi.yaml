@@ -492,6 +492,7 @@ components:
         pending_rewrite_bytes: *count
         pending_write_bytes: *count
         counters: {type: object, description: Totals since the process started., additionalProperties: *count}
+        handshake_count: {type: integer, minimum: 0, description: Connections to and from peers since the process started.}
         peer_call_counts: {type: object, description: Requests sent to peers since the process started by method., additionalProperties: *count}
         alarms: {type: array, items: {type: string}}
         blocked_cells:
