@@ -157,7 +157,8 @@ func runNode(encodedConfig string) error {
 	}
 	node, err := p2p.New(p2p.Config{
 		Key: deriveKey(config.Index), ListenAddresses: []string{config.ListenAddress}, NATTraversal: config.NATTraversal,
-		ListPeers: config.listMembers, OnAddressesChanged: config.publishAddresses, AdvertisedAddresses: config.AdvertisedAddresses,
+		ListPeers:          func(yield func(transport.Peer) bool) { slices.Values(config.listMembers())(yield) },
+		OnAddressesChanged: config.publishAddresses, AdvertisedAddresses: config.AdvertisedAddresses,
 	})
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func (c *connection) receiveDialRequest() {
 		}
 		defer slot.Done()
 		// The peer sees a success as an inbound connection.
-		probeUntilSuccess(t.members.getSnapshot().publicAddresses[c.remote.key], func(ctx context.Context, address multiaddr.Multiaddr) error {
+		probeUntilSuccess(t.members.getPublicAddresses(c.remote.key), func(ctx context.Context, address multiaddr.Multiaddr) error {
 			return t.probeAddresses(ctx, c.remote.key, []multiaddr.Multiaddr{address})
 		})
 	}()

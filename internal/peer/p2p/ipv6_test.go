@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -51,7 +50,11 @@ func TestOneReservationIsKeptForARelayWithIPv4(t *testing.T) {
 		"node with public IPv6":     {allKeys, dualStack, first, addresses{ipv6Address}, false},
 	} {
 		state := reachability{confirmed: test.confirmed, reservations: map[identity.PublicKey]addresses{test.held: nil}}
-		if state.mayUseRelay(test.candidate, memberSnapshot{publicKeys: test.members, publicAddresses: publicAddresses}) != test.isExpected {
+		members := map[identity.PublicKey]addresses{}
+		for _, key := range test.members {
+			members[key] = publicAddresses[key]
+		}
+		if state.mayUseRelay(test.candidate, newFixedMemberCache(members)) != test.isExpected {
 			t.Errorf("%s: mayUseRelay is %t", name, !test.isExpected)
 		}
 	}
@@ -81,7 +84,7 @@ func TestRelayWithoutIPv4DoesNotCostThePriorityForOneWithIt(t *testing.T) {
 func TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm(t *testing.T) {
 	ipv6Address, relay := multiaddr.StringCast("/ip6/2001:db8::1/tcp/7420"), identity.PublicKey{1}
 	ipv6Circuit := ipv6Address.Encapsulate(relayedAddress[2:])
-	members := &memberCache{expiresAt: math.MaxInt64, snapshot: memberSnapshot{keys: map[identity.PublicKey]bool{relay: true}, publicKeys: []identity.PublicKey{relay}}}
+	members := newFixedMemberCache(map[identity.PublicKey][]multiaddr.Multiaddr{relay: nil})
 	n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}, state: reachability{failureCount: privateFailureCount}}
 	n.transport.nat = n
 	for _, step := range []struct {
@@ -95,7 +98,7 @@ func TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm(t *testing.T) {
 		{"network without IPv4", ipv6Circuit, ipv6Address, alarmGracePeriod, nil},
 		{"relay with IPv4", relayedAddress, newAddress, alarmGracePeriod, nil},
 	} {
-		members.snapshot.publicAddresses = map[identity.PublicKey][]multiaddr.Multiaddr{relay: {step.memberAddress}}
+		members.publicAddresses = map[identity.PublicKey][]multiaddr.Multiaddr{relay: {step.memberAddress}}
 		n.changeState(func(state *reachability) {
 			state.reservations = map[identity.PublicKey][]multiaddr.Multiaddr{{2}: {step.circuit}}
 		})
@@ -128,9 +131,7 @@ func TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm(t *testing.T) {
 		"configured addresses, one round": {ipv6Only, nil, dualStack, true, alarmGracePeriod, nil},
 		"configured addresses, later":     {ipv6Only, nil, dualStack, true, roundInterval + alarmGracePeriod, ErrNotReachable},
 	} {
-		members := &memberCache{expiresAt: math.MaxInt64, snapshot: memberSnapshot{
-			keys: map[identity.PublicKey]bool{member: true}, publicKeys: []identity.PublicKey{member}, publicAddresses: map[identity.PublicKey]addresses{member: test.memberAddresses},
-		}}
+		members := newFixedMemberCache(map[identity.PublicKey]addresses{member: test.memberAddresses})
 		n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}}
 		if n.transport.nat = n; test.isConfigured {
 			n.transport.config.AdvertisedAddresses = []string{ipv6Address.String(), newAddress.String()}
@@ -151,10 +152,7 @@ func TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm(t *testing.T) {
 // getAlarmBesideName returns the alarm of a node whose only peer advertises a /dns/ name with an IPv4 address. It dials nothing.
 func getAlarmBesideName(confirmed, circuits []multiaddr.Multiaddr) error {
 	member := identity.PublicKey{1}
-	members := &memberCache{expiresAt: math.MaxInt64, snapshot: memberSnapshot{
-		keys: map[identity.PublicKey]bool{member: true}, publicKeys: []identity.PublicKey{member},
-		publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{member: {multiaddr.StringCast("/dns/localhost/tcp/7420")}},
-	}}
+	members := newFixedMemberCache(map[identity.PublicKey][]multiaddr.Multiaddr{member: {multiaddr.StringCast("/dns/localhost/tcp/7420")}})
 	n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}}
 	n.transport.nat = n
 	n.changeState(func(state *reachability) {

@@ -309,7 +309,7 @@ func (t *Transport) GetReachabilityAlarm() error {
 		isIPv4 = usesIPv4
 	}
 	t.nat.mutex.Unlock()
-	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.getSnapshot().hasPublicAddress(isIPv4) {
+	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.hasPublicAddress(isIPv4) {
 		if len(t.config.AdvertisedAddresses) == 0 {
 			return fmt.Errorf("%w without IPv6: no member with IPv4 acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 				ErrNotReachable, t.config.ListenAddresses)

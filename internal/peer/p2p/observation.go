@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -59,13 +58,10 @@ func needsIPv4Observation(observedHosts, confirmed, interfaceAddresses []multiad
 
 // observeIPv4Host is observeOnNewConnection by IPv4. It asks up to memberCount members: testers first, and then random ones.
 func (n *natTraversal) observeIPv4Host(testers []peer.ID, memberCount int) multiaddr.Multiaddr {
-	snapshot, candidates := n.members.getSnapshot(), extractTesterKeys(testers)
-	for _, index := range rand.Perm(len(snapshot.publicKeys)) {
-		candidates = append(candidates, snapshot.publicKeys[index])
-	}
+	candidates := append(extractTesterKeys(testers), n.members.shufflePublicKeys()...)
 	var keys []identity.PublicKey
 	for _, key := range candidates {
-		if len(keys) < memberCount && !slices.Contains(keys, key) && slices.ContainsFunc(snapshot.publicAddresses[key], mayUseIPv4) {
+		if len(keys) < memberCount && !slices.Contains(keys, key) && slices.ContainsFunc(n.members.getPublicAddresses(key), mayUseIPv4) {
 			keys = append(keys, key)
 		}
 	}
@@ -104,7 +100,7 @@ func (n *natTraversal) observeOnNewConnection(keys []identity.PublicKey, timeout
 	hosts := make(chan multiaddr.Multiaddr, len(keys))
 	for _, key := range keys {
 		go func() {
-			c, err := n.transport.dialProbe(ctx, key, n.members.getSnapshot().publicAddresses[key], filters...)
+			c, err := n.transport.dialProbe(ctx, key, n.members.getPublicAddresses(key), filters...)
 			if err != nil {
 				hosts <- nil
 				return

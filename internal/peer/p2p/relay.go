@@ -3,8 +3,6 @@ package p2p
 import (
 	"math"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -12,14 +10,10 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
-const (
-	memberCacheLifetime = 5 * time.Second
-	// reservationTag is the tag that libp2p's relay gives a peer that has a reservation.
-	reservationTag = "relay-reservation"
-)
+// reservationTag is the tag that libp2p's relay gives a peer that has a reservation.
+const reservationTag = "relay-reservation"
 
 // relayResources sets no limit on a circuit's duration or bytes (libp2p's defaults are 2 minutes and 128 KiB),
 // because a circuit carries all traffic of a pair for which hole punching fails. The upload limit applies to it.
@@ -30,52 +24,6 @@ var relayResources = relay.Resources{
 	MaxReservationsPerASN: math.MaxInt,
 	MaxCircuits:           maxTunnelStreamCount - freeTunnelStreamCount,
 	BufferSize:            16 << 10,
-}
-
-type memberSnapshot struct {
-	keys map[identity.PublicKey]bool
-	// publicKeys are the other members that have publicAddresses of their own.
-	publicKeys      []identity.PublicKey
-	publicAddresses map[identity.PublicKey][]multiaddr.Multiaddr
-	// hasSeveralRelays has the members that advertise more than one relay.
-	hasSeveralRelays map[identity.PublicKey]bool
-}
-
-func (s memberSnapshot) hasPublicAddress(isMatch func(multiaddr.Multiaddr) bool) bool {
-	return slices.ContainsFunc(s.publicKeys, func(key identity.PublicKey) bool { return slices.ContainsFunc(s.publicAddresses[key], isMatch) })
-}
-
-// memberCache limits how often requests of peers can cause a scan of the member table.
-type memberCache struct {
-	listPeers func() []transport.Peer
-	localKey  identity.PublicKey
-
-	mutex     sync.Mutex
-	snapshot  memberSnapshot
-	expiresAt instant
-}
-
-func (m *memberCache) getSnapshot() memberSnapshot {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	// The list is empty until the node has loaded its table.
-	if now := readClock(); now >= m.expiresAt || len(m.snapshot.keys) == 0 {
-		m.snapshot = memberSnapshot{
-			keys: map[identity.PublicKey]bool{}, publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{}, hasSeveralRelays: map[identity.PublicKey]bool{},
-		}
-		m.expiresAt = now + memberCacheLifetime
-		for _, member := range m.listPeers() {
-			m.snapshot.keys[member.PublicKey] = true
-			addresses, _ := parseAddresses(member.Addresses)
-			if countRelays(addresses) > 1 {
-				m.snapshot.hasSeveralRelays[member.PublicKey] = true
-			}
-			if addresses = multiaddr.FilterAddrs(addresses, isPublicDirectAddress); member.PublicKey != m.localKey && len(addresses) > 0 {
-				m.snapshot.publicKeys, m.snapshot.publicAddresses[member.PublicKey] = append(m.snapshot.publicKeys, member.PublicKey), addresses
-			}
-		}
-	}
-	return m.snapshot
 }
 
 // countRelays counts the distinct relays in addresses. One without IPv4 counts only if all are such, because it cannot replace another.
@@ -93,14 +41,6 @@ func countRelays(addresses []multiaddr.Multiaddr) int {
 	return len(relays)
 }
 
-func (m *memberCache) isMember(key identity.PublicKey) bool { return m.getSnapshot().keys[key] }
-
-// isPrivateNetwork reports whether other members are known and none of them has a public address.
-func (m *memberCache) isPrivateNetwork() bool {
-	snapshot := m.getSnapshot()
-	return len(snapshot.keys) > 1 && len(snapshot.publicKeys) == 0
-}
-
 // relayFilter implements relay.ACLFilter.
 type relayFilter struct{ transport *Transport }
 
@@ -112,7 +52,7 @@ func (f relayFilter) AllowReserve(id peer.ID, _ multiaddr.Multiaddr) bool {
 	}
 	isGranted, freed := f.transport.nat.slots.claimSlot(key, readClock(), f.transport.IsConnected)
 	if r := f.transport.findRemote(key); r != nil && r.hasNoOtherRelay.Swap(false) && !isGranted {
-		isGranted, freed = f.transport.nat.slots.transferSlot(key, readClock(), f.transport.nat.members.getSnapshot().hasSeveralRelays)
+		isGranted, freed = f.transport.nat.slots.transferSlot(key, readClock(), f.transport.nat.members.hasSeveralRelays)
 	}
 	for _, holder := range freed {
 		f.transport.setPinned(holder, false)

@@ -3,7 +3,6 @@ package p2p
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
@@ -42,9 +41,7 @@ func TestReservationIsRenewedUntilTheRelayRefuses(t *testing.T) {
 	addresses, err := parseAddresses(getPeer(server).Addresses)
 	expectError(t, err, nil)
 	n := &natTraversal{transport: member, host: memberHost, state: reachability{reservations: map[identity.PublicKey][]multiaddr.Multiaddr{}}}
-	n.members = &memberCache{expiresAt: readClock() + time.Hour, snapshot: memberSnapshot{
-		keys: map[identity.PublicKey]bool{server.publicKey: true}, publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{server.publicKey: addresses},
-	}}
+	n.members = newFixedMemberCache(map[identity.PublicKey][]multiaddr.Multiaddr{server.publicKey: addresses})
 	var isFinished, wasReserved atomic.Bool
 	go func() {
 		wasReserved.Store(n.useRelay(t.Context(), server.publicKey, reservationCheckInterval))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -52,9 +51,9 @@ func (n *natTraversal) keepReservation(ctx context.Context) {
 // drawRelayCandidates returns members with a public address: the relays that peers know from this node's addresses, then connected members,
 // then random ones. Each that is down, or has not yet found that it is private itself, costs a dial's timeout.
 func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
-	snapshot, state := n.members.getSnapshot(), n.getState()
+	state := n.getState()
 	addCandidate := func(key identity.PublicKey, limit int) {
-		if len(candidates) < limit && len(snapshot.publicAddresses[key]) > 0 && state.mayUseRelay(key, snapshot) && !slices.Contains(candidates, key) {
+		if len(candidates) < limit && len(n.members.getPublicAddresses(key)) > 0 && state.mayUseRelay(key, n.members) && !slices.Contains(candidates, key) {
 			candidates = append(candidates, key)
 		}
 	}
@@ -68,22 +67,22 @@ func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
 			addCandidate(key, maxRelayCandidateCount*3/4)
 		}
 	}
-	for _, index := range rand.Perm(len(snapshot.publicKeys)) {
-		addCandidate(snapshot.publicKeys[index], maxRelayCandidateCount)
+	for _, key := range n.members.shufflePublicKeys() {
+		addCandidate(key, maxRelayCandidateCount)
 	}
 	return candidates
 }
 
 // mayUseRelay keeps a reservation for a relay that members without IPv6 can dial. A node that is public by IPv6 gains nothing from any other.
-func (r *reachability) mayUseRelay(key identity.PublicKey, snapshot memberSnapshot) bool {
+func (r *reachability) mayUseRelay(key identity.PublicKey, members *memberCache) bool {
 	lacksIPv4 := func(relay identity.PublicKey) bool {
-		return !slices.ContainsFunc(snapshot.publicAddresses[relay], mayUseIPv4)
+		return !slices.ContainsFunc(members.getPublicAddresses(relay), mayUseIPv4)
 	}
 	if !lacksIPv4(key) {
 		return true
 	}
 	for other := range r.reservations {
-		if other != key && lacksIPv4(other) && snapshot.hasPublicAddress(mayUseIPv4) {
+		if other != key && lacksIPv4(other) && members.hasPublicAddress(mayUseIPv4) {
 			return false
 		}
 	}
@@ -116,7 +115,7 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 	defer n.transport.setPinned(key, false)
 	for ; !n.transport.isSilentRelay(key); wasReserved = true {
 		// The other reservation and the relays' addresses may have changed since the draw.
-		if state := n.getState(); !state.mayUseRelay(key, n.members.getSnapshot()) {
+		if state := n.getState(); !state.mayUseRelay(key, n.members) {
 			break
 		}
 		c, addresses, err := n.reserve(ctx, key, wasReserved)
@@ -144,7 +143,7 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 
 // reserve returns the connection that holds a new or renewed reservation at the relay with key, and this node's addresses through it.
 func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey, isRenewal bool) (c *connection, addresses []multiaddr.Multiaddr, err error) {
-	id, relayAddresses := derivePeerID(key), n.members.getSnapshot().publicAddresses[key]
+	id, relayAddresses := derivePeerID(key), n.members.getPublicAddresses(key)
 	if len(relayAddresses) == 0 {
 		return nil, nil, errors.New("it is no member with a public address")
 	}

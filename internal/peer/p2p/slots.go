@@ -42,11 +42,11 @@ func (s *reservationSlots) claimSlot(key identity.PublicKey, now instant, isConn
 }
 
 // transferSlot gives key, which has no relay, the slot of a holder that has another. The holder learns of it at its next renewal.
-func (s *reservationSlots) transferSlot(key identity.PublicKey, now instant, hasSeveralRelays map[identity.PublicKey]bool) (isGranted bool, freed []identity.PublicKey) {
+func (s *reservationSlots) transferSlot(key identity.PublicKey, now instant, hasSeveralRelays func(identity.PublicKey) bool) (isGranted bool, freed []identity.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for holder := range s.renewedAt {
-		if hasSeveralRelays[holder] && holder != key {
+		if hasSeveralRelays(holder) && holder != key {
 			delete(s.renewedAt, holder)
 			s.renewedAt[key] = now
 			return true, []identity.PublicKey{holder}

@@ -32,7 +32,7 @@ func TestAbandonedReservationFreesItsSlot(t *testing.T) {
 
 func TestOnlyASecondReservationIsTransferred(t *testing.T) {
 	single, double, requester := identity.PublicKey{1}, identity.PublicKey{2}, identity.PublicKey{3}
-	slots, hasSeveralRelays := reservationSlots{renewedAt: map[identity.PublicKey]instant{single: 0, double: 0}}, map[identity.PublicKey]bool{double: true}
+	slots, hasSeveralRelays := reservationSlots{renewedAt: map[identity.PublicKey]instant{single: 0, double: 0}}, func(key identity.PublicKey) bool { return key == double }
 	if isGranted, freed := slots.transferSlot(requester, 0, hasSeveralRelays); !isGranted || !slices.Equal(freed, []identity.PublicKey{double}) {
 		t.Errorf("granted %t and freed %v, expected the slot of %v", isGranted, freed, double)
 	}

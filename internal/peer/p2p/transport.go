@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -61,8 +62,8 @@ type Config struct {
 	// router reachable. It is off by default because it sends port mapping requests to the local network and costs memory
 	// for each connection. Turn it on for every node of a network on the Internet. See journal/decisions/transport.md.
 	NATTraversal bool
-	// ListPeers returns the current members, which may ask to be dialed. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
-	ListPeers func() []transport.Peer
+	// ListPeers yields the current members, which may ask to be dialed. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
+	ListPeers iter.Seq[transport.Peer]
 	// OnAddressesChanged, unless nil, receives each new result of GetAddresses. Calls do not overlap.
 	OnAddressesChanged func(addresses []string)
 	Logger             *slog.Logger
@@ -140,7 +141,7 @@ func New(config Config) (*Transport, error) {
 			outsiderWindows: counter{unit: "bytes of other keys' stream windows", limit: maxOutsiderWindowBytes},
 			windowGrowth:    counter{unit: "bytes of enlarged stream windows", limit: maxWindowGrowthBytes},
 		},
-		members:          &memberCache{listPeers: config.ListPeers, localKey: config.Key.Public()},
+		members:          newMemberCache(config.ListPeers, config.Key.Public()),
 		requestedDials:   counter{unit: "requested dials", limit: maxRequestedDialCount},
 		getTCPState:      (*socket).getTCPState,
 		closed:           make(chan struct{}),

@@ -81,17 +81,10 @@ func (l *link) isMember(key identity.PublicKey) bool {
 	return running != nil && running.IsMember(key)
 }
 
-func (l *link) listPeers() (peers []transport.Peer) {
-	running := l.node.Load()
-	if running == nil {
-		return nil
+func (l *link) listPeers(yield func(transport.Peer) bool) {
+	if running := l.node.Load(); running != nil {
+		running.IteratePeers()(yield)
 	}
-	for _, member := range running.ListMembers() {
-		if member.State != identity.StateDeparted && member.State != identity.StateRevoked {
-			peers = append(peers, transport.Peer{PublicKey: member.PublicKey, Addresses: member.Addresses})
-		}
-	}
-	return peers
 }
 
 func parseBootstrapPeers(texts []string) ([]transport.Peer, error) {

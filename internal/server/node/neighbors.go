@@ -1,8 +1,11 @@
 package node
 
 import (
+	"iter"
+
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
 // ListNeighbors returns the keys of the members with which the node shares a close group, or will once it is active.
@@ -13,4 +16,15 @@ func (n *Node) ListNeighbors() []identity.PublicKey {
 		keys = append(keys, member.Certificate.PublicKey)
 	}
 	return keys
+}
+
+// IteratePeers yields the keys and addresses of the present members. The caller must not modify the addresses.
+func (n *Node) IteratePeers() iter.Seq[transport.Peer] {
+	return func(yield func(transport.Peer) bool) {
+		for _, member := range n.membership.ListMembers() {
+			if member.IsPresent() && !yield(transport.Peer{PublicKey: member.Certificate.PublicKey, Addresses: member.Addresses}) {
+				return
+			}
+		}
+	}
 }
