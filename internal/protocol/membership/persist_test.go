@@ -100,8 +100,8 @@ func TestLogIsMergedIntoTheTable(t *testing.T) {
 		service.storeMember(expected)
 		service.state.requestSave()
 		n.scheduler.RunFor(2 * time.Second)
-		if service.state.logFile.size > minLogLimitBytes+4096 {
-			t.Fatalf("the log has %d bytes, expected about %d at most", service.state.logFile.size, minLogLimitBytes)
+		if log := service.state.logFile; log.logEnd > minLogLimitBytes+4096 || log.size > 2*(minLogLimitBytes+4096) {
+			t.Fatalf("the log uses %d of %d bytes, expected about %d of twice that at most", log.logEnd, log.size, minLogLimitBytes)
 		}
 	}
 	if n.restartAfterPowerLoss(0); !reflect.DeepEqual(n.services[0].FindMember(expected.Position()), expected) {
@@ -150,8 +150,8 @@ func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for offset := range content {
-		damaged, damagedIndex := slices.Clone(content), offset/(len(content)/entryCount)
+	for offset := range int(file.logEnd) {
+		damaged, damagedIndex := slices.Clone(content), offset/(int(file.logEnd)/entryCount)
 		damaged[offset] ^= 1
 		if err := vfs.ReplaceFile(config.FS, file.name, damaged); err != nil {
 			t.Fatal(err)
@@ -161,6 +161,43 @@ func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 		isTail := damagedIndex == entryCount-1
 		if entries, err := file.loadLog(1); !reflect.DeepEqual(entries, expected) || (err == nil) != isTail {
 			t.Fatalf("damage at offset %d: loaded %+v with error %v, expected %+v, and an error unless the last entry is damaged", offset, entries, err, expected)
+		}
+	}
+}
+
+func TestLogOverwritesItsBlocksAfterARewrite(t *testing.T) {
+	disk := memfs.New(1)
+	service := newIdleService(t, newIdleConfigOn(t, disk))
+	var sequence uint64
+	// Each cycle has fewer entries than the last, so that stale entries follow them.
+	for _, cycle := range []struct{ entryCount, maxGrowthCount int }{{100, 8}, {50, 0}, {1, 0}, {0, 0}} {
+		size, growthCount := service.state.logFile.size, 0
+		if err := service.SaveTable(); err != nil {
+			t.Fatal(err)
+		}
+		for range cycle.entryCount {
+			sequence++
+			service.storeMember(newUnsignedMember(0, sequence))
+			service.confirmation.laterActivations = make([]placement.Position, sequence%7)
+			if err := service.state.saveChanges(); err != nil {
+				t.Fatal(err)
+			}
+			info, err := disk.Stat(service.state.logFile.name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if info.Size != size {
+				size, growthCount = info.Size, growthCount+1
+			}
+		}
+		if growthCount > cycle.maxGrowthCount {
+			t.Errorf("%d entries changed the log's size %d times, expected at most %d", cycle.entryCount, growthCount, cycle.maxGrowthCount)
+		}
+		crashed := disk.Clone()
+		crashed.Crash()
+		entries, err := newStateFile(newIdleConfigOn(t, crashed), "log").loadLog(service.state.generation)
+		if len(entries) != cycle.entryCount || err != nil {
+			t.Errorf("loaded %d entries with error %v, expected %d and none", len(entries), err, cycle.entryCount)
 		}
 	}
 }

@@ -184,7 +184,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.heartbeats.run)
 	s.runtime.Go(s.gossip.run)
 	s.runtime.Go(s.gossip.runDelayedRelays)
-	s.runtime.Go(func() { s.state.run(s.network.LeaseDuration()) })
+	s.runtime.Go(func() { s.state.run(s.network.LeaseDuration(), func() int { return len(s.GetStanding().members) }) })
 	s.runtime.Go(s.runViewUpdates)
 	s.runtime.Go(s.runConfirmations)
 	s.runtime.Go(s.runEvictedProbes)

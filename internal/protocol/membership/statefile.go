@@ -26,6 +26,8 @@ const (
 	// Version 5 adds the fields after RevokedRecords.
 	stateFormatVersion = 5
 	logLengthSize      = 4
+	// A full log grows by its size, and at most by maxLogGrowthBytes.
+	maxLogGrowthBytes = 256 << 10
 )
 
 var (
@@ -110,6 +112,8 @@ type stateFile struct {
 	account *quota.Account
 	name    string
 	size    int64
+	// logEnd is the offset of a log's next entry. Zeros or entries of earlier generations follow it.
+	logEnd int64
 }
 
 func newStateFile(config Config, name string) *stateFile {
@@ -192,22 +196,27 @@ func (f *stateFile) resetLog() error {
 			return err
 		}
 		f.account.Release(f.size)
-		f.size = 0
+		f.size, f.logEnd = 0, 0
 		return errors.Join(file.Close(), f.fs.SyncDirectory(stateDirectory))
 	})
 }
 
 // appendEntry adds state with one fsync. After an error, resetLog must precede the next entry.
+// Most entries overwrite allocated blocks, so that their fsync need not wait for the filesystem's journal.
 func (f *stateFile) appendEntry(state savedState) error {
 	encoded, err := encodeState(state)
 	if err != nil {
 		return err
 	}
-	content, offset := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...), f.size
-	if err := f.account.Reserve(quota.PriorityReserve, int64(len(content))); err != nil {
-		return err
+	content, offset := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...), f.logEnd
+	f.logEnd += int64(len(content))
+	if f.logEnd > f.size {
+		paddingBytes := min(f.size, maxLogGrowthBytes)
+		if err := f.account.Reserve(quota.PriorityReserve, f.logEnd+paddingBytes-f.size); err != nil {
+			return err
+		}
+		content, f.size = append(content, make([]byte, paddingBytes)...), f.logEnd+paddingBytes
 	}
-	f.size += int64(len(content))
 	file, err := f.fs.Open(f.name)
 	if err != nil {
 		return err

@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// minSaveInterval spaces the requested saves.
-	minSaveInterval = time.Second
-	// The table file is rewritten once the log exceeds both minLogLimitBytes and half of its size.
-	minLogLimitBytes = 32 << 10
+	// Requested saves are spaced by saveIntervalPerMember for each member, within these bounds, because the rate of changes grows with the members.
+	saveIntervalPerMember            = 5 * time.Millisecond
+	minSaveInterval, maxSaveInterval = time.Second, 5 * time.Second
+	// The table file is rewritten once the log exceeds twice its size, within these bounds.
+	minLogLimitBytes, maxLogLimitBytes = 32 << 10, 8 << 20
 )
 
 // stateSource supplies what a stateStore saves.
@@ -87,7 +88,7 @@ func (s *stateStore) noteChange() { s.changeCount.Add(1) }
 // noteRemoval marks the latest change as the end of an incarnation.
 func (s *stateStore) noteRemoval() { s.lastRemovalChangeCount.Store(s.changeCount.Load()) }
 
-// requestSave starts a save within minSaveInterval.
+// requestSave starts a save within maxSaveInterval, or minSaveInterval among up to 200 members.
 func (s *stateStore) requestSave() { s.signal.Notify() }
 
 // requestRewrite is requestSave for a state that the log cannot describe as a change. The caller holds mutex.
@@ -98,15 +99,15 @@ func (s *stateStore) requestRewrite() {
 }
 
 // run saves on request, and once per period after a change or a failure.
-func (s *stateStore) run(period time.Duration) {
+func (s *stateStore) run(period time.Duration, countMembers func() int) {
 	for {
 		if s.signal.Wait(sched.AddJitter(s.runtime, period)) || s.changeCount.Load() > s.savedChangeCount.Load() || s.saveError.Load() != nil {
 			s.mutex.Lock()
-			err := s.saveState(s.logFile.size > max(minLogLimitBytes, s.tableFile.size/2))
+			err := s.saveState(s.logFile.logEnd > min(max(2*s.tableFile.size, minLogLimitBytes), maxLogLimitBytes))
 			if s.mutex.Unlock(); err != nil {
 				s.logger.Warn("cannot save the member table", "error", err)
 			}
-			sched.Sleep(s.runtime, minSaveInterval)
+			sched.Sleep(s.runtime, min(max(time.Duration(countMembers())*saveIntervalPerMember, minSaveInterval), maxSaveInterval))
 		}
 	}
 }
@@ -154,7 +155,7 @@ func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) e
 // saveState appends the changes and unpublished to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
 // a failure, so that no entry ever follows a torn one. The caller holds mutex.
 func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) error {
-	changeCount := s.changeCount.Load()
+	changeCount, isLogReusable := s.changeCount.Load(), shouldRewrite && s.generation != 0
 	if !shouldRewrite && s.generation != 0 {
 		state := s.source.takeChanges(false)
 		state.Members = append(state.Members, unpublished...)
@@ -172,7 +173,9 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 		return errors.Join(err, archiveErr)
 	}
 	s.finishSave(state, changeCount)
-	if err := s.logFile.resetLog(); err != nil {
+	if isLogReusable {
+		s.logFile.logEnd = 0
+	} else if err := s.logFile.resetLog(); err != nil {
 		return errors.Join(err, archiveErr)
 	}
 	s.generation = state.Generation
