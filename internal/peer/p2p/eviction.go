@@ -36,7 +36,7 @@ const (
 func (t *Transport) listRemotes() []*remote {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.Collect(maps.Values(t.remotes))
+	return slices.AppendSeq(make([]*remote, 0, len(t.remotes)), maps.Values(t.remotes))
 }
 
 func (t *Transport) countRemotes() int {
@@ -79,11 +79,9 @@ func (t *Transport) getConnectionLimit() int {
 }
 
 func (t *Transport) updateNeighbors() {
-	neighbors := map[identity.PublicKey]bool{}
-	if t.config.ListNeighbors != nil {
-		for _, key := range t.config.ListNeighbors() {
-			neighbors[key] = true
-		}
+	var neighbors map[identity.PublicKey]bool
+	if t.config.GetNeighbors != nil {
+		neighbors = t.config.GetNeighbors()
 	}
 	t.neighbors.Store(&neighbors)
 }
@@ -147,7 +145,8 @@ func (t *Transport) sweep(now instant) {
 func (t *Transport) runSweeper() {
 	for {
 		interval := sweepInterval
-		if t.countRemotes() <= maxIdleConnections && !t.hasDialedParallel() {
+		isIdle := t.idleSweepCount.Load() > maxIdleSweepCount
+		if (isIdle || t.countRemotes() <= maxIdleConnections) && !t.hasDialedParallel() {
 			interval *= maxIdleSweepCount // Only the idle timeouts can apply.
 		}
 		select {

@@ -40,7 +40,7 @@ func TestNodeWithoutClientTrafficKeepsFewConnections(t *testing.T) {
 
 func TestNeighborsStayConnected(t *testing.T) {
 	neighbor, other := startNode(t, 1, Config{}), startNode(t, 2, Config{})
-	client := startNode(t, 0, Config{MaxConnections: 1, ListNeighbors: func() []identity.PublicKey { return []identity.PublicKey{neighbor.publicKey} }})
+	client := startNode(t, 0, Config{MaxConnections: 1, GetNeighbors: func() map[identity.PublicKey]bool { return map[identity.PublicKey]bool{neighbor.publicKey: true} }})
 	for _, server := range []*Transport{neighbor, other} {
 		expectError(t, callPeer(client, getPeer(server), testTimeout), nil)
 	}

@@ -50,8 +50,8 @@ type Config struct {
 	AdvertisedAddresses []string
 	// MaxConnections is the number of connections, besides those to neighbors, above which idle ones are closed. 0 selects 256.
 	MaxConnections int
-	// ListNeighbors, unless nil, returns the peers whose connections stay open while idle, at most maxNeighborCount.
-	ListNeighbors func() []identity.PublicKey
+	// GetNeighbors, unless nil, returns the peers whose connections stay open while idle, at most maxNeighborCount. Nobody modifies a result.
+	GetNeighbors func() map[identity.PublicKey]bool
 	// IsMember, unless nil, tells members from other keys, whose requests share a small part of the buffers. It is not asked again about a connected member.
 	IsMember func(identity.PublicKey) bool
 	// IsHeartbeat, unless nil, selects the requests that get a connection of their own if large messages delay them.
@@ -105,7 +105,7 @@ type Transport struct {
 	handshakeCount atomic.Int64
 	// idleSweepCount counts the sweeps since the last message of a read or a write.
 	idleSweepCount atomic.Int32
-	// neighbors has the result of Config.ListNeighbors at the last sweep.
+	// neighbors has the result of Config.GetNeighbors at the last sweep.
 	neighbors atomic.Pointer[map[identity.PublicKey]bool]
 	// evictionMutex keeps concurrent evictions from retiring more connections than necessary.
 	evictionMutex sync.Mutex

@@ -30,7 +30,7 @@ func startLink(directory *datadir.Directory, config datadir.Config, credentials 
 		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen, AdvertisedAddresses: config.Peers.Advertise,
 		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
 		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, OnAddressesChanged: func([]string) { l.publishAddresses() },
-		ListNeighbors: l.listNeighbors, IsMember: l.isMember, Logger: logger,
+		GetNeighbors: l.getNeighbors, IsMember: l.isMember, Logger: logger,
 		IsHeartbeat: func(kind uint8) bool { return wire.Method(kind) == wire.MethodHeartbeat },
 	}); err != nil {
 		return nil, fmt.Errorf("peers.listen: %w", err)
@@ -69,9 +69,9 @@ func (l *link) publishAddresses() {
 	}
 }
 
-func (l *link) listNeighbors() []identity.PublicKey {
+func (l *link) getNeighbors() map[identity.PublicKey]bool {
 	if running := l.node.Load(); running != nil {
-		return running.ListNeighbors()
+		return running.GetNeighbors()
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package health
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -52,6 +53,7 @@ func (s Spans) Pack() (packed []byte) {
 
 // UnpackSpans reverses Pack. It ignores spans that are out of order.
 func UnpackSpans(packed []byte) (spans Spans) {
+	spans = slices.Grow(spans, len(packed)/packedSpanSize)
 	for previousEnd := uint64(0); len(packed) >= packedSpanSize; packed = packed[packedSpanSize:] {
 		span := Span{Start: uint64(binary.BigEndian.Uint32(packed)), End: uint64(binary.BigEndian.Uint32(packed[4:])) + 1}
 		if previousEnd <= span.Start && span.Start < span.End {
@@ -74,7 +76,12 @@ func countCopies(within Span, holdings []Spans) (shares api.CopyShares) {
 	// An edge is a point shifted left by one bit. The lowest bit is set where a span starts.
 	edges := append(make([]uint64, 0, 2*quorum.GroupSize+1), within.End<<1)
 	for _, spans := range holdings {
-		for _, span := range spans {
+		// A member has a span on each ring, and usually one of them overlaps a cell.
+		firstIndex := sort.Search(len(spans), func(index int) bool { return spans[index].End > within.Start })
+		for _, span := range spans[firstIndex:] {
+			if span.Start >= within.End {
+				break
+			}
 			if start, end := max(span.Start, within.Start), min(span.End, within.End); start < end {
 				edges = append(edges, start<<1|1, end<<1)
 			}

@@ -2,19 +2,32 @@ package node
 
 import (
 	"iter"
+	"weak"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
-// ListNeighbors returns the keys of the members with which the node shares a close group, or will once it is active.
-func (n *Node) ListNeighbors() []identity.PublicKey {
+// neighborSet has the result of GetNeighbors for ring.
+type neighborSet struct {
+	ring weak.Pointer[placement.Ring]
+	keys map[identity.PublicKey]bool
+}
+
+// GetNeighbors returns the keys of the members with which the node can share a close group. The caller must not modify the set.
+func (n *Node) GetNeighbors() map[identity.PublicKey]bool {
 	view := n.membership.GetStanding().View
-	var keys []identity.PublicKey
-	for _, member := range view.GetMembers(view.Ring.ListNeighbors(n.config.Certificate.GetRingPositions(), quorum.GroupSize-1)) {
-		keys = append(keys, member.Certificate.PublicKey)
+	if cached := n.neighbors.Load(); cached != nil && cached.ring.Value() == view.Ring {
+		return cached.keys
 	}
+	positions := view.Ring.ListNeighbors(n.config.Certificate.GetRingPositions(), quorum.GroupSize-1)
+	keys := make(map[identity.PublicKey]bool, len(positions))
+	for _, member := range view.GetMembers(positions) {
+		keys[member.Certificate.PublicKey] = true
+	}
+	n.neighbors.Store(&neighborSet{ring: weak.Make(view.Ring), keys: keys})
 	return keys
 }
 

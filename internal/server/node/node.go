@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -87,6 +88,7 @@ type Node struct {
 	logKeeper   *logkeeper.Service
 	registrar   *registrar.Service
 	departed    sched.Signal
+	neighbors   atomic.Pointer[neighborSet]
 	// getReachabilityAlarm and getHandshakeCount may be nil.
 	getReachabilityAlarm func() error
 	getHandshakeCount    func() int64
