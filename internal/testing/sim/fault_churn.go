@@ -21,10 +21,16 @@ var heavyChurnFaults = []fault{
 	}},
 	{"replacement of every member", func(s *simulation) {
 		replaced := s.selectMembers((*member).isStaying)
+		if s.options.FounderCount > maxMemberCount { // Hundreds of leaves take minutes.
+			replaced = s.drawAdjacent(replaced, maxMemberCount)
+		}
 		s.addMembers(maxMemberCount)
 		s.askToLeave(s.selectRemovable(replaced))
 	}},
 }
+
+// getMaxMemberCount returns the number of members from which no fault adds another.
+func (s *simulation) getMaxMemberCount() int { return s.options.FounderCount + maxMemberCount }
 
 // addMembers starts up to count new members, either at balanced positions or all next to one member.
 func (s *simulation) addMembers(count int) {
@@ -35,7 +41,7 @@ func (s *simulation) addMembers(count int) {
 		for _, m := range s.selectMembers(func(m *member) bool { return !m.isRetired }) {
 			positions = append(positions, m.certificate.Position)
 		}
-		if len(positions) >= maxMemberCount {
+		if len(positions) >= s.getMaxMemberCount() {
 			return
 		}
 		position := placement.ChoosePosition(positions)

@@ -63,7 +63,7 @@ func (s *simulation) growOneSide() {
 // Those 5 are a write quorum until their leases end, and the others may evict them without knowing of the take-over.
 func (s *simulation) cutAtTakeOver() {
 	others := s.selectMembers((*member).isStaying)
-	if len(s.selectMembers(func(m *member) bool { return !m.isRetired })) >= maxMemberCount {
+	if len(s.selectMembers(func(m *member) bool { return !m.isRetired })) >= s.getMaxMemberCount() {
 		return
 	}
 	newcomer, timeout := s.admitMember(placement.Position(s.drawBytes())), s.networkFile.DepartureTimeout()

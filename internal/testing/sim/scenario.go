@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -91,7 +92,7 @@ func (s *simulation) createNetwork() {
 	if s.drawChance(0.01) {
 		founderCount = largeFounderCount
 	}
-	for _, position := range placement.SpreadPositions(founderCount) {
+	for _, position := range placement.SpreadPositions(cmp.Or(s.options.FounderCount, founderCount)) {
 		if s.isClustered && len(s.members) > 0 {
 			position = s.drawPositionNear(s.members[0].certificate.Position)
 		}

@@ -62,6 +62,8 @@ type Options struct {
 	ForcedFaults []string
 	// RingCount fixes the number of rings. With zero, it depends on the seed in Run, and is 1 in a script.
 	RingCount int
+	// FounderCount, unless zero, replaces the number of founders that Run draws.
+	FounderCount int
 	// Log, if set, receives the faults, the deletions and the nodes' logs.
 	Log io.Writer
 	// LogMessages adds every message, disk operation and client call to Log.

@@ -19,6 +19,7 @@ var (
 	maxFailureCount = flag.Int("sim.failures", 10, "number of failed seeds after which to stop")
 	selectedCheck   = flag.String("sim.check", "", "name of the only check whose failures count towards -sim.failures")
 	ringCount       = flag.Int("sim.rings", 0, "ring count of every seed; by default it depends on the seed")
+	founderCount    = flag.Int("sim.founders", 0, "founder count of every seed; by default it depends on the seed")
 	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
 	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
 )
@@ -39,12 +40,20 @@ func getSeedCount() uint64 {
 	return cmp.Or(*seedCount, 300)
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, getSeedCount(), *ringCount) }
+func TestSeeds(t *testing.T) { runSeeds(t, getSeedCount(), *ringCount, *founderCount) }
 
 // TestDefaultRingCount runs the first seeds on the ring count of a new network. Each costs about 8 seeds of TestSeeds.
-func TestDefaultRingCount(t *testing.T) { runSeeds(t, max(getSeedCount()/20, 1), 32) }
+func TestDefaultRingCount(t *testing.T) { runSeeds(t, max(getSeedCount()/20, 1), 32, 0) }
 
-func runSeeds(t *testing.T, count uint64, ringCount int) {
+// TestWideSeeds reaches the rules of large networks: deferred views above 42 members, and activations without a survey above 200.
+func TestWideSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a seed takes about 10 s")
+	}
+	runSeeds(t, cmp.Or(*seedCount, 4), *ringCount, cmp.Or(*founderCount, 210))
+}
+
+func runSeeds(t *testing.T, count uint64, ringCount, founderCount int) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap of most seeds is a few megabytes.
 	var (
 		nextIndex   atomic.Uint64
@@ -56,7 +65,7 @@ func runSeeds(t *testing.T, count uint64, ringCount int) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < count; index = nextIndex.Add(1) - 1 {
-				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults, RingCount: ringCount})
+				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults, RingCount: ringCount, FounderCount: founderCount})
 				mutex.Lock()
 				for name, count := range result.Counts {
 					totals[name] += count
@@ -93,7 +102,7 @@ func runSeeds(t *testing.T, count uint64, ringCount int) {
 		}
 	}
 	if t.Failed() {
-		t.Logf("replay a seed with: go test ./internal/testing/sim -v -run TestReplay -sim.rings %d -sim.seed SEED", ringCount)
+		t.Logf("replay a seed with: go test ./internal/testing/sim -v -run TestReplay -sim.rings %d -sim.founders %d -sim.seed SEED", ringCount, founderCount)
 	}
 }
 
@@ -101,7 +110,7 @@ func TestReplay(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("-sim.seed is not set")
 	}
-	if result := Run(*replaySeed, Options{ForcedFaults: forcedFaults, RingCount: *ringCount, Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
+	if result := Run(*replaySeed, Options{ForcedFaults: forcedFaults, RingCount: *ringCount, FounderCount: *founderCount, Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
 		t.Error(result.Violation)
 	}
 }
