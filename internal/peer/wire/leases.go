@@ -13,3 +13,12 @@ type ExcludeLeases struct {
 	// Silent has each of those that has not answered the sender.
 	Silent []placement.Position
 }
+
+// MethodConfirmSilence has the request ConfirmSilence. StatusOK means that the receiver could vote to evict Subject, which has not answered its ping.
+const MethodConfirmSilence Method = 132
+
+// ConfirmSilence names a member that has not answered the sender.
+type ConfirmSilence struct {
+	_       struct{} `cbor:",toarray"`
+	Subject placement.Position
+}

@@ -4,7 +4,7 @@ import "strconv"
 
 var methodNames = map[Method]string{
 	MethodPing: "ping", MethodHeartbeat: "heartbeat", MethodGossip: "gossip", MethodCompareMembers: "compare_members",
-	MethodCompareTombstones: "compare_tombstones", MethodEvict: "evict", MethodExcludeLeases: "exclude_leases",
+	MethodCompareTombstones: "compare_tombstones", MethodEvict: "evict", MethodExcludeLeases: "exclude_leases", MethodConfirmSilence: "confirm_silence",
 	MethodWrite: "write", MethodWritePart: "write_part", MethodGatherPart: "gather_part", MethodAwaitProver: "await_prover",
 	MethodRead: "read", MethodReadPart: "read_part", MethodReadFirstPart: "read_first_part", MethodDigestParts: "digest_parts",
 	MethodSummarize: "summarize", MethodList: "list", MethodFetch: "fetch", MethodFetchPart: "fetch_part",

@@ -39,8 +39,11 @@ func (s *Service) MayActivate() bool {
 	if round.view.ActiveCount <= quorum.PanelSize {
 		return round.reachPanel() && (round.reachSurveyed(surveyed) || s.mayOmitOneMore(round.view, round.listSilent(surveyed)))
 	}
+	reachEnough := func(members []*identity.Member) bool {
+		return round.reachAll(members) || s.mayActivateWithout(round.view, round.listSilent(members))
+	}
 	// Listing the affected members takes 160 ms at 40,000 members, so a retry begins with those that were silent.
-	if surveyed == nil && !round.reachAll(round.view.GetMembers(s.confirmation.silentAffected)) {
+	if surveyed == nil && !reachEnough(round.view.GetMembers(s.confirmation.silentAffected)) {
 		return false
 	}
 	affected := round.view.listAffected(nil)
@@ -50,7 +53,7 @@ func (s *Service) MayActivate() bool {
 	if surveyed != nil {
 		return round.reachEither(affected, surveyed) || s.mayOmitOneMore(round.view, round.listSilent(surveyed))
 	}
-	isReached := round.reachAll(affected)
+	isReached := reachEnough(affected)
 	s.confirmation.silentAffected = nil
 	for _, member := range round.listSilent(affected) {
 		s.confirmation.silentAffected = append(s.confirmation.silentAffected, member.Position())

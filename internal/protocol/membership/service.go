@@ -212,6 +212,8 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 		return wire.Handle(request, s.snapshots.handleGetSnapshot)
 	case wire.MethodExcludeLeases:
 		return wire.Handle(request, s.handleExcludeLeases)
+	case wire.MethodConfirmSilence:
+		return wire.Handle(request, s.handleConfirmSilence)
 	case wire.MethodEvict:
 		return wire.Handle(request, func(header *wire.Evict) transport.Message { return s.handleEvict(sender, header) })
 	}

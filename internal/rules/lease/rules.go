@@ -73,3 +73,8 @@ func (t EvictionTally) IsQuorum() bool {
 	excludesLeasedQuorum := t.WitnessCount >= quorum.TwoThirds(knownSize) || t.PanelSize-t.VoteCount < quorum.LeasedGrants
 	return t.VoteCount >= quorum.TwoThirds(t.PanelSize) && excludesUnleasedQuorum && excludesLeasedQuorum
 }
+
+// IsEvictableBy reports whether signerCount members of a panel of panelSize can evict its subject, with the fewest witnesses that any eviction needs.
+func IsEvictableBy(signerCount, panelSize int) bool {
+	return EvictionTally{PanelSize: panelSize, VoteCount: signerCount, WitnessCount: quorum.OverOneThird(panelSize)}.IsQuorum()
+}
