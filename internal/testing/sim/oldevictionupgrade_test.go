@@ -84,7 +84,7 @@ func (f *guardFixture) writeVersion2Table(m *member, unsettled []placement.Posit
 	log, err := vfs.ReadFile(m.disk.fs, logName)
 	requireSuccess(err)
 	encodedStates := [][]byte{table}
-	for len(log) > 0 {
+	for len(log) > logLengthSize && binary.BigEndian.Uint32(log) != 0 { // Zeros follow the last entry.
 		end := logLengthSize + binary.BigEndian.Uint32(log)
 		encodedStates, log = append(encodedStates, log[logLengthSize:end]), log[end:]
 	}
