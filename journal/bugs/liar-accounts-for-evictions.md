@@ -11,3 +11,4 @@
 - **Cost.** Where 5 of a group are replaced or emptied before they can complete, the other 2 no longer rule out an old eviction nearby. Missing keys get 503 until that member is revoked too.
   `TestKnownBugFiveReplacedMembersNearAnOldEviction` shows it. The 2 survivors send what the 2 liars of the first test do, and the 5 others have no knowledge of their own, so a rule that accepts the former brings the 404 back.
 - **Fixed later.** With [range checkpoints](../decisions/range-checkpoints.md), no other source's history accounts for an eviction. The regression test is `TestLiarInARestoredGroupHidesNoRecord`.
+- **Independent check: refuted.** A model that did not write the argument found that nothing requires 404 from the upgraded group. A prototype that needed 3 accounting sources also ended the wrong answer, but the checkpoints made it unnecessary.
