@@ -51,6 +51,9 @@ func newNetworkRecoverCommand() *cobra.Command {
 		if err := importRegistrarLedgers(issuer, *registrarDirectories); err != nil {
 			return err
 		}
+		if err := exchangeStatements(command.Context(), connection, issuer); err != nil {
+			return err
+		}
 		members, reports, err := probeNetwork(command.Context(), connection)
 		if err != nil {
 			return err
@@ -70,6 +73,9 @@ func newNetworkRecoverCommand() *cobra.Command {
 		if err := waitForGeneration(command.Context(), connection, &plan, snapshot, timeout); err != nil {
 			return err
 		}
+		if err := connection.PublishStatements(command.Context(), issuer.GetNetwork().Statements); err != nil {
+			return fmt.Errorf("the network has started, but may lack its delegations and feature level; repeat the command with --force: %w", err)
+		}
 		command.PrintErrln("The network has started, and its members vote once they have caught up.")
 		if len(plan.Silent) > 0 {
 			command.PrintErrf("Missing keys get 503 until the %d listed members have started, or \"fenwick revoke --accept-loss\" has declared them lost.\n", len(plan.Silent))
@@ -77,6 +83,16 @@ func newNetworkRecoverCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// exchangeStatements gives issuer and the gateway each other's statements. A backup may lack some, and so may replaced disks.
+func exchangeStatements(ctx context.Context, connection *client.Client, issuer *authority.Authority) error {
+	_ = connection.PublishStatements(ctx, issuer.GetNetwork().Statements) // A lost table may name no member that can confirm them.
+	statements, err := connection.ListStatements(ctx)
+	if err != nil {
+		return err
+	}
+	return issuer.SaveStatements(statements...)
 }
 
 // probeNetwork returns the gateway's member table, and the reports of the members that answer it.

@@ -31,6 +31,8 @@ If it is false, the side that is cut off answers 404 for the new generation's re
 - `TestRecoverAfterTheLossOfEveryTable` follows the manual on real processes, and repeats it from an old backup of the authority.
 - A wrong guess: the test of [an old ledger](../bugs/recovery-from-an-old-ledger.md) first showed no 404. Its removal of the tables was not durable, and a table that survives names the omitted members as former holders.
 - The mutation that drops a node's revocations first survived, because the revoked node itself supplied the revocation again.
+- A tester, a model that did not write the code, found four faults on real processes, each where the recovery met a feature that was built beside it. A revocation without `--accept-loss` ended the wait, which gave 404 for 13 of 64 saved records.
+  Such revoked members were not listed as silent. The authority's statements were not delivered to replaced disks, so a void certificate became active. A silent registrar's invitees were left out.
 
 ## Costs
 

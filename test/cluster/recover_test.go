@@ -25,10 +25,14 @@ func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 	flags := []string{"--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", entry.Gateway}
 	recoverArguments := append([]string{"network", "recover"}, flags...)
 	requireFailure(t, "the network is running", recoverArguments...)
+	runCommand(t, append([]string{"network", "delegate", "--role", "notary", late.PublicKey.String()}, flags...)...)
+	statements, err := connectClient(t, entry).ListStatements(t.Context())
+	requireNoError(t, err)
 
 	cluster.runDevnet(append([]string{"kill"}, listNames(nodes)...)...)
 	for _, node := range nodes {
 		requireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "membership")))
+		requireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "statements-1")))
 	}
 	cluster.runDevnet(append([]string{"restart"}, listNames(nodes[:groupSize])...)...)
 	for _, node := range nodes[:groupSize] {
@@ -42,6 +46,9 @@ func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 		t.Fatalf("the command printed %v, expected %v", silent, expected)
 	}
 	connection := connectClient(t, entry)
+	if actual, err := connection.ListStatements(t.Context()); err != nil || len(actual) != len(statements) {
+		t.Errorf("after the recovery, ListStatements returned %d statements and %v, expected %d", len(actual), err, len(statements))
+	}
 	requireMissingKey := func(expected error) {
 		t.Helper()
 		waitUntil(t, func() error {

@@ -45,6 +45,8 @@ type Authority struct {
 	ledger    ledger
 	// members is the table from ImportMembers, or nil.
 	members []api.Member
+	// importedIssuers has the issuers of the arguments of ImportCertificates.
+	importedIssuers []identity.PublicKey
 	// survey is from SetSurvey, or nil.
 	survey func() (api.NetworkStatus, error)
 	// isForced is from SetForced.

@@ -70,13 +70,14 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 			leasedCount++
 		}
 	}
+	statements := identity.NewStatementSet(input.Network.Statements)
 	for _, certificate := range input.Certificates {
 		position := certificate.Position
 		switch report, isRunning := reports[position]; {
 		case isGone[position]:
 		case !isRunning:
 			plan.Body.Others, plan.Silent = append(plan.Body.Others, position), append(plan.Silent, position)
-		case !report.MayFound || isKeyRevoked[certificate.PublicKey]:
+		case !report.MayFound || isKeyRevoked[certificate.PublicKey] || statements.IsCertificateVoid(certificate):
 			plan.Body.Others = append(plan.Body.Others, position)
 		default:
 			unsigned := identity.Member{Certificate: certificate, Addresses: addresses[position]}

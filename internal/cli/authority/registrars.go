@@ -62,6 +62,9 @@ func (a *Authority) ImportCertificates(certificates []identity.Certificate) erro
 		isListed[certificate.Position] = true
 	}
 	for _, certificate := range certificates {
+		if issuer := certificate.GetIssuer(a.network.Authority); !slices.Contains(a.importedIssuers, issuer) {
+			a.importedIssuers = append(a.importedIssuers, issuer)
+		}
 		if isListed[certificate.Position] {
 			continue
 		}
@@ -74,7 +77,7 @@ func (a *Authority) ImportCertificates(certificates []identity.Certificate) erro
 }
 
 // checkLedger returns an error wrapping ErrOutdatedLedger if the ledger and members together may lack a certificate.
-// A registrar's report counts its own. For any other issuer, one member that the ledger lacks suggests further ones.
+// Each registrar's report or imported ledger must account for its own. For any other issuer, one member that the ledger lacks suggests further ones.
 func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessReport) error {
 	keys := make(map[placement.Position]identity.PublicKey, len(a.ledger.Certificates))
 	knownCounts, unlistedCounts := map[identity.PublicKey]int64{}, map[identity.PublicKey]int64{}
@@ -88,6 +91,7 @@ func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessRepor
 			unlistedCounts[member.Certificate.GetIssuer(a.network.Authority)]++
 		}
 	}
+	accounted := slices.Clone(a.importedIssuers)
 	for _, report := range reports {
 		registrar := keys[report.Position]
 		switch missingCount := report.AdmissionCount - knownCounts[registrar] - unlistedCounts[registrar]; {
@@ -96,6 +100,7 @@ func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessRepor
 				"pass its data directory as --registrar-dir, or start every member and pass --force", ErrOutdatedLedger, missingCount, registrar)
 		case missingCount == 0:
 			delete(unlistedCounts, registrar)
+			accounted = append(accounted, registrar)
 		}
 	}
 	var unlistedCount int64
@@ -105,6 +110,12 @@ func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessRepor
 	if unlistedCount > 0 {
 		return fmt.Errorf("%w: it lacks %d members of the gateway's table, so it may lack stopped ones too, whose records would get 404; "+
 			"use the latest authority directory, or start every member and pass --force", ErrOutdatedLedger, unlistedCount)
+	}
+	for _, delegation := range a.GetStatements().List(identity.KindRegistrar) {
+		if !slices.Contains(accounted, delegation.Subject) {
+			return fmt.Errorf("%w: registrar %s is silent or has lost its own ledger, and may have admitted stopped members, whose records would get 404; "+
+				"start it, pass its data directory as --registrar-dir, or start every member and pass --force", ErrOutdatedLedger, delegation.Subject)
+		}
 	}
 	return nil
 }

@@ -31,7 +31,11 @@ func TestRecoveryAccountsForInvitedMembers(t *testing.T) {
 	}
 	requireError(t, checkLedger(0), "may lack stopped ones") // The registrar has lost its ledger.
 	requireError(t, checkLedger(2), "lacks 1 members that registrar")
+	requireError(t, authority.checkLedger(nil, nil), "is silent")
 	if err := errors.Join(checkLedger(1), authority.ImportCertificates([]identity.Certificate{running, stopped}), checkLedger(2)); err != nil {
 		t.Error(err)
+	}
+	if err := authority.checkLedger(nil, nil); err != nil {
+		t.Errorf("with the ledger of the silent registrar, checkLedger returned %v", err)
 	}
 }
