@@ -43,6 +43,7 @@ require (
 	github.com/klauspost/cpuid/v2 v2.4.2
 	github.com/multiformats/go-multiaddr-dns v0.6.0
 	github.com/tklauser/numcpus v0.12.0
+	golang.org/x/mod v0.43.0
 	golang.org/x/net v0.62.0
 	google.golang.org/protobuf v1.36.12
 )

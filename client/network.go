@@ -29,3 +29,9 @@ func (c *Client) ListMemberPruneLog(ctx context.Context, address PruneLogAddress
 func (c *Client) DownloadMemberPruneLogFile(ctx context.Context, address PruneLogAddress, name string, destination io.Writer) error {
 	return c.downloadFile(ctx, formatLogPath(address, "/"+url.PathEscape(name)), destination)
 }
+
+// DownloadNetworkLog copies the network log with name, which the member at notary lists, from offset to destination.
+func (c *Client) DownloadNetworkLog(ctx context.Context, notary Position, name string, offset int64, destination io.Writer) error {
+	suffix := fmt.Sprintf("/%s?offset=%d", url.PathEscape(name), offset)
+	return c.downloadFile(ctx, formatLogPath(PruneLogAddress{Member: notary}, suffix), destination)
+}

@@ -289,7 +289,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [After the `first-start` recovery, a member that had rejoined leaves again](bugs/first-start-repeats-a-leave.md)
 - [After the loss of every table, `first-start` waits for founders that have left](bugs/first-start-with-departed-founders.md)
 - [`admit --position` put a small node on one ring too many](bugs/fixed-position-adds-ring.md)
-- [Open: a dishonest member that keeps changing its state stops pruning in its groups](bugs/flapping-member-stops-pruning.md)
+- [A dishonest member that kept changing its state stopped pruning in its groups](bugs/flapping-member-stops-pruning.md)
 - [`fetch` took a forked log of the same size for unchanged](bugs/fork-of-equal-size.md)
 - [With 4 members of a group catching up, none stepped back](bugs/four-members-never-step-back.md)
 - [The alarm "too full" outlasted the lack of space](bugs/full-alarm-after-a-split-cell.md)

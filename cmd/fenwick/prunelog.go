@@ -64,11 +64,14 @@ func newPruneLogVerifyCommand() *cobra.Command {
 		Use:   "verify --network FILE [--gateway URL] PATH...",
 		Short: "Check the chain, signatures, certificates and quorums of logs",
 		Long: "Check the chain, signatures, certificates and quorums of logs. With --gateway, also fetch each deleted record\n" +
-			"and recompute its digest. Exits 0 only if every entry is valid.\n\n" + pruneLogPathHelp,
+			"and recompute its digest. Exits 0 only if every entry is valid.\n\n" +
+			"If the paths have the notaries' network logs, as after \"fetch --all\", also check that each deletion's provers were\n" +
+			"the close group, and that no present member has withheld a part of its log.\n\n" + pruneLogPathHelp,
 		Args: cobra.MinimumNArgs(1),
 	}
 	networkPath := command.Flags().String("network", "", "the trusted network `FILE`")
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	isStrict := command.Flags().Bool("strict", false, "also fail if the network logs do not verify the group of every deletion")
 	gateway := addGatewayFlags(command)
 	command.Flags().Lookup("gateway").Usage = "`URL` of any node's gateway, to fetch the deleted records from"
 	cobra.CheckErr(command.MarkFlagRequired("network"))
@@ -77,7 +80,7 @@ func newPruneLogVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options := prunelog.VerifyOptions{Network: network}
+		options := prunelog.VerifyOptions{Network: network, IsStrict: *isStrict}
 		if command.Flags().Changed("gateway") {
 			gatewayClient, err := gateway.newClient()
 			if err != nil {
@@ -87,7 +90,7 @@ func newPruneLogVerifyCommand() *cobra.Command {
 			options.FetchRecord = gatewayClient.Get
 		}
 		report, err := prunelog.Verify(command.Context(), paths, options)
-		if err != nil && (len(report.Problems) == 0 || command.Context().Err() != nil) {
+		if err != nil && (len(report.Problems) == 0 && !errors.Is(err, prunelog.ErrUnverifiedGroups) || command.Context().Err() != nil) {
 			return err
 		}
 		if err != nil {
@@ -102,8 +105,8 @@ func newPruneLogVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "valid: deletions %d, unconfirmed %d, batches %d, files %d, chains %d, digests recomputed %d\n",
-			report.DeletionCount, report.UnconfirmedCount, report.BatchCount, report.FileCount, report.ChainCount, report.RecomputedCount)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "valid: deletions %d, unconfirmed %d, batches %d, files %d, chains %d, digests recomputed %d, groups verified %d\n",
+			report.DeletionCount, report.UnconfirmedCount, report.BatchCount, report.FileCount, report.ChainCount, report.RecomputedCount, report.VerifiedGroupCount)
 		return err
 	}
 	return command
@@ -118,7 +121,7 @@ func newPruneLogFetchCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	gateway := addGatewayFlags(command)
-	fetchesAll := command.Flags().Bool("all", false, "copy the log of every member, and of those that have left, through this gateway")
+	fetchesAll := command.Flags().Bool("all", false, "copy the log of every member, and of those that have left, and the network logs, through this gateway")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gatewayClient, err := gateway.newClient()
 		if err != nil {
@@ -176,6 +179,9 @@ func fetchAllLogs(command *cobra.Command, mirror *logaudit.Mirror, gateway *clie
 	}
 	command.PrintErrf("asked for the logs of %d members and %d leavers; %d departed members have no kept log, because they were evicted or handed over none, or their copies have expired or are lost\n",
 		census.MemberCount, census.LeaverCount, census.AbsentCount)
+	if census.NotaryCount == 0 {
+		command.PrintErrln("notice: no member has a network log, so groups and withheld logs cannot be checked; see \"fenwick network delegate\"")
+	}
 	for _, position := range census.Outdated {
 		command.PrintErrf("notice: node %s was evicted or revoked, so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)
 	}

@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 func TestAuditorFetchesEveryLogThroughOneGateway(t *testing.T) {
@@ -36,7 +39,9 @@ func TestAuditorFetchesEveryLogThroughOneGateway(t *testing.T) {
 	originals, _ := filepath.Glob(filepath.Join(cluster.directory, "*", "prune-log"))
 	copies, fetchArguments := t.TempDir(), []string{"prune-log", "fetch", "--all", "--gateway", members[0].Gateway}
 	runCommand(t, append(fetchArguments, copies)...)
-	if actual, expected := runCommand(t, append(verifyArguments, copies)...), runCommand(t, append(verifyArguments, originals...)...); actual != expected || len(members) != 7 {
+	actual, _, _ := strings.Cut(runCommand(t, append(verifyArguments, copies)...), ", groups verified")
+	expected, _, _ := strings.Cut(runCommand(t, append(verifyArguments, originals...)...), ", groups verified")
+	if actual != expected || len(members) != 7 {
 		t.Errorf("with %d members left, the copies give %q, expected 7 members and %q", len(members), actual, expected)
 	}
 
@@ -68,4 +73,37 @@ func TestAuditorFetchesEveryLogThroughOneGateway(t *testing.T) {
 			requireFailure(t, fmt.Sprintf("node %s: the log was", firstLeaver.Position), append(fetchArguments, directory)...)
 		}
 	}
+}
+
+func TestFirstAuditVerifiesGroupsAndFindsAWithheldLog(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 9, "2m")
+	records := generateRecords(4, 300)
+	writeRecords(t, cluster.listNodes()[0], records)
+	cluster.runDevnet("add")
+	members := cluster.listNodes()
+	waitForPlacement(t, listKeys(records), members)
+	fetchLogs := func() []string {
+		directory := t.TempDir()
+		waitUntil(t, func() error {
+			_, _, err := executeCommand(t, "prune-log", "fetch", "--all", "--gateway", members[len(members)-1].Gateway, directory)
+			return err
+		})
+		return []string{"prune-log", "verify", "--network", cluster.GetNetworkPath(), directory}
+	}
+	var report prunelog.Report
+	requireNoError(t, json.Unmarshal([]byte(runCommand(t, append(fetchLogs(), "--strict", "--json")...)), &report))
+	if report.DeletionCount == 0 || report.VerifiedGroupCount != report.DeletionCount {
+		t.Fatalf("%d of %d deletions are verified", report.VerifiedGroupCount, report.DeletionCount)
+	}
+
+	pruner := members[slices.IndexFunc(members, func(node devnet.Node) bool {
+		return runCommand(t, "prune-log", "show", filepath.Join(node.DataDirectory, "prune-log")) != ""
+	})]
+	ownLog := filepath.Join(pruner.DataDirectory, "prune-log")
+	requireFailure(t, "deletions are unverified", "prune-log", "verify", "--strict", "--network", cluster.GetNetworkPath(), ownLog)
+	cluster.runDevnet("kill", pruner.Name)
+	requireNoError(t, errors.Join(os.RemoveAll(ownLog), os.RemoveAll(filepath.Join(pruner.DataDirectory, "prune-totals"))))
+	cluster.runDevnet("restart", pruner.Name)
+	requireFailure(t, fmt.Sprintf("node %s has removed, shortened or forked its log", pruner.Position), fetchLogs()...)
 }

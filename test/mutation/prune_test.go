@@ -65,7 +65,7 @@ func init() {
 			{"protocol/prune/audit.go", "s.prepared.takeAudit(", "s.prepared.findAudit("},
 		}},
 		{"no recheck after the read for a proof", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/proof, group changes"), []edit{
-			{"protocol/prune/prover.go", "group, status := s.checkStanding(keys, request.Group)", "group, status := s.checkStanding(keys, request.Group)\nstatus = wire.StatusOK"},
+			{"protocol/prune/prover.go", "status := s.checkVote(standing, keys);", "status := wire.StatusOK;"},
 		}},
 	})
 }

@@ -205,7 +205,7 @@ func (l *assembledLog) considerEarlierFiles(files map[string]client.PruneLogFile
 }
 
 func (l *assembledLog) downloadCandidate(ctx context.Context, source candidate) ([]byte, error) {
-	var download limitedBuffer
+	download := limitedBuffer{maxSize: prunelog.MaxFileSize}
 	err := l.gateway.DownloadMemberPruneLogFile(ctx, source.address, source.expected.Name, &download)
 	return download.content, err
 }

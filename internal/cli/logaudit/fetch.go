@@ -88,6 +88,14 @@ func (m *Mirror) GetResult() FetchResult {
 	return m.result
 }
 
+func (m *Mirror) addResult(added FetchResult) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.result.DownloadedCount += added.DownloadedCount
+	m.result.UnchangedCount += added.UnchangedCount
+	m.result.DownloadedBytes += added.DownloadedBytes
+}
+
 // Fetch copies the log of the node at position, except the files that have not changed. It never discards an entry that it
 // has fetched before: it saves a contradicting file beside the copy, and after the other files returns ErrRewritten or ErrDiscarded.
 func (m *Mirror) Fetch(ctx context.Context, position placement.Position, remote Remote) error {
@@ -120,12 +128,10 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 		}
 		servedIDs = append(servedIDs, id)
 		if !mayBeForked[id.Chain] && matchesListing(m.earlierPaths[position][id], file) {
-			m.mutex.Lock()
-			m.result.UnchangedCount++
-			m.mutex.Unlock()
+			m.addResult(FetchResult{UnchangedCount: 1})
 			continue
 		}
-		var download limitedBuffer
+		download := limitedBuffer{maxSize: prunelog.MaxFileSize}
 		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); errors.Is(err, errSuperseded) {
 			isSuperseded[id.Chain], servedIDs = true, servedIDs[:len(servedIDs)-1]
 			continue
@@ -233,12 +239,15 @@ func saveConflict(path, conflictPath string, content []byte) error {
 	return err
 }
 
-// limitedBuffer is an io.Writer that refuses more than prunelog.MaxFileSize bytes.
-type limitedBuffer struct{ content []byte }
+// limitedBuffer is an io.Writer that refuses more than maxSize bytes.
+type limitedBuffer struct {
+	content []byte
+	maxSize int
+}
 
 func (b *limitedBuffer) Write(data []byte) (int, error) {
-	if len(b.content)+len(data) > prunelog.MaxFileSize {
-		return 0, prunelog.ErrFileTooLarge
+	if len(b.content)+len(data) > b.maxSize {
+		return 0, fmt.Errorf("the file exceeds the limit of %d bytes", b.maxSize)
 	}
 	b.content = append(b.content, data...)
 	return len(data), nil

@@ -40,6 +40,8 @@ const evictedTimeout = 10 * time.Second
 type Census struct {
 	// MemberCount is the present and the evicted members that have answered, and LeaverCount the others whose logs members keep.
 	MemberCount, LeaverCount int
+	// NotaryCount is the members that have network logs.
+	NotaryCount int
 	// AbsentCount is the departed members whose logs no member keeps: they were evicted or handed over none, or the copies have expired or are lost.
 	AbsentCount int
 	// Outdated has the evicted or revoked nodes that did not answer, and whose logs are in the mirror or are kept from an earlier leave. Their later deletions are only on their disks.
@@ -86,6 +88,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	}
 	copies, census := findCopies(members, report)
 	census.Unconfirmed = checkUnknownMembers(members, report)
+	census.NotaryCount = m.fetchNetworkLogs(ctx, gateway, members, report)
 	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
 	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {

@@ -19,6 +19,8 @@ type PruneLogListing struct {
 	Incarnation *uint64 `json:"incarnation,omitempty"`
 	// UnknownMembers, for a member's own log, has the present and recently evicted members of its table that the gateway lacks even after an exchange of tables.
 	UnknownMembers []MemberID `json:"unknown_members,omitempty"`
+	// NetworkLogs, for the own log of a notary, has its network logs, oldest first.
+	NetworkLogs []PruneLogFile `json:"network_logs,omitempty"`
 }
 
 // MemberID identifies one incarnation of a member.

@@ -129,6 +129,7 @@ func (c *cluster) verifyFinalState(ctx context.Context) error {
 	if err := errors.Join(err, c.checker.applyAction("stop", c.killNodes, members...)); err != nil {
 		return err
 	}
+	s.report.AddViolation(s.checkLoggedGroups(ctx, network, slices.Concat(members, departed)))
 	return visitNodes(slices.Concat(members, departed), runtime.NumCPU(), func(index int, current *node) error {
 		heldKeys, err := listIntactKeys(current.dataDirectory)
 		if err != nil {

@@ -31,6 +31,8 @@ type Heartbeat struct {
 	FullDigest Version
 	// MaxFeatureLevel is that of the sender's build.
 	MaxFeatureLevel identity.FeatureLevel
+	// NotaryDigest covers the notary checkpoints that the sender has.
+	NotaryDigest uint32
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -55,6 +57,8 @@ type HeartbeatReply struct {
 	IsInterleaved bool
 	// StatementDigest covers the replier's statements.
 	StatementDigest identity.StatementID
+	// NotaryCheckpoints has the replier's, if their digest differs from the sender's.
+	NotaryCheckpoints []proof.NotaryCheckpoint
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.
@@ -380,4 +384,5 @@ type ChallengeReply struct {
 	Signature identity.Signature
 	// MayGiveReceipt reports that the prover would also acknowledge a write of the keys.
 	MayGiveReceipt bool
+	Checkpoints    []proof.NotaryCheckpoint
 }

@@ -14,7 +14,7 @@ var methodNames = map[Method]string{
 	MethodRedeemInvitation: "redeem_invitation",
 	MethodPush:             "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
-	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
+	MethodRecordHead: "record_head", MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
 	MethodListLog: "list_log", MethodReadLog: "read_log", MethodKeepLog: "keep_log", MethodOfferLog: "offer_log",
 }
 

@@ -184,7 +184,7 @@ func (h *heartbeater) buildRequest(self *identity.Member, panel []*identity.Memb
 	s := h.service
 	return wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
 		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
-		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(), MaxFeatureLevel: s.features.maxLevel,
+		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(), NotaryDigest: s.notaries.ComputeDigest(), MaxFeatureLevel: s.features.maxLevel,
 	})
 }
 
@@ -231,6 +231,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 			continue // Its table and its lease say nothing about this generation.
 		}
 		s.features.NoteDigest(message.Peer, reply.StatementDigest)
+		s.notaries.MergeCheckpoints(reply.NotaryCheckpoints)
 		// Only full rounds collect enough reports of a duplicate process.
 		if !reply.DiskFailed && (!isPartial || !reply.IsInterleaved) {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })

@@ -200,6 +200,9 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	reply.TombstoneDigest, reply.IsTableEstablished = s.table.tombstones.digest, s.tableState == lifecycle.TableEstablished
 	standing, now := s.GetStanding(), s.runtime.Now()
 	reply.StatementDigest = s.features.GetSet().GetDigest()
+	if request.NotaryDigest != s.notaries.ComputeDigest() {
+		reply.NotaryCheckpoints = s.notaries.ListCheckpoints()
+	}
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
 		s.recordGrantee(request)

@@ -6,6 +6,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -42,6 +43,8 @@ type Config struct {
 	// Statements, unless nil, has the network's feature level, and MaxFeatureLevel is that of the build.
 	Statements      StatementSource
 	MaxFeatureLevel identity.FeatureLevel
+	// Notaries may be nil.
+	Notaries NotaryRelay
 	// IsDiskFailed must not wait for the disk.
 	IsDiskFailed func() bool
 	// GetStoredBytes, unless nil, returns the size of the stored records, which determines the repair delay. It must not wait for the disk.
@@ -62,6 +65,7 @@ type Service struct {
 
 	heartbeats      *heartbeater
 	features        featureGate
+	notaries        NotaryRelay
 	gossip          *gossiper
 	state           *stateStore
 	archive         *archive
@@ -118,7 +122,8 @@ func New(config Config) (*Service, error) {
 	}
 	runtime := config.Runtime
 	s := &Service{
-		runtime: runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
+		notaries: cmp.Or[NotaryRelay](config.Notaries, noNotaries{}),
+		runtime:  runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, getStoredBytes: config.GetStoredBytes, addresses: config.Addresses,
 		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(0), leases: newLeaseState(config.Network),
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
 // HandleChallenge answers wire.MethodChallenge.
@@ -21,7 +22,12 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 		return wire.StatusMalformed.NewReply()
 	}
 	keys := record.Span(request.Keys...)
-	if _, status := s.checkStanding(keys, request.Group); status != wire.StatusOK {
+	var checkpoints []proof.NotaryCheckpoint
+	if s.ListNotaryCheckpoints != nil { // They must precede the view in which the group is checked.
+		checkpoints = s.ListNotaryCheckpoints()
+	}
+	group, status := s.checkStanding(keys, request.Group)
+	if status != wire.StatusOK {
 		if !request.IsUnsurveyed {
 			s.NoteRefusedChallenge(keys)
 		}
@@ -60,32 +66,39 @@ func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challen
 	if s.Runtime.Now() >= deadline {
 		return wire.StatusBusy.NewReply()
 	}
-	group, status := s.checkStanding(keys, request.Group)
-	if status != wire.StatusOK {
+	// Another member may have entered or left the group meanwhile. The commit rule decides whether the proof still counts.
+	standing := s.Membership.GetStanding()
+	if status := s.checkVote(standing, keys); status != wire.StatusOK {
 		return status.NewReply()
 	}
-	standing := s.Membership.GetStanding()
 	challenge := proof.Challenge{Network: s.Network.Authority, Pruner: sender.Position(), Group: group, Nonce: request.Nonce, Keys: request.Keys}
-	signed := proof.Sign(challenge, standing.Self.Position(), s.Key, held, digests)
+	signed := proof.Sign(challenge, standing.Self.Position(), s.Key, held, digests, checkpoints...)
 	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{
-		Held: held, Signature: signed.Signature, MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
+		Held: held, Signature: signed.Signature, Checkpoints: checkpoints, MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
 	})
 }
 
 // checkStanding returns the group of keys if it is the group id and this node may give proofs in it.
 func (s *Service) checkStanding(keys record.Range, id placement.GroupID) (placement.Group, wire.Status) {
 	standing := s.Membership.GetStanding()
-	switch group, isSameGroup := standing.MatchGroup(keys, id); {
-	case !isSameGroup:
+	group, isSameGroup := standing.MatchGroup(keys, id)
+	if !isSameGroup {
 		return nil, wire.StatusViewMismatch
+	}
+	return group, s.checkVote(standing, keys)
+}
+
+// checkVote returns wire.StatusOK if this node is in the group of each of keys, and may give proofs there.
+func (s *Service) checkVote(standing *membership.Standing, keys record.Range) wire.Status {
+	switch {
 	case s.Store.GetFailure() != nil:
-		return nil, wire.StatusDiskFailed
+		return wire.StatusDiskFailed
 	case s.Store.CheckDeviceReads() != nil:
-		return nil, wire.StatusCannotProve
+		return wire.StatusCannotProve
 	case !standing.MayVote(s.Runtime.Now(), keys):
-		return nil, wire.StatusNotVoting
+		return wire.StatusNotVoting
 	default:
-		return group, wire.StatusOK
+		return wire.StatusOK
 	}
 }
 

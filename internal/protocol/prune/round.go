@@ -119,7 +119,7 @@ func (r *round) listProofs() (proofs []proof.Proof) {
 }
 
 func (p *prover) getProof() proof.Proof {
-	return proof.Proof{Prover: p.member.Position(), Held: p.reply.Held, Signature: p.reply.Signature}
+	return proof.Proof{Prover: p.member.Position(), Held: p.reply.Held, Signature: p.reply.Signature, Checkpoints: p.reply.Checkpoints}
 }
 
 func (r *round) isProved() bool {

@@ -65,7 +65,7 @@ type scheduler struct {
 	// While audits run, the cells are listed only for a new view and once per idleScanInterval. A listing per audit would be quadratic.
 	scannedView *membership.View
 	scannedAt   sched.Instant
-	// latestView has been the view since viewChangedAt.
+	// viewChangedAt ignores the changes within 2*takeOverDelay after it, so that they cannot postpone audits for ever.
 	latestView    *membership.View
 	viewChangedAt sched.Instant
 	// hasDeleted reports a deletion since the node last had no surplus that it could prune.
@@ -84,9 +84,10 @@ func (s *scheduler) run() {
 			apply()
 		}
 		timeout, view, now := holdScanInterval, s.service.Membership.GetStanding().View, s.service.Runtime.Now()
-		if view != s.latestView {
-			s.latestView, s.viewChangedAt = view, now
+		if view != s.latestView && now.Sub(s.viewChangedAt) >= 2*takeOverDelay {
+			s.viewChangedAt = now
 		}
+		s.latestView = view
 		if !s.isHeld() {
 			if view != s.scannedView || s.runningCount == 0 && s.service.Client.Retries.GetDelay(now) == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.scannedView, s.scannedAt = view, now

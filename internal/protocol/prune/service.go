@@ -76,6 +76,8 @@ type Config struct {
 	NoteRefusedChallenge func(record.Range)
 	// ReadRecord reads a record from the network.
 	ReadRecord func(record.Key) ([]byte, error)
+	// ListNotaryCheckpoints, unless nil, returns what a proof cites. It must not block.
+	ListNotaryCheckpoints func() []proof.NotaryCheckpoint
 	// sizeMultiplier, if set, lets a test model large records by small ones.
 	sizeMultiplier int
 }

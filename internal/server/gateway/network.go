@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -91,16 +92,20 @@ func (g *Gateway) serveMemberLogFile(w http.ResponseWriter, r *http.Request) err
 	if err != nil {
 		return err
 	}
+	offset, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("offset"), "0"), 10, 64)
+	if err != nil || offset < 0 {
+		return newError(schema.CodeBadRequest, "offset is %.32q, expected a number of bytes", r.URL.Query().Get("offset"))
+	}
 	if !g.relayBudget.TryAcquire(1) {
 		return newError(schema.CodeBusy, "%d log files are being relayed, which is the limit", maxConcurrentRelays)
 	}
 	defer g.relayBudget.Release(1)
-	chunk, err := g.network.ReadPruneLog(address, r.PathValue("name"), 0)
+	chunk, err := g.network.ReadPruneLog(address, r.PathValue("name"), offset)
 	if err != nil {
 		return err
 	}
 	writeBody(w, http.StatusOK, binaryType, nil)
-	for offset := int64(0); len(chunk) > 0 && r.Method != http.MethodHead; {
+	for len(chunk) > 0 && r.Method != http.MethodHead {
 		if _, err = w.Write(chunk); err == nil {
 			offset += int64(len(chunk))
 			chunk, err = g.network.ReadPruneLog(address, r.PathValue("name"), offset)

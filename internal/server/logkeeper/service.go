@@ -30,6 +30,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
@@ -66,6 +67,8 @@ type Config struct {
 	CapacityBytes int64
 	// CountMissingDeletions returns the number of deletions that the node's own log has lost.
 	CountMissingDeletions func() (int64, error)
+	// PrepareAudit, unless nil, runs during an auditor's listing of the node's own log, and returns its network logs.
+	PrepareAudit func() ([]api.PruneLogFile, error)
 }
 
 // Service is one node's part in serving and keeping prune logs.
@@ -171,12 +174,23 @@ func (s *Service) listFiles(log *api.KeptLog) ([]api.PruneLogFile, error) {
 	return files, err
 }
 
-// readChunk returns up to chunkBytes, and nothing at the end of the file. With an error it returns the bytes that precede it.
-func (s *Service) readChunk(chunk *wire.LogChunk) ([]byte, error) {
-	if !prunelog.IsFileName(chunk.Name) || chunk.Offset < 0 {
+// openLogFile opens a file of a prune log or, if log is nil, also one of the node's network logs.
+func (s *Service) openLogFile(log *api.KeptLog, name string) (vfs.File, error) {
+	if _, isNetworkLog := networklog.ParseFileName(name); isNetworkLog && log == nil {
+		return s.UnmonitoredFS.Open(path.Join(networklog.Directory, name))
+	}
+	if !prunelog.IsFileName(name) {
 		return nil, fs.ErrNotExist
 	}
-	file, err := s.FS.Open(path.Join(getLogDirectory(chunk.Log), chunk.Name))
+	return s.FS.Open(path.Join(getLogDirectory(log), name))
+}
+
+// readChunk returns up to chunkBytes, and nothing at the end of the file. With an error it returns the bytes that precede it.
+func (s *Service) readChunk(chunk *wire.LogChunk) ([]byte, error) {
+	if chunk.Offset < 0 {
+		return nil, fs.ErrNotExist
+	}
+	file, err := s.openLogFile(chunk.Log, chunk.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -211,6 +225,9 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 			newest := &files[len(files)-1]
 			newest.Digest, _ = s.computeDigest(nil, *newest) // An unreadable file must not hide the others.
 		}
+	}
+	if err == nil && len(request.MemberDigests) > 0 && s.PrepareAudit != nil {
+		listing.NetworkLogs, err = s.PrepareAudit()
 	}
 	if err != nil {
 		return classifyError(err).NewReply()

@@ -25,6 +25,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/statements"
 	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/server/monitor"
+	"github.com/fenwick-commons/fenwick/internal/server/notary"
 	"github.com/fenwick-commons/fenwick/internal/server/registrar"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
@@ -85,6 +86,7 @@ type Node struct {
 	replication *replication.Service
 	prune       *prune.Service
 	monitor     *monitor.Service
+	notary      *notary.Service
 	logKeeper   *logkeeper.Service
 	registrar   *registrar.Service
 	departed    sched.Signal
@@ -112,10 +114,11 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if n.statements, err = n.openStatements(fs); err != nil {
 		return nil, fmt.Errorf("load the authority's statements: %w", err)
 	}
+	notaryCache := &notary.Cache{}
 	n.membership, err = membership.New(membership.Config{
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap, ShouldRejoin: config.ShouldRejoin,
-		Statements: n.statements, MaxFeatureLevel: identity.MaxFeatureLevel,
+		Statements: n.statements, Notaries: notaryCache, MaxFeatureLevel: identity.MaxFeatureLevel,
 		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
 		GetStoredBytes: func() int64 { return n.store.GetStats().RecordBytes },
 	})
@@ -159,16 +162,17 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
 		Store: n.store, Account: n.account, Log: n.log, Governor: governor, Guard: guard, NoteRefusedChallenge: n.replication.NoteRefusedChallenge, Options: config.Tuning.Prune,
-		ReadRecord: n.replication.ReadForCheck,
+		ReadRecord: n.replication.ReadForCheck, ListNotaryCheckpoints: notaryCache.ListCheckpoints,
 	})
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
-	n.addOperatorServices(fs)
+	n.addOperatorServices(fs, notaryCache)
 	n.registrar = n.newRegistrar(fs)
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
 	n.replication.Start()
 	checkpoints.Start(n.replication.HasUnfetchableKey)
 	n.prune.Start()
+	n.notary.Start()
 	if n.membership.HasLeft() { // The previous process may have stopped before it announced that.
 		runtime.Go(func() {
 			n.membership.TryAnnounceSelf()

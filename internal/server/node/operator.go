@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -13,25 +14,32 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/server/monitor"
+	"github.com/fenwick-commons/fenwick/internal/server/notary"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 var _ api.Network = (*Node)(nil)
 
 // addOperatorServices adds the parts that serve operators and auditors.
-func (n *Node) addOperatorServices(fs *diskhealth.Monitor) {
+func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.Cache) {
 	n.monitor = monitor.New(monitor.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
 		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange,
 	}, n.log, n.isStoreEmpty())
 	retention := cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention)
 	n.log.SetRetention(retention)
+	n.notary = notary.New(notary.Config{
+		Runtime: n.runtime, FS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network,
+		Key: n.config.Key, Membership: n.membership, PruneLog: n.log, Retention: retention, CapacityBytes: n.config.CapacityBytes,
+		GetStatements: n.statements.GetSet, StatementsChanged: n.statements.Subscribe(),
+	}, notaryCache)
 	n.logKeeper = logkeeper.Start(logkeeper.Config{
 		Runtime: n.runtime, FS: fs, UnmonitoredFS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger,
 		GetView:    func() *membership.View { return n.membership.GetStanding().View },
 		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
 		Authority: n.config.Network.Authority, FetchRecords: n.membership.FetchRecords, GetRecordAge: n.membership.GetRecordAge,
 		Retention: retention, CapacityBytes: n.config.CapacityBytes,
+		PrepareAudit: n.notary.PrepareAudit,
 		CountMissingDeletions: func() (int64, error) {
 			_, err := n.log.CountLostDeletions()
 			return n.monitor.GetMissingDeletionCount(), err
@@ -102,6 +110,8 @@ func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.
 		return n.monitor.HandleProbe()
 	case wire.MethodSurvey:
 		return wire.Handle(request, n.monitor.HandleSurvey)
+	case wire.MethodRecordHead:
+		return wire.Handle(request, func(head *proof.LogHead) transport.Message { return n.notary.Recorder.HandleHead(sender, head) })
 	case wire.MethodListLog:
 		return wire.Handle(request, n.logKeeper.HandleList)
 	case wire.MethodReadLog:

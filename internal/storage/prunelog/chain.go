@@ -14,7 +14,8 @@ type fileEnd struct {
 }
 
 // checkChain checks the numbers, hashes and signatures of the entries of file, and its link to the previous file.
-func (v *verification) checkChain(file *parsedFile) {
+// It returns the hashes.
+func (v *verification) checkChain(file *parsedFile) (hashes []entryHash) {
 	v.checkFileLink(file)
 	var previousHash entryHash
 	for index := range file.entries {
@@ -33,7 +34,7 @@ func (v *verification) checkChain(file *parsedFile) {
 			}
 			return nil
 		})
-		previousHash = hash
+		previousHash, hashes = hash, append(hashes, hash)
 	}
 	last := file.getLastEntry()
 	v.previous = &fileEnd{
@@ -42,8 +43,9 @@ func (v *verification) checkChain(file *parsedFile) {
 		unsealed: file.newProblem(last, "the file has a successor but does not end with a seal: it was truncated or extended"),
 	}
 	if file.validSize < file.size {
-		v.addNotice(NoticeTornTail, file, last.number+1, file.size-file.validSize)
+		v.addNotice(NoticeTornTail, file.name, last.number+1, file.size-file.validSize)
 	}
+	return hashes
 }
 
 func (v *verification) checkFileLink(file *parsedFile) {
@@ -51,6 +53,7 @@ func (v *verification) checkFileLink(file *parsedFile) {
 	report := func(format string, arguments ...any) { v.problems.add(file.newProblem(first, format, arguments...)) }
 	switch {
 	case previous == nil || previous.header.id.Chain != id.Chain || previous.header.pruner != file.header.pruner:
+		v.checkGroups()
 		v.report.ChainCount++
 		position := file.header.pruner.Position
 		if other, exists := v.chainStarts[position]; exists {
@@ -58,7 +61,7 @@ func (v *verification) checkFileLink(file *parsedFile) {
 		}
 		v.chainStarts[position] = file.name
 		if id.Index > 0 {
-			v.addNotice(NoticeEarlierFiles, file, 0, int(id.Index))
+			v.addNotice(NoticeEarlierFiles, file.name, 0, int(id.Index))
 		} else if first.previousHash != (entryHash{}) || file.header.deletionCount != 0 {
 			report("file 0 of a chain has previous hash %x and %d earlier deletions, expected zero", first.previousHash, file.header.deletionCount)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
@@ -29,6 +30,7 @@ type Log struct {
 	openUptime  time.Duration
 	openInstant sched.Instant
 
+	headChanged   sched.Signal
 	deletionCount atomic.Int64
 	lostCount     atomic.Int64
 	retention     atomic.Int64 // a time.Duration, or zero for DefaultRetention
@@ -48,6 +50,7 @@ type Log struct {
 	readFailure     error // set while the newest file is unreadable
 	isRecovered     bool
 	recoveredCount  int64
+	head            proof.LogHead
 }
 
 // tail is the end of the chain.
@@ -82,7 +85,7 @@ type appendRequest struct {
 func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, network identity.PublicKey, key identity.PrivateKey, certificate identity.Certificate) (*Log, error) {
 	log := &Log{
 		runtime: runtime, fs: fs, account: account, network: network, key: key, certificate: certificate,
-		openInstant:   runtime.Now(),
+		openInstant: runtime.Now(), headChanged: runtime.NewSignal(),
 		admissionLock: sched.NewMutex(runtime), drained: runtime.NewSignal(), writeLock: sched.NewMutex(runtime),
 	}
 	if err := log.tryRecovery(); err != nil {
@@ -167,6 +170,9 @@ func (l *Log) commitRequests(requests []*appendRequest) error {
 	}
 	l.tail.nextNumber, l.tail.hash = item.number, item.previousHash
 	l.deletionCount.Add(int64(deletionCount))
+	if deletionCount > 0 {
+		l.publishHead()
+	}
 	return nil
 }
 

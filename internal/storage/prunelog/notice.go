@@ -19,6 +19,8 @@ const (
 	NoticeNearerPruner  NoticeKind = "nearer_pruner"
 	NoticeRevokedProver NoticeKind = "revoked_prover"
 	NoticeLateDecision  NoticeKind = "late_decision"
+	NoticeLostLog       NoticeKind = "lost_log"
+	NoticeRevokedNotary NoticeKind = "revoked_notary"
 )
 
 var noticeDescriptions = map[NoticeKind]string{
@@ -27,6 +29,8 @@ var noticeDescriptions = map[NoticeKind]string{
 	NoticeNearerPruner:  "deletions have a pruner nearer to the key than a group member, which is correct only if it was leaving or joining",
 	NoticeRevokedProver: "deletions are in batches with a prover that the network file now lists as revoked",
 	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime",
+	NoticeLostLog:       "deletions that departed members reported to a notary are in none of the given logs",
+	NoticeRevokedNotary: "network logs were ignored, because the network file revokes their notary",
 }
 
 // Notice counts the occurrences of one NoticeKind, and locates the first.
@@ -42,17 +46,17 @@ func (n Notice) String() string {
 	return fmt.Sprintf("%d %s (first in %s, entry %d)", n.Count, noticeDescriptions[n.Kind], n.File, n.Entry)
 }
 
-func (v *verification) addNotice(kind NoticeKind, file *parsedFile, number uint32, count int) {
+func (v *verification) addNotice(kind NoticeKind, file string, number uint32, count int) {
 	if index := slices.IndexFunc(v.report.Notices, func(notice Notice) bool { return notice.Kind == kind }); index >= 0 {
 		v.report.Notices[index].Count += int64(count)
 	} else if count > 0 {
-		v.report.Notices = append(v.report.Notices, Notice{Kind: kind, Count: int64(count), File: file.name, Entry: number})
+		v.report.Notices = append(v.report.Notices, Notice{Kind: kind, Count: int64(count), File: file, Entry: number})
 	}
 }
 
 // noteIrregularities adds the notices for the deleted keys of current. parties are its group and its pruner, with their rings.
 func (v *verification) noteIrregularities(current *batch, parties []identity.Certificate) {
-	file, number, intent, deleted := current.file, current.entry.number, current.intent, current.findDeleted()
+	file, number, intent, deleted := current.file.name, current.entry.number, current.intent, current.findDeleted()
 	v.addNotice(NoticeNearerPruner, file, number, current.countNearerDeletions(parties))
 	if slices.ContainsFunc(intent.Proofs, func(item proof.Proof) bool { return v.revokedPositions[item.Prover] }) {
 		v.addNotice(NoticeRevokedProver, file, number, deleted.Count())

@@ -101,10 +101,11 @@ func parseFile(name string, content []byte) (*parsedFile, error) {
 
 // batch is an intent with its outcome, if it has one.
 type batch struct {
-	file    *parsedFile
-	entry   *entry
-	intent  *Intent
-	outcome *outcome
+	file         *parsedFile
+	entry        *entry
+	intent       *Intent
+	outcome      *outcome
+	outcomeEntry *entry
 	// assigned has the parties whose ring assignments the intent states.
 	assigned []identity.Certificate
 }
@@ -124,7 +125,7 @@ func (f *parsedFile) decodeBatches() (batches []*batch, problems []Problem) {
 				batches, unconfirmed[item.number] = append(batches, decoded), decoded
 			}
 		case kindOutcome:
-			err = f.attachOutcome(unconfirmed, item.body)
+			err = f.attachOutcome(unconfirmed, item)
 		case kindSeal:
 			if len(item.body) != 0 || index != len(f.entries)-1 {
 				err = fmt.Errorf("seal has a body of %d bytes and %d entries after it, expected none", len(item.body), len(f.entries)-1-index)
@@ -139,8 +140,8 @@ func (f *parsedFile) decodeBatches() (batches []*batch, problems []Problem) {
 	return batches, problems
 }
 
-func (f *parsedFile) attachOutcome(unconfirmed map[uint32]*batch, body []byte) error {
-	decoded, err := decodeOutcome(body, f.header.version)
+func (f *parsedFile) attachOutcome(unconfirmed map[uint32]*batch, item *entry) error {
+	decoded, err := decodeOutcome(item.body, f.header.version)
 	if err != nil {
 		return err
 	}
@@ -152,7 +153,7 @@ func (f *parsedFile) attachOutcome(unconfirmed map[uint32]*batch, body []byte) e
 	if target == nil {
 		return nil
 	}
-	target.outcome = &decoded
+	target.outcome, target.outcomeEntry = &decoded, item
 	if err := decoded.checkAgainst(target.intent, f.header.pruner.Position); err != nil {
 		return fmt.Errorf("outcome of entry %d: %w", decoded.intentNumber, err)
 	}

@@ -109,6 +109,7 @@ func (l *Log) resumeFile(file *parsedFile, content []byte) error {
 			return err
 		}
 	}
+	l.publishHead()
 	if file.isSealed() {
 		return l.closeSealedFile()
 	}

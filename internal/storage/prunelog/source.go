@@ -13,10 +13,10 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
-// ErrFileTooLarge reports a file of more than MaxFileSize bytes.
-var ErrFileTooLarge = fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileSize)
+var errFileTooLarge = fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileSize)
 
 // source is a log file on the operating system's filesystem or on a vfs.FS.
 type source struct {
@@ -45,8 +45,12 @@ func newOSSource(name string) source {
 }
 
 func newFSSource(filesystem vfs.FS, id FileID) source {
-	return source{name: id.formatPath(), open: func() (readerAtCloser, int64, error) {
-		file, err := filesystem.Open(id.formatPath())
+	return newFSSourceAt(filesystem, id.formatPath())
+}
+
+func newFSSourceAt(filesystem vfs.FS, name string) source {
+	return source{name: name, open: func() (readerAtCloser, int64, error) {
+		file, err := filesystem.Open(name)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -57,6 +61,8 @@ func newFSSource(filesystem vfs.FS, id FileID) source {
 		return file, info.Size, nil
 	}}
 }
+
+func (s source) isNetworkLog() bool { return strings.HasSuffix(s.name, networklog.Extension) }
 
 // readPrefix returns at most limit bytes from the start of the file.
 func (s source) readPrefix(limit int) ([]byte, error) {
@@ -82,7 +88,7 @@ func (s source) readHeader() (entry, header, error) {
 
 func (s source) parseContent(content []byte) (*parsedFile, error) {
 	if len(content) > MaxFileSize {
-		return nil, ErrFileTooLarge
+		return nil, errFileTooLarge
 	}
 	return parseFile(s.name, content)
 }
@@ -119,7 +125,7 @@ func findFSSources(filesystem vfs.FS) ([]source, error) {
 	return sources, err
 }
 
-// findOSSources expands paths, each of which is a log file or a directory of *.log files.
+// findOSSources expands paths, each of which is a log file or a directory of *.log and *.netlog files.
 func findOSSources(paths []string) ([]source, error) {
 	var sources []source
 	for _, path := range paths {
@@ -137,13 +143,13 @@ func findOSSources(paths []string) ([]source, error) {
 		}
 		previousCount := len(sources)
 		children = slices.DeleteFunc(children, func(child fs.DirEntry) bool {
-			return strings.HasPrefix(child.Name(), ".") || strings.HasSuffix(child.Name(), ".log.tmp")
+			return strings.HasPrefix(child.Name(), ".") || strings.HasSuffix(child.Name(), "log.tmp")
 		})
 		for _, child := range children {
 			if child.Name() == Directory {
 				return nil, fmt.Errorf("%s is a data directory: its log is in %s", path, filepath.Join(path, Directory))
 			}
-			if strings.HasSuffix(child.Name(), ".log") {
+			if strings.HasSuffix(child.Name(), ".log") || strings.HasSuffix(child.Name(), networklog.Extension) {
 				sources = append(sources, newOSSource(filepath.Join(path, child.Name())))
 			}
 		}
@@ -155,7 +161,7 @@ func findOSSources(paths []string) ([]source, error) {
 	return sources, nil
 }
 
-// walkFiles parses sources one at a time in the order of their chains. Of several copies of a file it visits the longest, and passes the others along.
+// walkFiles parses the prune logs among sources one at a time in the order of their chains. Of several copies of a file it visits the longest, and passes the others along.
 // It reports each file that is unreadable or that contradicts another copy, and stops when visit returns false.
 func walkFiles(sources []source, report func(Problem), visit func(longest *parsedFile, others []*parsedFile) bool) {
 	// A chain belongs to its pruner, so that a node cannot invalidate another's log by copying its chain ID.
@@ -166,6 +172,9 @@ func walkFiles(sources []source, report func(Problem), visit func(longest *parse
 	copies := map[ownedID][]source{}
 	var ids []ownedID
 	for _, current := range sources {
+		if current.isNetworkLog() {
+			continue
+		}
 		_, decoded, err := current.readHeader()
 		if err != nil {
 			report(Problem{File: current.name, Reason: err.Error()})

@@ -2,7 +2,10 @@ package prunelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"path"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -14,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
 // fetchConcurrency is the number of concurrent calls of VerifyOptions.FetchRecord.
@@ -23,6 +27,8 @@ const fetchConcurrency = 32
 type VerifyOptions struct {
 	// Network is the trusted network file.
 	Network *identity.Network
+	// IsStrict makes a confirmed deletion with an unverified group an error.
+	IsStrict bool
 	// FetchRecord, if it is not nil, returns the bytes of a deleted record, from which its digest is recomputed.
 	// It is called concurrently.
 	FetchRecord func(ctx context.Context, key record.Key) ([]byte, error)
@@ -37,6 +43,14 @@ type Report struct {
 	// DeletionCount is the confirmed deletions, and UnconfirmedCount the proved keys of intents without an outcome.
 	DeletionCount    int64 `json:"deletion_count"`
 	UnconfirmedCount int64 `json:"unconfirmed_count"`
+	// VerifiedGroupCount, UnverifiedGroupCount and ContradictedGroupCount divide DeletionCount by what the network logs show.
+	VerifiedGroupCount     int64 `json:"verified_group_count"`
+	UnverifiedGroupCount   int64 `json:"unverified_group_count"`
+	ContradictedGroupCount int64 `json:"contradicted_group_count"`
+	NetworkLogCount        int   `json:"network_log_count"`
+	// LostDeletionCount is the sum over LostLogs.
+	LostDeletionCount int64     `json:"lost_deletion_count"`
+	LostLogs          []LostLog `json:"lost_logs,omitempty"`
 	// RecomputedCount is the digests that matched the bytes from FetchRecord.
 	RecomputedCount int64 `json:"recomputed_count"`
 	// Problems has the violations. Verification stops after 100.
@@ -45,11 +59,21 @@ type Report struct {
 	Notices []Notice `json:"notices"`
 }
 
-// verification is the state of one call of Verify. Only problems and recomputedCount are shared with the workers.
+// LostLog counts the deletions that a departed member has reported to a notary, and that the given files lack.
+type LostLog struct {
+	Pruner        placement.Position `json:"pruner"`
+	DeletionCount int64              `json:"deletion_count"`
+}
+
+// ErrUnverifiedGroups is the error of a strict verification of logs that are otherwise valid.
+var ErrUnverifiedGroups = errors.New("the network logs do not verify every group")
+
+// verification is the state of one call of Verify. Only problems and the atomic counts are shared with the workers.
 type verification struct {
 	ctx     context.Context
 	options VerifyOptions
 	report  Report
+	notarization
 	// previous is the end of the file that was visited last.
 	previous         *fileEnd
 	certificates     map[identity.Certificate]error
@@ -87,6 +111,28 @@ func VerifyFS(ctx context.Context, filesystem vfs.FS, options VerifyOptions) (Re
 	return verifySources(ctx, sources, options)
 }
 
+// VerifyNetworkFS is Verify for the prune logs and the network logs in the data directories filesystems.
+func VerifyNetworkFS(ctx context.Context, filesystems []vfs.FS, options VerifyOptions) (Report, error) {
+	var sources []source
+	for _, filesystem := range filesystems {
+		pruneLogs, err := findFSSources(filesystem)
+		if err != nil {
+			return Report{}, err
+		}
+		sources = append(sources, pruneLogs...)
+		names, err := filesystem.List(networklog.Directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return Report{}, err
+		}
+		for _, name := range names {
+			if found := newFSSourceAt(filesystem, path.Join(networklog.Directory, name)); found.isNetworkLog() {
+				sources = append(sources, found)
+			}
+		}
+	}
+	return verifySources(ctx, sources, options)
+}
+
 func verifySources(ctx context.Context, sources []source, options VerifyOptions) (Report, error) {
 	v := &verification{
 		ctx: ctx, options: options, report: Report{Notices: []Notice{}},
@@ -100,16 +146,27 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 	}
 	v.signatureWorkers.SetLimit(runtime.GOMAXPROCS(0))
 	v.fetchWorkers.SetLimit(fetchConcurrency)
+	v.loadNetworkLogs(sources)
 	walkFiles(sources, v.problems.add, func(file *parsedFile, _ []*parsedFile) bool {
 		v.checkFile(file)
 		return !v.isStopped()
 	})
+	v.checkGroups()
 	// The workers report through v.problems and return no error.
 	_, _ = v.signatureWorkers.Wait(), v.fetchWorkers.Wait()
+	if !v.isStopped() {
+		v.checkHeads()
+	}
+	v.report.VerifiedGroupCount, v.report.ContradictedGroupCount = v.verifiedCount.Load(), v.contradictedCount.Load()
+	v.report.UnverifiedGroupCount = v.report.DeletionCount - v.report.VerifiedGroupCount - v.report.ContradictedGroupCount
 	v.report.RecomputedCount = v.recomputedCount.Load()
 	v.report.Problems = append([]Problem{}, v.problems.sort()...)
 	if err := ctx.Err(); err != nil {
 		return v.report, err
+	}
+	if count := v.report.UnverifiedGroupCount; options.IsStrict && count > 0 && len(v.report.Problems) == 0 {
+		return v.report, fmt.Errorf("%w: %d of %d deletions are unverified, with %d network logs",
+			ErrUnverifiedGroups, count, v.report.DeletionCount, v.report.NetworkLogCount)
 	}
 	return v.report, v.problems.join()
 }
@@ -152,11 +209,12 @@ func (v *verification) checkFile(file *parsedFile) {
 	if err := v.checkCertificate(file.header.pruner); err != nil {
 		v.problems.add(file.newProblem(&file.entries[0], "pruner: %v", err))
 	}
-	v.checkChain(file)
+	hashes := v.checkChain(file)
 	batches, malformed := file.decodeBatches()
 	for _, problem := range malformed {
 		v.problems.add(problem)
 	}
+	v.compareWithNetworkLogs(file, hashes, batches)
 	stated := map[identity.Certificate]identity.Certificate{}
 	for _, current := range batches {
 		v.checkBatch(current)

@@ -112,7 +112,7 @@ func (h *harness) inspectCluster(ctx context.Context, settlement Settlement) err
 	final := &injection{harness: h, spec: FaultSpec{Kind: "final-restart"}, nodes: members}
 	if err := final.applyFault(EffectStopped,
 		func() error { return h.killNodes(ctx, nodes) },
-		func() error { return h.recordDisks(ctx, nodes, true) },
+		func() error { return errors.Join(h.recordDisks(ctx, nodes, true), h.checkLoggedGroups(ctx, nodes)) },
 		func() error { return final.startNodes(ctx) },
 	); err != nil {
 		h.recordIncident(ctx, err)

@@ -91,6 +91,9 @@ func (s *simulation) inspectLog(m *member, durable vfs.FS) {
 			intents = append(intents, &loggedIntent{nonce: deletion.Nonce, group: deletion.Group, provers: deletion.Provers, syncedAt: s.scheduler.Now()})
 			m.disk.intents[deletion.Key] = intents
 		}
+		if deletion.Confirmed && !slices.Contains(m.confirmedNonces, deletion.Nonce) {
+			m.confirmedNonces = append(m.confirmedNonces, deletion.Nonce)
+		}
 		if deletion.GroupAtDecision != nil {
 			intents[index].group = deletion.GroupAtDecision
 		}

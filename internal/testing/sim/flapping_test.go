@@ -35,10 +35,11 @@ func (f *guardFixture) leaveBesideFlapper(period time.Duration) error {
 }
 
 // See journal/bugs/flapping-member-stops-pruning.md.
-func TestKnownBugFlappingMemberStopsPruning(t *testing.T) {
-	runKnownBug(t, "flapping-member-stops-pruning", guardMemberCount, func(f *guardFixture) error {
-		symptom, leaver := f.leaveBesideFlapper(30*time.Millisecond), f.nearest[0]
-		f.require(f.waitUntil(time.Minute, time.Second, func() bool { return leaver.isRetired }), "%v has not left a minute after the last change", leaver)
-		return symptom
-	})
+func TestFlappingMemberDoesNotStopPruning(t *testing.T) {
+	for _, period := range []time.Duration{7 * time.Millisecond, 30 * time.Millisecond} {
+		runGuardTest(t, period.String(), guardMemberCount, func(f *guardFixture) {
+			err := f.leaveBesideFlapper(period)
+			f.require(err == nil, "%v", err)
+		})
+	}
 }

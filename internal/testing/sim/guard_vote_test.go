@@ -96,7 +96,11 @@ func TestVoteIsCheckedAfterDiskAccess(t *testing.T) {
 			isExpected bool
 		}{
 			{"no change", func(f *guardFixture, _ *member) { f.sleep(10 * time.Millisecond) }, true},
-			{"group changes", func(f *guardFixture, voter *member) { f.announceState(f.nearest[1], identity.StateDeparted, voter) }, false},
+			{"group changes", func(f *guardFixture, voter *member) { f.announceState(f.nearest[1], identity.StateDeparted, voter) }, kind.name == proofVote.name},
+			{"voter leaves the group", func(f *guardFixture, voter *member) {
+				f.askToLeave([]*member{voter})
+				f.sleep(50 * time.Millisecond)
+			}, false},
 			{"lease expires", func(f *guardFixture, voter *member) { f.expireLease(voter) }, false},
 		} {
 			runGuardTest(t, kind.name+", "+testCase.name, guardMemberCount, func(f *guardFixture) {

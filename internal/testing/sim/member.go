@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
@@ -20,6 +21,9 @@ const defaultCapacityBytes = 16 << 20
 
 // member is an admitted identity and its machine.
 type member struct {
+	// confirmedNonces identifies the confirmed batches that any disk of the member has had.
+	confirmedNonces []proof.Nonce
+
 	index         int
 	key           identity.PrivateKey
 	certificate   identity.Certificate

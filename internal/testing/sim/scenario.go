@@ -67,6 +67,9 @@ func (s *simulation) runScenario() {
 	for _, m := range s.drawAdjacent(s.members, 3) {
 		s.checkLog(m)
 	}
+	report := s.checkAccusations()
+	s.counts["verified groups"] += int(report.VerifiedGroupCount)
+	s.counts["unverified groups"] += int(report.UnverifiedGroupCount)
 }
 
 // drawSettings draws the authority, the hour, the links and the tuning.
@@ -148,6 +151,7 @@ func (s *simulation) runQuietRound(writeCount int) {
 func (s *simulation) runFaultRound() {
 	current := s.startRound()
 	s.operator.Go(func() { s.runClients(current) })
+	s.scheduleAccusationChecks(current)
 	selected := s.drawFaults()
 	tasks := sched.NewTaskGroup(s.operator, len(selected))
 	spread := drawOne(s, 100*time.Millisecond, time.Second, s.networkFile.DepartureTimeout())

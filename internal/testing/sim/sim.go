@@ -38,6 +38,7 @@ const (
 	CheckExclusion      Check = "exclusion"
 	CheckLoggedFirst    Check = "logged-first"
 	CheckLogValid       Check = "log-valid"
+	CheckNoAccusation   Check = "no-accusation"
 	CheckConvergence    Check = "convergence"
 	CheckCatchUp        Check = "catch-up"
 	CheckStart          Check = "start"

@@ -258,6 +258,7 @@ paths:
                   missing_count: {type: integer, description: Deletions that the member has counted and its log lacks.}
                   expected_files: {type: array, description: The files that the pruner of a kept log had when it left., items: *logFile}
                   incarnation: {type: integer, format: int64, description: The incarnation in which the pruner of a kept log left.}
+                  network_logs: {type: array, description: The network logs of a notary., items: *logFile}
                   unknown_members: {type: array, description: Present and recently evicted members that this member has and the gateway lacks., items: {type: object, properties: {position: *hex, incarnation: *count, evicted: {type: boolean}}}}
         default: *error
   /v1/prune-log/{name}:
@@ -286,8 +287,8 @@ paths:
   /v1/members/{position}/prune-log/{name}:
     get:
       operationId: getMemberPruneLogFile
-      summary: Read one file of such a log
-      parameters: [*position, *pruner, *sender, *keptLogID, {name: name, in: path, required: true, schema: {type: string}}]
+      summary: Read one file of such a log, or a notary's network log
+      parameters: [*position, *pruner, *sender, *keptLogID, {name: name, in: path, required: true, schema: {type: string}}, {name: offset, in: query, schema: *count}]
       responses:
         "200": {description: The file., content: *binary}
         default: *error

@@ -1,0 +1,80 @@
+package notary
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
+)
+
+var loggedStates = map[identity.State]networklog.State{
+	identity.StateJoining: networklog.StateJoining,
+	identity.StateActive:  networklog.StateActive,
+	identity.StateLeaving: networklog.StateLeaving,
+}
+
+// openLog decides what the current network log gets, and when. It performs no I/O.
+type openLog struct {
+	encoder       *networklog.Encoder
+	size, maxSize int64
+	// observedAt is the last time at which the notary read its member table with a lease.
+	startedAt, observedAt, rotateAt sched.Instant
+	// checkpointTime is the time of the last checkpoint, and changeTime that of the last one with other entries.
+	checkpointTime, changeTime time.Duration
+	// members has the present members as last recorded, in ascending order of position.
+	members []*identity.Member
+}
+
+// canContinue reports whether the log may get a checkpoint at now. After a longer interruption than tolerance,
+// it would date old changes as recent.
+func (l *openLog) canContinue(now sched.Instant, tolerance time.Duration) bool {
+	return now.Sub(l.observedAt) <= tolerance && now < l.rotateAt && l.size < l.maxSize
+}
+
+// recordMembers adds an entry for each member of table, which is ascending and which it modifies, that has changed.
+func (l *openLog) recordMembers(table []*identity.Member) {
+	recorded := l.members
+	l.members = slices.DeleteFunc(table, func(member *identity.Member) bool { return !member.IsPresent() })
+	for _, member := range l.members {
+		for len(recorded) > 0 && recorded[0].Position().Compare(member.Position()) < 0 {
+			l.encoder.AddMember(recorded[0].Certificate, networklog.StateAbsent)
+			recorded = recorded[1:]
+		}
+		var previous *identity.Member
+		if len(recorded) > 0 && recorded[0].Position() == member.Position() {
+			previous, recorded = recorded[0], recorded[1:]
+		}
+		if previous == nil || hasChangedState(previous, member) {
+			l.encoder.AddMember(member.Certificate, loggedStates[member.State])
+		}
+	}
+	for _, member := range recorded {
+		l.encoder.AddMember(member.Certificate, networklog.StateAbsent)
+	}
+}
+
+// hasChangedState reports whether the member has left the state of previous, even if next has it again.
+// The steps of a join are no such change.
+func hasChangedState(previous, next *identity.Member) bool {
+	return previous.State != next.State || previous.Incarnation != next.Incarnation ||
+		next.State != identity.StateJoining && previous.GetStateSequence() != next.GetStateSequence()
+}
+
+// signIfDue signs a checkpoint after any change, and one more once that change is older than tolerance. That one shows
+// that nothing has followed, and a prover that cites it must know of the change. An idle network gets no further one.
+func (l *openLog) signIfDue(now sched.Instant, tolerance time.Duration) (_ networklog.Update, isDue bool) {
+	l.observedAt = now
+	logTime, settledTime := now.Sub(l.startedAt), l.changeTime+tolerance
+	if l.size > 0 {
+		logTime = max(logTime, l.checkpointTime+1)
+	}
+	if l.encoder.HasChanges() {
+		l.changeTime = logTime
+	} else if l.checkpointTime >= settledTime || logTime < settledTime {
+		return networklog.Update{}, false
+	}
+	l.checkpointTime = logTime
+	return l.encoder.SignCheckpoint(logTime), true
+}

@@ -1,0 +1,169 @@
+package notary
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
+)
+
+const (
+	// rotationAge has a jitter, so that a deletion at the end of one notary's log is within the log of another.
+	rotationAge = 24 * time.Hour
+	// The logs take at most 1/capacityDivisor of the node's capacity.
+	capacityDivisor = 20
+	// maxAuditInterval caps the time between two checkpoints that auditors ask for.
+	maxAuditInterval = 2 * time.Second
+)
+
+// Recorder keeps the network log while the node is a notary and has a lease.
+type Recorder struct {
+	config *Config
+	cache  *Cache
+	store  networklog.Store
+
+	writeLock sched.Mutex // protects the three fields below and the changes of store; it is taken before mutex
+	// current is nil until the first checkpoint, and after a failed write.
+	current       *openLog
+	lastStartedAt int64
+	hasWarned     bool
+
+	mutex sync.Mutex // protects the fields below
+	heads map[placement.Position]receivedHead
+	// receipt names the last checkpoint that lacks heads.
+	receipt wire.HeadReceipt
+}
+
+type receivedHead struct {
+	sender *identity.Member
+	head   proof.LogHead
+}
+
+func newRecorder(config *Config, cache *Cache) *Recorder {
+	return &Recorder{
+		config: config, cache: cache, writeLock: sched.NewMutex(config.Runtime), heads: map[placement.Position]receivedHead{},
+		store: networklog.Store{FS: config.FS, Account: config.Account, Notary: config.Key.Public()},
+	}
+}
+
+func (r *Recorder) isNotary() bool {
+	return slices.Contains(networklog.ListNotaries(r.config.Network, r.config.GetStatements()), r.store.Notary)
+}
+
+func (r *Recorder) getInterval() time.Duration { return r.config.Network.DepartureTimeout() / 4 }
+
+func (r *Recorder) run() {
+	for !r.isNotary() {
+		r.config.StatementsChanged.Wait(sched.Forever)
+	}
+	changed := r.config.Membership.Subscribe()
+	for r.isNotary() {
+		r.writeLock.Lock()
+		hasLease := r.updateLog()
+		r.writeLock.Unlock()
+		if hasLease {
+			sched.Sleep(r.config.Runtime, r.getInterval())
+		} else {
+			changed.Wait(r.getInterval())
+		}
+	}
+}
+
+// HandleHead answers wire.MethodRecordHead. It never waits for the disk.
+func (r *Recorder) HandleHead(sender *identity.Member, head *proof.LogHead) transport.Message {
+	if !r.isNotary() || !head.IsValid() {
+		return wire.StatusRefused.NewReply()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if head.DeletionCount >= r.heads[sender.Position()].head.DeletionCount { // Requests can overtake each other.
+		r.heads[sender.Position()] = receivedHead{sender, *head}
+	}
+	return wire.Encode(wire.StatusOK, &r.receipt)
+}
+
+// listLogs returns the node's logs, each with the size of its durable checkpoints.
+func (r *Recorder) listLogs() ([]api.PruneLogFile, error) {
+	r.writeLock.Lock()
+	defer r.writeLock.Unlock()
+	if r.isNotary() {
+		if r.current != nil { // The delay bounds the growth that a member can cause.
+			nextAt := r.current.startedAt.Add(r.current.checkpointTime + min(r.getInterval()/8, maxAuditInterval))
+			sched.Sleep(r.config.Runtime, max(0, nextAt.Sub(r.config.Runtime.Now())))
+		}
+		r.updateLog()
+	}
+	return r.store.ListFiles()
+}
+
+// updateLog writes a checkpoint if the node has a lease and one is due. The caller holds writeLock.
+func (r *Recorder) updateLog() (hasLease bool) {
+	now, tolerance := r.config.Runtime.Now(), r.config.Network.DepartureTimeout()
+	if !r.config.Membership.GetStanding().HasLease(now) {
+		return false
+	}
+	if r.current == nil || !r.current.canContinue(now, tolerance) {
+		r.startLog(now)
+	}
+	r.current.recordMembers(r.config.Membership.ListMembers())
+	update, isDue := r.signUpdate(now, tolerance)
+	if !isDue {
+		return true
+	}
+	if err := r.store.Append(update, r.current.size); err != nil {
+		if !r.hasWarned {
+			r.config.Logger.Warn("cannot write the network log, so this notary attests nothing until it can", "error", err)
+		}
+		r.current, r.hasWarned = nil, true
+		return true
+	}
+	r.current.size += int64(len(update.Content))
+	r.hasWarned = false
+	r.cache.MergeCheckpoints([]proof.NotaryCheckpoint{update.Checkpoint})
+	return true
+}
+
+// signUpdate adds the received heads to the current log, and signs a checkpoint if one is due.
+func (r *Recorder) signUpdate(now sched.Instant, tolerance time.Duration) (networklog.Update, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, position := range slices.SortedFunc(maps.Keys(r.heads), placement.Position.Compare) {
+		r.current.encoder.AddHead(r.heads[position].sender.Certificate, r.heads[position].head)
+	}
+	clear(r.heads)
+	update, isDue := r.current.signIfDue(now, tolerance)
+	if isDue {
+		r.receipt = wire.HeadReceipt{StartedAt: update.Checkpoint.Log.StartedAt, EntryCount: update.Checkpoint.EntryCount}
+	}
+	return update, isDue
+}
+
+// startLog sets r.current to an empty log that supersedes those on the disk and, in case that was lost, the one in the cache.
+func (r *Recorder) startLog(now sched.Instant) {
+	config, maxBytes := r.config, r.config.CapacityBytes/capacityDivisor
+	_ = r.store.RemoveExpired(config.Retention, maxBytes*3/4) // The next log tries again.
+	files, _ := r.store.ListFiles()                           // The wall clock alone is usually later.
+	if len(files) > 0 {
+		id, _ := networklog.ParseFileName(files[len(files)-1].Name)
+		r.lastStartedAt = max(r.lastStartedAt, id.StartedAt)
+	}
+	spread, _ := findByNotary(r.cache.ListCheckpoints(), r.store.Notary)
+	// The random part keeps two starts from one restored disk apart.
+	r.lastStartedAt = max(config.Runtime.WallTime().UnixNano(), r.lastStartedAt, spread.Log.StartedAt) +
+		1 + int64(sched.DrawInt(config.Runtime, int(time.Millisecond)))
+	delegation, _ := config.GetStatements().FindDelegation(identity.RoleNotary, r.store.Notary)
+	r.current = &openLog{
+		encoder:   networklog.NewEncoder(config.Network.Authority, config.Key, delegation, r.lastStartedAt),
+		startedAt: now, rotateAt: now.Add(sched.AddJitter(config.Runtime, rotationAge)),
+		maxSize: min(networklog.MaxFileSize/2, maxBytes/4),
+	}
+}

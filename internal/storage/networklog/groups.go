@@ -1,0 +1,118 @@
+package networklog
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// staleFactor times the tolerance covers the spread of a checkpoint, an audit, and the report of the pruner's head.
+const staleFactor = 3
+
+// Batch is the deletions of one audit.
+type Batch struct {
+	// Group is the one that the provers signed.
+	Group  placement.Group
+	Keys   []record.Key
+	Proofs []proof.Proof
+	// HeadTime is the time of the log's first head of the pruner that includes the deletions, which so precede it.
+	HeadTime time.Duration
+}
+
+// Finding is what one log shows about the group of a Batch. The zero value means that it shows nothing.
+type Finding struct {
+	IsConfirmed bool
+	// Omitted is not empty if the log contradicts the group. It has members that are nearer to Key than one of the group.
+	Omitted []placement.Position
+	Key     record.Key
+}
+
+// period is a closed interval of a log's time.
+type period struct{ start, end time.Duration }
+
+// CheckGroup compares the group of batch with the member table at the time of its proofs.
+// See journal/decisions/notaries.md.
+func (l *Log) CheckGroup(batch Batch) Finding {
+	cited := l.findCitedIndexes(batch.Proofs)
+	isUnknown := func(position placement.Position) bool { return l.members[position] == nil }
+	if len(cited) == 0 || slices.ContainsFunc(batch.Group, isUnknown) {
+		return Finding{}
+	}
+	newestIndex, earliestTime := slices.Max(cited), batch.HeadTime-staleFactor*l.tolerance
+	if isStale := newestIndex+1 < len(l.checkpoints) && l.checkpoints[newestIndex+1].Time < earliestTime; isStale {
+		return Finding{}
+	}
+	proved := period{max(max(l.checkpoints[newestIndex].Time, earliestTime)-l.tolerance, 0), batch.HeadTime + l.tolerance}
+	if len(l.findOmitted(batch, proved).Omitted) == 0 {
+		isIneligible := func(position placement.Position) bool { return !l.members[position].mayCount(proved) }
+		return Finding{IsConfirmed: !slices.ContainsFunc(batch.Group, isIneligible)}
+	}
+	// An accusation needs a member of which every prover must have known, and whose departure the notary would have seen.
+	observed := period{l.checkpoints[slices.Min(cited)].Time - l.tolerance, l.GetLastCheckpoint().Time}
+	if len(cited) < len(batch.Proofs) || observed.end < proved.end {
+		return Finding{}
+	}
+	return l.findOmitted(batch, observed)
+}
+
+// findCitedIndexes returns, for each of proofs that cites one, the index of its checkpoint in l.checkpoints.
+func (l *Log) findCitedIndexes(proofs []proof.Proof) (indexes []int) {
+	for _, item := range proofs {
+		for _, checkpoint := range item.Checkpoints {
+			if index, found := l.findCheckpoint(checkpoint); found {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	return indexes
+}
+
+// findOmitted returns the first key of batch for which the group leaves out nearer members that must count during.
+func (l *Log) findOmitted(batch Batch, during period) Finding {
+	ring := l.getRing()
+	for _, key := range batch.Keys {
+		var omitted []placement.Position
+		remainingCount := len(batch.Group)
+		for position := range ring.WalkNearest(key) {
+			if batch.Group.Contains(position) {
+				remainingCount--
+			} else if l.members[position].mustCount(during) {
+				omitted = append(omitted, position)
+			}
+			if remainingCount == 0 || len(omitted) == quorum.GroupSize {
+				break
+			}
+		}
+		if len(omitted) > 0 {
+			return Finding{Omitted: omitted, Key: key}
+		}
+	}
+	return Finding{}
+}
+
+// listChanges returns the change that is in effect at the start of during, if any, and those within it.
+func (m *memberHistory) listChanges(during period) []stateChange {
+	countUntil := func(limit time.Duration) int {
+		return sort.Search(len(m.changes), func(index int) bool { return m.changes[index].time > limit })
+	}
+	return m.changes[max(countUntil(during.start)-1, 0):countUntil(max(during.start, during.end))]
+}
+
+// mayCount reports whether the member was joining or active at some time of during.
+func (m *memberHistory) mayCount(during period) bool {
+	return slices.ContainsFunc(m.listChanges(during), func(change stateChange) bool {
+		return change.state == StateJoining || change.state == StateActive
+	})
+}
+
+// mustCount reports whether the member was active throughout during. A second entry with the same state stands for
+// changes that the notary has missed.
+func (m *memberHistory) mustCount(during period) bool {
+	changes := m.listChanges(during)
+	return len(changes) == 1 && changes[0].time <= during.start && changes[0].state == StateActive
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
+	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+const notaryCount = 3
+
+// pruneOnce has a newcomer displace a holder of the saved record. It returns how many deletions that has caused,
+// and how many of those are verified once their heads have had the time to reach the notaries.
+func (f *guardFixture) pruneOnce() (deletionCount, verifiedCount int64) {
+	before, previousCount := f.checkAccusations(), f.counts["deletions"]
+	f.joinAtKey()
+	hasDeleted := f.waitUntil(2*settleDuration, 100*time.Millisecond, func() bool { return f.counts["deletions"] > previousCount })
+	f.require(hasDeleted, "no member has pruned %v after a join", 2*settleDuration)
+	f.sleep(2 * f.networkFile.DepartureTimeout())
+	after := f.checkAccusations()
+	return after.DeletionCount - before.DeletionCount, after.VerifiedGroupCount - before.VerifiedGroupCount
+}
+
+func (f *guardFixture) requireVerifiedPruning() {
+	deletionCount, verifiedCount := f.pruneOnce()
+	f.require(deletionCount > 0 && verifiedCount == deletionCount, "%d of %d deletions are verified", verifiedCount, deletionCount)
+}
+
+func (f *guardFixture) spreadStatements(statements ...identity.Statement) {
+	requireSuccess(f.publishStatements(f.members[notaryCount], statements...))
+	f.sleep(f.networkFile.DepartureTimeout())
+}
+
+func (f *guardFixture) revokeNotaries(notaries []*member) {
+	var statements []identity.Statement
+	for _, m := range notaries {
+		statements = append(statements, identity.NewRootIssuer(f.authority).SignStatement(identity.KindNotaryRevocation, m.certificate.PublicKey, 1, nil))
+	}
+	f.spreadStatements(statements...)
+}
+
+func TestPruningContinuesWithoutNotaries(t *testing.T) {
+	for name, interrupt := range map[string]func(f *guardFixture, notary *member) (restore func()){
+		"power loss": func(f *guardFixture, notary *member) func() {
+			f.stopNode(notary, true)
+			return func() { f.startNode(notary) }
+		},
+		"pause": (*guardFixture).pauseNode,
+		"partition": func(f *guardFixture, _ *member) func() {
+			f.isolateMembers(f.members[:notaryCount])
+			return func() { f.isolateMembers(nil) }
+		},
+		"empty disk": func(f *guardFixture, notary *member) func() {
+			f.wipeDisk(notary)
+			return func() { f.startNode(notary) }
+		},
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			var restores []func()
+			for _, notary := range f.members[:notaryCount] {
+				restores = append(restores, interrupt(f, notary))
+			}
+			f.waitForEvictions(f.members[notaryCount], f.members[:notaryCount])
+			f.sleep(settleDuration)
+			_, verifiedCount := f.pruneOnce()
+			f.require(verifiedCount == 0, "%d deletions are verified without a notary", verifiedCount)
+			for _, restore := range restores {
+				restore()
+			}
+			f.checkConvergence()
+			f.sleep(2 * f.networkFile.DepartureTimeout())
+			f.requireVerifiedPruning()
+		})
+	}
+}
+
+func TestRestoredNotaryForksNoLog(t *testing.T) {
+	runGuardTest(t, "only notary", guardMemberCount, func(f *guardFixture) {
+		notary := f.members[0]
+		f.revokeNotaries(f.members[1:notaryCount])
+		snapshot := notary.disk.fs.CloneDurable()
+		f.requireVerifiedPruning()
+		f.restoreSnapshot(notary, snapshot)
+		f.startNode(notary)
+		f.checkConvergence()
+		f.sleep(2 * f.networkFile.DepartureTimeout())
+		f.requireVerifiedPruning()
+	})
+}
+
+func TestDelegatedNotaryReplacesTheFounders(t *testing.T) {
+	runGuardTest(t, "without a restart", guardMemberCount, func(f *guardFixture) {
+		f.revokeNotaries(f.members[:notaryCount])
+		_, verifiedCount := f.pruneOnce()
+		f.require(verifiedCount == 0, "revoked notaries have verified %d deletions", verifiedCount)
+		delegation := identity.Delegation{Role: identity.RoleNotary, PublicKey: f.members[notaryCount+1].certificate.PublicKey}
+		f.spreadStatements(delegation.Sign(f.authority).ToStatement())
+		f.requireVerifiedPruning()
+	})
+}
+
+func TestIdleNetworkHasNoNotaryTraffic(t *testing.T) {
+	runGuardTest(t, "after a deletion", guardMemberCount, func(f *guardFixture) {
+		headCount, checkpointCount := 0, 0
+		f.dropPackets(func(packet *simnet.Packet, _, _ *member) bool {
+			if getMethod(packet) == wire.MethodRecordHead && packet.Request == nil {
+				headCount++
+			} else if reply, err := wire.Decode[wire.HeartbeatReply](packet.Message); getMethod(packet) == wire.MethodHeartbeat && err == nil {
+				checkpointCount += len(reply.NotaryCheckpoints)
+			}
+			return false
+		})
+		deletionCount, _ := f.pruneOnce()
+		f.sleep(2 * f.networkFile.DepartureTimeout())
+		f.require(headCount > 0 && headCount <= notaryCount*int(deletionCount) && checkpointCount > 0,
+			"%d deletions caused %d reports and %d relayed checkpoints", deletionCount, headCount, checkpointCount)
+		headCount, checkpointCount = 0, 0
+		f.sleep(4 * f.networkFile.DepartureTimeout())
+		f.require(headCount+checkpointCount == 0, "idle members sent %d heads and %d checkpoints", headCount, checkpointCount)
+	})
+}
+
+// The only notary accepts the head, and loses power before its next checkpoint.
+func TestWithheldLogFailsAFirstAudit(t *testing.T) {
+	runGuardTest(t, "after a crash of the notary", guardMemberCount, func(f *guardFixture) {
+		pruner := f.nearest[groupSize-1]
+		others := slices.Clone(f.members[:notaryCount])
+		index := slices.IndexFunc(others, func(m *member) bool { return m != pruner })
+		notary := others[index]
+		f.revokeNotaries(slices.Delete(others, index, index+1))
+		isAccepted := false
+		f.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+			isAccepted = isAccepted || getMethod(packet) == wire.MethodRecordHead && sender == notary && receiver == pruner
+			return false
+		})
+		f.joinAtKey()
+		f.require(f.waitUntil(time.Minute, 5*time.Millisecond, func() bool { return isAccepted }), "%v has reported no head", pruner)
+		f.sleep(5 * time.Millisecond)
+		f.stopNode(notary, true)
+		f.startNode(notary)
+		f.sleep(3 * f.networkFile.DepartureTimeout())
+		f.require(len(f.verifyAllLogs().Problems) == 0 && len(listFiles(notary.disk.fs.CloneDurable(), networklog.Directory)) == 2,
+			"the audit has the problems %v, expected none and two logs of %v among %v", f.verifyAllLogs().Problems, notary,
+			listFiles(notary.disk.fs.CloneDurable(), networklog.Directory))
+		pruner.disk.hasDamagedLog = true // verifyAllLogs leaves it out.
+		problems := f.verifyAllLogs().Problems
+		f.require(slices.ContainsFunc(problems, func(problem prunelog.Problem) bool {
+			return strings.Contains(problem.Reason, pruner.certificate.Position.String())
+		}), "the audit has the problems %v, expected the log of %v", problems, pruner)
+	})
+}
