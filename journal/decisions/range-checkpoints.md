@@ -51,8 +51,26 @@ A node without an established member table discards the file, because a network 
 
 | | Before | After |
 | --- | --- | --- |
-| 20 processes, one permanent departure, then an outage of 7 | K98 | No alarm, and no 503 in 1,000 reads |
+| 20 processes, one permanent departure, then an outage of 7 | Alarm on 7 nodes, and 14 of 1,000 reads get 503 (K98) | No alarm, and no 503 in 1,000 reads |
 | The 3 known issues about repaired evictions | Shown | Regression tests |
-| Leaves just after joins, near old evictions | About 1 seed in 6 | 0 of 100 |
+| Leaves just after joins, near old evictions | 17 of 100 seeds | 0 of 100 |
 
 Checkpoints cannot decide a cell whose evicted member was never resolved, as after a restart of all members but one. That needs evidence that the others were not rolled back.
+That case is K99, and `TestKnownBugRestartWithOneMemberMissing`. Such cases also dominate the random scenarios: 7 to 10 of 315 need a revocation with checkpoints, and 7 did just before them.
+
+## What they replace
+
+| Rule | Result |
+| --- | --- |
+| Another source's history accounts for an eviction | Deleted. That ends [a wrong 404](../bugs/liar-accounts-for-evictions.md). |
+| Splitting a cell by history | Deleted, because coverage is by key. |
+| A join's copy resolves evictions | Kept. Without it and the two above, one seed of `TestNewcomersRaiseNoAlarmForOldEvictions` failed. Its faults come 3 s after the evictions, which can be before their checkpoint. |
+| The asker's own history | Kept. The first start after an upgrade has no checkpoint, and a new eviction has none for up to a departure timeout. |
+| Overflow of former holders | Kept. It is for full nodes that never complete the cell, and so have no checkpoint. |
+
+The rules (`voting` and `cellreport`) had 1,622 lines before, 1,772 with checkpoints and samples, and 1,748 after these deletions.
+
+## Open
+
+- A report names at most 256 nearby evictions, and omits the rest without notice. Retirement of old evictions must keep a cell below that.
+- Retirement needs to know that the members near an eviction cover it. `Log.ListCoverage` has that for one node, and nothing collects it yet.

@@ -44,7 +44,7 @@ The relays' fan-out now follows the share of the network that the origin reaches
 ## Stalled cells
 
 An undecided cell asked about 16 members every 2 to 5 s, for ever. After two lease durations it now waits as long as it has been stalled, up to 2 departure timeouts.
-With `hour` = 24s that limit is 8 s, and 19 real nodes still used 1.17 cores. So a cell that awaits only evicted members waits 8 times as long, up to 20 unscaled minutes.
+With `hour` = 24s that limit is 8 s, and 19 real nodes still used 1.17 cores. So a cell that awaits only evicted members waits 8 times as long, up to 20 unscaled minutes. They then used 0.29 cores, against 1.08 in the last release and 0.18 without a stall.
 A change of the group, of the lease, or of the record or responsiveness of an awaited member ends the wait.
 
 ## What failed

@@ -2,8 +2,9 @@ package mutation
 
 func init() {
 	registerMutations("confirmation", []mutation{
-		{"receipt with 3 unaware members", detectByTest("testing/sim", "TestNewcomerGivesNoReceiptUntilConfirmed"), []edit{
+		{"receipt with 3 unaware members", detectByTest("protocol/membership", "TestCellIsUnconfirmedUntilTheFifthReply"), []edit{
 			{"protocol/membership/confirmation.go", "if len(unaware) > ", "if len(unaware)-1 > "},
+			{"protocol/membership/confirmation.go", "cell.Range, len(unaware))", "cell.Range, len(unaware)-1)"},
 		}},
 		{"restart confirms a take-over", detectByTest("testing/sim", "TestNewcomerGivesNoReceiptUntilConfirmed"), []edit{
 			{"protocol/membership/service.go", " Unconfirmed: saved.Unconfirmed,", ""},

@@ -4,7 +4,7 @@ func init() {
 	byFullMember := detectByTest("testing/sim", "TestFullMemberRaisesNoAlarmForOldEvictions")
 	bySmallRecords := detectByTest("testing/sim", "TestFullMemberFetchesSmallRecords")
 	registerMutations("voting", []mutation{
-		{"full member vetoes 3 complete sources", byFullMember, []edit{{"rules/voting/entrant.go", "quorum.Intersecting), complete)", "quorum.Intersecting), complete) && !slices.ContainsFunc(complete, func(source *Source) bool { return len(source.Report.Entrants) > 3 })"}}},
+		{"full member vetoes 3 complete sources", detectByTest("rules/voting", "TestFurtherSourceKeepsACredibleQuorum"), []edit{{"rules/voting/entrant.go", "quorum.Intersecting), complete)", "quorum.Intersecting), complete) && !slices.ContainsFunc(complete, func(source *Source) bool { return len(source.Report.Entrants) >= 3 })"}}},
 		{"entrant is reported after its exit", byFullMember, []edit{{"protocol/membership/ledger.go", "ledger.RemoveEntrant(exit.Position, exit.Keys)", ""}}},
 		{"only an earlier source reports entrants", detectByTest("rules/voting", "TestSourcesWithoutARecordAreNoCredibleQuorum"), []edit{{"rules/voting/entrant.go", " || slices.Contains(candidate.Report.Entrants, other.Position)", ""}}},
 		{"another source accounts for an eviction", detectByTest("rules/voting", "TestLiarInARestoredGroupHidesNoRecord"), []edit{

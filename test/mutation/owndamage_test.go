@@ -5,9 +5,6 @@ func init() {
 		{"a lister that cannot supply a key accounts for evictions", detectByTest("rules/voting", "TestSourceWithALostRecordAccountsForNoEviction"), []edit{
 			{"core/cellreport/report.go", "= DiskSuspect, false, nil", "= DiskSuspect, r.HasHistory, nil"},
 		}},
-		{"a damaged holder among snapshots accounts for evictions", detectByTest("testing/sim", "TestDamagedHolderAmongSnapshotsAccountsForNoEviction"), []edit{
-			{"core/cellreport/report.go", "= DiskSuspect, false, nil", "= DiskSuspect, r.HasHistory, nil"},
-		}},
 		{"an asker with a damaged copy is intact", detectByTest("testing/sim", "TestDamagedHolderKeepsItsEvictedHolders"), []edit{
 			{"protocol/replication/reconcile.go", "sources[0].Report.MarkLostRecord()", ""},
 		}},

@@ -17,14 +17,14 @@ func init() {
 		{"no step back if a quorum needs several", detectByTest("rules/voting", "TestMayStepBack"), []edit{
 			{"rules/voting/stepback.go", "neededVoterCount > 0", "neededVoterCount < 0"},
 		}},
-		{"steps back continue after the quorum is restored", detectByTest("testing/sim", "TestStepsBackEndOnceTheQuorumIsRestored"), []edit{
+		{"steps back continue after the quorum is restored", detectByTest("rules/voting", "TestMayStepBack"), []edit{
 			{"rules/voting/stepback.go", "underreplicatedCount == 0", "underreplicatedCount >= 0"},
 		}},
 		{"held keys wait for the copy of gained ones", detectByTest("testing/sim", "TestRestartedSuccessorsVoteInTheirEarlierKeys"), []edit{
-			{"protocol/replication/repair.go", "due.Intersect(standing.Ledger.ListInterruptedCompleteKeys().Add(incomplete...))", "due"},
+			{"protocol/replication/repair.go", "due.Intersect(ledger.ListInterruptedCompleteKeys().Add(incomplete...))", "due.Add(incomplete[:0]...)"},
 		}},
-		{"incomplete keys are compared with gained ones", detectByTest("testing/sim", "TestLeaseLapseAfterAnUnresolvedEvictionStopsNoWrites"), []edit{
-			{"protocol/replication/repair.go", "ListInterruptedCompleteKeys().Add(incomplete...)", "ListInterruptedCompleteKeys()"},
+		{"incomplete keys are compared with gained ones", detectByTest("protocol/replication", "TestHeldKeysAreComparedApartFromGainedOnes"), []edit{
+			{"protocol/replication/repair.go", "ListInterruptedCompleteKeys().Add(incomplete...)", "ListInterruptedCompleteKeys().Add(incomplete[:0]...)"},
 		}},
 		{"restart drops the history hint", detectByTest("testing/sim", "TestRestartAfterAnUnresolvedEvictionStopsNoWrites"), []edit{
 			{"rules/voting/saved.go", " historyHint: saved.HistoryHint,", ""},

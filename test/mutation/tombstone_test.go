@@ -8,7 +8,7 @@ func init() {
 		{"an old table revives members", detectByTest("testing/sim", "TestOldTableRevivesNobody"), []edit{
 			{"protocol/membership/heartbeat.go", "s.startTombstonePull(tombstoneSources)", "_ = tombstoneSources"},
 		}},
-		{"newcomers probe no evicted member", detectByTest("testing/sim", "TestReturnerFindsANetworkOfNewcomers"), []edit{
+		{"newcomers probe no evicted member", detectByTest("testing/sim", "TestRestartOfNewcomersWithAnOldTombstoneRaisesNoAlarm"), []edit{
 			{"protocol/membership/heartbeat.go", "s.startTombstonePull(tombstoneSources)", "_ = tombstoneSources"},
 		}},
 		{"newcomers know of no evicted holder", detectByTest("testing/sim", "TestNewcomersRememberAnEvictedHolder"), []edit{

@@ -63,7 +63,7 @@ func (c *creator) runPass() {
 // listDueCoverage returns the statement to save for each cell without a valid checkpoint of every nearby eviction that it has resolved.
 func (c *creator) listDueCoverage(standing *membership.Standing) (due cellreport.CoverageList) {
 	for _, keys := range listRingRanges(standing.View) {
-		nearby := standing.ListEvictedNear(keys, 0)
+		nearby := standing.ListEvictedTenures(keys, 0)
 		if len(nearby) == 0 {
 			continue
 		}
@@ -73,7 +73,7 @@ func (c *creator) listDueCoverage(standing *membership.Standing) (due cellreport
 				continue
 			}
 			if evicted == nil {
-				evicted = standing.ListEvictedNear(keys, coverageMargin)
+				evicted = standing.ListEvictedTenures(keys, coverageMargin)
 			}
 			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: evicted})
 		}

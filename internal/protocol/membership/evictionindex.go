@@ -49,14 +49,14 @@ func (x evictionIndex) appendNearest(nearby []*identity.Member, key record.Key, 
 	return nearby
 }
 
-// listEvictedNear returns those of evicted that would be among the nearbyActiveCount active members nearest to either end of keys,
+// listEvictedNear returns those of evicted that would be among the activeCount active members nearest to either end of keys,
 // ascending by position.
-func (v *View) listEvictedNear(keys record.Range) (nearby []*identity.Member) {
+func (v *View) listEvictedNear(keys record.Range, activeCount int) (nearby []*identity.Member) {
 	if len(v.evicted) == 0 {
 		return nil
 	}
 	for _, key := range []record.Key{keys.First, keys.Last} {
-		nearby = v.evictionIndex.appendNearest(nearby, key, v.newNearbyFilter(key))
+		nearby = v.evictionIndex.appendNearest(nearby, key, v.newNearbyFilter(key, activeCount))
 	}
 	slices.SortFunc(nearby, comparePositions)
 	return slices.Compact(nearby)

@@ -24,8 +24,8 @@ func buildViewWithEvictions(previous *View, members []*identity.Member, evictedR
 }
 
 // scanEvictedNear is listEvictedNear without an index.
-func (v *View) scanEvictedNear(keys record.Range) []*identity.Member {
-	isNearFirst, isNearLast := v.newNearbyFilter(keys.First), v.newNearbyFilter(keys.Last)
+func (v *View) scanEvictedNear(keys record.Range, activeCount int) []*identity.Member {
+	isNearFirst, isNearLast := v.newNearbyFilter(keys.First, activeCount), v.newNearbyFilter(keys.Last, activeCount)
 	return slices.DeleteFunc(slices.Clone(v.evicted), func(member *identity.Member) bool {
 		positions := member.Certificate.GetRingPositions()
 		return !isNearFirst(positions) && !isNearLast(positions)
@@ -46,7 +46,7 @@ func TestEvictionIndexAgreesWithAScan(t *testing.T) {
 			view = buildViewWithEvictions(view, members, random.Float64(), random)
 			for range 10 {
 				keys := drawSmallRange(random)
-				if actual, expected := view.listEvictedNear(keys), view.scanEvictedNear(keys); !slices.Equal(actual, expected) {
+				if actual, expected := view.listEvictedNear(keys, nearbyActiveCount), view.scanEvictedNear(keys, nearbyActiveCount); !slices.Equal(actual, expected) {
 					t.Fatalf("on %d rings, the index has %d members near %v, and the scan %d or others", ringCount, len(actual), keys, len(expected))
 				}
 			}
@@ -58,10 +58,10 @@ func TestEvictionIndexAgreesWithAScan(t *testing.T) {
 func BenchmarkNearbyEvictions(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	view := buildViewWithEvictions(nil, newRingMembers(benchmarkMemberCount+30_000, 32), 3.0/7, random)
-	for name, list := range map[string]func(record.Range) []*identity.Member{"index": view.listEvictedNear, "scan": view.scanEvictedNear} {
+	for name, list := range map[string]func(record.Range, int) []*identity.Member{"index": view.listEvictedNear, "scan": view.scanEvictedNear} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				list(drawSmallRange(random))
+				list(drawSmallRange(random), nearbyActiveCount)
 			}
 		})
 	}

@@ -213,7 +213,7 @@ func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
 
 // ListNearbyEvictions returns at most limit evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
 func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.NearbyEvictions) {
-	members := v.listEvictedNear(keys)
+	members := v.listEvictedNear(keys, nearbyActiveCount)
 	for _, member := range members[:min(len(members), limit)] {
 		if member.IsPresent() {
 			nearby.Returned = append(nearby.Returned, member.Position())
@@ -224,18 +224,28 @@ func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.
 	return nearby
 }
 
-// newNearbyFilter returns a function that reports whether a member is on the ring of key, behind fewer than nearbyActiveCount active members.
-func (v *View) newNearbyFilter(key record.Key) func(placement.RingPositions) bool {
+// ListEvictedTenures is the Evicted of ListNearbyEvictions without a limit, and reaches margin active members further.
+func (v *View) ListEvictedTenures(keys record.Range, margin int) (evicted []voting.Tenure) {
+	for _, member := range v.listEvictedNear(keys, nearbyActiveCount+margin) {
+		if !member.IsPresent() {
+			evicted = append(evicted, getTenure(member))
+		}
+	}
+	return evicted
+}
+
+// newNearbyFilter returns a function that reports whether a member is on the ring of key, behind fewer than maxActiveCount active members.
+func (v *View) newNearbyFilter(key record.Key, maxActiveCount int) func(placement.RingPositions) bool {
 	var bound placement.RingPositions
 	activeCount := 0
 	for position := range v.getActiveRing().WalkNearest(key) {
-		if activeCount++; activeCount == nearbyActiveCount {
+		if activeCount++; activeCount == maxActiveCount {
 			bound = v.GetMember(position).Certificate.GetRingPositions()
 			break
 		}
 	}
 	return func(positions placement.RingPositions) bool {
-		if activeCount == nearbyActiveCount {
+		if activeCount == maxActiveCount {
 			return positions.IsNearer(key, bound)
 		}
 		_, isOnRing := positions.GetPosition(placement.FindRingIndex(key, v.Ring.GetRingCount()))

@@ -200,13 +200,19 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 	confirmed := r.unconfirmed.Subtract(standing.Unconfirmed).Subtract(r.running)
 	due, r.unconfirmed = due.Add(confirmed.Intersect(incomplete)...).Subtract(r.running), r.unconfirmed.Subtract(confirmed)
 	r.running, r.previous = r.running.Add(due...), standing
-	// A departure merges cells. The votes in the part that the node has must not wait for the copy of the part that it has gained.
-	// Incomplete keys vote now, but would wait after a lapse of the lease, which does not stop a running comparison.
-	held := due.Intersect(standing.Ledger.ListInterruptedCompleteKeys().Add(incomplete...))
-	r.startComparisons(standing, slices.AppendSeq(slices.Collect(standing.Ring.SplitCells(held)), standing.Ring.SplitCells(due.Subtract(held))), sampled)
+	r.startComparisons(standing, splitDueKeys(standing.Ring, &standing.Ledger, due), sampled)
 	if len(r.running)+len(r.requested)+len(r.completeRetries.keys) == 0 {
 		r.completeRetries.backoff.Reset()
 	}
+}
+
+// splitDueKeys returns the ranges to compare. A departure merges cells, and the votes in the part that the node has must not wait
+// for the copy of the part that it has gained. Incomplete keys vote now, but would wait after a lapse of the lease,
+// which does not stop a running comparison.
+func splitDueKeys(ring *placement.Ring, ledger *voting.Ledger, due record.RangeSet) []placement.Cell {
+	incomplete := ledger.ListKeys(voting.StateIncomplete)
+	held := due.Intersect(ledger.ListInterruptedCompleteKeys().Add(incomplete...))
+	return slices.AppendSeq(slices.Collect(ring.SplitCells(held)), ring.SplitCells(due.Subtract(held)))
 }
 
 // limitRings returns the part of due that may start while the whole network may be starting. A later catch-up, as after a lapse,
