@@ -113,12 +113,11 @@ func (r *remote) addCallLocked(call *call, now instant) {
 	r.outbound[call.lane.getClass()].add(call.size)
 	heap.Push(&r.deadlines, call)
 	if r.timerDeadline == 0 || call.deadline < r.timerDeadline {
-		r.armTimerLocked(call.deadline, now)
+		r.armTimerLocked(min(call.deadline, now+stallCheckInterval), now)
 	}
 }
 
 func (r *remote) armTimerLocked(deadline, now instant) {
-	deadline = min(deadline, now+stallCheckInterval)
 	r.timerDeadline = deadline
 	if r.timer == nil {
 		r.timer = time.AfterFunc(deadline-now, r.expireCalls)
@@ -161,7 +160,7 @@ func (r *remote) expireCalls() {
 	var expired []*call
 	r.mutex.Lock()
 	now := readClock()
-	r.retireStalledLocked(now)
+	nextCheckAt := now + r.retireStalledLocked(now)
 	r.dialForDelayedHeartbeatLocked(now)
 	for len(r.deadlines) > 0 && r.deadlines[0].deadline <= now {
 		expired = append(expired, r.deadlines[0])
@@ -169,7 +168,7 @@ func (r *remote) expireCalls() {
 	}
 	r.timerDeadline = 0
 	if len(r.deadlines) > 0 {
-		r.armTimerLocked(r.deadlines[0].deadline, now)
+		r.armTimerLocked(min(r.deadlines[0].deadline, nextCheckAt), now)
 	}
 	r.mutex.Unlock()
 	if len(expired) > 0 {

@@ -50,6 +50,8 @@ type tcpState struct {
 	minRoundTrip, roundTrip time.Duration
 	// retransmissionCount counts the retransmission timeouts since the last acknowledgement.
 	retransmissionCount int
+	// isAcknowledged reports that the peer's kernel has received every byte written.
+	isAcknowledged bool
 }
 
 func (s *socket) getTCPState() (state tcpState, isKnown bool) {

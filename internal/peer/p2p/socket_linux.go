@@ -22,6 +22,7 @@ func readTCPState(descriptor int) (state tcpState, isKnown bool) {
 	}
 	return tcpState{
 		congestionWindow: int(info.Snd_cwnd), segmentSize: int(info.Snd_mss), retransmissionCount: int(info.Retransmits),
-		minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
+		isAcknowledged: info.Unacked == 0 && info.Notsent_bytes == 0,
+		minRoundTrip:   time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 	}, true
 }

@@ -30,3 +30,24 @@ func TestConnectionInRetransmissionBackoffTakesNoNewCalls(t *testing.T) {
 	release()
 	expectError(t, (<-inFlight).err, nil)
 }
+
+func TestPausedPeerIsCheckedSeldom(t *testing.T) {
+	const now = time.Hour
+	for _, testCase := range []struct {
+		name           string
+		isAcknowledged bool
+		progressAt     instant
+		expected       time.Duration
+	}{
+		{"every byte is acknowledged", true, 0, acknowledgedCheckInterval},
+		{"bytes are in flight", false, 0, stallCheckInterval},
+		{"the peer is loaded", true, now, stallCheckInterval},
+	} {
+		owner := &Transport{getTCPState: func(*socket) (tcpState, bool) { return tcpState{isAcknowledged: testCase.isAcknowledged}, true }}
+		r := &remote{connections: []*connection{{transport: owner, callCount: 1}}}
+		r.progressAt.Store(int64(testCase.progressAt))
+		if actual := r.retireStalledLocked(now); actual != testCase.expected {
+			t.Errorf("%s: the next check is after %v, expected %v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
