@@ -19,6 +19,8 @@ const (
 	burstDivisor     = 4
 	minHeadroomBytes = 2 << 20
 	maxHeadroomBytes = 64 << 20
+	// A collection costs in proportion to the bytes with pointers, such as those of connections. The headroom covers up to maxScannedBytes of them.
+	maxScannedBytes = 8 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
 	liveHeapDivisor = 8
 	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
@@ -35,22 +37,27 @@ const (
 
 // heapSample is a reading of the runtime's memory metrics, in bytes.
 type heapSample struct {
-	time                             time.Time
-	allocated, live, roots, retained float64
+	time                                      time.Time
+	allocated, live, roots, retained, scanned float64
 }
 
 func readHeapSample() heapSample {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/scan/total:bytes"},
 	}
 	metrics.Read(samples)
 	get := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
-	return heapSample{time: time.Now(), allocated: get(0), live: get(1), roots: get(2) + get(3), retained: get(4) + get(5)}
+	return heapSample{time: time.Now(), allocated: get(0), live: get(1), roots: get(2) + get(3), retained: get(4) + get(5), scanned: get(6)}
+}
+
+// getSlack returns the spare bytes beyond the headroom that are not worth a collection.
+func getSlack(current heapSample) float64 {
+	return max(minHeadroomBytes, current.live/liveHeapDivisor)
 }
 
 func getMinHeadroom(current heapSample) float64 {
-	return max(minHeadroomBytes, current.live/liveHeapDivisor)
+	return max(getSlack(current), min(current.scanned, maxScannedBytes))
 }
 
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
@@ -89,7 +96,7 @@ func startCollectorTuning() {
 			}
 			isIdle = isIdle && headroom == getMinHeadroom(current)
 			switch {
-			case isIdle && current.retained > lowestLive+2*headroom:
+			case isIdle && current.retained > lowestLive+headroom+getSlack(current):
 				runtime.GC() // Pooled buffers survive one collection.
 				debug.FreeOSMemory()
 				checkInterval, lowestLive = idleCheckInterval, math.Inf(1)

@@ -49,3 +49,12 @@ func TestNotifyAfterCollectionsRepeats(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleHeadroomCoversTheScannedBytes(t *testing.T) {
+	for scanned, expected := range map[float64]float64{1 << 20: minHeadroomBytes, 6 << 20: 6 << 20, 12 << 20: maxScannedBytes} {
+		idle := heapSample{time: time.Time{}.Add(time.Second), live: 12 << 20, scanned: scanned}
+		if headroom, _ := computeHeadroom(heapSample{}, idle, maxHeadroomBytes); headroom != expected {
+			t.Errorf("headroom is %.0f bytes with %.0f scanned bytes, expected %.0f", headroom, scanned, expected)
+		}
+	}
+}
