@@ -242,7 +242,7 @@ func addBenchEventsFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	flags.IntVar(&events.RecordCount, "records", 25_000, "records of mixed sizes to upload first")
 	flags.IntVar(&events.RoundCount, "rounds", 4, "events of each kind")
 	flags.DurationVar(&events.Hour, "hour", 2*time.Minute, "the network's time scale")
-	flags.DurationVar(&events.IdleDuration, "idle", time.Minute, "length of the rest after the upload, and of the idle measurement")
+	flags.DurationVar(&events.IdleDuration, "idle", time.Minute, "length of the idle measurement")
 	flags.DurationVar(&events.SettleDuration, "settle", 20*time.Second, "time for which the measurement goes on after each event")
 	return func() bench.Benchmark { return events }
 }

@@ -46,7 +46,8 @@ func (b Events) run(ctx context.Context, s *session) error {
 		if err := c.uploadInKeyOrder(ctx, b.RecordCount); err != nil {
 			return err
 		}
-		if err := errors.Join(c.waitUntilSteady(ctx), sleep(ctx, b.IdleDuration)); err != nil {
+		// The periodic check compares every cell that the upload has changed within half a scaled hour.
+		if err := errors.Join(c.waitUntilSteady(ctx), sleep(ctx, b.Hour/2)); err != nil {
 			return err
 		}
 		s.printProgress("measuring idle nodes for %v", b.IdleDuration)
