@@ -71,3 +71,13 @@ The pruner's own digests use the page cache, and serve no challenge. Three mutat
 
 The least is 2.6. **Sharing saves only 6%, because the pruners of a cell challenge at different times.** Each has about 120 cells and a window of 2 to 16, so a common order does not make them meet.
 They need a common trigger: a prover that is challenged could tell the other former members of the cell to audit it now. That is not built.
+
+All of these together, in alternating valid runs of `fenwick bench reclaim --baseline 3s` on a dedicated VM with 32 cores. The share of huge pages in this gain was not measured apart. Sharing saved 10% there.
+
+| | 757bbdc | 94beaf4 | Target |
+| --- | --- | --- | --- |
+| Seconds; the corrected roofline is 2.9 to 3.1 | 14.7, 14.9, 17.1 | 11.1, 10.6, 10.9 | 5 |
+| CPU seconds | 218, 217, 243 | 176, 168, 174 | 110 |
+| Disk bytes read per byte freed | 7.1 | 5.5 to 5.6 | 3.5 |
+| Read p99, ms | 10.6, 10.2, 10.0 | 11.4, 9.4, 11.8 | 50 |
+| Upload p99, ms | 132, 139, 137 | 183, 82, 82 | 50 |
