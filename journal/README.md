@@ -376,6 +376,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`restore` gave up on files before its first read had finished](bugs/restore-gives-up-before-first-reply.md)
 - [A late restore of `prune-log/` made kept logs expire early](bugs/restored-log-expires-kept-logs.md)
 - [A full returner stayed joining in a network without a standard capacity](bugs/returner-with-an-oversized-share.md)
+- [Open: members that missed a recovery restart the earlier generation](bugs/earlier-generation-restarts.md)
 - [Open: a recovery from an old ledger forgets stopped holders](bugs/recovery-from-an-old-ledger.md)
 - [Open: returners whose eviction nobody can verify skip the join](bugs/returners-with-forgotten-signers.md)
 - [Revocations and joins just after failures blocked evictions](bugs/revocation-and-joins-block-evictions.md)

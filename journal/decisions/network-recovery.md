@@ -23,7 +23,7 @@ No node has what would fix them. The authority's ledger does.
 | How is the old recovery ended? | `first-start` holds a signature of the node's key, which only `fenwick init` writes. | Removing the steps from the manual: they would still give a wrong 404. |
 
 In an old network 5 members are always silent, so `--assume-stopped` is the usual case there. It is a claim that no node can check, like `revoke --accept-loss`.
-If it is false, the side that is cut off answers 404 for the new generation's records until the two meet. The new generation answers none.
+If it is false, or [stops being true](../bugs/earlier-generation-restarts.md), the side that is cut off answers 404 for the new generation's records until the two meet. The new generation answers none.
 
 ## Results
 
@@ -40,4 +40,6 @@ If it is false, the side that is cut off answers 404 for the new generation's re
 - A snapshot lists every certificate that is not declared lost, in 32 bytes, and is limited to 64 MiB: about a million departures beside 40,000 members. [Retirement](retirement.md) would remove both costs.
 - The command probes 256 members at a time, and waits 5 s for silent ones: by arithmetic, 13 minutes for 40,000.
 - Once a member has answered, the ordinary rules decide for which keys it is a possible holder, with their bounds on distance.
+- If most founders restart between the probe and the snapshot, the generation cannot start, and the command must be repeated. One of 600 later seeds showed that, because the fault had counted votes of the old generation as success.
+  A nonce on disk in place of the process ID would avoid it, but a restored disk would bring it back.
 - A recovery cancels unfinished leaves, and makes running joiners active.

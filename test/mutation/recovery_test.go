@@ -30,6 +30,9 @@ func init() {
 		{"a record of an earlier generation counts as an answer", inMembership("TestOnlyAnAcceptedLossReplacesAnAnswer"), []edit{
 			{"protocol/membership/recovery.go", " && generation.Includes(member.Incarnation)", ""},
 		}},
+		{"nobody dials an unanswered member", detectByTest("testing/sim", "TestRecoveryReachesMembersThatStartWithOldTables"), []edit{
+			{"protocol/membership/answerpoll.go", "s.runtime.Go(poll.runProbes)", ""},
+		}},
 		{"any process relies on a snapshot", inMembership("TestOldSnapshotStartsNoNetwork"), []edit{
 			{"rules/lifecycle/snapshot.go", "return TableLost", "return TableEstablished"},
 		}},

@@ -77,6 +77,10 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 		case isGone[position]:
 		case !isRunning:
 			plan.Body.Others, plan.Silent = append(plan.Body.Others, position), append(plan.Silent, position)
+			if len(addresses[position]) > 0 {
+				contact := identity.SnapshotContact{Position: position, PublicKey: certificate.PublicKey, Addresses: addresses[position]}
+				plan.Body.Contacts = append(plan.Body.Contacts, contact)
+			}
 		case !report.MayFound || isKeyRevoked[certificate.PublicKey] || statements.IsCertificateVoid(certificate):
 			plan.Body.Others = append(plan.Body.Others, position)
 		default:

@@ -47,6 +47,16 @@ type SnapshotBody struct {
 	Revocations []Member             `cbor:"3,keyasint,omitempty"`
 	// AssumesStopped is the authority's declaration that the members which never answer run no network of their own.
 	AssumesStopped bool `cbor:"4,keyasint,omitempty"`
+	// Contacts has the last known addresses of Others.
+	Contacts []SnapshotContact `cbor:"5,keyasint,omitempty"`
+}
+
+// SnapshotContact is a member to notify of the generation.
+type SnapshotContact struct {
+	_         struct{} `cbor:",toarray"`
+	Position  placement.Position
+	PublicKey PublicKey
+	Addresses []string
 }
 
 // SnapshotFounder is a member that was running when the authority signed the snapshot.

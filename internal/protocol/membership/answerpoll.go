@@ -18,7 +18,9 @@ type answerPoll struct {
 // startAnswerPoll starts a poll that ends with the node's generation, or once every member has answered.
 func (s *Service) startAnswerPoll() {
 	if len(s.GetStanding().Unanswered) > 0 {
-		s.runtime.Go(answerPoll{service: s, generation: s.getGeneration()}.run)
+		poll := answerPoll{service: s, generation: s.getGeneration()}
+		s.runtime.Go(poll.run)
+		s.runtime.Go(poll.runProbes)
 	}
 }
 

@@ -17,6 +17,7 @@ type recoveryProgress struct {
 	generation identity.Generation
 	// unanswered is ascending.
 	unanswered     []placement.Position
+	contacts       []identity.SnapshotContact
 	assumesStopped bool
 	// enteredAt is when this process entered the generation, or started in it.
 	enteredAt sched.Instant
@@ -32,6 +33,7 @@ func newRecoveryProgress(snapshot *identity.Snapshot, now sched.Instant, hasAnsw
 	slices.SortFunc(unanswered, placement.Position.Compare)
 	return recoveryProgress{
 		generation: snapshot.Generation, unanswered: slices.Clone(unanswered), assumesStopped: snapshot.AssumesStopped, enteredAt: now,
+		contacts: snapshot.Contacts,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
@@ -54,18 +55,21 @@ func (s *simulation) deliverSnapshot(entry *member, snapshot []byte) error {
 	return err
 }
 
-// recoverFromLedger has any number of members lose their tables, and starts new generations until one of them has a voting member.
+// recoverFromLedger has any number of members lose their tables, and starts new generations until two thirds of the members vote in one.
 func (s *simulation) recoverFromLedger() {
 	staying := s.impair(s.selectMembers((*member).isStaying)...)
 	victims := s.drawAdjacent(staying, drawOne(s, 0, len(staying), s.random.IntN(len(staying))))
 	s.removeMemberTables(victims)
 	s.restartAfter(s.drawDuration(time.Second), victims...)
-	isRecovered := func() bool {
-		return len(s.selectMembers((*member).isVoting)) >= quorum.TwoThirds(len(s.selectMembers((*member).isStaying)))
+	var generation identity.Generation
+	isRecovered := func() bool { // As in the command, only the votes of that generation count.
+		isVoting := func(m *member) bool { return m.isVoting() && generation.Includes(m.getIncarnation()) }
+		return len(s.selectMembers(isVoting)) >= quorum.TwoThirds(len(s.selectMembers((*member).isStaying)))
 	}
 	for range maxRecoveryAttemptCount {
 		s.sleep(s.networkFile.LeaseDuration())
-		if s.attemptRecovery() && s.waitUntil(2*s.networkFile.DepartureTimeout(), time.Second, isRecovered) {
+		generation = s.attemptRecovery()
+		if generation != 0 && s.waitUntil(2*s.networkFile.DepartureTimeout(), time.Second, isRecovered) {
 			break
 		}
 	}
@@ -74,17 +78,17 @@ func (s *simulation) recoverFromLedger() {
 	}
 }
 
-// attemptRecovery reports whether it has delivered a snapshot. A partition or a power loss may keep that from some members for a while.
-func (s *simulation) attemptRecovery() bool {
+// attemptRecovery returns the generation of the snapshot that it has delivered, or zero. A partition or a power loss may keep that from some members for a while.
+func (s *simulation) attemptRecovery() identity.Generation {
 	serving := s.impair(s.selectMembers((*member).isServing)...)
 	if len(serving) < groupSize {
-		return false
+		return 0
 	}
 	retired, entry := s.selectMembers(func(m *member) bool { return m.isRetired }), drawOne(s, serving...)
 	snapshot, err := s.signRecovery(entry, s.members, authority.RecoveryOptions{IsForced: true, AssumesStopped: len(retired) >= writeQuorum})
 	if err != nil {
 		s.logEvent("refused a recovery: %v", err)
-		return false
+		return 0
 	}
 	if s.drawChance(0.5) {
 		side := s.drawAdjacent(serving, 1+s.random.IntN(len(serving)-1))
@@ -93,7 +97,7 @@ func (s *simulation) attemptRecovery() bool {
 		defer heal()
 	}
 	if s.deliverSnapshot(entry, snapshot) != nil {
-		return false
+		return 0
 	}
 	s.counts["recoveries"]++
 	s.sleep(s.drawDuration(drawOne(s, 50*time.Millisecond, time.Second)))
@@ -102,5 +106,6 @@ func (s *simulation) attemptRecovery() bool {
 		s.stopNode(m, true)
 	}
 	s.restartAfter(s.drawOutage(), restarted...)
-	return true
+	header, _ := identity.ParseSnapshotHeader(snapshot, s.authority.Public())
+	return header.Generation
 }

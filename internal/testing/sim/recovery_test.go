@@ -195,3 +195,54 @@ func TestKnownBugRecoveryFromAnOldLedgerForgetsHolders(t *testing.T) {
 		return nil
 	})
 }
+
+// restartEarlierGeneration recovers a network with the members that had left it, while the others are stopped. It saves a record,
+// and starts those others with their tables. It returns one of them.
+func (f *guardFixture) restartEarlierGeneration(areUnreachable bool) (returned *member, saved *trackedRecord) {
+	leavers, stopped := f.members[:groupSize], f.members[groupSize:]
+	f.askToLeave(leavers)
+	f.checkConvergence()
+	f.sleep(2 * f.networkFile.LeaseDuration()) // Every table is then saved with the departures.
+	for _, m := range stopped {
+		f.stopNode(m, false)
+		m.hasNoBootstrap = true
+	}
+	for _, m := range leavers {
+		f.wipeDisk(m)
+		m.isRetired, m.isLeaving, m.hasNoBootstrap = false, false, true
+	}
+	f.recoverNetwork(leavers, assumeStopped)
+	f.startAndWaitForVotes(leavers)
+	saved = f.createRecordInGroup()
+	f.callThrough(leavers[0], f.writeRecord, saved)
+	f.require(saved.savedAt != 0, "the new generation has not saved %.8s", saved.Key)
+	delete(f.recordsByKey, saved.Key) // checkAbsentVote would end the run before the generations meet.
+	if areUnreachable {
+		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+			return slices.Contains(leavers, sender) && slices.Contains(stopped, receiver)
+		})
+	}
+	for _, m := range stopped {
+		f.startNode(m)
+	}
+	f.sleep(f.networkFile.DepartureTimeout())
+	return stopped[0], saved
+}
+
+func TestRecoveryReachesMembersThatStartWithOldTables(t *testing.T) {
+	runGuardTest(t, "script", 2*groupSize+1, func(f *guardFixture) {
+		returned, saved := f.restartEarlierGeneration(false)
+		f.requireReads(returned, saved.Key, 0, nil)
+	})
+}
+
+// See journal/bugs/earlier-generation-restarts.md.
+func TestKnownBugEarlierGenerationRestarts(t *testing.T) {
+	runKnownBug(t, "earlier-generation-restarts", 2*groupSize+1, func(f *guardFixture) error {
+		returned, saved := f.restartEarlierGeneration(true)
+		if err := f.readThrough(returned, saved.Key); errors.Is(err, api.ErrNotFound) {
+			return fmt.Errorf("the read of a record of the new generation through %v returned: %w", returned, err)
+		}
+		return nil
+	})
+}
