@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""Verifies Fenwick prune logs. Written from docs/prune-log.md alone, with the standard library only.
+"""Verifies Fenwick prune logs, and their heads and groups against the notaries' network logs.
 
+Written from docs/prune-log.md and docs/certificates.md alone, with the standard library only.
 Exits 0 if every entry is valid, 1 at the first problem, and 2 if the arguments cannot be read or the gateway stays unavailable.
 """
 
 import argparse
+import bisect
 import collections
+import fractions
 import functools
 import hashlib
 import hmac
@@ -14,6 +17,7 @@ import io
 import itertools
 import json
 import pathlib
+import re
 import struct
 import sys
 import time
@@ -24,8 +28,23 @@ import zlib
 MAGIC = b"fenwick-prunelog"
 MARKER = b"--fenwick-commit"
 MAX_FILE_BYTES = 64 << 20
+MAX_NETWORK_LOG_BYTES = 512 << 20
 MAX_RECORD_SIZE = 4 << 20
 GROUP_SIZE, PROOF_QUORUM = 7, 6
+DELEGATION_SIZE = 129
+RING_SIZE = 2**256
+ABSENT, JOINING, ACTIVE, LEAVING = range(4)
+VERIFIED, UNVERIFIED, CONTRADICTED = "verified", "unverified", "contradicted"
+NANOSECONDS_BY_UNIT = {"ns": 1, "us": 10**3, "µs": 10**3, "μs": 10**3, "ms": 10**6, "s": 10**9, "m": 60 * 10**9, "h": 3600 * 10**9}
+
+# pairs has each key with its digest, and group the challenged positions. The two dictionaries are keyed by position.
+Intent = collections.namedtuple("Intent", "nonce pairs group held_by_prover cited_by_prover")
+# An intent with confirmed deletions. deletion_count is the chain's count at the outcome.
+Batch = collections.namedtuple("Batch", "location pruner intent deleted_keys deletion_count")
+# The fields are in the order of their encoding.
+Checkpoint = collections.namedtuple("Checkpoint", "notary started_at size time root signature")
+CHECKPOINT_FORMAT = struct.Struct(">32sqQq32s64s")
+Head = collections.namedtuple("Head", "time deletion_count hash_prefix")
 
 
 class InvalidLog(Exception):
@@ -124,6 +143,14 @@ class Fields(io.BytesIO):
         return public_key, position, issuer, terms
 
 
+def decode_delegation(encoded, authority):
+    """Returns kind, subject, sequence, expires_at, first_serial and last_serial, or None if the signature is invalid."""
+    content, signature = encoded[:-64], encoded[-64:]
+    if not verify_signature(authority, b"fenwick statement v1\0" + authority + content, signature):
+        return None
+    return struct.unpack(">B32sqqQQ", content)
+
+
 def find_issuer(terms, authority):
     """Verifies the terms of a certificate, and returns the public key that must have signed it."""
     fields = Fields(terms)
@@ -133,9 +160,9 @@ def find_issuer(terms, authority):
     require(len(terms) <= 512 and serial > 0 and has_delegation <= 1, "the terms of a certificate are malformed")
     if not has_delegation:
         return authority
-    content, signature = fields.read_bytes(65), fields.read_bytes(64)
-    require(verify_signature(authority, b"fenwick statement v1\0" + authority + content, signature), "a delegation is invalid")
-    role, registrar, _, expires_at, first_serial, last_serial = struct.unpack(">B32sqqQQ", content)
+    delegation = decode_delegation(fields.read_bytes(DELEGATION_SIZE), authority)
+    require(delegation, "a delegation is invalid")
+    role, registrar, _, expires_at, first_serial, last_serial = delegation
     require(role == 3 and issued_at <= expires_at and first_serial <= serial <= last_serial, "a delegation does not permit its certificate")
     return registrar
 
@@ -171,14 +198,24 @@ def find_proved(held_lists):
     return {index for index, count in collections.Counter(itertools.chain(*held_lists)).items() if count >= PROOF_QUORUM}
 
 
+def decode_checkpoint(encoded):
+    return Checkpoint(*CHECKPOINT_FORMAT.unpack(encoded))
+
+
+def has_valid_signature(checkpoint, authority):
+    message = b"fenwick notary checkpoint v1\0" + authority + CHECKPOINT_FORMAT.pack(*checkpoint)[:-64]
+    return verify_signature(checkpoint.notary, message, checkpoint.signature)
+
+
 class LogFile:
     """One file that has passed the checks of a file, an intent and an outcome."""
 
     def __init__(self, path, authority, ring_count):
         self.path, self.authority, self.ring_count = path, authority, ring_count
         self.ring_prefixes = {}  # certificate: the prefixes of its latest ring assignment
-        self.is_sealed, self.nonces = False, []
-        self.open_intents = {}  # entry number: (nonce, key and digest pairs, indexes of the held keys by prover)
+        self.is_sealed, self.nonces, self.batches, self.cited_checkpoints = False, [], [], set()
+        self.open_intents = {}  # entry number: Intent
+        self.heads = set()  # (count at the entry, first 16 bytes of its hash) of every entry
         self.deletions = []  # (nonce, key and digest) of the confirmed deletions
         location = str(path)
         try:
@@ -213,6 +250,11 @@ class LogFile:
         self.last_hash, self.is_sealed = hashlib.sha256(entry[:-68]).digest(), entry_type == b"S"
         message = b"fenwick prune log entry v1\0" + self.last_hash
         require(verify_signature(self.pruner[0], message, entry[-68:-4]), "the pruner's signature is invalid")
+        self.heads.add((self.count_deletions(), self.last_hash[:16]))
+
+    def count_deletions(self):
+        """Returns the chain's count at the last entry that was read."""
+        return self.deletion_count + len(self.deletions)
 
     def verify_intent(self, fields):
         nonce, _, key_count, proof_count = fields.read_bytes(32), fields.read_bytes(8), fields.read_integer(4), fields.read_integer(1)
@@ -221,11 +263,11 @@ class LogFile:
         public_keys, positions, *_ = zip(*group)
         require(is_ascending(positions) and len(set(public_keys)) == GROUP_SIZE, "the group is not 7 distinct members in order")
         require(self.pruner[0] not in public_keys and self.pruner[1] not in positions, "the pruner is in the group")
-        checkpoints = [fields.read_bytes(152) for _ in range(fields.read_integer(1) if self.version >= 3 else 0)]
+        checkpoints = [fields.read_bytes(CHECKPOINT_FORMAT.size) for _ in range(fields.read_integer(1) if self.version >= 3 else 0)]
         require(is_ascending(checkpoints), "the checkpoints are not strictly ascending")
         pairs = [fields.read_bytes(64) for _ in range(key_count)]
         require(is_ascending([pair[:32] for pair in pairs]), "the keys are not strictly ascending")
-        held_by_prover, uncited = {}, set(checkpoints)
+        held_by_prover, cited_by_prover, uncited = {}, {}, set(checkpoints)
         for _ in range(proof_count):
             prover, signature, held = fields.read_integer(1), fields.read_bytes(64), fields.read_bitmap(key_count)
             require(prover < GROUP_SIZE and positions[prover] not in held_by_prover, f"prover index {prover} is out of range or repeated")
@@ -235,12 +277,14 @@ class LogFile:
             message = b"".join([b"fenwick proof v1\0", self.authority, self.pruner[1], positions[prover], nonce, held_hash, *positions, *cited])
             require(verify_signature(public_keys[prover], message, signature), f"the proof of {positions[prover].hex()} is invalid")
             held_by_prover[positions[prover]] = held
+            cited_by_prover[positions[prover]] = set(map(decode_checkpoint, cited))
             uncited.difference_update(cited)
         require(not uncited, "no proof cites one of the checkpoints")
         if self.ring_count > 1:
             self.verify_rings(fields, [*group, self.pruner], pairs)
         self.nonces.append(nonce)
-        return nonce, pairs, held_by_prover
+        self.cited_checkpoints.update(*cited_by_prover.values())
+        return Intent(nonce, pairs, positions, held_by_prover, cited_by_prover)
 
     def verify_rings(self, fields, parties, pairs):
         previous_index = -1
@@ -260,7 +304,8 @@ class LogFile:
     def verify_outcome(self, fields):
         number, _ = fields.read_integer(4), fields.read_bytes(8)
         require(number in self.open_intents, f"entry {number} is not an intent without an outcome")
-        nonce, pairs, held_by_prover = self.open_intents.pop(number)
+        intent = self.open_intents.pop(number)
+        pairs, held_by_prover = intent.pairs, intent.held_by_prover
         proved, previous_end = find_proved(held_by_prover.values()), 0
         change_count = fields.read_integer(1) if self.version >= 3 else 0
         require(change_count <= 8, f"{change_count} changed groups, expected at most 8")
@@ -272,10 +317,14 @@ class LogFile:
             previous_end = end
         deleted = fields.read_bitmap(len(pairs))
         require(proved.issuperset(deleted), f"a deleted key has fewer than {PROOF_QUORUM} proofs")
-        self.deletions += [(nonce, pairs[index]) for index in deleted]
+        self.deletions += [(intent.nonce, pairs[index]) for index in deleted]
+        if deleted:
+            deleted_keys = [pairs[index][:32] for index in deleted]
+            self.batches.append(Batch(f"{self.path}: entry {number}", self.pruner[1], intent, deleted_keys, self.count_deletions()))
 
     def list_unconfirmed(self):
-        return [(nonce, pairs[index]) for nonce, pairs, held in self.open_intents.values() for index in find_proved(held.values())]
+        intents = self.open_intents.values()
+        return [(intent.nonce, intent.pairs[index]) for intent in intents for index in find_proved(intent.held_by_prover.values())]
 
 
 def verify_chains(files):
@@ -289,7 +338,7 @@ def verify_chains(files):
         if previous and previous.pruner == file.pruner:
             require(previous.chain == file.chain, f"node {file.pruner[1].hex()} has two chains, in {previous.path} and {file.path}")
             require(previous.is_sealed and not previous.has_torn_tail, f"{previous.path} does not end with a seal")
-            expected = (previous.index + 1, previous.last_hash, previous.deletion_count + len(previous.deletions))
+            expected = (previous.index + 1, previous.last_hash, previous.count_deletions())
             require((file.index, file.previous_hash, file.deletion_count) == expected, f"{file.path} does not continue {previous.path}")
         require(file.index > 0 or (file.previous_hash == bytes(32) and file.deletion_count == 0), f"{file.path} has index 0 but a predecessor")
         for nonce in file.nonces:
@@ -297,6 +346,289 @@ def verify_chains(files):
             nonces.add(nonce)
         previous = file
     return longest.values()
+
+
+def parse_duration(text):
+    """Returns the nanoseconds of a duration in Go's syntax."""
+    term = rf"(\d+(?:\.\d*)?|\.\d+)({'|'.join(NANOSECONDS_BY_UNIT)})"
+    if not re.fullmatch(rf"\+?(?:{term})+", text):
+        raise ValueError(f"the duration is {text!r}, expected a value such as 1h0m0s")
+    return sum(int(fractions.Fraction(number) * NANOSECONDS_BY_UNIT[unit]) for number, unit in re.findall(term, text))
+
+
+def list_public_keys(member_records):
+    return [bytes.fromhex(record["certificate"]["public_key"]) for record in member_records or []]
+
+
+class Network:
+    """The trusted network file."""
+
+    def __init__(self, path):
+        document = json.loads(path.read_bytes())
+        self.authority, self.ring_count = bytes.fromhex(document["authority"]), document.get("ring_count") or 1
+        if self.ring_count not in (1, 2, 4, 8, 16, 32, 64):
+            raise ValueError(f"ring_count is {self.ring_count!r}, expected a power of two from 1 to 64")
+        if len(self.authority) != 32:
+            raise ValueError(f"authority has {len(self.authority)} bytes, expected 32")
+        self.departure_timeout = max(parse_duration(document["hour"]) // 6, 4 * 10**9)
+        self.founding_notaries = list_public_keys(document.get("founders"))[:3]
+        self.revoked_notaries = set(list_public_keys(document.get("revocations")))
+        for statement in document.get("statements") or []:
+            if statement["kind"] == 4:
+                self.revoked_notaries.add(bytes.fromhex(statement["subject"]))
+
+
+class MerkleTree:
+    """Computes the tree hash of RFC 6962 incrementally."""
+
+    def __init__(self):
+        self.leaf_count, self.subtree_hashes = 0, []  # The complete subtrees, largest first.
+
+    def append_leaf(self, leaf):
+        self.leaf_count += 1
+        digest, size = hashlib.sha256(b"\0" + leaf).digest(), self.leaf_count
+        while size % 2 == 0:
+            digest, size = hashlib.sha256(b"\1" + self.subtree_hashes.pop() + digest).digest(), size // 2
+        self.subtree_hashes.append(digest)
+
+    def compute_root(self):
+        return functools.reduce(lambda right, left: hashlib.sha256(b"\1" + left + right).digest(), reversed(self.subtree_hashes))
+
+
+def split_signed_entries(content, authority):
+    """Yields (entry, time of the next checkpoint) for a network log, up to its last validly signed checkpoint."""
+    offset, unsigned_entries = 0, []
+    while True:
+        length, entry_type = int.from_bytes(content[offset : offset + 4], "big"), content[offset + 4 : offset + 5]
+        if not 5 <= length <= len(content) - offset or entry_type not in b"HMPC":
+            return
+        entry = content[offset : offset + length]
+        unsigned_entries.append(entry)
+        offset += length
+        if entry_type == b"C":
+            checkpoint = decode_checkpoint(entry[5:]) if length == 5 + CHECKPOINT_FORMAT.size else None
+            if not checkpoint or not has_valid_signature(checkpoint, authority):
+                return
+            yield from zip(unsigned_entries, itertools.repeat(checkpoint.time))
+            unsigned_entries = []
+
+
+class NetworkLog:
+    """One copy of a network log whose bodies and checkpoints are valid."""
+
+    def __init__(self, path, network):
+        self.path, self.network, self.tree = path, network, MerkleTree()
+        self.checkpoints, self.checkpoint_times, self.last_checkpoint = set(), [], None
+        self.position_by_index = {}  # index of a member entry: position
+        self.states = {}  # position: (time, state) of each of its entries
+        self.ring_prefixes = {}  # position: the prefixes of its last entry
+        self.heads = {}  # position: its heads in the order of the log
+        self.sorted_rings = {}  # ring index: the result of get_sorted_ring
+        location = str(path)
+        try:
+            require(path.stat().st_size <= MAX_NETWORK_LOG_BYTES, "the file is larger than 512 MiB")
+            for index, (entry, entry_time) in enumerate(split_signed_entries(path.read_bytes(), network.authority)):
+                location = f"{path}: entry {index}"
+                self.verify_entry(index, entry, entry_time)
+            require(self.checkpoints, "no validly signed checkpoint")
+        except InvalidLog as error:
+            raise InvalidLog(f"{location}: {error}") from None
+
+    def verify_entry(self, index, entry, entry_time):
+        entry_type, fields = entry[4:5], Fields(entry[5:])
+        require(entry_type in (b"MPC" if index else b"H"), f"unexpected type {entry_type!r}")
+        if entry_type == b"H":
+            self.verify_header(fields)
+        elif entry_type == b"M":
+            self.verify_member(fields, index, entry_time)
+        elif entry_type == b"P":
+            for _ in range(5, len(entry), 28):
+                self.verify_head(fields, entry_time)
+        else:
+            self.verify_checkpoint(decode_checkpoint(fields.read()), index)
+        require(not fields.read(), "the body is too long")
+        self.tree.append_leaf(entry)
+
+    def verify_header(self, fields):
+        require(fields.read_bytes(14) == b"fenwick-netlog" and fields.read_integer(4) == 1, "no header of format version 1")
+        require(fields.read_bytes(32) == self.network.authority, "the log belongs to another network")
+        notary = fields.read_bytes(32)
+        self.identity = notary, fields.read_integer(8, signed=True)
+        encoded = fields.read()
+        require(len(encoded) in (0, DELEGATION_SIZE), f"the delegation has {len(encoded)} bytes, expected 0 or {DELEGATION_SIZE}")
+        delegation = decode_delegation(encoded, self.network.authority) if encoded else None
+        is_delegated = delegation and delegation[:2] == (2, notary)
+        require(is_delegated or notary in self.network.founding_notaries, f"{notary.hex()} is not a notary")
+
+    def verify_member(self, fields, index, entry_time):
+        position, state = fields.read_bytes(32), fields.read_integer(1)
+        require(state <= LEAVING, f"the state is {state}, expected 0 to {LEAVING}")
+        if self.network.ring_count > 1:
+            self.ring_prefixes[position] = fields.read_bytes(4 * self.network.ring_count)
+        self.position_by_index[index] = position
+        self.states.setdefault(position, []).append((entry_time, state))
+
+    def verify_head(self, fields, entry_time):
+        member_index, count, hash_prefix = fields.read_integer(4), fields.read_integer(8), fields.read_bytes(16)
+        require(member_index in self.position_by_index, f"a head names entry {member_index}, expected an earlier member entry")
+        require(1 <= count <= 2**40, f"a head has the count {count}, expected 1 to 2^40")
+        self.heads.setdefault(self.position_by_index[member_index], []).append(Head(entry_time, count, hash_prefix))
+
+    def verify_checkpoint(self, checkpoint, index):
+        require((checkpoint.notary, checkpoint.started_at) == self.identity, "the checkpoint belongs to another log")
+        require(checkpoint.size == index and checkpoint.root == self.tree.compute_root(), "wrong size or root: the log was altered")
+        is_in_order = checkpoint.time > self.last_checkpoint.time if self.last_checkpoint else checkpoint.time == 0
+        require(is_in_order, f"the checkpoint has the time {checkpoint.time}, expected times that ascend strictly from 0")
+        self.checkpoints.add(checkpoint)
+        self.checkpoint_times.append(checkpoint.time)
+        self.last_checkpoint = checkpoint
+
+    def list_states(self, position, start_time, end_time):
+        """Returns the member's state at start_time, followed by those of its later entries up to end_time."""
+        entries = self.states.get(position, [])
+        earlier_states = [ABSENT] + [state for entry_time, state in entries if entry_time <= start_time]
+        return earlier_states[-1:] + [state for entry_time, state in entries if start_time < entry_time <= end_time]
+
+    def must_count(self, position, start_time, end_time):
+        return self.list_states(position, start_time, end_time) == [ACTIVE]
+
+    def may_count(self, position, start_time, end_time):
+        return any(state in (JOINING, ACTIVE) for state in self.list_states(position, start_time, end_time))
+
+    def compute_point(self, position, ring_index):
+        """Returns None if the member is not on the ring."""
+        if self.network.ring_count == 1:
+            return int.from_bytes(position, "big")
+        prefix = self.ring_prefixes[position][4 * ring_index :][:4]
+        return int.from_bytes(prefix + hashlib.sha256(position).digest()[4:], "big") if any(prefix) else None
+
+    def get_sorted_ring(self, ring_index):
+        """Returns (point, position) in ascending order for the members on the ring, in any state."""
+        if ring_index not in self.sorted_rings:
+            members = [(self.compute_point(position, ring_index), position) for position in self.states]
+            self.sorted_rings[ring_index] = sorted(member for member in members if member[0] is not None)
+        return self.sorted_rings[ring_index]
+
+    def find_nearer_members(self, group, keys):
+        """Returns the positions outside group, in any state, that are nearer to one of keys than a member of group."""
+        nearer = set()
+        for key in keys:
+            ring_index, key_point = divmod(int.from_bytes(key, "big") * self.network.ring_count, RING_SIZE)
+            ring = self.get_sorted_ring(ring_index)
+            farthest_rank = max(rank_point(self.compute_point(member, ring_index), key_point) for member in group)
+            successor_index = bisect.bisect_left(ring, (key_point,))
+            for offsets in range(len(ring)), range(-1, -len(ring), -1):
+                for offset in offsets:
+                    point, position = ring[(successor_index + offset) % len(ring)]
+                    if rank_point(point, key_point) >= farthest_rank:
+                        break
+                    nearer.add(position)
+        return nearer.difference(group)
+
+
+def rank_point(point, key_point):
+    """Returns a sort key that is lower for a point nearer to key_point, and highest for None."""
+    if point is None:
+        return RING_SIZE, 0
+    return min((point - key_point) % RING_SIZE, (key_point - point) % RING_SIZE), point
+
+
+def select_network_logs(copies, files, network):
+    """Returns the longest copy of each unrevoked log by (notary, started_at), and verifies that none is forked."""
+    logs = {}
+    for copy in sorted(copies, key=lambda copy: copy.last_checkpoint.size):
+        if copy.last_checkpoint.notary not in network.revoked_notaries:
+            logs[copy.identity] = copy
+    sources = [(copy.path, copy.checkpoints) for copy in copies] + [(file.path, file.cited_checkpoints) for file in files]
+    for path, checkpoints in sources:
+        for checkpoint in checkpoints:
+            log = logs.get((checkpoint.notary, checkpoint.started_at))
+            if log and checkpoint not in log.checkpoints and checkpoint.size <= log.last_checkpoint.size:
+                reason = f"notary {checkpoint.notary.hex()} has forked its log: {log.path} lacks checkpoint {checkpoint.size} of {path}"
+                require(not has_valid_signature(checkpoint, network.authority), reason)
+    return logs
+
+
+def collect_heads(files):
+    """Returns the (count, hash prefix) of every entry of files, by the pruner's position."""
+    heads_by_pruner = collections.defaultdict(set)
+    for file in files:
+        heads_by_pruner[file.pruner[1]] |= file.heads
+    return heads_by_pruner
+
+
+def is_found(head, pruner_heads):
+    return (head.deletion_count, head.hash_prefix) in pruner_heads
+
+
+def verify_heads(logs, heads_by_pruner):
+    """Verifies that no present member withholds a head of logs. Returns the lost deletion counts by position."""
+    if not logs:
+        return {}
+    latest = max(logs, key=lambda log: (log.last_checkpoint.started_at + log.last_checkpoint.time, CHECKPOINT_FORMAT.pack(*log.last_checkpoint)))
+    end_time, lost_counts = latest.last_checkpoint.time, {}
+    for position in sorted({position for log in logs for position in log.heads}):
+        pruner_heads = heads_by_pruner[position]
+        counts = [count for count, _ in pruner_heads] or [0]
+        first_count, last_count = min(counts), max(counts)
+        is_absent = latest.list_states(position, end_time, end_time) == [ABSENT]
+        for log in logs:
+            for head in log.heads.get(position, []):
+                if is_found(head, pruner_heads) or head.deletion_count <= first_count:
+                    continue
+                require(
+                    is_absent and head.deletion_count >= last_count,
+                    f"node {position.hex()} has removed, shortened or forked its log: "
+                    f"its files end at the count {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
+                )
+                if head.deletion_count - last_count > lost_counts.get(position, 0):
+                    lost_counts[position] = head.deletion_count - last_count
+    return lost_counts
+
+
+def evaluate_group(log, batch, pruner_heads):
+    """Returns whether log confirms the group of batch, and the omitted members with which it contradicts that group."""
+    group, timeout = batch.intent.group, log.network.departure_timeout
+    cited_by_proof = [cited & log.checkpoints for cited in batch.intent.cited_by_prover.values()]
+    cited_times = [checkpoint.time for cited in cited_by_proof for checkpoint in cited]
+    later_heads = (head for head in log.heads.get(batch.pruner, []) if head.deletion_count >= batch.deletion_count)
+    head_time = next((head.time for head in later_heads if is_found(head, pruner_heads)), None)
+    if not cited_times or head_time is None or not all(member in log.states for member in group):
+        return False, []
+    oldest_time, newest_time, end_time = min(cited_times), max(cited_times), log.last_checkpoint.time
+    next_index = bisect.bisect_right(log.checkpoint_times, newest_time)
+    if newest_time < end_time and log.checkpoint_times[next_index] < head_time - 3 * timeout:
+        return False, []
+    nearer = log.find_nearer_members(group, batch.deleted_keys)
+    period = max(newest_time - timeout, head_time - 4 * timeout, 0), head_time + timeout
+    if not any(log.must_count(member, *period) for member in nearer):
+        return all(log.may_count(member, *period) for member in group), []
+    if all(cited_by_proof) and end_time >= head_time + timeout:
+        return False, [member for member in nearer if log.must_count(member, oldest_time - timeout, end_time)]
+    return False, []
+
+
+def classify_batch(batch, logs, pruner_heads):
+    """Returns the verdict of all logs on the group of batch, and the omitted members."""
+    identities = {(checkpoint.notary, checkpoint.started_at) for cited in batch.intent.cited_by_prover.values() for checkpoint in cited}
+    results = [evaluate_group(logs[identity], batch, pruner_heads) for identity in identities if identity in logs]
+    omitted = sorted({member for _, members in results for member in members})
+    if any(is_confirmed for is_confirmed, _ in results):
+        return UNVERIFIED if omitted else VERIFIED, omitted
+    return CONTRADICTED if omitted else UNVERIFIED, omitted
+
+
+def verify_groups(files, logs, heads_by_pruner, is_strict):
+    """Returns the number of confirmed deletions by verdict, and the problems that make the logs invalid."""
+    counts, problems = dict.fromkeys((VERIFIED, UNVERIFIED, CONTRADICTED), 0), []
+    for batch in (batch for file in files for batch in file.batches):
+        verdict, omitted = classify_batch(batch, logs, heads_by_pruner[batch.pruner])
+        counts[verdict] += len(batch.deleted_keys)
+        if verdict == CONTRADICTED:
+            problems.append(f"{batch.location}: the group leaves out the nearer members [{' '.join(member.hex() for member in omitted)}]")
+    if is_strict and counts[UNVERIFIED]:
+        problems.append(f"{counts[UNVERIFIED]} deletions have an unverified group, expected 0 with --strict")
+    return counts, problems
 
 
 class GatewayUnavailable(Exception):
@@ -344,8 +676,8 @@ def list_files(path):
     if not path.is_dir():
         return [path]
     entries = [entry for entry in path.iterdir() if not entry.name.startswith(".") and not entry.name.endswith(".log.tmp")]
-    files = sorted(entry for entry in entries if entry.suffix == ".log")
-    if entries and not files and not any(entry.suffix == ".netlog" for entry in entries):
+    files = sorted(entry for entry in entries if entry.suffix in (".log", ".netlog"))
+    if entries and not files:
         raise InvalidLog(f"directory {path} has {len(entries)} entries but no *.log file")
     return files
 
@@ -355,20 +687,26 @@ def main():
     parser.add_argument("--network", required=True, type=pathlib.Path, help="the network file")
     parser.add_argument("--gateway", help="also fetch the records from this URL and recompute the digests")
     parser.add_argument("--retry-timeout", type=float, default=120, metavar="SECONDS", help="for how long to retry one record (default: 120)")
+    parser.add_argument("--strict", action="store_true", help="also fail if the group of a deletion is unverified")
+    parser.add_argument("--json", action="store_true", help="print the counts as JSON, also if a group makes the logs invalid")
     parser.add_argument("paths", nargs="+", type=pathlib.Path, metavar="PATH", help="a log file or a directory of them")
     arguments = parser.parse_args()
     if arguments.gateway == "":
         parser.error("--gateway is empty, expected a URL")
     try:
-        network = json.loads(arguments.network.read_bytes())
-        authority, ring_count = bytes.fromhex(network["authority"]), network.get("ring_count") or 1
-        if ring_count not in (1, 2, 4, 8, 16, 32, 64):
-            raise ValueError(f"ring_count is {ring_count!r}, expected a power of two from 1 to 64")
-        if len(authority) != 32:
-            raise ValueError(f"authority has {len(authority)} bytes, expected 32")
-        files = verify_chains([LogFile(file, authority, ring_count) for path in arguments.paths for file in list_files(path)])
+        network, paths = Network(arguments.network), [file for path in arguments.paths for file in list_files(path)]
+        files = verify_chains([LogFile(path, network.authority, network.ring_count) for path in paths if path.suffix != ".netlog"])
+        logs = select_network_logs([NetworkLog(path, network) for path in paths if path.suffix == ".netlog"], files, network)
+        heads_by_pruner = collect_heads(files)
+        lost_count = sum(verify_heads(logs.values(), heads_by_pruner).values())
+        group_counts, problems = verify_groups(files, logs, heads_by_pruner, arguments.strict)
         confirmed = [deletion for file in files for deletion in file.deletions]
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]
+        if arguments.json:
+            counts = {f"{verdict}_group_count": count for verdict, count in group_counts.items()}
+            print(json.dumps({"deletion_count": len(confirmed), **counts, "lost_deletion_count": lost_count}))
+        if problems:
+            raise InvalidLog(problems[0])
         if arguments.gateway:
             for nonce, pair in confirmed + unconfirmed:
                 verify_digest(arguments.gateway, nonce, pair, arguments.retry_timeout)
@@ -378,7 +716,9 @@ def main():
         parser.exit(2, f"no verdict: {error}\n")
     except (OSError, ValueError, KeyError, TypeError) as error:
         parser.error(f"cannot read the network file or a log: {error!r}")
-    print(f"valid: {len(files)} files, {len(confirmed)} confirmed and {len(unconfirmed)} unconfirmed deletions")
+    if not arguments.json:
+        print(f"valid: {len(files)} files, {len(confirmed)} confirmed and {len(unconfirmed)} unconfirmed deletions")
+        print(f"{len(logs)} network logs: {group_counts[VERIFIED]} deletions verified, {group_counts[UNVERIFIED]} unverified and {lost_count} lost")
 
 
 if __name__ == "__main__":
