@@ -24,7 +24,8 @@ func (s *simulation) verifyAllLogs() prunelog.Report {
 	return report
 }
 
-// checkAccusations checks that the notaries contradict no deletion, and name only members that have lost a part of their log.
+// checkAccusations checks that the notaries contradict no deletion, and name only members that have lost a part of their log
+// or have reported a false head.
 func (s *simulation) checkAccusations() prunelog.Report {
 	s.inspectSyncedDisks()
 	if s.counts["deletions"] == 0 {
@@ -33,7 +34,7 @@ func (s *simulation) checkAccusations() prunelog.Report {
 	report := s.verifyAllLogs()
 	for _, problem := range report.Problems {
 		excused := s.selectMembers(func(m *member) bool {
-			return strings.HasPrefix(problem.Reason, "node "+m.certificate.Position.String()) && hasLostOutcomes(m)
+			return strings.HasPrefix(problem.Reason, "node "+m.certificate.Position.String()) && (m.hasSentFalseHead || hasLostOutcomes(m))
 		})
 		if len(excused) == 0 {
 			s.fail(CheckNoAccusation, "%v", problem)
@@ -62,4 +63,17 @@ func hasLostOutcomes(m *member) bool {
 		return nil
 	})
 	return err != nil || m.disk.hasDamagedLog || len(confirmed) < len(m.confirmedNonces)
+}
+
+// checkFinalAccusations ends a scenario. In some runs it first waits until the notaries have every head and could contradict
+// every deletion, which takes longer than most scenarios.
+func (s *simulation) checkFinalAccusations() {
+	if !s.drawChance(0.25) {
+		s.checkAccusations()
+		return
+	}
+	s.sleep(s.networkFile.DepartureTimeout() * 5 / 2)
+	report := s.checkAccusations()
+	s.counts["verified groups"] += int(report.VerifiedGroupCount)
+	s.counts["unverified groups"] += int(report.UnverifiedGroupCount)
 }

@@ -67,9 +67,7 @@ func (s *simulation) runScenario() {
 	for _, m := range s.drawAdjacent(s.members, 3) {
 		s.checkLog(m)
 	}
-	report := s.checkAccusations()
-	s.counts["verified groups"] += int(report.VerifiedGroupCount)
-	s.counts["unverified groups"] += int(report.UnverifiedGroupCount)
+	s.checkFinalAccusations()
 }
 
 // drawSettings draws the authority, the hour, the links and the tuning.
