@@ -16,6 +16,7 @@ func (s *simulation) expectLossAlarm(moment string, duration time.Duration, expe
 }
 
 func TestPausedMembersRaiseNoLossAlarm(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
 		s.runQuietRound(24)
@@ -36,6 +37,7 @@ func TestPausedMembersRaiseNoLossAlarm(t *testing.T) {
 }
 
 func TestLossAlarmClearsWhenEvictedMembersReturn(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
 		for _, m := range s.members[:writeQuorum] {
@@ -49,6 +51,7 @@ func TestLossAlarmClearsWhenEvictedMembersReturn(t *testing.T) {
 }
 
 func TestStoresEmptiedByPruningLeaveNoLossAlarm(t *testing.T) {
+	t.Parallel()
 	const seed = 2 // Seed 1 converges even if such stores count as lost.
 	runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
 		s.startNetworkAt(placement.SpreadPositions(24), time.Minute)
@@ -70,6 +73,7 @@ func TestStoresEmptiedByPruningLeaveNoLossAlarm(t *testing.T) {
 }
 
 func TestFinishedDiskReplacementsLeaveNoLossAlarm(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(8), time.Minute)
 		s.runQuietRound(24)
@@ -109,6 +113,7 @@ func (f *guardFixture) destroyNearestDuringRestarts(restartCount int) (destroyed
 
 // With 4 restarts, the destroyed member and the restarted ones could be all 5 holders of a record that snapshots lack.
 func TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts(t *testing.T) {
+	t.Parallel()
 	for _, restartCount := range []int{3, 4} {
 		runGuardTest(t, fmt.Sprint(restartCount, " restarts"), 24, func(f *guardFixture) {
 			destroyed, restarted := f.destroyNearestDuringRestarts(restartCount)
@@ -125,6 +130,7 @@ func TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts(t *testing.T) {
 
 // The successor has not compared the cell since its start, so it is a fifth faulty holder once a newcomer has displaced it.
 func TestDisplacedSuccessorRaisesNoLossAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
 		f.destroyNearestDuringRestarts(3)
 		f.joinAtKey()

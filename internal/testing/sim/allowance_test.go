@@ -32,6 +32,7 @@ func (f *guardFixture) revokeFarthest() (revoked, receiver *member) {
 }
 
 func TestRestartRenewsNoAllowance(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		revoked, receiver := f.revokeFarthest()
 		expectStored := func(moment string, limit, expected int) {
@@ -55,6 +56,7 @@ func TestRestartRenewsNoAllowance(t *testing.T) {
 }
 
 func TestStolenKeyStoresNoRecord(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		revoked, receiver := f.revokeFarthest()
 		f.require(f.countHandedOver(revoked, receiver, 1) == 1, "%v has refused a record after a plain revocation", receiver)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestNodeWithCachedReadsGivesNoProofsAndLeaves(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(9), time.Hour)
 		f := &guardFixture{simulation: s, saved: s.saveLargeRecord()}

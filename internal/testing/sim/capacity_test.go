@@ -14,6 +14,7 @@ import (
 )
 
 func TestNewcomerThatCannotHoldItsShareEntersNoGroup(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no standard capacity", guardMemberCount, func(f *guardFixture) {
 		for range 200 {
 			data := make([]byte, 5000)
@@ -33,6 +34,7 @@ func TestNewcomerThatCannotHoldItsShareEntersNoGroup(t *testing.T) {
 }
 
 func TestReturnerWithMostOfAnOversizedShareBecomesActive(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no standard capacity", guardMemberCount, func(f *guardFixture) {
 		returner := f.nearest[0]
 		f.setCapacity([]*member{returner}, fullCapacityBytes)
@@ -52,6 +54,7 @@ func TestReturnerWithMostOfAnOversizedShareBecomesActive(t *testing.T) {
 }
 
 func TestFullMembersBecomeActiveAfterCanceledLeaves(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no standard capacity", groupSize+1, func(f *guardFixture) {
 		leavers := []*member{f.members[1], f.members[5]}
 		f.setCapacity(leavers, fullCapacityBytes)
@@ -104,6 +107,7 @@ func (m *member) checkTooSmall() error {
 }
 
 func TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(4, guardMemberCount, time.Minute)
 		s.writeRandomRecords(200, 5000)
@@ -115,6 +119,7 @@ func TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured(t *testing.T) {
 }
 
 func TestUnansweredMeasurementAdmitsNoSmallNewcomer(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no standard capacity", groupSize+1, func(f *guardFixture) {
 		f.writeRandomRecords(200, 5000)
 		newcomer := f.startSmallNewcomer()
@@ -131,6 +136,7 @@ func TestUnansweredMeasurementAdmitsNoSmallNewcomer(t *testing.T) {
 
 // See journal/bugs/small-newcomer-enters-groups.md.
 func TestKnownBugUnansweredFirstMeasurementAdmitsASmallNewcomer(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "small-newcomer-enters-groups", groupSize+1, func(f *guardFixture) error {
 		f.writeRandomRecords(200, 5000)
 		newcomer := f.admitSmallNewcomer()
@@ -145,6 +151,7 @@ func TestKnownBugUnansweredFirstMeasurementAdmitsASmallNewcomer(t *testing.T) {
 
 // See journal/bugs/small-newcomer-enters-groups.md.
 func TestKnownBugEmptyMedianPieceAdmitsASmallNewcomer(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "small-newcomer-enters-groups", groupSize, func(f *guardFixture) error {
 		f.writeRandomRecords(2, 400<<10)
 		return describeEnteredGroups(f.startSmallNewcomer())

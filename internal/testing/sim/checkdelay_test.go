@@ -10,6 +10,7 @@ import (
 )
 
 func TestPeriodicCheckWaitsForACongestion(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(4, 10, time.Minute)
 		period, delay, summaryCount := 3*s.networkFile.DepartureTimeout(), time.Duration(0), 0

@@ -48,6 +48,7 @@ func (f *guardFixture) requireDecidedRead(destroyed *member) {
 }
 
 func TestOutageAfterAnOldDepartureRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*guardFixture){
 		"founders": func(*guardFixture) {},
 		"writes after the checkpoint": func(f *guardFixture) {
@@ -78,6 +79,7 @@ func TestOutageAfterAnOldDepartureRaisesNoAlarm(t *testing.T) {
 }
 
 func TestFullMembersSaveCheckpoints(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 20, func(f *guardFixture) {
 		for _, m := range f.getGroup() {
 			m.disk.fs.SetLimit(m.disk.fs.GetAllocatedBytes())
@@ -90,6 +92,7 @@ func TestFullMembersSaveCheckpoints(t *testing.T) {
 
 // The other members of the group get no summaries, so none of them completes the cell first.
 func TestEmptyDiskReliesOnTheCheckpointsOfItsGroup(t *testing.T) {
+	t.Parallel()
 	for name, keptCount := range map[string]int{"3 checkpoints": 3, "2 checkpoints": 2} {
 		runGuardTest(t, name, 2*groupSize, func(f *guardFixture) {
 			f.evictAndCheckpoint()
@@ -113,6 +116,7 @@ func TestEmptyDiskReliesOnTheCheckpointsOfItsGroup(t *testing.T) {
 }
 
 func TestLostTableDiscardsCheckpoints(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		f.evictAndCheckpoint()
 		lost, intact := f.nearest[0], f.nearest[1]

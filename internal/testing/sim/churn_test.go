@@ -26,6 +26,7 @@ func (s *simulation) saveLargeRecord() *trackedRecord {
 }
 
 func TestUnconfirmedNewcomerIsNotSynchronized(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(8), time.Minute)
 		s.dropPackets(func(packet *simnet.Packet, _, _ *member) bool {
@@ -45,6 +46,7 @@ func TestUnconfirmedNewcomerIsNotSynchronized(t *testing.T) {
 
 // A record whose fsync has failed is not in the index, but may be on the disk.
 func TestLeaverWithFailedDiskDoesNotDepart(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(8), time.Hour)
 		leaver := s.members[1]
@@ -63,6 +65,7 @@ func TestLeaverWithFailedDiskDoesNotDepart(t *testing.T) {
 }
 
 func TestLeaverWithUnreadableDataDepartsAfterAnHour(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(8), time.Hour)
 		leaver, isSegment := s.listHolders(s.saveLargeRecord().Key)[0], false
@@ -82,6 +85,7 @@ func TestLeaverWithUnreadableDataDepartsAfterAnHour(t *testing.T) {
 }
 
 func TestLeaverFreesItsSpaceDurably(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(8), time.Minute)
 		tracked := s.saveLargeRecord()
@@ -99,6 +103,7 @@ func TestLeaverFreesItsSpaceDurably(t *testing.T) {
 
 // The periodic comparison is 20 minutes away, and every repair hint is lost.
 func TestNeighborsCompareTheirRangesAfterALeave(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(12), time.Hour)
 		holder, tracked := s.members[0], s.createRecordNear(s.members[:groupSize])
@@ -116,6 +121,7 @@ func TestNeighborsCompareTheirRangesAfterALeave(t *testing.T) {
 }
 
 func TestJoinCopiesARecordLargerThanAStepInFewPieces(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(8), time.Minute)
 		tracked := s.saveLargeRecord()
@@ -138,6 +144,7 @@ func TestJoinCopiesARecordLargerThanAStepInFewPieces(t *testing.T) {
 }
 
 func TestNewcomerMeasuresAPieceOnMembersThatDoNotKnowItYet(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(100), time.Hour)
 		newcomer := s.admitMember(s.drawBytes())

@@ -10,6 +10,7 @@ import (
 )
 
 func TestCleanStopCatalogsTheLastUpload(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "holder", guardMemberCount, func(f *guardFixture) {
 		holder, uploaded := f.nearest[0], f.createRecordInGroup()
 		f.sleep(time.Minute) // Every earlier record is cataloged.

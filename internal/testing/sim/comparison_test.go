@@ -31,6 +31,7 @@ func (s *simulation) startWideNetwork() {
 }
 
 func TestCatchUpOnManyRingsTakesFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	const maxRoundTripCount, maxRequestsPerMember = 12, 2
 	runSimpleScript(t, func(s *simulation) {
 		s.startWideNetwork()
@@ -59,6 +60,7 @@ func TestCatchUpOnManyRingsTakesFewRoundTrips(t *testing.T) {
 }
 
 func TestHintStartsTheComparisonOfOneCell(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startWideNetwork()
 		tracked := s.createRecord()
@@ -77,6 +79,7 @@ func TestHintStartsTheComparisonOfOneCell(t *testing.T) {
 }
 
 func TestDishonestSourceDoesNotHideAnEvictedGroup(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "nearby member", 26, func(f *guardFixture) {
 		f.installDouble(f.nearest[2*groupSize+1], f.denyRecords)
 		for _, m := range slices.Clone(f.getGroup()) {
@@ -92,6 +95,7 @@ func TestDishonestSourceDoesNotHideAnEvictedGroup(t *testing.T) {
 
 // Newcomers have empty stores, but have lost nothing.
 func TestNewcomerIsNotSuspect(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "first report", guardMemberCount, func(f *guardFixture) {
 		newcomer := f.admitAtKey()
 		f.limitResponders(wire.MethodSummarize, newcomer)

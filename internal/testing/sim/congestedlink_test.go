@@ -23,6 +23,7 @@ func (f *guardFixture) shareCongestedLink(bytesPerSecond, maxQueueDelay time.Dur
 }
 
 func TestOverloadOfASharedLinkGivesNo503(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "all members up", guardMemberCount, func(f *guardFixture) {
 		const recordCount, interval, bytesPerSecond = 200, 50 * time.Millisecond, 40_000
 		createRecords := func(count int) []record.Record {

@@ -48,6 +48,7 @@ func (p *sharedProcessor) delayPacket(packet *simnet.Packet) {
 }
 
 func TestChurnOnASlowProcessorTakesBoundedWork(t *testing.T) {
+	t.Parallel()
 	const founderCount, joinCount, leaveCount, maxBusyTime = 12, 4, 4, 200 * time.Second
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(32, founderCount, time.Minute)
@@ -71,6 +72,7 @@ func TestChurnOnASlowProcessorTakesBoundedWork(t *testing.T) {
 }
 
 func TestBlockedCellsShareOneRetryRate(t *testing.T) {
+	t.Parallel()
 	const duration, maxQueriesPerSecond = 10 * time.Second, 100
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(32, 10, time.Minute)
@@ -133,6 +135,7 @@ func (s *simulation) countStepBacks(plan slowCatchUp) {
 }
 
 func TestOnlyALargeCatchUpStepsBack(t *testing.T) {
+	t.Parallel()
 	for suffix, bufferBytes := range map[string]int{"": 0, " on a lossy link": 160 << 10} {
 		runPlan(t, "small differences"+suffix, 1, (*simulation).countStepBacks, slowCatchUp{ringCount: 32, recordCount: 60, recordSize: 100, bufferBytes: bufferBytes})
 		runPlan(t, "large differences"+suffix, 1, (*simulation).countStepBacks, slowCatchUp{ringCount: 1, recordCount: 4, recordSize: 1_100_000, expectedStepBackCount: 1, bufferBytes: bufferBytes})

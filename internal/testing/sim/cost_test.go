@@ -32,6 +32,7 @@ func runOnQuietNetwork(t *testing.T, path replication.WritePath, script func(*si
 }
 
 func TestPeriodicComparisonFindsARecordThatOneMemberHolds(t *testing.T) {
+	t.Parallel()
 	// While the holder's summaries are lost, comparisons reach a quorum without it. They must not count as exhaustive.
 	for _, lossTimeoutCount := range []time.Duration{0, 6} {
 		runOnQuietNetwork(t, replication.WritePathFanout, func(s *simulation) {
@@ -51,6 +52,7 @@ func TestPeriodicComparisonFindsARecordThatOneMemberHolds(t *testing.T) {
 }
 
 func TestForwardedWriteDoesNotWaitForASilentForwarder(t *testing.T) {
+	t.Parallel()
 	const maxLatency = 150 * time.Millisecond // Noticing a stall takes 200 ms.
 	runOnQuietNetwork(t, replication.WritePathForward, func(s *simulation) {
 		tracked, startedAt := s.createRecord(), s.scheduler.Now()

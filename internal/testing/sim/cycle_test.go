@@ -8,6 +8,7 @@ import (
 )
 
 func TestOneMemberCannotBreakThePeriodicCheck(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "the predecessor asks nobody", guardMemberCount, func(f *guardFixture) {
 		cycle := slices.SortedFunc(slices.Values(f.getGroup()), func(a, b *member) int { return a.certificate.Position.Compare(b.certificate.Position) })
 		passive, skipped, tracked, repairTimeout := cycle[2], cycle[3], f.createRecordInGroup(), 3*f.networkFile.DepartureTimeout()

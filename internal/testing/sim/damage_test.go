@@ -42,6 +42,7 @@ func (f *guardFixture) countReads(m *member) func() int {
 }
 
 func TestFullNodePrunesADamagedCopy(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "quota", guardMemberCount, func(f *guardFixture) {
 		pruner := f.displaceHolder()
 		const capacityBytes = 1 << 20 // Its reserve has room for the prune log.
@@ -64,6 +65,7 @@ func TestFullNodePrunesADamagedCopy(t *testing.T) {
 }
 
 func TestCorruptLastCopyDoesNotBlockALeave(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "wrong bytes", guardMemberCount, func(f *guardFixture) {
 		leaver := f.nearest[0]
 		tracked := f.storeOnlyCopy(leaver)
@@ -75,6 +77,7 @@ func TestCorruptLastCopyDoesNotBlockALeave(t *testing.T) {
 }
 
 func TestUnreadableLastCopyBlocksALeave(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "read errors", guardMemberCount, func(f *guardFixture) {
 		leaver := f.nearest[0]
 		tracked := f.storeOnlyCopy(leaver)
@@ -92,6 +95,7 @@ func TestUnreadableLastCopyBlocksALeave(t *testing.T) {
 
 // No member has given a receipt for the record but the leaver, so its copy is of no saved record.
 func TestUnreadableCopyOfAFailedWriteDoesNotBlockALeave(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "read errors", guardMemberCount, func(f *guardFixture) {
 		leaver := f.nearest[0]
 		tracked := f.storeOnlyCopy(leaver)
@@ -104,6 +108,7 @@ func TestUnreadableCopyOfAFailedWriteDoesNotBlockALeave(t *testing.T) {
 }
 
 func TestUnreadableLastCopyOfASavedRecordBlocksALeave(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "read errors", 2*guardMemberCount, func(f *guardFixture) {
 		leaver := f.nearest[0]
 		f.impair(f.members...)
@@ -119,6 +124,7 @@ func TestUnreadableLastCopyOfASavedRecordBlocksALeave(t *testing.T) {
 }
 
 func TestNodeDownloadsNoReplacementThatItCannotStore(t *testing.T) {
+	t.Parallel()
 	for name, impair := range map[string]func(*guardFixture, *member){
 		"failed disk": (*guardFixture).failStore,
 		"full quota":  func(f *guardFixture, m *member) { fillers["quota"](f, m) },
@@ -135,6 +141,7 @@ func TestNodeDownloadsNoReplacementThatItCannotStore(t *testing.T) {
 }
 
 func TestFileOfACorruptCopyDoesNotBlockALeave(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no holes", guardMemberCount, func(f *guardFixture) {
 		leaver := f.nearest[0]
 		for range 8 {

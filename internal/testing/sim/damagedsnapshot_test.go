@@ -12,6 +12,7 @@ import (
 
 // The other members have a history from before the holders joined, so only the damaged one could account for their evictions.
 func TestDamagedHolderAmongSnapshotsAccountsForNoEviction(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 30, func(f *guardFixture) {
 		snapshots := map[*member]*memfs.FS{}
 		for _, m := range f.members {
@@ -43,6 +44,7 @@ func TestDamagedHolderAmongSnapshotsAccountsForNoEviction(t *testing.T) {
 
 // The 2 survivors have the records of the evicted member, but report what 2 liars do in TestLiarsAccountForNoForgottenEviction.
 func TestKnownBugFiveReplacedMembersNearAnOldEviction(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "liar-accounts-for-evictions", 30, func(f *guardFixture) error {
 		timeout, unwritten := f.networkFile.DepartureTimeout(), f.createRecordInGroup()
 		f.impair(f.members...)

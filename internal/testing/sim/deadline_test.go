@@ -10,6 +10,7 @@ import (
 )
 
 func TestSuccessorOfASuccessorKeepsTheDeadline(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "second eviction", func(f *guardFixture, _, first *member) {
 		f.sleep(f.networkFile.Scale(maxRepairDelay) / 2)
 		second := f.nearest[groupSize]
@@ -21,6 +22,7 @@ func TestSuccessorOfASuccessorKeepsTheDeadline(t *testing.T) {
 }
 
 func TestFinishedRepairPassesNoDeadlineOn(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "eviction after the copy", func(f *guardFixture, _, first *member) {
 		f.require(f.waitUntil(f.networkFile.Scale(maxRepairDelay), 100*time.Millisecond, func() bool { return first.disk.keys[f.saved.Key] }), "%v has not copied the cell", first)
 		f.sleep(time.Second)
@@ -31,6 +33,7 @@ func TestFinishedRepairPassesNoDeadlineOn(t *testing.T) {
 }
 
 func TestDeferredMemberFindsAWriteWithoutAHint(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "lost hint", func(f *guardFixture, _, successor *member) {
 		missed := f.createDeferredRecord(successor)
 		f.dropAllRequests(wire.MethodHintRepair)
@@ -41,6 +44,7 @@ func TestDeferredMemberFindsAWriteWithoutAHint(t *testing.T) {
 }
 
 func TestBlockedNewcomerJustifiesNoDeferral(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "too small", guardMemberCount, func(f *guardFixture) {
 		f.networkFile.RepairDelayBytes, f.networkFile.StandardCapacityBytes = 1, defaultCapacityBytes
 		for range 2 * guardMemberCount {
@@ -69,6 +73,7 @@ func TestBlockedNewcomerJustifiesNoDeferral(t *testing.T) {
 }
 
 func TestRefusedUploadsStayOutOfTheRepairSpace(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "one larger disk", guardMemberCount, func(f *guardFixture) {
 		const capacityBytes = 2 << 20
 		full := f.nearest[1:groupSize]

@@ -59,6 +59,7 @@ func runDeferralTest(t *testing.T, name string, script func(f *guardFixture, evi
 }
 
 func TestDeferralEnds(t *testing.T) {
+	t.Parallel()
 	for name, cause := range map[string]func(f *guardFixture, evicted, successor *member){
 		"silent holder": func(f *guardFixture, _, _ *member) { f.pauseNode(f.nearest[0]) },
 		"stalled holder": func(f *guardFixture, _, _ *member) {
@@ -91,6 +92,7 @@ func TestDeferralEnds(t *testing.T) {
 }
 
 func TestDeferredCellTakesWritesButIsNotVotedAbsent(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "missed write", func(f *guardFixture, _, successor *member) {
 		f.requireDeferredReceipt(successor, true)
 		f.requireVoteInReply(f.callHandler(f.getFarthest(), successor, f.buildRead(f.saved.Key)), false, absentVote)
@@ -105,6 +107,7 @@ func TestDeferredCellTakesWritesButIsNotVotedAbsent(t *testing.T) {
 }
 
 func TestDeadlineSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "whole network", func(f *guardFixture, _, successor *member) {
 		f.sleep(f.networkFile.Scale(maxRepairDelay) / 2)
 		f.restartAndSettle(f.nearest...)
@@ -119,6 +122,7 @@ func TestDeadlineSurvivesARestart(t *testing.T) {
 }
 
 func TestReturnDuringADeferralCopiesNothing(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "intact disk", func(f *guardFixture, evicted, successor *member) {
 		f.startNode(evicted)
 		f.checkConvergence()
@@ -128,6 +132,7 @@ func TestReturnDuringADeferralCopiesNothing(t *testing.T) {
 }
 
 func TestSecondEvictionIsRepairedToSixCopies(t *testing.T) {
+	t.Parallel()
 	for name, isStalled := range map[string]bool{"nearest copies": false, "next takes over": true} {
 		runDeferralTest(t, name, func(f *guardFixture, _, first *member) {
 			second := f.nearest[groupSize]
@@ -143,6 +148,7 @@ func TestSecondEvictionIsRepairedToSixCopies(t *testing.T) {
 }
 
 func TestNewcomerInheritsADeferral(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "displaced successor", func(f *guardFixture, _, _ *member) {
 		f.sleep(f.networkFile.Scale(maxRepairDelay) / 2)
 		newcomer := f.joinAtKey()
@@ -154,6 +160,7 @@ func TestNewcomerInheritsADeferral(t *testing.T) {
 }
 
 func TestLeaveIsNotDeferred(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "beside a deferral", func(f *guardFixture, _, _ *member) {
 		leaver, successor := f.nearest[0], f.nearest[groupSize]
 		f.askToLeave([]*member{leaver})
@@ -187,6 +194,7 @@ func (s *simulation) runFaultsAmongDeferredCells() {
 }
 
 func TestFaultsAmongDeferredCells(t *testing.T) {
+	t.Parallel()
 	for seed := range min(getSeedCount()/2, 12) {
 		runPlan(t, "random", seed<<32+1, func(s *simulation, _ struct{}) { s.runFaultsAmongDeferredCells() }, struct{}{})
 	}

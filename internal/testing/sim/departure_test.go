@@ -11,6 +11,7 @@ import (
 
 // A departure that no member has saved ends in an eviction, after which the leaver counts as a holder that may return.
 func TestLeaverWaitsUntilItsDepartureIsSaved(t *testing.T) {
+	t.Parallel()
 	for name, isHealed := range map[string]bool{"outage ends": true, "outage lasts": false} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			leaver, timeout := f.getFarthest(), f.networkFile.DepartureTimeout()

@@ -6,6 +6,7 @@ import (
 )
 
 func TestSeedDeterminesTrace(t *testing.T) {
+	t.Parallel()
 	hashes := map[uint64]bool{}
 	count := max(getSeedCount()/30, 2)
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {

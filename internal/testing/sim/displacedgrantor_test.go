@@ -11,6 +11,7 @@ import (
 
 // Seven of 22 founders keep their leases behind a partition. Three are revoked, and newcomers on both sides of those take their panel points.
 func TestNewcomersHideNoRevokedGrantor(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		const founderCount, activeCount = 22, 4
 		stale, ring := []int{1, 2, 3, 4, 10, 13, 16}, placement.SpreadPositions(founderCount)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestLargeReadErrorAtDeadline(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		injectFault func(f *guardFixture, entry *member)
 		expected    error
@@ -37,6 +38,7 @@ func TestLargeReadErrorAtDeadline(t *testing.T) {
 }
 
 func TestLargeReadWithoutPartsOnAFullDownlinkIsBusy(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "other reads fill the link", guardMemberCount, func(f *guardFixture) {
 		other, _, entry := f.prepareLargeReads()
 		var starved record.Record
@@ -67,6 +69,7 @@ func TestLargeReadWithoutPartsOnAFullDownlinkIsBusy(t *testing.T) {
 }
 
 func TestReadsUseNoParallelConnectionsOnASlowDownlink(t *testing.T) {
+	t.Parallel()
 	for bytesPerSecond, expectsParallel := range map[time.Duration]bool{400_000: false, 2_000_000: true} {
 		runGuardTest(t, fmt.Sprintf("%d bytes per second", bytesPerSecond), guardMemberCount, func(f *guardFixture) {
 			f.tuning.Replication.PartBytes = 32 << 10 // As at a long round trip.
@@ -86,6 +89,7 @@ func TestReadsUseNoParallelConnectionsOnASlowDownlink(t *testing.T) {
 }
 
 func TestLargeReadDoesNotSaturateTheDownlinkByItself(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "one other read per second", guardMemberCount, func(f *guardFixture) {
 		other, _, entry := f.prepareLargeReads()
 		var unavailable record.Record

@@ -30,6 +30,7 @@ func (f *guardFixture) writeTwice(m *member, operation memfs.Operation) (tracked
 }
 
 func TestLossOfANewDuplicate(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name                string
 		blocked             memfs.Operation
@@ -57,6 +58,7 @@ func TestLossOfANewDuplicate(t *testing.T) {
 }
 
 func TestOnlyCopyOfAFailedWriteStaysDamaged(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		m, tracked := f.nearest[0], f.createRecordInGroup()
 		f.callHandler(f.getFarthest(), m, f.buildWrite(tracked.Record))

@@ -10,6 +10,7 @@ import (
 
 // A queue makes near holders seem distant. See journal/bugs/k72-wide-churn.md.
 func TestCongestedReadRequestsNoFirstParts(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "queue of 300 ms", guardMemberCount, func(f *guardFixture) {
 		tracked, requestCount := f.saveLargeRecord(), 0
 		f.network.Conditions.Delay = 150 * time.Millisecond

@@ -53,6 +53,7 @@ func (s *simulation) countCalls(duration time.Duration, idle callCounts, start f
 
 // An event changes 7 cells on each of 32 rings. With -sim.event-members 400, nearly all pairs of neighbors are distinct.
 func TestMembershipEventCostsWhatItChanges(t *testing.T) {
+	t.Parallel()
 	const changedCellCount = 32 * groupSize
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(32, *eventMemberCount, 2*time.Minute)
@@ -91,6 +92,7 @@ func TestMembershipEventCostsWhatItChanges(t *testing.T) {
 
 // The cells of a member that is missing after a restart of all others wait for that member or for the authority.
 func TestStalledCellBacksOff(t *testing.T) {
+	t.Parallel()
 	for name, resolve := range map[string]func(*guardFixture, *member){
 		"return":     func(f *guardFixture, absent *member) { f.startNode(absent) },
 		"revocation": func(f *guardFixture, absent *member) { f.revokeMembers([]*member{absent}) },

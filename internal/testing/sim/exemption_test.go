@@ -10,6 +10,7 @@ import (
 )
 
 func TestIrreparableCopyExcusesNoOtherKey(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		m, unsaved := f.nearest[0], f.createRecordInGroup()
 		f.callHandler(f.getFarthest(), m, f.buildWrite(unsaved.Record))
@@ -22,6 +23,7 @@ func TestIrreparableCopyExcusesNoOtherKey(t *testing.T) {
 }
 
 func TestLostFileExcusesOnlyQueuedTombstones(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		m := f.nearest[0]
 		tracked, release := f.writeTwice(m, memfs.OperationWrite)
@@ -37,6 +39,7 @@ func TestLostFileExcusesOnlyQueuedTombstones(t *testing.T) {
 }
 
 func TestOrphanHasNoChainOfContacts(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		// Newcomers join by the founders' addresses in the network file, so those have to be gone.
 		founders := slices.Clone(f.members)

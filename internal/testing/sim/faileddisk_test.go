@@ -10,6 +10,7 @@ import (
 )
 
 func TestEvictedNodeWithAFailedDiskRefusesALeave(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		subject := f.getGroup()[1]
 		subject.disk.hungUntil = f.scheduler.Now() + time.Hour

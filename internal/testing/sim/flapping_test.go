@@ -36,6 +36,7 @@ func (f *guardFixture) leaveBesideFlapper(period time.Duration) error {
 
 // See journal/bugs/flapping-member-stops-pruning.md.
 func TestFlappingMemberDoesNotStopPruning(t *testing.T) {
+	t.Parallel()
 	for _, period := range []time.Duration{7 * time.Millisecond, 30 * time.Millisecond} {
 		runGuardTest(t, period.String(), guardMemberCount, func(f *guardFixture) {
 			err := f.leaveBesideFlapper(period)

@@ -57,6 +57,7 @@ func (s *simulation) loseGroupAfterEviction(plan groupLoss) {
 }
 
 func TestLossOfAWholeGroupDoesNotHideEvictedHolders(t *testing.T) {
+	t.Parallel()
 	wipeDisk := func(s *simulation, m *member, _ *memfs.FS) { s.wipeDisk(m) }
 	destroyMember := func(s *simulation, m *member, _ *memfs.FS) {
 		s.wipeDisk(m)
@@ -73,6 +74,7 @@ func TestLossOfAWholeGroupDoesNotHideEvictedHolders(t *testing.T) {
 }
 
 func TestForgedClaimExcusesNotFoundOnlyAsAThirdMemberWithoutTheRecord(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		for _, testCase := range []struct {
 			name                                   string

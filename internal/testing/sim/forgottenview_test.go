@@ -67,6 +67,7 @@ func runForgottenChange(t *testing.T, changeGroup groupChange) {
 }
 
 func TestForgottenNewcomersGiveNoAbsentVote(t *testing.T) {
+	t.Parallel()
 	runForgottenChange(t, func(s *simulation, key record.Key, nearest []*member) (entered, others []*member) {
 		blockTableWrites(nearest[2:])
 		for index := range byte(3) {
@@ -81,6 +82,7 @@ func TestForgottenNewcomersGiveNoAbsentVote(t *testing.T) {
 }
 
 func TestForgottenLeaversGiveNoAbsentVote(t *testing.T) {
+	t.Parallel()
 	runForgottenChange(t, func(s *simulation, _ record.Key, nearest []*member) (entered, others []*member) {
 		entered, others = nearest[7:10], slices.Concat(nearest[2:7], nearest[10:])
 		s.callThrough(nearest[0], s.writeRecord, s.createRecordNear(s.members[:groupSize]))
@@ -93,6 +95,7 @@ func TestForgottenLeaversGiveNoAbsentVote(t *testing.T) {
 }
 
 func TestForgottenEvictionsGiveNoAbsentVote(t *testing.T) {
+	t.Parallel()
 	runForgottenChange(t, func(s *simulation, _ record.Key, nearest []*member) (entered, others []*member) {
 		entered, others = nearest[7:10], slices.Concat(nearest[2:7], nearest[10:])
 		s.sleep(s.networkFile.LeaseDuration())

@@ -10,6 +10,7 @@ import (
 )
 
 func TestFullMemberIsSentNoRecords(t *testing.T) {
+	t.Parallel()
 	// Each function leaves m with room for at most 2 more records, and returns the function that undoes that.
 	for name, fill := range map[string]func(f *guardFixture, m *member) (free func()){
 		"quota": func(f *guardFixture, m *member) func() {

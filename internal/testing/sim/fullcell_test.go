@@ -14,6 +14,7 @@ import (
 
 // The 8 GiB of large records exist only in the key lists. None fits, so the member never requests one.
 func TestFullMemberFetchesSmallRecordAfterManyLargeOnes(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		const largeCount = 2048
 		full, small, listCount := f.nearest[0], f.createRecordInGroup(), 0
@@ -53,6 +54,7 @@ func reflectPosition(position placement.Position, key record.Key) (reflected pla
 
 // A newcomer takes a part of the cell from the full member during its comparison. The other part keeps its group.
 func TestFullCellIsComparedAgainAfterASplit(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		full, isComparing := f.nearest[groupSize-1], false
 		free := fillers["filesystem"](f, full)

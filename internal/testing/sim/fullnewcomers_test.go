@@ -63,6 +63,7 @@ func (f *guardFixture) joinFullWaves(records []*trackedRecord, waveCount, waveSi
 
 // The holders are no founders, whose exits a newcomer sees when it receives its first table. They end up behind the 14 nearest members.
 func TestFullNewcomersPassFormerHoldersOn(t *testing.T) {
+	t.Parallel()
 	for name, waveSize := range map[string]int{"2 holders stay": groupSize - 2, "no holder stays": groupSize} {
 		runGuardTest(t, name, groupSize, func(f *guardFixture) {
 			staying := f.joinAtOffsets(0, groupSize-waveSize, defaultCapacityBytes)
@@ -86,6 +87,7 @@ func TestFullNewcomersPassFormerHoldersOn(t *testing.T) {
 }
 
 func TestDisplacedFullNewcomerIsUnverified(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
 		holders := f.joinAtOffsets(24, groupSize, defaultCapacityBytes)
 		newcomers, lacking := f.joinFullWaves(f.saveDenseRecords(), 2, groupSize)
@@ -99,6 +101,7 @@ func TestDisplacedFullNewcomerIsUnverified(t *testing.T) {
 
 // The group names every holder, but the displaced newcomers cannot tell that. See journal/bugs/full-newcomers-forget-holders.md.
 func TestKnownBugDisplacedFullNewcomersBesideEvictions(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "displaced-full-newcomers-raise-an-alarm", groupSize, func(f *guardFixture) error {
 		evicted := f.joinAtOffsets(0, 2, defaultCapacityBytes)
 		f.joinAtOffsets(24, 5, defaultCapacityBytes)

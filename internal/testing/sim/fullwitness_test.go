@@ -49,6 +49,7 @@ func (f *guardFixture) destroyBesideFullMembers(fullCount int) []*member {
 }
 
 func TestFullMemberRaisesNoAlarmForOldEvictions(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
 		lost := f.destroyBesideFullMembers(1)
 		err := f.describeUndecidedGroup(lost...)
@@ -60,11 +61,13 @@ func TestFullMemberRaisesNoAlarmForOldEvictions(t *testing.T) {
 
 // The only other survivors are 2 entrants, which could both lie. See journal/bugs/full-member-reports-old-entrants.md.
 func TestKnownBugTwoFullMembersBesideThreeLosses(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K74", 24, func(f *guardFixture) error { return f.describeUndecidedGroup(f.destroyBesideFullMembers(2)...) })
 }
 
 // Less than a lease after a join, the displaced member restarts beside 4 faulty members of the group.
 func TestDisplacedMemberIsNoFifthFaultyHolder(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
 		f.joinAtKey()
 		f.sleep(settleDuration * 2 / 3)

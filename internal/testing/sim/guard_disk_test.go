@@ -35,6 +35,7 @@ func (f *guardFixture) requireAlarm(m *member, text string, isExpected bool) {
 }
 
 func TestVoteNeedsWorkingDevice(t *testing.T) {
+	t.Parallel()
 	for name, kind := range map[string]voteKind{"proof": proofVote, "duplicate receipt": duplicateReceiptVote} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			voter := f.nearest[0]
@@ -47,6 +48,7 @@ func TestVoteNeedsWorkingDevice(t *testing.T) {
 }
 
 func TestVoteNeedsStoreAtItsPath(t *testing.T) {
+	t.Parallel()
 	for name, kind := range map[string]voteKind{"proof": proofVote, "receipt": receiptVote, "duplicate receipt": duplicateReceiptVote, "absent": absentVote} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			voter := f.nearest[0]
@@ -59,6 +61,7 @@ func TestVoteNeedsStoreAtItsPath(t *testing.T) {
 }
 
 func TestDeletionNeedsPruneLogAtItsPath(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "unlinked", guardMemberCount, func(f *guardFixture) {
 		pruner := f.displaceHolder()
 		release := f.blockDisk(pruner, prunelog.Directory, f.removeFilters, memfs.OperationOpen)
@@ -71,6 +74,7 @@ func TestDeletionNeedsPruneLogAtItsPath(t *testing.T) {
 }
 
 func TestLostSegmentsDoNotHideStoppedHolders(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "5 holders lose a segment", 2*guardMemberCount, func(f *guardFixture) {
 		damaged, stopped := f.getGroup()[:writeQuorum], f.getGroup()[writeQuorum:]
 		f.restartAndSettle(damaged...) // The next record goes to a second segment.
@@ -110,6 +114,7 @@ func (f *guardFixture) corruptCopy(m *member, item record.Record) {
 }
 
 func TestInvalidProofFindsCopyWithWrongHash(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "pruner", guardMemberCount, func(f *guardFixture) {
 		pruner := f.displaceHolder()
 		f.corruptCopy(pruner, f.saved.Record)

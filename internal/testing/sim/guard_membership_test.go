@@ -62,6 +62,7 @@ func (f *guardFixture) requireGrant(grantor, subject *member, heartbeat transpor
 }
 
 func TestLeaseNeedsPanelQuorum(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name                  string
 		grantCount            int
@@ -93,6 +94,7 @@ func TestLeaseNeedsPanelQuorum(t *testing.T) {
 }
 
 func TestLeaseStartsWhenHeartbeatsAreSent(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "delayed grants", guardMemberCount, func(f *guardFixture) {
 		subject, cutAt := f.nearest[0], f.scheduler.Now()+settleDuration
 		var lastSentAt time.Duration
@@ -112,6 +114,7 @@ func TestLeaseStartsWhenHeartbeatsAreSent(t *testing.T) {
 }
 
 func TestEvictionVotePreconditions(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "silence for the departure timeout", guardMemberCount, func(f *guardFixture) {
 		subject, signer := f.nearest[0], f.nearest[1]
 		heartbeat := f.captureHeartbeat(subject)
@@ -145,6 +148,7 @@ func TestEvictionVotePreconditions(t *testing.T) {
 }
 
 func TestEvictionSignerGrantsNoLease(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "power loss", guardMemberCount, func(f *guardFixture) {
 		subject, signer, other := f.nearest[0], f.nearest[1], f.nearest[2]
 		heartbeat := f.captureHeartbeat(subject)
@@ -159,6 +163,7 @@ func TestEvictionSignerGrantsNoLease(t *testing.T) {
 }
 
 func TestEvictionNeedsTwoThirdsOfPanel(t *testing.T) {
+	t.Parallel()
 	for signerCount, expected := range map[int]identity.State{10: identity.StateActive, 11: identity.StateDeparted} {
 		runGuardTest(t, fmt.Sprint(signerCount, " signers"), fullPanelMemberCount, func(f *guardFixture) {
 			subject := f.nearest[0]
@@ -190,6 +195,7 @@ func (f *guardFixture) refuseConfirmations(shouldRefuse func(confirmer *member, 
 }
 
 func TestNewcomerGivesNoReceiptUntilConfirmed(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "3 unaware members", guardMemberCount, func(f *guardFixture) {
 		unaware := f.nearest[:3]
 		f.refuseConfirmations(func(confirmer *member, _ identity.Member) bool { return slices.Contains(unaware, confirmer) })
@@ -205,6 +211,7 @@ func TestNewcomerGivesNoReceiptUntilConfirmed(t *testing.T) {
 }
 
 func TestNewcomerServesOnNoPanelUntilConfirmed(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no confirmation", guardMemberCount, func(f *guardFixture) {
 		running, stopped, isRefused := f.nearest[0], f.nearest[1], true
 		f.refuseConfirmations(func(_ *member, announced identity.Member) bool {
@@ -224,6 +231,7 @@ func TestNewcomerServesOnNoPanelUntilConfirmed(t *testing.T) {
 }
 
 func TestConfirmationIsDurable(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "power loss", guardMemberCount, func(f *guardFixture) {
 		confirmer, newcomer := f.nearest[0], f.admitAtKey()
 		f.dropGossip()

@@ -45,6 +45,7 @@ func (f *guardFixture) voteInTransientView(pruner *member, kind voteKind) {
 }
 
 func TestAuditIsCheckedAtDeletion(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name string
 		// interrupt runs while pruner, which has its proofs, writes the intent.
@@ -82,6 +83,7 @@ func TestAuditIsCheckedAtDeletion(t *testing.T) {
 }
 
 func TestDeletionNeedsSixValidProofs(t *testing.T) {
+	t.Parallel()
 	for name, alter := range map[string]func(*wire.ChallengeReply) transport.Message{
 		"refusal": func(*wire.ChallengeReply) transport.Message { return wire.StatusRefused.NewReply() },
 		"invalid signature": func(reply *wire.ChallengeReply) transport.Message {
@@ -106,6 +108,7 @@ func TestDeletionNeedsSixValidProofs(t *testing.T) {
 }
 
 func TestEachAuditDrawsNewNonce(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "retry after expiry", guardMemberCount, func(f *guardFixture) {
 		pruner := f.nearest[groupSize-1]
 		release := f.blockDisk(pruner, prunelog.Directory, func() { f.joinAtKey() }, memfs.OperationSync)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestCatchUpNeedsThreeCompleteSources(t *testing.T) {
+	t.Parallel()
 	for sourceCount, isExpected := range map[int]bool{2: false, 3: true} {
 		runGuardTest(t, fmt.Sprint(sourceCount, " sources"), guardMemberCount, func(f *guardFixture) {
 			voter := f.nearest[0]
@@ -35,6 +36,7 @@ func TestCatchUpNeedsThreeCompleteSources(t *testing.T) {
 
 // Any of the restarted members could have a restored disk, so none votes absent while a member of the group is silent.
 func TestCatchUpAmongRestartedMembersNeedsFive(t *testing.T) {
+	t.Parallel()
 	for memberCount, isExpected := range map[int]bool{4: false, 5: true} {
 		runGuardTest(t, fmt.Sprint(memberCount, " members"), guardMemberCount, func(f *guardFixture) {
 			restarted := f.nearest[:memberCount]
@@ -50,6 +52,7 @@ func TestCatchUpAmongRestartedMembersNeedsFive(t *testing.T) {
 
 // A whole group that has restarted may have forgotten that a silent newcomer has taken the cell over.
 func TestSilentNewcomerPreventsAbsentVote(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "restarted group", guardMemberCount, func(f *guardFixture) {
 		voter, newcomer := f.nearest[0], f.admitAtKey()
 		f.announceState(newcomer, identity.StateJoining, f.nearest...)
@@ -67,6 +70,7 @@ func TestSilentNewcomerPreventsAbsentVote(t *testing.T) {
 }
 
 func TestDisplacedMemberIsReportedAcrossARestart(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "join", guardMemberCount, func(f *guardFixture) {
 		source, displaced := f.nearest[0], f.nearest[groupSize-1]
 		f.limitResponders(wire.MethodSummarize, source)
@@ -84,6 +88,7 @@ func TestDisplacedMemberIsReportedAcrossARestart(t *testing.T) {
 
 // Members outside the group go on naming a former holder after the group has resolved it.
 func TestResolvedHolderIsNotAdoptedFromNearbyMembers(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "leave", guardMemberCount, func(f *guardFixture) {
 		f.announceState(f.nearest[0], identity.StateLeaving, f.nearest...)
 		f.sleep(settleDuration)
@@ -98,6 +103,7 @@ func TestResolvedHolderIsNotAdoptedFromNearbyMembers(t *testing.T) {
 }
 
 func TestAbsentVoteDoesNotOutlastItsLease(t *testing.T) {
+	t.Parallel()
 	for _, shouldLapse := range []bool{false, true} {
 		runGuardTest(t, fmt.Sprint("lapse ", shouldLapse), guardMemberCount, func(f *guardFixture) {
 			voter, request := f.nearest[0], f.buildRead(f.createRecordInGroup().Key)
@@ -114,6 +120,7 @@ func TestAbsentVoteDoesNotOutlastItsLease(t *testing.T) {
 
 // The sources are complete although they lack a record, which only a member that does not answer voter lists.
 func TestSourcesWithAnUnfetchableKeyDoNotCompleteACell(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "silent lister", guardMemberCount, func(f *guardFixture) {
 		voter, lister, listed := f.nearest[0], f.nearest[1], f.createRecordInGroup()
 		for _, m := range f.getGroup() {
@@ -130,6 +137,7 @@ func TestSourcesWithAnUnfetchableKeyDoNotCompleteACell(t *testing.T) {
 
 // A source in the old view could still give a receipt in the old group after its summary.
 func TestSourcesCountOnlyInTheSameView(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "departure", guardMemberCount, func(f *guardFixture) {
 		departed, successor := f.nearest[0], f.nearest[groupSize]
 		f.dropGossip()
@@ -143,6 +151,7 @@ func TestSourcesCountOnlyInTheSameView(t *testing.T) {
 }
 
 func TestMissedRecordIsNotVotedAbsent(t *testing.T) {
+	t.Parallel()
 	// Each function keeps voter from obtaining a record that the summaries of its sources include.
 	for name, obstruct := range map[string]func(f *guardFixture, voter *member){
 		"list is shorter than the summary": func(f *guardFixture, voter *member) {
@@ -185,6 +194,7 @@ func (f *guardFixture) displaceBriefly(m *member) {
 }
 
 func TestRegainedRangeIsReconciledAgain(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "brief displacement", guardMemberCount, func(f *guardFixture) {
 		voter := f.nearest[groupSize-1]
 		f.limitResponders(wire.MethodSummarize, voter)
@@ -197,6 +207,7 @@ func TestRegainedRangeIsReconciledAgain(t *testing.T) {
 }
 
 func TestInterruptedReconciliationIsDiscarded(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name       string
 		interrupt  func(f *guardFixture, voter *member)
@@ -236,6 +247,7 @@ func (f *guardFixture) requestSummary(source *member, key record.Key) wire.Summa
 
 // The first request races with a write in the old group and with the change of view.
 func TestSummaryInNewViewIncludesOldReceipts(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "departure", guardMemberCount, func(f *guardFixture) {
 		source, departed, written := f.nearest[0], f.nearest[1], f.createRecordInGroup()
 		oldWrite := f.buildWrite(written.Record)
@@ -251,6 +263,7 @@ func TestSummaryInNewViewIncludesOldReceipts(t *testing.T) {
 }
 
 func TestSummaryReportsSourceState(t *testing.T) {
+	t.Parallel()
 	type claims struct {
 		agrees bool
 		disk   voting.Disk
@@ -301,6 +314,7 @@ func TestSummaryReportsSourceState(t *testing.T) {
 
 // The restored sources have as many records as in their summaries, and 2 further complete sources have missed the write.
 func TestListFromARestoredDiskDoesNotCoverASource(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		leaver, restored, stopped, lacking, voter := f.nearest[0], f.nearest[1:3], f.nearest[3:5], f.nearest[5:groupSize], f.nearest[groupSize]
 		createRecord := func() *trackedRecord {

@@ -61,6 +61,7 @@ func (f *guardFixture) requireVoteInReply(reply transport.Message, isExpected bo
 }
 
 func TestVotePreconditions(t *testing.T) {
+	t.Parallel()
 	// Each function makes one precondition false.
 	for name, violate := range map[string]func(f *guardFixture, voter *member){
 		"same group": func(f *guardFixture, voter *member) {
@@ -89,6 +90,7 @@ func TestVotePreconditions(t *testing.T) {
 }
 
 func TestVoteIsCheckedAfterDiskAccess(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []voteKind{receiptVote, proofVote} {
 		for _, testCase := range []struct {
 			name       string
@@ -118,6 +120,7 @@ func TestVoteIsCheckedAfterDiskAccess(t *testing.T) {
 
 // The lookup starts in a view in which the holder may vote absent, and misses because the holder has pruned the record since.
 func TestRecordPrunedDuringLookupIsNotVotedAbsent(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "displaced holder", guardMemberCount, func(f *guardFixture) {
 		holder := f.nearest[groupSize-1]
 		// A record that the holder keeps prevents the removal of the segment file, whose open descriptor would still return the bytes.
@@ -135,6 +138,7 @@ func TestRecordPrunedDuringLookupIsNotVotedAbsent(t *testing.T) {
 }
 
 func TestReceiptNeedsMatchingHash(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "other bytes", guardMemberCount, func(f *guardFixture) {
 		request := f.buildWrite(record.Record{Key: f.createRecordInGroup().Key, Data: f.saved.Data})
 		f.requireVoteInReply(f.callHandler(f.getFarthest(), f.nearest[0], request), false, receiptVote)
@@ -143,6 +147,7 @@ func TestReceiptNeedsMatchingHash(t *testing.T) {
 }
 
 func TestForwardedReceiptsNeedValidSignatures(t *testing.T) {
+	t.Parallel()
 	for name, isValid := range map[string]bool{"valid": true, "invalid": false} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			entry, tracked := f.getFarthest(), f.createRecordInGroup()
@@ -172,6 +177,7 @@ func (f *guardFixture) readThrough(entry *member, key record.Key) (err error) {
 }
 
 func TestNotFoundNeedsAbsentQuorum(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		voteCount   int
 		otherStatus wire.Status
@@ -197,6 +203,7 @@ func TestNotFoundNeedsAbsentQuorum(t *testing.T) {
 }
 
 func TestReadVerifiesHash(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "other bytes", guardMemberCount, func(f *guardFixture) {
 		entry := f.getFarthest()
 		f.replaceReplies(wire.MethodRead, entry, transport.Message{Kind: uint8(wire.StatusOK), Body: f.createRecordInGroup().Data})

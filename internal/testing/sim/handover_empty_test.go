@@ -8,6 +8,7 @@ import (
 )
 
 func TestLeaverWithoutDeletionsHandsOverAManifest(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "and its keepers pass it on", guardMemberCount, func(f *guardFixture) {
 		pruner := f.getFarthest()
 		for leaver, count := pruner, 0; count < 2; count++ {

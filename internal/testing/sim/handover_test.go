@@ -48,6 +48,7 @@ func (f *guardFixture) requireDeparture(leaver *member, timeout time.Duration, i
 }
 
 func TestLeaverHandsOverItsLog(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "after an outage", guardMemberCount, func(f *guardFixture) {
 		leaver := f.nearest[0]
 		f.addFilter(wire.MethodKeepLog, func(packet *simnet.Packet, _, _ *member) {

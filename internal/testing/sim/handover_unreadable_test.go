@@ -10,6 +10,7 @@ import (
 )
 
 func TestUnreadableLogFileBlocksNoOtherFile(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "in a copy without a manifest", guardMemberCount, func(f *guardFixture) {
 		const unreadableName, readableName = "0000000000-0000000000000007.log", "0000000001-0000000000000007.log"
 		leaver, pruner, content := f.nearest[0], f.getFarthest(), []byte("content")

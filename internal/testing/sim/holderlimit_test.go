@@ -11,6 +11,7 @@ import (
 )
 
 func TestGroupResolvesMoreFormerHoldersThanAReportHolds(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		f.dropAllRequests(wire.MethodSummarize)
 		for index := range voting.MaxFormerHolderCount + 1 {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestFullMemberBoundsItsFormerHolders(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		full := f.nearest[0]
 		free := fillers["filesystem"](f, full)
@@ -40,6 +41,7 @@ func TestFullMemberBoundsItsFormerHolders(t *testing.T) {
 
 // The survivors send the same messages as in TestKnownBugTwoFullMembersBesideThreeLosses, but only evicted members have the record.
 func TestLyingSuccessorsBesideFullMembersHideNoRecord(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
 		lost := f.destroyBesideFullMembers(2)
 		liars := slices.Clone(f.nearest[5:groupSize])

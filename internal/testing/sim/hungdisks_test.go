@@ -66,6 +66,7 @@ func (f *guardFixture) writeBesideHungGroup(delay time.Duration) error {
 }
 
 func TestHungDisksDelayNoWriteToAnotherGroup(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "3 hung disks", guardMemberCount, func(f *guardFixture) {
 		err := f.writeBesideHungGroup(10 * time.Second)
 		f.require(err == nil, "%v", err)
@@ -73,6 +74,7 @@ func TestHungDisksDelayNoWriteToAnotherGroup(t *testing.T) {
 }
 
 func TestKnownBugForwardedWritesToHungDisksDelayOtherGroups(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "forwarded writes to 3 hung disks", guardMemberCount, func(f *guardFixture) error {
 		f.tuning.Replication.WritePath = replication.WritePathForward
 		f.restartAndSettle(f.getFarthest())
@@ -81,6 +83,7 @@ func TestKnownBugForwardedWritesToHungDisksDelayOtherGroups(t *testing.T) {
 }
 
 func TestLargeReadsAvoidHungDisks(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "the 3 nearest holders", guardMemberCount, func(f *guardFixture) {
 		const readCount, maxLatency = 100, 4 * time.Second
 		item, group, entry := f.prepareLargeReads()

@@ -20,6 +20,7 @@ func (f *guardFixture) surveyJoiner(joiner *member) []api.ProblemCode {
 }
 
 func TestSurveyReportsAJoinerWithoutAnAddress(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "before the alarm", groupSize, func(f *guardFixture) {
 		joiner, reachabilityErr := f.admitAtKey(), errors.New("peers cannot connect to this node")
 		joiner.checkReachable = func() error { return reachabilityErr }

@@ -16,6 +16,7 @@ import (
 )
 
 func TestRestoredPruneLogDoesNotAgeKeptLogs(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "after a run without it", guardMemberCount, func(f *guardFixture) {
 		keeper, pruner := f.nearest[groupSize-1], f.getFarthest()
 		f.sleep(5 * time.Minute)
@@ -51,6 +52,7 @@ func TestRestoredPruneLogDoesNotAgeKeptLogs(t *testing.T) {
 }
 
 func TestLeaverReportsAnUnreadableKeptLog(t *testing.T) {
+	t.Parallel()
 	// Each case has the suffix of the paths that cannot be opened or listed.
 	for name, suffix := range map[string]string{"directory": logkeeper.Directory, "manifest": ".manifest", "file": ".log", "control": ".absent"} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
@@ -82,6 +84,7 @@ func TestLeaverReportsAnUnreadableKeptLog(t *testing.T) {
 
 // A copy that another user has restored may be read-only, and its age is saved every hour.
 func TestReadOnlyKeptLogDoesNotFailTheDisk(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "at the expiry pass", groupSize, func(f *guardFixture) {
 		keeper, pruner, deniedCount := f.nearest[0], f.nearest[1], 0
 		f.callHandler(pruner, keeper, wire.Encode(wire.MethodOfferLog, &wire.OfferLog{Pruner: pruner.certificate.Position}))

@@ -17,6 +17,7 @@ func listSegments(m *member) []string {
 }
 
 func TestCompletionWaitsForTheCatalog(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "newcomer", guardMemberCount, func(f *guardFixture) {
 		newcomer := f.joinAtKey()
 		f.sleep(settleDuration) // The ledger is saved within 1 s, and the periodic update of the catalog takes 10 s.
@@ -32,6 +33,7 @@ func TestCompletionWaitsForTheCatalog(t *testing.T) {
 }
 
 func TestLeaverKeepsUnreadableLastCopy(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(9), time.Hour)
 		f := &guardFixture{simulation: s, saved: s.saveLargeRecord()}

@@ -75,6 +75,7 @@ func (s *simulation) evictInBothDirections(shouldRestart bool) {
 }
 
 func TestEvictionsInBothDirectionsGiveNoAbsentVote(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates 48 members")
 	}
@@ -131,6 +132,7 @@ func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
 }
 
 func TestHalfOfANetworkKeepsVoting(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates 100 members")
 	}

@@ -56,6 +56,7 @@ func (s *simulation) claimContinuity(m *member, class transport.Class, request t
 }
 
 func TestLyingSuccessorsHideNoRecord(t *testing.T) {
+	t.Parallel()
 	for liarCount := 1; liarCount <= maxLossCount; liarCount++ {
 		runGuardTest(t, fmt.Sprint(liarCount, " liars"), 24, func(f *guardFixture) {
 			f.hideRecord(func() []*member {
@@ -70,6 +71,7 @@ func TestLyingSuccessorsHideNoRecord(t *testing.T) {
 }
 
 func TestLyingNewcomerHidesNoRecord(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
 		f.hideRecord(func() []*member {
 			liar := f.admitAtKey()
@@ -83,6 +85,7 @@ func TestLyingNewcomerHidesNoRecord(t *testing.T) {
 
 // The emptied members learn of old evictions, and cannot tell that those are resolved. Only 4 members of a group may be complete.
 func TestOldEvictionsDoNotBlockEmptyDisks(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 17, func(f *guardFixture) {
 		for evicted := range slices.Chunk(slices.Clone(f.nearest[:6]), 2) {
 			for _, m := range evicted {

@@ -24,6 +24,7 @@ func (f *guardFixture) describeHiddenRecord(tracked *trackedRecord) error {
 
 // The liar and the 2 members that missed the write are 3 complete sources. See journal/bugs/k69-lying-successor.md.
 func TestKnownBugLiarWithAReceiptHidesARecord(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K69", 24, func(f *guardFixture) error {
 		tracked, holders := f.saveOnFarthestMembers()
 		f.installDouble(holders[0], f.claimContinuity)
@@ -65,6 +66,7 @@ func (f *guardFixture) restoreSuccessors(liarIndex int) error {
 
 // The order of the restarted members' requests decides whether the liar's claim is evaluated, as it is with this seed.
 func TestLiarOutsideARestoredGroupHidesNoRecord(t *testing.T) {
+	t.Parallel()
 	runPlan(t, "script", 8, func(s *simulation, liarIndex int) {
 		f := newGuardFixture(s, 30)
 		err := f.restoreSuccessors(liarIndex)

@@ -11,6 +11,7 @@ import (
 
 // One of a record's 5 holders replaces its disk, and the other 4 stop with their copies.
 func TestLyingNewcomerAndAnEmptiedHolderHideNoRecord(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
 		tracked, holders := f.saveOnFarthestMembers()
 		skipped, emptied := f.nearest[0], holders[writeQuorum-1]

@@ -8,6 +8,7 @@ import (
 )
 
 func TestNodeThatRestartsCutOffCountsItsOwnCopies(t *testing.T) {
+	t.Parallel()
 	for name, expectedCount := range map[string]int{"intact disk": 1, "empty disk": 0} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			isolated := f.nearest[0]

@@ -53,6 +53,7 @@ func (s *simulation) growNetwork(count int) {
 }
 
 func TestNewcomersEvictTheLostFounders(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(groupSize), 3*time.Minute)
 		s.growNetwork(17)
@@ -62,6 +63,7 @@ func TestNewcomersEvictTheLostFounders(t *testing.T) {
 
 // Newcomers that became active here could not be confirmed, and would abstain on the panels of the lost members.
 func TestJoinsDoNotBlockTheEvictionOfAThird(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(15), time.Minute)
 		s.sleep(s.networkFile.LeaseDuration())
@@ -89,6 +91,7 @@ func hasPanelQuorums(running []*member, lostCount int) bool {
 // The histories leave out the two cases of journal/bugs/lost-members-stay-active.md: the loss of over a third of a panel,
 // and newcomers that follow an eviction and have had no heartbeat from a lost member.
 func TestRandomJoinsAndLossesNeedNoRevocation(t *testing.T) {
+	t.Parallel()
 	for offset := range uint64(6) {
 		runPlan(t, "script", 1+offset<<20, func(s *simulation, _ struct{}) {
 			const maxRunningCount = 28

@@ -45,6 +45,7 @@ func (f *guardFixture) countRefusals(records []record.Record, interval time.Dura
 }
 
 func TestKnownBugRequestsFailOnASharedSaturatedLink(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K71", guardMemberCount, func(f *guardFixture) error {
 		const recordCount, interval, bytesPerSecond = 120, 50 * time.Millisecond, 40_000
 		createRecords := func(count int) []record.Record {

@@ -38,6 +38,7 @@ func (f *guardFixture) startAndWaitForVotes(group []*member) {
 
 // The holders are silent at first: a node that learns of one before it has the whole table sees its exit, and so names it.
 func TestEmptiedGroupFindsDistantHolders(t *testing.T) {
+	t.Parallel()
 	for name, capacityBytes := range map[string]int64{"with space": defaultCapacityBytes, "without space": denseRecordSize} {
 		runGuardTest(t, name, groupSize, func(f *guardFixture) {
 			holders := f.joinAtOffsets(24, groupSize, defaultCapacityBytes)
@@ -115,6 +116,7 @@ func runWithForgottenHolders(t *testing.T, script func(f *guardFixture, holders 
 }
 
 func TestRestoredGroupLearnsOfDistantHolders(t *testing.T) {
+	t.Parallel()
 	runWithForgottenHolders(t, func(f *guardFixture, holders []*member, lacking *trackedRecord) {
 		f.removeFilters()
 		f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
@@ -132,6 +134,7 @@ func TestRestoredGroupLearnsOfDistantHolders(t *testing.T) {
 
 // See journal/bugs/emptied-group-forgets-distant-holders.md.
 func TestKnownBugRestoredGroupForgetsUnreachableHolders(t *testing.T) {
+	t.Parallel()
 	var symptom error
 	runWithForgottenHolders(t, func(f *guardFixture, holders []*member, lacking *trackedRecord) {
 		delete(f.recordsByKey, lacking.Key) // checkAbsentVote would end the run before the read returns.

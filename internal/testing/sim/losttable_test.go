@@ -11,6 +11,7 @@ import (
 )
 
 func TestMembershipFaults(t *testing.T) {
+	t.Parallel()
 	for _, forced := range membershipFaults {
 		for seed := uint64(1); seed <= 4; seed++ {
 			t.Run(fmt.Sprintf("%s/seed %d", forced.name, seed), func(t *testing.T) {
@@ -24,6 +25,7 @@ func TestMembershipFaults(t *testing.T) {
 }
 
 func TestEmptiedFoundersGiveNoAbsentVote(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(groupSize), time.Minute)
 		founders, tracked := slices.Clone(s.members), s.createRecord()

@@ -10,6 +10,7 @@ import (
 
 // The 7 holders of a record are evicted, and their successors are destroyed and revoked. So no ledger names the holders any more.
 func TestLiarsAccountForNoForgottenEviction(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 30, func(f *guardFixture) {
 		tracked, timeout := f.createRecord(), f.networkFile.DepartureTimeout()
 		var holders []*member

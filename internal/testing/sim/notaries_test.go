@@ -46,6 +46,7 @@ func (f *guardFixture) revokeNotaries(notaries []*member) {
 }
 
 func TestPruningContinuesWithoutNotaries(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(f *guardFixture, notary *member) (restore func()){
 		"power loss": func(f *guardFixture, notary *member) func() {
 			f.stopNode(notary, true)
@@ -81,6 +82,7 @@ func TestPruningContinuesWithoutNotaries(t *testing.T) {
 }
 
 func TestRestoredNotaryForksNoLog(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "only notary", guardMemberCount, func(f *guardFixture) {
 		notary := f.members[0]
 		f.revokeNotaries(f.members[1:notaryCount])
@@ -95,6 +97,7 @@ func TestRestoredNotaryForksNoLog(t *testing.T) {
 }
 
 func TestDelegatedNotaryReplacesTheFounders(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "without a restart", guardMemberCount, func(f *guardFixture) {
 		f.revokeNotaries(f.members[:notaryCount])
 		_, verifiedCount := f.pruneOnce()
@@ -106,6 +109,7 @@ func TestDelegatedNotaryReplacesTheFounders(t *testing.T) {
 }
 
 func TestIdleNetworkHasNoNotaryTraffic(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "after a deletion", guardMemberCount, func(f *guardFixture) {
 		headCount, checkpointCount := 0, 0
 		f.dropPackets(func(packet *simnet.Packet, _, _ *member) bool {
@@ -128,6 +132,7 @@ func TestIdleNetworkHasNoNotaryTraffic(t *testing.T) {
 
 // The only notary accepts the head, and loses power before its next checkpoint.
 func TestWithheldLogFailsAFirstAudit(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "after a crash of the notary", guardMemberCount, func(f *guardFixture) {
 		pruner := f.nearest[groupSize-1]
 		others := slices.Clone(f.members[:notaryCount])

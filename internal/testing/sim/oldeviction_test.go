@@ -33,6 +33,7 @@ func (s *simulation) replaceMembersAfterEvictions(delay time.Duration, isDestroy
 
 // The result depends on the newcomers' positions.
 func TestNewcomersRaiseNoAlarmForOldEvictions(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		for name, isDestroyed := range map[string]bool{"destroyed members": true, "empty disks": false} {
 			runPlan(t, name, seed+1, func(s *simulation, isDestroyed bool) {
@@ -46,6 +47,7 @@ func TestNewcomersRaiseNoAlarmForOldEvictions(t *testing.T) {
 
 // Unless the members that stay compare their cells promptly after each of the last 2 evictions, 5 holders are faulty at once.
 func TestEmptyDisksJustAfterTwoEvictionsRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 16; seed += *scriptSeedCount {
 		runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
 			if s.replaceMembersAfterEvictions(0, false) {

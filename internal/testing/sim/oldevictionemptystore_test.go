@@ -50,6 +50,7 @@ func (f *guardFixture) restartAfterRepairedEviction(extraRecordCount int) error 
 }
 
 func TestRestartOfNonEmptyStoresAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 2*groupSize, func(f *guardFixture) {
 		err := f.restartAfterRepairedEviction(40)
 		f.require(err == nil, "%v", err)
@@ -57,6 +58,7 @@ func TestRestartOfNonEmptyStoresAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
 }
 
 func TestRestartOfEmptyStoresAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 2*groupSize, func(f *guardFixture) {
 		err := f.restartAfterRepairedEviction(0)
 		f.require(err == nil, "%v", err)

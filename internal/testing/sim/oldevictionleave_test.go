@@ -38,6 +38,7 @@ func (s *simulation) leaveAfterJoins() bool {
 }
 
 func TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 16; seed += *scriptSeedCount {
 		runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
 			if s.leaveAfterJoins() {

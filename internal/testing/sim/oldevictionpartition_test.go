@@ -31,6 +31,7 @@ func (f *guardFixture) partitionAfterRepairedEviction(minorityCount int) error {
 }
 
 func TestSmallPartitionAfterARepairedEvictionRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 2*groupSize+1, func(f *guardFixture) {
 		err := f.partitionAfterRepairedEviction(2)
 		f.require(err == nil, "%v", err)
@@ -38,6 +39,7 @@ func TestSmallPartitionAfterARepairedEvictionRaisesNoAlarm(t *testing.T) {
 }
 
 func TestPartitionAfterARepairedEvictionRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 2*groupSize+1, func(f *guardFixture) {
 		err := f.partitionAfterRepairedEviction(5)
 		f.require(err == nil, "%v", err)

@@ -40,6 +40,7 @@ func (f *guardFixture) restartDuringRefetch(shouldRestart bool) error {
 }
 
 func TestRestoreAfterAnOldEvictionRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	for name, shouldRestart := range map[string]bool{"no restart": false, "restart of all": true} {
 		runGuardTest(t, name, groupSize+2, func(f *guardFixture) {
 			err := f.restartDuringRefetch(shouldRestart)
@@ -67,6 +68,7 @@ func (f *guardFixture) restartAroundLaterEviction(shouldRestartAgain bool) error
 }
 
 func TestRestartBeforeALaterEvictionRaisesNoLastingAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
 		err := f.restartAroundLaterEviction(false)
 		f.require(err == nil, "%v", err)
@@ -74,6 +76,7 @@ func TestRestartBeforeALaterEvictionRaisesNoLastingAlarm(t *testing.T) {
 }
 
 func TestTwoRestartsAroundALaterEvictionRaiseNoLastingAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
 		err := f.restartAroundLaterEviction(true)
 		f.require(err == nil, "%v", err)

@@ -45,6 +45,7 @@ func (f *guardFixture) leaveAfterOldEvictions() {
 }
 
 func TestLeavesAfterOldEvictionsRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.options.RingCount = 4
 		f := newGuardFixture(s, 10)

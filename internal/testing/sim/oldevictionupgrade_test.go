@@ -62,6 +62,7 @@ func (f *guardFixture) restartAfterGroupTurnover(shouldPullTombstones bool) erro
 }
 
 func TestRestartOfNewcomersWithAnOldTombstoneRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
 		err := f.restartAfterGroupTurnover(true)
 		f.require(err == nil, "%v", err)
@@ -69,6 +70,7 @@ func TestRestartOfNewcomersWithAnOldTombstoneRaisesNoAlarm(t *testing.T) {
 }
 
 func TestKnownBugUpgradedNewcomersLackAnOldTombstone(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "upgraded-newcomers-lack-a-tombstone", groupSize, func(f *guardFixture) error { return f.restartAfterGroupTurnover(false) })
 }
 
@@ -131,6 +133,7 @@ func (f *guardFixture) upgradeAfterRepairedEviction(isUnsettled bool) error {
 }
 
 func TestUpgradeAfterASettledEvictionRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
 		err := f.upgradeAfterRepairedEviction(false)
 		f.require(err == nil, "%v", err)
@@ -138,5 +141,6 @@ func TestUpgradeAfterASettledEvictionRaisesNoAlarm(t *testing.T) {
 }
 
 func TestKnownBugUpgradeSoonAfterARepairedEviction(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "upgrade-soon-after-an-eviction", groupSize+3, func(f *guardFixture) error { return f.upgradeAfterRepairedEviction(true) })
 }

@@ -69,6 +69,7 @@ func (f *guardFixture) destroyMember(m *member) {
 }
 
 func TestKnownBugRestartWithOneMemberMissing(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K74", guardMemberCount, func(f *guardFixture) error {
 		f.destroyMember(f.nearest[0])
 		f.restartAndSettle(f.nearest[1:]...)
@@ -78,6 +79,7 @@ func TestKnownBugRestartWithOneMemberMissing(t *testing.T) {
 
 // No disk has lost anything but the destroyed one, and no process has restarted.
 func TestKnownBugReturnersBesideADestroyedMember(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K74", 24, func(f *guardFixture) error {
 		f.destroyMember(f.nearest[0])
 		f.isolateMembers(f.nearest[1:writeQuorum])
@@ -89,6 +91,7 @@ func TestKnownBugReturnersBesideADestroyedMember(t *testing.T) {
 
 // The leavers have intact disks and prune with proofs, but depart before a comparison has completed.
 func TestKnownBugLeaversBesideADestroyedMember(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K74", 24, func(f *guardFixture) error {
 		leavers := f.nearest[1:groupSize]
 		f.destroyMember(f.nearest[0])
@@ -103,6 +106,7 @@ func TestKnownBugLeaversBesideADestroyedMember(t *testing.T) {
 }
 
 func TestKnownBugPauseEndsADeferral(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K73", guardMemberCount, func(f *guardFixture) error {
 		f.networkFile.RepairDelayBytes = 1
 		for range 2 * guardMemberCount {
@@ -124,6 +128,7 @@ func TestKnownBugPauseEndsADeferral(t *testing.T) {
 }
 
 func TestKnownBugSlowLogSyncBlocksPruning(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K73", guardMemberCount, func(f *guardFixture) error {
 		pruner := f.displaceHolder()
 		pruner.disk.trigger = func(operation memfs.Operation, name string) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestOutdatedTableCancelsNoLeave(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "with a revocation from the network file", groupSize+1, func(f *guardFixture) {
 		leaver, entry, revoked := f.nearest[0], f.nearest[1], f.nearest[2]
 		f.dropAllRequests(wire.MethodChallenge)

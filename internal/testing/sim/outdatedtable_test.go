@@ -39,6 +39,7 @@ func (f *guardFixture) restartWithOutdatedTable() (gateway, newcomer *member) {
 
 // prune-log fetch --all waits for a lease, lists the log of each member, and then takes the list of members again.
 func TestLogListingRevealsNewMembers(t *testing.T) {
+	t.Parallel()
 	for name, isRecordExpected := range map[string]bool{"in the table": true, "in the listing if the exchange fails": false} {
 		runGuardTest(t, name, 60, func(f *guardFixture) {
 			gateway, newcomer := f.restartWithOutdatedTable()
@@ -65,6 +66,7 @@ func TestLogListingRevealsNewMembers(t *testing.T) {
 
 // "fenwick revoke" counts the members in the gateway's table after SyncMembers.
 func TestSyncMembersFindsAMissedLeave(t *testing.T) {
+	t.Parallel()
 	for name, isEvicted := range map[string]bool{"within the lease": false, "after an eviction": true} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			gateway, leaver := f.getFarthest(), f.nearest[0]
@@ -91,6 +93,7 @@ func TestSyncMembersFindsAMissedLeave(t *testing.T) {
 }
 
 func TestLastSurvivorSyncsWithAJoiner(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
 		for _, m := range f.nearest[1:] {
 			f.stopNode(m, false)
@@ -106,6 +109,7 @@ func TestLastSurvivorSyncsWithAJoiner(t *testing.T) {
 
 // The two members get the same messages as the survivors of a loss. See journal/bugs/revoke-through-an-outdated-gateway.md.
 func TestKnownBugPartitionedMembersConfirmAnOutdatedTable(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "partitioned-members-confirm-an-outdated-table", guardMemberCount, func(f *guardFixture) error {
 		leaver, side := f.nearest[0], f.nearest[1:3]
 		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
@@ -127,6 +131,7 @@ func TestKnownBugPartitionedMembersConfirmAnOutdatedTable(t *testing.T) {
 
 // prune-log fetch --all asks the present and evicted members of the gateway's table, and fails for those that a listing names.
 func TestLogListingRevealsAnEvictedNewcomer(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		gateway := f.impair(f.getFarthest())[0]
 		f.stopNode(gateway, false)
@@ -159,6 +164,7 @@ func TestLogListingRevealsAnEvictedNewcomer(t *testing.T) {
 }
 
 func TestLeaverReportsTheLackOfALease(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		gateway := f.nearest[0]
 		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool { return sender == gateway || receiver == gateway })
@@ -175,6 +181,7 @@ func TestLeaverReportsTheLackOfALease(t *testing.T) {
 
 // A full node never ends its catch-up, and so pulls no tombstone.
 func TestGatewayWithoutATombstoneAsksTheEvictedNode(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		gateway := f.impair(f.getFarthest())[0]
 		f.stopNode(gateway, false)

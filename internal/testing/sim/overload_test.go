@@ -74,6 +74,7 @@ func (f *guardFixture) createOverloadRecords(count int) (records []record.Record
 }
 
 func TestSaturatedUplinksCarryFewDuplicates(t *testing.T) {
+	t.Parallel()
 	for _, isDistant := range []bool{false, true} {
 		runGuardTest(t, fmt.Sprintf("uploads, distant=%v", isDistant), 8, func(f *guardFixture) {
 			if isDistant {

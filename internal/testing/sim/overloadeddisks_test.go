@@ -16,6 +16,7 @@ import (
 )
 
 func TestWriteTimeoutDistinguishesOverloadedFromHungDisks(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name string
 		// firstSyncDelay is when the earlier write gets its receipts. The later write gets none from the 3 slow members.
@@ -87,6 +88,7 @@ func (f *guardFixture) measureWrite(entry *member, item record.Record) (elapsed 
 }
 
 func TestWriteBehindTheCopiesOfSavedWritesIsRefusedEarly(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "3 full disk queues", guardMemberCount, func(f *guardFixture) {
 		f.fillDiskQueues(f.getFarthest())
 		elapsed, err := f.measureWrite(f.getFarthest(), f.createRecordInGroup().Record)
@@ -95,6 +97,7 @@ func TestWriteBehindTheCopiesOfSavedWritesIsRefusedEarly(t *testing.T) {
 }
 
 func TestKnownBugWriteBehindAnotherGatewaysCopiesIsRefusedLate(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "3 disk queues that another node has filled", guardMemberCount, func(f *guardFixture) error {
 		f.fillDiskQueues(f.getFarthest())
 		elapsed, err := f.measureWrite(f.getGroup()[groupSize-1], f.createRecordInGroup().Record)
@@ -107,6 +110,7 @@ func TestKnownBugWriteBehindAnotherGatewaysCopiesIsRefusedLate(t *testing.T) {
 }
 
 func TestLargeWriteThatTimesOutOnOverloadedDisksIsBusy(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "recent receipt", guardMemberCount, func(f *guardFixture) {
 		entry, slow := f.getFarthest(), f.getGroup()[:3]
 		var large record.Record
@@ -140,6 +144,7 @@ func TestLargeWriteThatTimesOutOnOverloadedDisksIsBusy(t *testing.T) {
 }
 
 func TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "fsync of 5s", guardMemberCount, func(f *guardFixture) {
 		data := make([]byte, 256<<10)
 		f.operator.FillRandom(data)
@@ -153,6 +158,7 @@ func TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt(t *testing.T) {
 }
 
 func TestWriteWithHungDisksRetriesATransientFailure(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100, 256 << 10} {
 		runGuardTest(t, fmt.Sprintf("%d bytes", size), guardMemberCount, func(f *guardFixture) {
 			data := make([]byte, size)

@@ -41,6 +41,7 @@ func (f *guardFixture) damageLastPresentHolder(isLate bool) (tracked *trackedRec
 }
 
 func TestDamagedHolderKeepsItsEvictedHolders(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 30, func(f *guardFixture) {
 		tracked, damaged, evicted := f.damageLastPresentHolder(false)
 		holders := f.requestSummary(damaged, tracked.Key).Report.FormerHolders
@@ -52,6 +53,7 @@ func TestDamagedHolderKeepsItsEvictedHolders(t *testing.T) {
 
 // The damaged member is the only one of the group with a history. A member without a lease reports the nearby evictions.
 func TestDamagedHolderAccountsForNoEviction(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 30, func(f *guardFixture) {
 		tracked, damaged, _ := f.damageLastPresentHolder(true)
 		timeout, others := f.networkFile.DepartureTimeout(), f.listNearest(tracked.Key, f.selectMembers((*member).isServing))[1:groupSize]

@@ -102,6 +102,7 @@ func (s *simulation) writeAndReadAcrossPartition() {
 }
 
 func TestJoinsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
+	t.Parallel()
 	runPlan(t, "small waves", 1, (*simulation).growUntilSplit, oneSidedGrowth{waveSize: 4})
 	runPlan(t, "one wave and a restart", 1, (*simulation).growUntilSplit, oneSidedGrowth{waveSize: 12, shouldRestart: true})
 }
@@ -128,6 +129,7 @@ func (s *simulation) evictSupporters(shouldRestart bool) {
 }
 
 func TestEvictionsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
+	t.Parallel()
 	runPlan(t, "no restart", 1, (*simulation).evictSupporters, false)
 	runPlan(t, "restart", 1, (*simulation).evictSupporters, true)
 }

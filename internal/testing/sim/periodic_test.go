@@ -9,6 +9,7 @@ import (
 )
 
 func TestPeriodicComparisonCoversOnlyChangedCells(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startWideNetwork()
 		repairTimeout := 3 * s.networkFile.DepartureTimeout()

@@ -55,6 +55,7 @@ func (s *simulation) measureRepairPolicy(scheduleSeed uint64, repairDelayBytes i
 
 // TestRepairPolicies is the measurement in journal/decisions/deferred-repair.md. It runs all checks, too.
 func TestRepairPolicies(t *testing.T) {
+	t.Parallel()
 	if *policyHours == 0 {
 		t.Skip("-sim.policy-hours is not set")
 	}

@@ -45,6 +45,7 @@ func (f *guardFixture) waitForNotFound(entry *member) {
 
 // These are the steps that the manual of an earlier release gave.
 func TestPublicKeyInFirstStartStartsNoNetwork(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
 		founders := slices.Clone(f.members)
 		f.joinAtOffsets(0, groupSize, defaultCapacityBytes)
@@ -60,6 +61,7 @@ func TestPublicKeyInFirstStartStartsNoNetwork(t *testing.T) {
 }
 
 func TestRecoveryWaitsForStoppedHolders(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
 		founders := slices.Clone(f.members)
 		holders := f.joinAtOffsets(0, groupSize, defaultCapacityBytes)
@@ -83,6 +85,7 @@ func TestRecoveryWaitsForStoppedHolders(t *testing.T) {
 }
 
 func TestRecoveryWaitsForRunningHolders(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
 		founders := slices.Clone(f.members)
 		holders := f.joinAtOffsets(0, groupSize, defaultCapacityBytes)
@@ -105,6 +108,7 @@ func TestRecoveryWaitsForRunningHolders(t *testing.T) {
 
 // No table names the silent member, and the records have enough other holders.
 func TestRecoveryEndsWithTheRevocationOfASilentMember(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		founders, silent := slices.Clone(f.members), f.joinAtKey()
 		f.sleep(settleDuration)
@@ -120,6 +124,7 @@ func TestRecoveryEndsWithTheRevocationOfASilentMember(t *testing.T) {
 }
 
 func TestRejoinedMemberStaysAfterARecovery(t *testing.T) {
+	t.Parallel()
 	for name, returnsFirst := range map[string]bool{"old table after the recovery": false, "old table before the recovery": true} {
 		runGuardTest(t, name, groupSize+3, func(f *guardFixture) {
 			evicted, remaining, rejoiner := f.members[0], f.members[1:], f.members[5]
@@ -147,6 +152,7 @@ func TestRejoinedMemberStaysAfterARecovery(t *testing.T) {
 
 // The members that have evicted all others keep their leases, and a partition keeps the snapshot from them. Two thirds of its founders have it.
 func TestRecoveryWaitsForALeasedSide(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 4*groupSize, func(f *guardFixture) {
 		evicted, leased := f.nearest[:3*groupSize], f.nearest[3*groupSize:]
 		for _, m := range evicted {
@@ -176,6 +182,7 @@ func TestRecoveryWaitsForALeasedSide(t *testing.T) {
 
 // See journal/bugs/recovery-from-an-old-ledger.md.
 func TestKnownBugRecoveryFromAnOldLedgerForgetsHolders(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "recovery-from-an-old-ledger", groupSize, func(f *guardFixture) error {
 		founders := slices.Clone(f.members)
 		holders := f.joinAtOffsets(0, groupSize, defaultCapacityBytes)
@@ -230,6 +237,7 @@ func (f *guardFixture) restartEarlierGeneration(areUnreachable bool) (returned *
 }
 
 func TestRecoveryReachesMembersThatStartWithOldTables(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 2*groupSize+1, func(f *guardFixture) {
 		returned, saved := f.restartEarlierGeneration(false)
 		f.requireReads(returned, saved.Key, 0, nil)
@@ -238,6 +246,7 @@ func TestRecoveryReachesMembersThatStartWithOldTables(t *testing.T) {
 
 // See journal/bugs/earlier-generation-restarts.md.
 func TestKnownBugEarlierGenerationRestarts(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "earlier-generation-restarts", 2*groupSize+1, func(f *guardFixture) error {
 		returned, saved := f.restartEarlierGeneration(true)
 		if err := f.readThrough(returned, saved.Key); errors.Is(err, api.ErrNotFound) {

@@ -57,6 +57,7 @@ func (s *simulation) displaceAbsentHolders(plan displacement) {
 }
 
 func TestNewcomersDoNotHideAbsentHolders(t *testing.T) {
+	t.Parallel()
 	for _, plan := range []displacement{{3, 2, 1.5, false}, {4, 2, 1.5, false}, {3, 2, 1.5, true}, {3, 0, 3, true}} {
 		runPlan(t, fmt.Sprintf("%+v", plan), plan.seed, (*simulation).displaceAbsentHolders, plan)
 	}

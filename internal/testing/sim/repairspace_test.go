@@ -33,6 +33,7 @@ func (f *guardFixture) fillUploadSpace() (full []*member, refused *trackedRecord
 }
 
 func TestCompletionLeavesRefusedUploadsOut(t *testing.T) {
+	t.Parallel()
 	requireLeftOut := func(f *guardFixture, members []*member, refused *trackedRecord) {
 		f.inspectSyncedDisks()
 		for _, m := range members {
@@ -73,6 +74,7 @@ func TestCompletionLeavesRefusedUploadsOut(t *testing.T) {
 
 // Where no member is complete, one disk may have the last copy of a saved record.
 func TestKnownBugRestartOfAGroupFetchesRefusedUploads(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "refused-uploads", guardMemberCount, func(f *guardFixture) error {
 		_, refused := f.fillUploadSpace()
 		f.restartAndSettle(f.getGroup()...)
@@ -84,6 +86,7 @@ func TestKnownBugRestartOfAGroupFetchesRefusedUploads(t *testing.T) {
 }
 
 func TestDamagedCopyWithoutSpaceIsNoLiveCopy(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "quota", guardMemberCount, func(f *guardFixture) {
 		holder := f.nearest[0]
 		requireCopy := func(isExpected bool) {
@@ -103,6 +106,7 @@ func TestDamagedCopyWithoutSpaceIsNoLiveCopy(t *testing.T) {
 }
 
 func TestKnownBugFullReturnerWithLessThanHalfOfItsShare(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "K32", guardMemberCount, func(f *guardFixture) error {
 		full := f.nearest[0]
 		free := fillers["filesystem"](f, full)
@@ -121,6 +125,7 @@ func TestKnownBugFullReturnerWithLessThanHalfOfItsShare(t *testing.T) {
 }
 
 func TestFullMemberFetchesSmallRecords(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		const capacityBytes = 1 << 20
 		full, listCount := f.nearest[0], 0

@@ -10,6 +10,7 @@ import (
 )
 
 func TestWriteIsRetriedAfterAWholeCopy(t *testing.T) {
+	t.Parallel()
 	for name, isLost := range map[string]bool{"3 lost replies": true, "3 busy members and a copy of 6s": false} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			item, replyCounts, wholeCopyCount := f.createLargeRecord().Record, map[*member]int{}, 0

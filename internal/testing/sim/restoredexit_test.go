@@ -72,6 +72,7 @@ func (s *simulation) restoreFileOfRevokedNode(plan handOverPlan) {
 }
 
 func TestHandOverWaitsForLostAndRestoredFiles(t *testing.T) {
+	t.Parallel()
 	script := (*simulation).restoreFileOfRevokedNode
 	runPlan(t, "truncated", 1, script, handOverPlan{})
 	runPlan(t, "missing", 1, script, handOverPlan{isMissing: true})
@@ -81,6 +82,7 @@ func TestHandOverWaitsForLostAndRestoredFiles(t *testing.T) {
 
 // The irreparable copy keeps its segment, so no unlink checks that file.
 func TestLeaverWithAnIrreparableCopyWaitsForRestoredRecords(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f := newGuardFixture(s, 9)
 		leaver := f.nearest[0]
@@ -100,6 +102,7 @@ func TestLeaverWithAnIrreparableCopyWaitsForRestoredRecords(t *testing.T) {
 }
 
 func TestRestoredFileAlarmClearsAfterACanceledLeave(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f := newGuardFixture(s, groupSize+1)
 		leaver, timeout := f.nearest[0], s.networkFile.DepartureTimeout()
@@ -126,6 +129,7 @@ func (f *guardFixture) callStartLeave(m *member) (err error) {
 
 // The network may have a later record of such a disk, from a canceled leave or a rejoin.
 func TestLeaveIsRefusedForALeavingDiskWithoutALease(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f := newGuardFixture(s, 9)
 		leaver := f.nearest[0]
@@ -143,6 +147,7 @@ func TestLeaveIsRefusedForALeavingDiskWithoutALease(t *testing.T) {
 
 // The revoked nodes send no further copies while a last one is refused, but each group repairs the records that one member has taken.
 func TestRefusedCellDelaysNoOtherLastCopy(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		revoked, others := s.startPartitioned(14, groupSize, false)
 		s.revokeThrough(others[0], revoked)
@@ -169,6 +174,7 @@ func TestRefusedCellDelaysNoOtherLastCopy(t *testing.T) {
 
 // No order of events lets both leave: 5 running members would remain. The leavers keep their copies until there are replacements.
 func TestLeaversBesideLostMembersWaitForNewcomers(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f := newGuardFixture(s, groupSize+2)
 		leavers, lost := f.nearest[:2], f.nearest[2:4]

@@ -10,6 +10,7 @@ import (
 )
 
 func TestLeaverHandsOverARestoredSegment(t *testing.T) {
+	t.Parallel()
 	for testName, isMissing := range map[string]bool{"truncated": false, "missing": true} {
 		t.Run(testName, func(t *testing.T) {
 			runSimpleScript(t, func(s *simulation) {

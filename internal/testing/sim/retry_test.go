@@ -9,6 +9,7 @@ import (
 )
 
 func TestWriteRetriesABrieflyUnconfirmedMemberBeforeItWaitsForPausedOnes(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "2 paused", guardMemberCount, func(f *guardFixture) {
 		entry := f.getFarthest()
 		f.nearest[0].run.process.Pause()

@@ -16,6 +16,7 @@ import (
 )
 
 func TestSlowReturnTakesStaleCellsOver(t *testing.T) {
+	t.Parallel()
 	for name, isGroupComplete := range map[string]bool{"complete group": true, "silent member": false} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			returner, successor := f.nearest[0], f.nearest[groupSize]
@@ -45,6 +46,7 @@ func TestSlowReturnTakesStaleCellsOver(t *testing.T) {
 }
 
 func TestNewcomerDefersTheShareOfAStalledNewcomer(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "stalled comparisons", guardMemberCount, func(f *guardFixture) {
 		f.networkFile.RepairDelayBytes = 1
 		for range 4 * guardMemberCount {
@@ -87,6 +89,7 @@ func TestNewcomerDefersTheShareOfAStalledNewcomer(t *testing.T) {
 }
 
 func TestReturnerAnnouncesItsCellsAfterFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	const roundTrip, maxRoundTripCount = 80 * time.Millisecond, 7
 	runGuardTest(t, "intact disk", guardMemberCount, func(f *guardFixture) {
 		returner, successor := f.nearest[0], f.nearest[groupSize]
@@ -103,6 +106,7 @@ func TestReturnerAnnouncesItsCellsAfterFewRoundTrips(t *testing.T) {
 }
 
 func TestEveryRingKeepsAFullGroup(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startRound()
 		s.drawSettings()

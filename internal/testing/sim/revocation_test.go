@@ -133,6 +133,7 @@ func (s *simulation) createRecordWith(members []*member) *trackedRecord {
 }
 
 func TestRevocationDuringPartitionEvictsNoLeaseHolder(t *testing.T) {
+	t.Parallel()
 	runPlan(t, "one revocation", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 1})
 	runPlan(t, "restart", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 2, shouldRestart: true})
 	runPlan(t, "newcomers", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 2, newcomerCount: 3})
@@ -140,12 +141,14 @@ func TestRevocationDuringPartitionEvictsNoLeaseHolder(t *testing.T) {
 }
 
 func TestRevokedSideHandsItsRecordsOver(t *testing.T) {
+	t.Parallel()
 	runPlan(t, "no restart", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 5})
 	runPlan(t, "restart", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 12, sideCount: 5, revokedCount: 5, shouldRestart: true})
 	runPlan(t, "revoked majority that evicts", 1, (*simulation).revokeDuringPartition, revocationPlan{founderCount: 28, sideCount: 21, revokedCount: 21, isRevokedAtOnce: true})
 }
 
 func TestRandomRevocationsDuringPartitions(t *testing.T) {
+	t.Parallel()
 	for offset := range uint64(6) {
 		runPlan(t, "script", 1+offset<<20, func(s *simulation, _ struct{}) {
 			plan := revocationPlan{founderCount: 12 + s.random.IntN(12), newcomerCount: drawOne(s, 0, 0, 2, 6), shouldRestart: s.drawChance(0.3)}
@@ -159,6 +162,7 @@ func TestRandomRevocationsDuringPartitions(t *testing.T) {
 }
 
 func TestRevokedKeyStoresOnlyItsAllowance(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		receiver, revoked := f.nearest[0], f.getFarthest()
 		f.stopNode(revoked, false)

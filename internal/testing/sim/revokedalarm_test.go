@@ -8,6 +8,7 @@ import (
 )
 
 func TestRevocationClearsTheOwnLossAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		revoked := f.nearest[1]
 		f.destroyMember(f.nearest[0])
@@ -22,6 +23,7 @@ func TestRevocationClearsTheOwnLossAlarm(t *testing.T) {
 }
 
 func TestFirstRevokedStatusHasTheHandOverAlarm(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		var state identity.State
 		var hasHandedOver bool

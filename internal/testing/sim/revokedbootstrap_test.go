@@ -39,6 +39,7 @@ func (s *simulation) reconnectThroughBootstrapPeer(plan bootstrapPlan) {
 }
 
 func TestRevokedSideWithLeasesDialsItsBootstrapPeer(t *testing.T) {
+	t.Parallel()
 	script := (*simulation).reconnectThroughBootstrapPeer
 	runPlan(t, "silent founder", 1, script, bootstrapPlan{sideCount: 5})
 	runPlan(t, "newcomer", 1, script, bootstrapPlan{sideCount: 5, isPeerNewcomer: true})

@@ -10,6 +10,7 @@ import (
 )
 
 func TestRevokedNodeListsItsOwnLog(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		revoked, results := f.getFarthest(), sched.NewQueue[error](f.operator)
 		f.revokeThrough(f.nearest[0], []*member{revoked})

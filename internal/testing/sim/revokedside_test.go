@@ -43,6 +43,7 @@ func (s *simulation) revokeSide(founderCount, sideCount, revokedCount int) (f *g
 }
 
 func TestRecordOfARevokedSideIsUnavailableUntilTheHandOver(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f, side, others := s.revokeSide(12, writeQuorum, writeQuorum)
 		saved, unwritten, reader := s.saveRecordOn(side), s.createRecordWith(side), others[0]
@@ -69,6 +70,7 @@ func TestRecordOfARevokedSideIsUnavailableUntilTheHandOver(t *testing.T) {
 }
 
 func TestAcceptedLossEndsPendingRevocations(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f, side, others := s.revokeSide(12, writeQuorum, writeQuorum)
 		for _, m := range side {
@@ -92,6 +94,7 @@ type unawareSidePlan struct{ revokedCount, newcomerCount int }
 
 // The unaware side is an absent quorum and cannot learn of a write, so the other side must acknowledge none.
 func TestUnawareSideDeniesNoSavedRecord(t *testing.T) {
+	t.Parallel()
 	script := func(s *simulation, plan unawareSidePlan) {
 		f, side, others := s.revokeSide(12, writeQuorum, plan.revokedCount)
 		tracked := s.createRecordWith(side)
@@ -111,6 +114,7 @@ func TestUnawareSideDeniesNoSavedRecord(t *testing.T) {
 }
 
 func TestWritesNeedNoFinishedHandOver(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		f.dropAllRequests(wire.MethodOfferRecords)
 		f.revokeThrough(f.getFarthest(), f.nearest[:writeQuorum])
@@ -123,6 +127,7 @@ func TestWritesNeedNoFinishedHandOver(t *testing.T) {
 }
 
 func TestStolenKeysNeverCountAsHandedOver(t *testing.T) {
+	t.Parallel()
 	for name, isDeclaredLate := range map[string]bool{"at once": false, "after the hand-over": true} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			stolen, entry, unwritten := f.nearest[:3], f.getFarthest(), f.createRecordInGroup()
@@ -146,6 +151,7 @@ func TestStolenKeysNeverCountAsHandedOver(t *testing.T) {
 
 // The majority has evicted the whole group of the record, in which nobody is revoked.
 func TestRecordOfARevokedMajorityIsUnavailableInAnyGroup(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f, side, others := s.revokeSide(28, 21, 21)
 		s.sleep(3 * s.networkFile.DepartureTimeout())
@@ -157,6 +163,7 @@ func TestRecordOfARevokedMajorityIsUnavailableInAnyGroup(t *testing.T) {
 }
 
 func TestOneRevokedMemberWithTheLastCopyKeepsItUnavailable(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
 		holder, entry := f.nearest[0], f.getFarthest()
 		f.stopNode(holder, false)

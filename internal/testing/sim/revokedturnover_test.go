@@ -78,6 +78,7 @@ func (s *simulation) replaceMembersAfterRevocation(plan turnoverPlan) {
 }
 
 func TestHandOverFollowsMembershipChanges(t *testing.T) {
+	t.Parallel()
 	script := (*simulation).replaceMembersAfterRevocation
 	runPlan(t, "leaves", 1, script, turnoverPlan{founderCount: 12, sideCount: 5, newcomerCount: 2, leaverCount: 2})
 	runPlan(t, "eviction", 1, script, turnoverPlan{founderCount: 12, sideCount: 5, newcomerCount: 2, lostCount: 1})
@@ -105,6 +106,7 @@ func (s *simulation) revokeEvictionSigners(plan disputePlan) {
 }
 
 func TestTiedEvictionDisputeIsResolved(t *testing.T) {
+	t.Parallel()
 	for _, plan := range []disputePlan{{4, 3}, {4, 4}, {5, 2}, {5, 4}, {5, 5}, {6, 5}, {6, 6}} {
 		runPlan(t, fmt.Sprintf("%d against %d", plan.evictedCount, plan.keptCount), 1, (*simulation).revokeEvictionSigners, plan)
 	}
@@ -112,6 +114,7 @@ func TestTiedEvictionDisputeIsResolved(t *testing.T) {
 
 // The successors of the revoked members lack more than the allowance, and cannot fetch it from the other holders.
 func TestAllowanceGoesToLastCopiesFirst(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(12), time.Minute)
 		side, entry := slices.Clone(s.members[6:][:writeQuorum]), s.members[0]
@@ -159,6 +162,7 @@ func TestAllowanceGoesToLastCopiesFirst(t *testing.T) {
 }
 
 func TestLeaveIsRefusedUntilTheNodeKnowsItsRecord(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		subject := f.impair(f.getFarthest())[0]
 		startLeave := func() (err error) {

@@ -14,6 +14,7 @@ import (
 
 // Behind a router queue that other traffic fills, each connection has a rate of its own. See journal/bugs/circuit-behind-a-router-queue.md.
 func TestKnownBugSlowConnectionFailsAnUploadBehindARouterQueue(t *testing.T) {
+	t.Parallel()
 	const queueDelay, usualBytesPerSecond, slowBytesPerSecond = 900 * time.Millisecond, 40_000, 7_000
 	runKnownBug(t, "router-queue", guardMemberCount, func(f *guardFixture) error {
 		// uploadRecord returns the result of an upload whose first relay has a connection of firstBytesPerSecond.

@@ -45,6 +45,7 @@ func (f *guardFixture) countBurstSuccesses(entry *member, records []record.Recor
 }
 
 func TestSaturatedLink(t *testing.T) {
+	t.Parallel()
 	const recordCount = 200
 	for name, rate := range map[string]time.Duration{"burst that fits": 400_000, "burst that does not fit": 100_000} {
 		runGuardTest(t, "reads: "+name, guardMemberCount, func(f *guardFixture) {
@@ -93,6 +94,7 @@ func repeatCall[Result any](count int, call func() Result) []Result {
 }
 
 func TestRefusedReceiptEndsASuspension(t *testing.T) {
+	t.Parallel()
 	for name, isWholeNetwork := range map[string]bool{"successor": false, "whole network": true} {
 		runDeferralTest(t, name, func(f *guardFixture, _, successor *member) {
 			if isWholeNetwork {
@@ -111,6 +113,7 @@ func TestRefusedReceiptEndsASuspension(t *testing.T) {
 }
 
 func TestSlowMembersDoNotLookLikeAFullLink(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "hung disks in many groups", 40, func(f *guardFixture) {
 		entry, records := f.getFarthest(), repeatCall(1500, func() record.Record { return f.createRecord().Record })
 		f.countBurstSuccesses(f.nearest[0], records, func(item record.Record) error { _, err := f.nearest[0].run.node.WriteRecord(item); return err })

@@ -46,5 +46,6 @@ func (s *simulation) checkAfterUnconfirmedTakeOver() {
 }
 
 func TestUnconfirmedProverDoesNotMakeRecordSaved(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, (*simulation).checkAfterUnconfirmedTakeOver)
 }

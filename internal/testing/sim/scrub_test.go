@@ -8,6 +8,7 @@ import (
 
 // No client reads the record, so only the scrub can find the damage, in whichever phase of its cycle it occurs.
 func TestUnreadDamageIsRepairedWithin30Minutes(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 20*time.Second; delay += time.Second {
 		runGuardTest(t, fmt.Sprint("damage after ", delay), guardMemberCount, func(f *guardFixture) {
 			f.sleep(delay)

@@ -59,6 +59,7 @@ func (f *guardFixture) writeRefusedRecords(count int, full *member) (last *track
 }
 
 func TestFullMemberIsNoLiveCopy(t *testing.T) {
+	t.Parallel()
 	for name, fill := range fillers {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			full := f.nearest[0]
@@ -78,6 +79,7 @@ func TestFullMemberIsNoLiveCopy(t *testing.T) {
 
 // The totals of a full member that keeps failed writes do not show that it lacks a record.
 func TestFullMemberWithMoreRecordsIsNoLiveCopy(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "quota", guardMemberCount, func(f *guardFixture) {
 		full := f.nearest[0]
 		for _, m := range f.nearest[1:] {
@@ -95,6 +97,7 @@ func TestFullMemberWithMoreRecordsIsNoLiveCopy(t *testing.T) {
 }
 
 func TestRefusedWriteEndsTheCopyAtOnce(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no periodic check", guardMemberCount, func(f *guardFixture) {
 		full := f.nearest[0]
 		free := fillers["filesystem"](f, full)
@@ -111,6 +114,7 @@ func TestRefusedWriteEndsTheCopyAtOnce(t *testing.T) {
 }
 
 func TestFullMemberIsNoHolderOfADeferredCell(t *testing.T) {
+	t.Parallel()
 	for name, fill := range fillers {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			f.networkFile.RepairDelayBytes = 1
@@ -155,6 +159,7 @@ func (f *guardFixture) runFullMembersAmongDeferredCells() {
 }
 
 func TestFullMembersAmongDeferredCells(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		runPlan(t, "random", seed<<32+1, func(s *simulation, _ struct{}) {
 			newGuardFixture(s, guardMemberCount).runFullMembersAmongDeferredCells()
@@ -163,6 +168,7 @@ func TestFullMembersAmongDeferredCells(t *testing.T) {
 }
 
 func TestFullMemberStopsComparing(t *testing.T) {
+	t.Parallel()
 	for name, fill := range fillers {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			full := f.nearest[0]

@@ -45,6 +45,7 @@ func (s *simulation) replaceLostMembers(plan replacementPlan) {
 }
 
 func TestRevocationsAndJoinsDoNotBlockEvictions(t *testing.T) {
+	t.Parallel()
 	for name, plan := range map[string]replacementPlan{
 		"revoked lost member":      {memberCount: 17, lostCount: 5, revokedCount: 1, newcomerCount: 8},
 		"old evictions":            {memberCount: 17, oldCount: 2, lostCount: 5, revokedCount: 3, newcomerCount: 8},
@@ -56,6 +57,7 @@ func TestRevocationsAndJoinsDoNotBlockEvictions(t *testing.T) {
 }
 
 func TestNewcomersDoNotWaitForFiveLostMembers(t *testing.T) {
+	t.Parallel()
 	for name, plan := range map[string]replacementPlan{
 		"17 members":    {memberCount: 17, lostCount: 5, newcomerCount: 7, laterCount: 2},
 		"15 members":    {memberCount: 15, lostCount: 5, newcomerCount: 6, laterCount: 1},

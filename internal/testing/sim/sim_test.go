@@ -33,6 +33,12 @@ func init() {
 	})
 }
 
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // The live heap of most seeds is a few megabytes.
+	debug.SetMemoryLimit(16 << 30)
+	m.Run()
+}
+
 func getSeedCount() uint64 {
 	if testing.Short() {
 		return cmp.Or(*seedCount, 8)
@@ -54,7 +60,6 @@ func TestWideSeeds(t *testing.T) {
 }
 
 func runSeeds(t *testing.T, count uint64, ringCount, founderCount int) {
-	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap of most seeds is a few megabytes.
 	var (
 		nextIndex   atomic.Uint64
 		workers     sync.WaitGroup

@@ -13,6 +13,7 @@ import (
 )
 
 func TestScatteredWritesBehindASlowDiskAreBounded(t *testing.T) {
+	t.Parallel()
 	const maxWaitingCount = 4096 // 256 MiB of records that each count 64 KiB
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(groupSize), time.Hour)
@@ -38,6 +39,7 @@ func TestScatteredWritesBehindASlowDiskAreBounded(t *testing.T) {
 }
 
 func TestGatewayWithHungDiskReadsFromTheGroup(t *testing.T) {
+	t.Parallel()
 	for name, size := range map[string]int{"small": 1000, "large": 2 << 20} {
 		runGuardTest(t, name, groupSize, func(f *guardFixture) {
 			data := make([]byte, size)

@@ -39,6 +39,7 @@ func (f *guardFixture) countBurstReads(entry *member, records []record.Record) i
 }
 
 func TestLatencyIsNotMeasuredAsAFullLink(t *testing.T) {
+	t.Parallel()
 	const recordCount = 500
 	for _, latency := range []time.Duration{500 * time.Millisecond, 2500 * time.Millisecond} {
 		runGuardTest(t, fmt.Sprint("fsync of ", latency), guardMemberCount, func(f *guardFixture) {
@@ -94,6 +95,7 @@ func (f *guardFixture) prepareLargeReads() (item record.Record, group []*member,
 }
 
 func TestLargeReadsFromSlowDisks(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		latency, bytesPerSecond  time.Duration
 		readCount, expectedCount int

@@ -42,6 +42,7 @@ func (f *guardFixture) describeUnavailableWrites(entry *member, records []record
 }
 
 func TestKnownBugSmallUploadsOverloadASlowRelay(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "4 of a group behind a relay of 500 kB/s", guardMemberCount, func(f *guardFixture) error {
 		entry, records := f.getFarthest(), repeatCall(264, func() record.Record { return f.createRecordInGroup().Record })
 		f.limitRelay(500_000, func(sender, receiver *member) bool {
@@ -53,6 +54,7 @@ func TestKnownBugSmallUploadsOverloadASlowRelay(t *testing.T) {
 }
 
 func TestKnownBugSlowRelayBetweenMembersFailsALargeUpload(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "members share a relay of 100 kB/s, which the gateway does not need", guardMemberCount, func(f *guardFixture) error {
 		entry := f.getFarthest()
 		f.requireUpload(f.createLargeRecord())
@@ -65,6 +67,7 @@ func TestKnownBugSlowRelayBetweenMembersFailsALargeUpload(t *testing.T) {
 
 // See journal/bugs/isolated-holder-fails-large-uploads.md.
 func TestKnownBugIsolatedHolderFailsALargeUploadOnASlowUplink(t *testing.T) {
+	t.Parallel()
 	runKnownBug(t, "isolated-holder-fails-large-uploads", guardMemberCount, func(f *guardFixture) error {
 		entry, isolated := f.getFarthest(), f.nearest[0]
 		f.limitRelay(180_000, func(sender, _ *member) bool { return sender == entry })

@@ -77,6 +77,7 @@ func (s *simulation) restoreHolders(plan rollback) {
 }
 
 func TestRestoredSnapshotsDoNotHideStoppedHolders(t *testing.T) {
+	t.Parallel()
 	// The departure timeout is 10 s, so an outage of 6 s ends before the stopped holders are evicted, and one of 30 s long after it.
 	const short, long, uptime = 6 * time.Second, 30 * time.Second, 5 * time.Second
 	for name, plan := range map[string]rollback{
@@ -98,6 +99,7 @@ func TestRestoredSnapshotsDoNotHideStoppedHolders(t *testing.T) {
 
 // A leaver hands over only the records that it still has.
 func TestLeaveAfterALossDoesNotHideStoppedHolders(t *testing.T) {
+	t.Parallel()
 	type leave struct {
 		rollback
 		leaverCount int
@@ -121,6 +123,7 @@ func TestLeaveAfterALossDoesNotHideStoppedHolders(t *testing.T) {
 
 // With 8 members, the eviction of the holder leaves 7 active ones, and it returns as a joining member.
 func TestSevenActiveMembersWaitForTheLastHolder(t *testing.T) {
+	t.Parallel()
 	for memberCount, seed := range map[int]uint64{7: 1, 8: 5} {
 		plan := rollback{memberCount: memberCount, skippedCount: 2, restoredCount: 4, isWiped: true, uptime: 15 * time.Second, outage: 30 * time.Second}
 		runPlan(t, fmt.Sprint(memberCount, " members"), seed, (*simulation).restoreHolders, plan)
@@ -129,6 +132,7 @@ func TestSevenActiveMembersWaitForTheLastHolder(t *testing.T) {
 
 // The later members answer summaries before they have the member table.
 func TestMemberWithoutFirstLeaseDoesNotCountAsASource(t *testing.T) {
+	t.Parallel()
 	plan := rollback{memberCount: 8, skippedCount: 2, restoredCount: 4, earlyCount: 2, uptime: 15 * time.Second, outage: 20 * time.Second}
 	runPlan(t, "staggered", 5, (*simulation).restoreHolders, plan)
 }
@@ -152,6 +156,7 @@ func (s *simulation) returnInRandomOrder() {
 }
 
 func TestHoldersWithLostDisksReturnInAnyOrder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		runPlan(t, "random", seed<<32, func(s *simulation, _ struct{}) { s.returnInRandomOrder() }, struct{}{})
 	}

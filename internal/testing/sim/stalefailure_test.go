@@ -11,6 +11,7 @@ import (
 )
 
 func TestCheckAsksHoldersThatFailedLongAgo(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "after an outage", 60, func(f *guardFixture) {
 		entry := f.getFarthest()
 		checkCopies := func() (result api.CopyCheck) {

@@ -55,5 +55,6 @@ func (s *simulation) joinStaleSide() {
 }
 
 func TestJoinerGivesAStaleSideNoAbsentQuorum(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, (*simulation).joinStaleSide)
 }

@@ -31,6 +31,7 @@ func (f *guardFixture) requireStatement(statement identity.Statement, isExpected
 }
 
 func TestStatementsSpreadAndPersist(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "announcements outrun heartbeats, and then cease", 60, func(f *guardFixture) {
 		statement := f.signStatement(1, 1, 10)
 		f.dropAllRequests(wire.MethodHeartbeat)

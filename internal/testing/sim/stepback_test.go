@@ -43,6 +43,7 @@ func (s *simulation) requireMaxJoiningCount(members []*member, expectedCount int
 }
 
 func TestRestartDuringALeaveCausesNoStepBack(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startSlowCopyNetwork(10, 150_000)
 		s.askToLeave(s.members[:1])
@@ -53,6 +54,7 @@ func TestRestartDuringALeaveCausesNoStepBack(t *testing.T) {
 }
 
 func TestConcurrentStepsBackKeepSevenActiveMembers(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []int{8, 9} {
 		runPlan(t, fmt.Sprintf("%d members", memberCount), 1, func(s *simulation, memberCount int) {
 			s.startSlowCopyNetwork(memberCount, 800_000)
@@ -68,6 +70,7 @@ func TestConcurrentStepsBackKeepSevenActiveMembers(t *testing.T) {
 
 // 4 restored members lack most of their bytes, all in one cell. 2 steps back restore its quorum, and a third would give other cells 3 successors.
 func TestStepsBackEndOnceTheQuorumIsRestored(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startSlowCopyNetwork(12, 150_000)
 		group, restored, gateway, slowFilters := s.members[:groupSize], s.members[:4], s.members[11], s.round.filters
@@ -136,6 +139,7 @@ func (s *simulation) countFailedWritesAfterRestart(memberCount, leaverCount int)
 
 // A leave merges cells, so one cell has both keys that a member has and keys that it must copy.
 func TestRestartedSuccessorsVoteInTheirEarlierKeys(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		if count := s.countFailedWritesAfterRestart(8, 1); count > 0 {
 			s.fail(checkScript, "%d writes failed after the restart, expected 0", count)

@@ -76,6 +76,7 @@ func runKnownStepBackRace(t *testing.T, script func(*stepBackFixture) error) {
 
 // "fenwick revoke" counts the members in the gateway's table after SyncMembers.
 func TestSyncMembersFindsAMissedStepBack(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f := newStepBackFixture(s)
 		f.waitForStepBack()
@@ -93,6 +94,7 @@ func TestSyncMembersFindsAMissedStepBack(t *testing.T) {
 }
 
 func TestKnownBugLeaveRacesWithAStepBack(t *testing.T) {
+	t.Parallel()
 	runKnownStepBackRace(t, func(f *stepBackFixture) error {
 		leaver, err := f.members[4], errors.New("no result")
 		f.waitForStepBack()
@@ -138,6 +140,7 @@ func (f *stepBackFixture) evictAfterStepBack(delay time.Duration) (symptom error
 }
 
 func TestAnnouncedStepBackPreventsAnEviction(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		f := newStepBackFixture(s)
 		err := f.evictAfterStepBack(s.networkFile.DepartureTimeout())
@@ -146,5 +149,6 @@ func TestAnnouncedStepBackPreventsAnEviction(t *testing.T) {
 }
 
 func TestKnownBugEvictionRacesWithAStepBack(t *testing.T) {
+	t.Parallel()
 	runKnownStepBackRace(t, func(f *stepBackFixture) error { return f.evictAfterStepBack(0) })
 }

@@ -80,6 +80,7 @@ func TestOverloadOfABusyProcessorEndsInTime(t *testing.T) {
 }
 
 func TestLateRepliesDoNotMakeEveryRoundFull(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(1, 17, time.Minute)
 		slow, sender, roundSizes := s.members[0].certificate.PublicKey, s.members[8].certificate.PublicKey, map[time.Duration]int{}
@@ -100,6 +101,7 @@ func TestLateRepliesDoNotMakeEveryRoundFull(t *testing.T) {
 }
 
 func TestLateSummariesLimitTheUnansweredRequests(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		const delay, maxCount = 400 * time.Millisecond, 6 // Earlier replies may have widened the window of 4.
 		s.startRingNetwork(32, 20, time.Minute)
@@ -122,6 +124,7 @@ func TestLateSummariesLimitTheUnansweredRequests(t *testing.T) {
 }
 
 func TestSilentMemberAddsOneHeartbeatToARound(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(1, 17, time.Hour)
 		heartbeatCount := 0

@@ -12,6 +12,7 @@ import (
 )
 
 func TestDeferredMemberAcceptsPushesAtOnce(t *testing.T) {
+	t.Parallel()
 	runDeferralTest(t, "query of a pruner", func(f *guardFixture, _, successor *member) {
 		isFetching := func() bool {
 			query := wire.QueryProver{Group: f.computeGroupID(), Range: record.Span(f.saved.Key)}
@@ -26,6 +27,7 @@ func TestDeferredMemberAcceptsPushesAtOnce(t *testing.T) {
 }
 
 func TestRepairEndsWithItsCell(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "return of the evicted member", guardMemberCount, func(f *guardFixture) {
 		returner, successor := f.nearest[0], f.nearest[groupSize]
 		isDelayed := true
@@ -55,6 +57,7 @@ func (f *guardFixture) displaceFromKey(m *member, key record.Key) {
 }
 
 func TestBatchOfALostCellIsNotStored(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "displacement during the fetch", guardMemberCount, func(f *guardFixture) {
 		evicted, successor, isFetching := f.nearest[0], f.nearest[groupSize], false
 		for _, method := range []wire.Method{wire.MethodFetch, wire.MethodFetchPart} {
@@ -75,6 +78,7 @@ func TestBatchOfALostCellIsNotStored(t *testing.T) {
 }
 
 func TestAbandonedRepairCompletesNoKey(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "loss of one key", guardMemberCount, func(f *guardFixture) {
 		evicted, successor, isListing := f.nearest[0], f.nearest[groupSize], false
 		f.addFilter(wire.MethodList, func(packet *simnet.Packet, sender, _ *member) {
@@ -96,6 +100,7 @@ func TestAbandonedRepairCompletesNoKey(t *testing.T) {
 }
 
 func TestFullMemberReturnsFromAnEviction(t *testing.T) {
+	t.Parallel()
 	for name, fill := range fillers {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			full := f.nearest[0]
@@ -115,6 +120,7 @@ func TestFullMemberReturnsFromAnEviction(t *testing.T) {
 }
 
 func TestNewcomerWithoutSpaceDisplacesNoHolder(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "quota", guardMemberCount, func(f *guardFixture) {
 		for range 12 {
 			f.callThrough(f.getFarthest(), f.writeRecord, f.createRecordInGroup())
@@ -130,6 +136,7 @@ func TestNewcomerWithoutSpaceDisplacesNoHolder(t *testing.T) {
 }
 
 func TestFailedDiskDeletesNothing(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "failed fsync", guardMemberCount, func(f *guardFixture) {
 		pruner := f.displaceHolder()
 		f.failStore(pruner)

@@ -32,6 +32,7 @@ func (s *simulation) replaceAllButSurvivors(survivorCount int) {
 }
 
 func TestFewSurvivorsRecoverAfterARevocation(t *testing.T) {
+	t.Parallel()
 	for survivorCount := 1; survivorCount <= 3; survivorCount++ {
 		runPlan(t, fmt.Sprint(survivorCount, " survivors"), 1, (*simulation).replaceAllButSurvivors, survivorCount)
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestUnsavedMemberTableRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []error{syscall.ENOSPC, syscall.ENOENT} {
 		runGuardTest(t, cause.Error(), guardMemberCount, func(f *guardFixture) {
 			m := f.nearest[0]

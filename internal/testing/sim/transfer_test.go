@@ -110,6 +110,7 @@ func (f *guardFixture) delayReadReplies(first ...*member) {
 }
 
 func TestLargeRead(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "is transferred once on slow uplinks", guardMemberCount, func(f *guardFixture) {
 		tracked, totalBytes := f.saveLargeRecord(), 0
 		sentBytes := f.limitUplinks(500_000)
@@ -195,6 +196,7 @@ func TestLargeRead(t *testing.T) {
 }
 
 func TestLargeWrite(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "leaves the entry node once", guardMemberCount, func(f *guardFixture) {
 		f.useDistantLinks()
 		tracked, sentBytes := f.createLargeRecord(), f.limitUplinks(2_500_000)
@@ -285,6 +287,7 @@ func TestLargeWrite(t *testing.T) {
 }
 
 func TestNotFoundDoesNotWaitForPausedMember(t *testing.T) {
+	t.Parallel()
 	for name, pausedCount := range map[string]int{"one paused": 1, "two paused": 2} {
 		runGuardTest(t, name, 9, func(f *guardFixture) {
 			missing, entry := f.createRecordInGroup(), f.getFarthest()

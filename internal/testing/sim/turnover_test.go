@@ -59,6 +59,7 @@ func (s *simulation) evictBeforeTurnover() (absent *member) {
 }
 
 func TestOldTableRevivesNobody(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		absent := s.evictBeforeTurnover()
 		observer := s.selectMembers((*member).isServing)[0]
@@ -75,6 +76,7 @@ func TestOldTableRevivesNobody(t *testing.T) {
 }
 
 func TestReturnerFindsANetworkOfNewcomers(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		absent := s.evictBeforeTurnover()
 		absent.hasNoBootstrap = true
@@ -86,6 +88,7 @@ func TestReturnerFindsANetworkOfNewcomers(t *testing.T) {
 }
 
 func TestNewcomersRememberAnEvictedHolder(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(groupSize), time.Minute)
 		founders, tracked := slices.Clone(s.members), s.createRecord()

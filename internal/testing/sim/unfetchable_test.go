@@ -8,6 +8,7 @@ import (
 )
 
 func TestDamagedCopyDoesNotVouchForEvictedHolders(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "4 of 5 holders are evicted", 2*guardMemberCount, func(f *guardFixture) {
 		tracked, group, timeout := f.createRecordInGroup(), f.getGroup(), f.networkFile.DepartureTimeout()
 		evicted, damaged, entry := group[:writeQuorum-1], group[writeQuorum-1], f.getFarthest()

@@ -10,6 +10,7 @@ import (
 
 // One member lists a record and cannot supply it. The other sources complete the cell, so only the unfetchable key prevents the vote.
 func TestUnfetchableKeyInACompleteCellIsNotVotedAbsent(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "one lister", guardMemberCount, func(f *guardFixture) {
 		voter, listed := f.nearest[0], f.createRecordInGroup()
 		f.stopNode(voter, false)

@@ -28,6 +28,7 @@ func (f *guardFixture) joinSevenAtKey(key record.Key) (newcomers []*member) {
 
 // The holder has not pruned its copy, and no ledger names it any more when the group loses its disks.
 func TestUnreadableDataOfAnUnnamedHolderHidesNoRecord(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 2*guardMemberCount, func(f *guardFixture) {
 		tracked, timeout := f.createRecordInGroup(), f.networkFile.DepartureTimeout()
 		f.impair(f.members...)
@@ -85,6 +86,7 @@ func (f *guardFixture) restoreStore(m *member, snapshot *memfs.FS) {
 
 // The group has resolved the eviction of a holder, and then restores only store/ from before the write.
 func TestOlderStoreAccountsForNoEviction(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 30, func(f *guardFixture) {
 		tracked, timeout := f.createRecordInGroup(), f.networkFile.DepartureTimeout()
 		f.impair(f.members...)

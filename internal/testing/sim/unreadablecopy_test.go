@@ -22,6 +22,7 @@ func (f *guardFixture) emptyOtherDisks() {
 }
 
 func TestLastCopyThatNobodyCanFetch(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "read errors keep the cell incomplete", 2*guardMemberCount, func(f *guardFixture) {
 		holder, timeout := f.nearest[0], f.networkFile.DepartureTimeout()
 		f.impair(f.members...)
@@ -50,6 +51,7 @@ func TestLastCopyThatNobodyCanFetch(t *testing.T) {
 }
 
 func TestHandOverWaitsForUnreadableData(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startNetworkAt(placement.SpreadPositions(9), time.Hour)
 		f := &guardFixture{simulation: s, saved: s.saveLargeRecord()}

@@ -58,6 +58,7 @@ func (f *guardFixture) writeAfterInterruptedRepair(interrupt func([]*member)) er
 }
 
 func TestUnresolvedEvictionStopsNoWrites(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "no interruption", groupSize+1, func(f *guardFixture) {
 		err := f.writeAfterInterruptedRepair(func([]*member) {})
 		f.require(err == nil, "%v", err)
@@ -65,6 +66,7 @@ func TestUnresolvedEvictionStopsNoWrites(t *testing.T) {
 }
 
 func TestRestartAfterAnUnresolvedEvictionStopsNoWrites(t *testing.T) {
+	t.Parallel()
 	for _, restartCount := range []int{1, 2} {
 		runGuardTest(t, fmt.Sprintf("%d restarts", restartCount), groupSize+1, func(f *guardFixture) {
 			err := f.writeAfterInterruptedRepair(func(members []*member) {
@@ -82,6 +84,7 @@ func TestRestartAfterAnUnresolvedEvictionStopsNoWrites(t *testing.T) {
 }
 
 func TestLeaseLapseAfterAnUnresolvedEvictionStopsNoWrites(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", groupSize+1, func(f *guardFixture) {
 		err := f.writeAfterInterruptedRepair(func([]*member) {
 			isDropping := true

@@ -53,10 +53,12 @@ func (s *simulation) displaceEvictedSupporters() {
 }
 
 func TestJoinsAfterEvictionsDoNotSplitTheNetwork(t *testing.T) {
+	t.Parallel()
 	runSimpleScript(t, (*simulation).displaceEvictedSupporters)
 }
 
 func TestNewcomersDoNotBlockTheEvictionOfLostMembers(t *testing.T) {
+	t.Parallel()
 	runGuardTest(t, "script", 14, func(f *guardFixture) {
 		f.sleep(f.networkFile.LeaseDuration())
 		for _, m := range f.members[:4] {
