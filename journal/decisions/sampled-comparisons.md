@@ -39,6 +39,9 @@ A sample also replaces the periodic check of its cell: 4 equal members are a maj
 
 The runs before counted for 2 departure timeouts, and those after for 3. The subtraction of idle heartbeats is uncertain by about 700 calls.
 
+100 real processes with about 450 records each made 7,352 calls for a join, 5,923 for an eviction and 6,814 for a return, in one run. An earlier profile of the last release had 12,100, 16,900 and 12,500.
+That includes other changes, such as fewer heartbeats beside a silent member. A join or return still misses the target of 6,000: its audits take about 2,600 calls. 400 real processes were not measured.
+
 The relays' fan-out now follows the share of the network that the origin reaches itself: 1 random member and the successor among 400, and 4 with both neighbours from 1,536 on, as before.
 
 ## Stalled cells
@@ -50,7 +53,7 @@ A change of the group, of the lease, or of the record or responsiveness of an aw
 ## What failed
 
 - Holding the successors of a **leaver** back by 15 to 30 ms, to share their requests, made 4 of 8 seeds of `TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves` fail. An empty leaver exits after 34 ms, and is then a faulty holder. Only the successors of evicted and revoked members wait.
-- Without the report of a difference, a record that one member alone had was not spread after a leave.
+- Without the report of a difference, a record that one member alone had was not spread after a leave. The first fix skipped that report once a sample had widened, and passed only on 4 of 20 seeds.
 - The first version left 900 calls per join to the periodic check, because a cell that had only shrunk counted as changed.
 
 ## Side effect
