@@ -17,6 +17,9 @@ func init() {
 		{"a sudden queue stalls every peer", detectByTest("peer/rpc", "TestSuddenQueueStallsNoPeer"), []edit{
 			{"peer/rpc/stall.go", "reference != nil", "false"},
 		}},
+		{"slow syncs are no overload", detectByTest("peer/rpc", "TestSlowRepliesOfMostPeersAreAnOverload"), []edit{
+			{"peer/rpc/overload.go", "m.slowPermille > 500", "false"},
+		}},
 		{"pings of a stopped peer have no backoff", detectByTest("peer/rpc", "TestStoppedPeerGetsFewCalls"), []edit{
 			{"peer/rpc/stall.go", "silenceDivisor = 4", "silenceDivisor = 1 << 20"},
 		}},

@@ -21,7 +21,7 @@ const (
 // fails hundreds of tasks at once, and their separate backoffs would add up to more than the load that caused it.
 // It is safe for concurrent use.
 type RetryBudget struct {
-	// getSpacing is Client.GetRetryDelay. During a congestion, retries are that far apart, and optional calls are left out.
+	// getSpacing is Client.getRetrySpacing. During an overload, retries are that far apart, and optional calls are left out.
 	getSpacing func() time.Duration
 
 	mutex sync.Mutex // protects the fields below

@@ -107,6 +107,7 @@ type Client struct {
 	queueDelay  time.Duration
 	unqueued    unqueuedStreak
 	sharedQueue sharedQueue
+	slowReplies slowReplyMeter
 	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived.
 	lastArrivalAt sched.Instant
 }
@@ -114,7 +115,7 @@ type Client struct {
 // NewClient returns a client for the node with the key self.
 func NewClient(runtime sched.Runtime, network transport.Transport, self identity.PublicKey) *Client {
 	c := &Client{runtime: runtime, transport: network, self: self, peers: map[identity.PublicKey]*peerHealth{}}
-	c.Retries.getSpacing = c.GetRetryDelay
+	c.Retries.getSpacing = c.getRetrySpacing
 	return c
 }
 
@@ -261,6 +262,8 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	}
 	if isTransfer {
 		health.lastTransferAt[class] = now
+	} else if method == wire.MethodWrite || method == wire.MethodSummarize {
+		c.slowReplies.addSample(health, elapsed > slowReplyDelay+health.idleRoundTrip.duration, now)
 	}
 	if c.isOverdue(health, now) {
 		health.stallEndedAt = now

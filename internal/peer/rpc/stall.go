@@ -61,6 +61,9 @@ func (c *Client) computeProbeDelay(health *peerHealth, class transport.Class, no
 	if class != transport.ClassRead && class != transport.ClassWrite {
 		delay += min(retryDelayFactor*c.queueDelay, maxRetryDelay)
 	}
+	if class > transport.ClassWrite && c.slowReplies.areMostSlow(now) {
+		delay += overloadRetryDelay
+	}
 	return delay + health.roundTrip
 }
 

@@ -99,3 +99,26 @@ func TestStoppedPeerGetsFewCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowRepliesOfMostPeersAreAnOverload(t *testing.T) {
+	for slowCount, expected := range map[int]bool{2: false, 8: true} {
+		runWithPeers(t, func(p *peerSet) {
+			for index := range slowCount {
+				p.delays[index] = 2 * slowReplyDelay
+			}
+			for range 2 {
+				for _, member := range p.members {
+					p.client.Send(member, transport.ClassWrite, wire.MethodWrite.NewRequest(), time.Minute, func(Reply) {})
+				}
+				sched.Sleep(p.runtime, 3*slowReplyDelay)
+			}
+			if actual := p.client.IsOverloaded(); actual != expected {
+				t.Errorf("IsOverloaded() = %t with %d slow peers, expected %t", actual, slowCount, expected)
+			}
+			sched.Sleep(p.runtime, slowReplyLifetime)
+			if p.client.IsOverloaded() {
+				t.Errorf("IsOverloaded() = true %v after the last reply, expected false", slowReplyLifetime)
+			}
+		})
+	}
+}

@@ -217,9 +217,9 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	if delay := service.Client.Retries.GetDelay(now); delay > 0 && state.isFailing() {
 		return delay
 	}
-	// A congestion lengthens the round trip too, but then neither a survey nor a wider window helps.
+	// An overload lengthens the round trip too, but then neither a survey nor a wider window helps.
 	roundTrip := service.Client.GetBaseRoundTrip()
-	if service.Client.GetCongestion() > 0 {
+	if service.Client.IsOverloaded() {
 		roundTrip = 0
 	}
 	smallAuditDelay := state.smallAuditAt.Sub(now)
@@ -393,7 +393,7 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 
 func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result auditResult) {
 	if state.runningCount--; surveyed.predictedAt != 0 {
-		s.window.removeAudit(surveyed, s.service.Client.GetCongestion() > 0 || s.service.Runtime.IsOverloaded())
+		s.window.removeAudit(surveyed, s.service.Client.IsOverloaded() || s.service.Runtime.IsOverloaded())
 		s.latencies.addSamples(s.service.Runtime.Now(), result.provers)
 	}
 	switch now := s.service.Runtime.Now(); {

@@ -96,7 +96,11 @@ func (s *Service) runPeriodicChecks() {
 // waitForCongestion returns after checkDelayFactor times the current congestion. A check in an overloaded network finds few complete followers,
 // and so asks all of them, and a process that waits for the CPU takes that for a pause.
 func (s *Service) waitForCongestion() {
-	for startedAt := s.Runtime.Now(); s.Runtime.Now().Sub(startedAt) < min(checkDelayFactor*s.Client.GetCongestion(), maxCheckDelay); {
+	startedAt := s.Runtime.Now()
+	for s.Runtime.Now().Sub(startedAt) < min(checkDelayFactor*s.Client.GetCongestion(), maxCheckDelay) {
+		sched.Sleep(s.Runtime, maintenanceInterval)
+	}
+	for s.Runtime.Now().Sub(startedAt) < maxPostponement && s.Client.IsOverloaded() {
 		sched.Sleep(s.Runtime, maintenanceInterval)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	maxConfirmationWait = 400 * time.Millisecond
 	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
 	minComparisonInterval = time.Second
-	// maxPostponement bounds their delay by a congestion.
+	// maxPostponement bounds their delay by an overload.
 	maxPostponement = time.Minute
 	// After a departure, a node waits for half to all of departureDelayPerMember for each member, or of maxDepartureDelay.
 	// Its peers then have the new view, and hundreds of neighbors do not send their requests at one instant.
@@ -81,7 +81,7 @@ type repairScheduler struct {
 	// requested has the complete keys to compare again, from requestedAt on.
 	requested   record.RangeSet
 	requestedAt sched.Instant
-	// postponedSince is when a congestion began to delay them, or zero.
+	// postponedSince is when an overload began to delay them, or zero.
 	postponedSince sched.Instant
 	// firstRetries has the keys whose first comparison has failed, and completeRetries those that were complete before a failed one.
 	firstRetries, completeRetries retryQueue
@@ -262,11 +262,11 @@ func (r *repairScheduler) takeUnresolvedKeys(standing *membership.Standing) reco
 	return record.RangeSet(nil).Add(listTouchedCells(standing, startable)...).Intersect(standing.Ledger.ListKeys(voting.StateComplete))
 }
 
-// postponeCompleteCells reports whether the comparisons of complete cells wait for the end of a congestion.
+// postponeCompleteCells reports whether the comparisons of complete cells wait for the end of an overload.
 // No vote depends on them, so they leave the CPU to the catch-ups of other nodes, and then share their requests.
 func (r *repairScheduler) postponeCompleteCells(now sched.Instant) bool {
 	r.postponedSince = cmp.Or(r.postponedSince, now)
-	if len(r.requested)+len(r.unresolved) == 0 || r.service.Client.GetCongestion() == 0 || now.Sub(r.postponedSince) >= maxPostponement {
+	if len(r.requested)+len(r.unresolved) == 0 || !r.service.Client.IsOverloaded() || now.Sub(r.postponedSince) >= maxPostponement {
 		r.postponedSince = 0
 	}
 	return r.postponedSince != 0

@@ -52,6 +52,9 @@ func (n *neighbor) setProblems(codes []api.ProblemCode) {
 	n.isDiskFailed, n.isFull = slices.Contains(codes, CodeDiskFailed), slices.Contains(codes, CodeFull)
 }
 
+// isNewlyDown is true until the first follow-up of a neighbor that is down. Some neighbors always are, so only a new failure starts a search for more.
+func (n *neighbor) isNewlyDown() bool { return n.failureCount == downFailureCount }
+
 type trackedCell struct {
 	span         Span
 	others       []*neighbor
@@ -143,22 +146,23 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, isStalled func(place
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
 		shares := cell.countLiveCopies(held)
-		if shares.SumBelow(quorum.Write+1) > 0 || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.failureCount >= downFailureCount || member.isDiskFailed }) {
+		if shares.SumBelow(quorum.Write+1) > 0 || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.isNewlyDown() || member.isDiskFailed }) {
 			for _, member := range cell.others {
 				isSuspect[member] = true
 			}
 		}
 	}
-	sampleCount := RoutineProbeCount // Each failure makes others likelier, so it enlarges the sample.
+	sampleCount := RoutineProbeCount // Each new failure makes others likelier, so it enlarges the sample.
 	for _, member := range t.order {
-		if member.failureCount >= downFailureCount && mayFollowUp {
+		if member.isNewlyDown() && mayFollowUp {
 			sampleCount = min(sampleCount+RoutineProbeCount, limit/2)
 		}
 	}
 	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
 	for index, member := range t.order {
 		isUndecided := member.failureCount > 0 && member.failureCount < downFailureCount
-		isDue := mayFollowUp && (isSuspect[member] && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position))
+		needsFollowUp := isSuspect[member] || member.failureCount >= downFailureCount
+		isDue := mayFollowUp && (needsFollowUp && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position))
 		if index < sampleCount || isUndecided || isDue && len(probed) < limit {
 			member.probedRound, probed = t.round, append(probed, member.position)
 		}
