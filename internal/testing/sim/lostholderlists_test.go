@@ -92,7 +92,6 @@ func (f *guardFixture) restoreGroupWithoutHolders() (holders []*member, lacking 
 // runWithForgottenHolders runs script after restoreGroupWithoutHolders, with the first seed for which the group completes the cell.
 // With the others, the order of gossip shows it the holders' exits.
 func runWithForgottenHolders(t *testing.T, script func(f *guardFixture, holders []*member, lacking *trackedRecord)) {
-	t.Parallel()
 	const seedCount = 16
 	for seed := range uint64(seedCount) {
 		isForgotten := false

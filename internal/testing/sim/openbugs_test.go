@@ -19,7 +19,6 @@ import (
 
 // runKnownBug runs script, which fails the run if its set-up fails, and returns the symptom of the open bug with id.
 func runKnownBug(t *testing.T, id string, memberCount int, script func(*guardFixture) error) {
-	t.Parallel()
 	var options Options
 	if *logScripts {
 		options.Log = t.Output()

@@ -63,7 +63,6 @@ func (f *stepBackFixture) requireQuorums() {
 
 // runKnownStepBackRace ends at the first seed that shows the race. Most do, and any change to a message selects others.
 func runKnownStepBackRace(t *testing.T, script func(*stepBackFixture) error) {
-	t.Parallel()
 	var symptom error
 	for seed := uint64(1); seed <= 4 && symptom == nil; seed++ {
 		result := runScript(seed, Options{}, func(s *simulation) { symptom = script(newStepBackFixture(s)) })
