@@ -303,6 +303,19 @@ func (f *auditFixture) writeTo(t *testing.T, directory string) string {
 	return directory
 }
 
+func checkSecondVerdict(t *testing.T, network *identity.Network, directory string, expected auditVerdict) {
+	output := checkSecondVerifier(t, network, directory, expected.Reason == "", "--json")
+	var actual auditVerdict
+	if expected.Reason == "" {
+		requireNoError(t, json.Unmarshal(output, &actual))
+	} else if bytes.Contains(output, []byte(expected.Reason)) {
+		actual.Reason = expected.Reason
+	}
+	if actual != expected {
+		t.Errorf("the second verifier printed %q, expected %+v", output, expected)
+	}
+}
+
 func TestVerifyNotarizedLog(t *testing.T) {
 	for _, testCase := range slices.Concat(listGroupCases(), listHeadCases(), listNotaryCases()) {
 		for _, network := range []*identity.Network{testNetwork, twoRingNetwork} {
@@ -316,7 +329,9 @@ func TestVerifyNotarizedLog(t *testing.T) {
 					writeFile(t, filepath.Join(directory, "network.json"), must(json.Marshal(f.network)))
 					writeFile(t, filepath.Join(directory, "expected.json"), must(json.Marshal(expected)))
 				}
-				report, err := Verify(t.Context(), []string{f.writeTo(t, t.TempDir())}, VerifyOptions{Network: &f.network, IsStrict: true})
+				directory := f.writeTo(t, t.TempDir())
+				t.Run("second verifier", func(t *testing.T) { checkSecondVerdict(t, &f.network, directory, expected) })
+				report, err := Verify(t.Context(), []string{directory}, VerifyOptions{Network: &f.network, IsStrict: true})
 				if expected.Reason != "" {
 					if len(report.Problems) == 0 || !strings.Contains(err.Error(), expected.Reason) {
 						t.Errorf("Verify() = %v, expected %q", err, expected.Reason)

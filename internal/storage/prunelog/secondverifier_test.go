@@ -58,8 +58,8 @@ func TestSecondVerifierRetriesTransientFailures(t *testing.T) {
 	}
 }
 
-// checkSecondVerifier requires the verdict isValid of tools/verify_prune_log.py for directory.
-func checkSecondVerifier(t *testing.T, network *identity.Network, directory string, isValid bool, flags ...string) {
+// checkSecondVerifier requires the verdict isValid of tools/verify_prune_log.py for directory, and returns its output.
+func checkSecondVerifier(t *testing.T, network *identity.Network, directory string, isValid bool, flags ...string) []byte {
 	t.Helper()
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("the second verifier needs python3")
@@ -68,7 +68,8 @@ func checkSecondVerifier(t *testing.T, network *identity.Network, directory stri
 	writeFile(t, networkPath, must(json.Marshal(network)))
 	arguments := append([]string{"../../../tools/verify_prune_log.py", "--network", networkPath, directory}, flags...)
 	output, err := exec.CommandContext(t.Context(), "python3", arguments...).CombinedOutput()
-	if (err == nil) != isValid || bytes.HasPrefix(output, []byte("invalid:")) == isValid {
+	if (err == nil) != isValid || bytes.Contains(output, []byte("invalid:")) == isValid {
 		t.Errorf("the second verifier returned %v and %q, expected validity %t", err, output, isValid)
 	}
+	return output
 }
