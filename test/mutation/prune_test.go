@@ -64,7 +64,7 @@ func init() {
 		{"reused prepared nonce", detectByTest("protocol/prune", "TestPreparedNonceServesOneAudit"), []edit{
 			{"protocol/prune/audit.go", "s.prepared.takeAudit(", "s.prepared.findAudit("},
 		}},
-		{"no recheck after the read for a proof", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/proof, group changes"), []edit{
+		{"no recheck after the read for a proof", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/proof, voter leaves the group"), []edit{
 			{"protocol/prune/prover.go", "status := s.checkVote(standing, keys);", "status := wire.StatusOK;"},
 		}},
 	})
