@@ -421,7 +421,7 @@ class NetworkLog:
         self.checkpoints, self.checkpoint_times, self.last_checkpoint = set(), [], None
         self.position_by_index = {}  # index of a member entry: position
         self.states = {}  # position: (time, state) of each of its entries
-        self.ring_prefixes = {}  # position: the prefixes of its last entry
+        self.ring_prefixes = {}  # position: the prefixes of its first entry
         self.heads = {}  # position: its heads in the order of the log
         self.sorted_rings = {}  # ring index: the result of get_sorted_ring
         location = str(path)
@@ -464,7 +464,7 @@ class NetworkLog:
         position, state = fields.read_bytes(32), fields.read_integer(1)
         require(state <= LEAVING, f"the state is {state}, expected 0 to {LEAVING}")
         if self.network.ring_count > 1:
-            self.ring_prefixes[position] = fields.read_bytes(4 * self.network.ring_count)
+            self.ring_prefixes.setdefault(position, fields.read_bytes(4 * self.network.ring_count))
         self.position_by_index[index] = position
         self.states.setdefault(position, []).append((entry_time, state))
 
