@@ -22,6 +22,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Starting a whole network on many rings](decisions/ring-catch-up.md)
 - [Comparing 224 cells](decisions/comparison-batches.md)
 - [Comparing a changed cell with a sample of its group](decisions/sampled-comparisons.md)
+- [The CPU time of a membership event](decisions/event-cost.md)
 - [Gradual take-over against activation at one instant, on capped disks](decisions/take-over.md)
 - [Taking hundreds of cells over at once](decisions/fast-return.md)
 - [A join does not wait for stalled members](decisions/stalled-members.md)
@@ -37,6 +38,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Gossip with 32 rings](decisions/gossip.md)
 - [A table of 40,000 members](decisions/member-table.md)
 - [A log in place of rewrites of the member table](decisions/member-log.md)
+- [Activating beside a silent member](decisions/silent-subjects.md)
 - [The member table of an old network](decisions/old-member-table.md)
 - [Retiring old departures: a design that is not built](decisions/retirement.md)
 - [Leases while half of a network is unreachable](decisions/lease-quorum.md)
