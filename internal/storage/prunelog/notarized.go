@@ -223,14 +223,17 @@ func (v *verification) checkGroup(queued confirmedBatch, logs []namedNetworkLog,
 // expired or have gone with a departed member. It counts the latter as lost.
 func (v *verification) checkHeads() {
 	isReported := map[placement.Position]bool{}
-	lostCounts := map[placement.Position]int64{}
+	expiredCounts, lostCounts := map[placement.Position]int64{}, map[placement.Position]int64{}
 	for _, log := range slices.Backward(v.logs) {
 		for _, position := range slices.SortedFunc(maps.Keys(log.Heads), placement.Position.Compare) {
 			summary, isPresent := cmp.Or(v.pruners[position], &prunerSummary{}), v.logs[len(v.logs)-1].IsPresent(position)
 			for _, head := range slices.Backward(log.Heads[position]) {
 				switch {
 				case summary.isHeadFound[head.LogHead] || isReported[position]:
-				case head.DeletionCount <= summary.firstCount: // NoticeEarlierFiles reports that.
+				case head.DeletionCount <= summary.firstCount:
+					addedCount := max(0, head.DeletionCount-expiredCounts[position])
+					expiredCounts[position] += addedCount
+					v.addNotice(NoticeExpiredHead, log.name, 0, int(addedCount))
 				case head.DeletionCount >= summary.lastCount && !isPresent:
 					addedCount := max(0, head.DeletionCount-summary.lastCount-lostCounts[position])
 					lostCounts[position] += addedCount

@@ -364,3 +364,17 @@ func FuzzVerifyNetworkLog(f *testing.F) {
 		}
 	})
 }
+
+func TestDeletionsBeforeTheGivenFilesAreCounted(t *testing.T) {
+	f := newAuditFixture(testNetwork)
+	for index := range 2 {
+		notary := f.startFounder(index)
+		notary.encoder.AddHead(testPruner.certificate, proof.LogHead{DeletionCount: int64(index+1) * draftKeyCount})
+		notary.signCheckpoint(1)
+	}
+	f.alterSigned = func(log signedLog) { log[0] = nil }
+	report := must(Verify(t.Context(), []string{f.writeTo(t, t.TempDir())}, VerifyOptions{Network: &f.network}))
+	if !slices.ContainsFunc(report.Notices, func(notice Notice) bool { return notice.Kind == NoticeExpiredHead && notice.Count == 2*draftKeyCount }) {
+		t.Errorf("the notices are %v, expected %d deletions under expired heads", report.Notices, 2*draftKeyCount)
+	}
+}

@@ -20,6 +20,7 @@ const (
 	NoticeRevokedProver NoticeKind = "revoked_prover"
 	NoticeLateDecision  NoticeKind = "late_decision"
 	NoticeLostLog       NoticeKind = "lost_log"
+	NoticeExpiredHead   NoticeKind = "expired_head"
 	NoticeRevokedNotary NoticeKind = "revoked_notary"
 )
 
@@ -30,6 +31,7 @@ var noticeDescriptions = map[NoticeKind]string{
 	NoticeRevokedProver: "deletions are in batches with a prover that the network file now lists as revoked",
 	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime",
 	NoticeLostLog:       "deletions that departed members reported to a notary are in none of the given logs",
+	NoticeExpiredHead:   "deletions that members reported to a notary precede their given files, which may have expired or been archived or withheld",
 	NoticeRevokedNotary: "network logs were ignored, because the network file revokes their notary",
 }
 
