@@ -37,6 +37,8 @@ const (
 	maxNodesPerCore       = 8
 	crowdedTimerSlack     = time.Millisecond
 	crowdedProcessorCount = 2
+	// Above maxThreadedNodesPerCore, a node gets GOMAXPROCS=1.
+	maxThreadedNodesPerCore = 24
 	// crowdedNiceValue keeps clients on the same machine, such as a load generator, from queueing behind thousands of threads.
 	crowdedNiceValue = 10
 	// Crowded nodes share half of the memory, because each would take over 100 MiB under load. Below minMemoryLimitBytes they would only collect garbage.
@@ -79,6 +81,9 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry, flags ...string)
 			return err
 		}
 		threadCount, timerSlack = crowdedProcessorCount, crowdedTimerSlack
+		if nodeCount > maxThreadedNodesPerCore*runtime.NumCPU() {
+			threadCount = 1
+		}
 		memoryLimit = strconv.FormatUint(max(memory.Total/2/uint64(nodeCount), minMemoryLimitBytes), 10)
 	}
 	// Heap sampling costs memory, and a node without a profiler has none. Another GODEBUG in the environment turns it on.

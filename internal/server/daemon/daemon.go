@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -72,7 +73,8 @@ func Run(ctx context.Context, options Options) error {
 	logger := slog.New(slog.NewTextHandler(newLogWriter(options.LogOutput), &slog.HandlerOptions{Level: config.LogLevel}))
 	startCollectorTuning()
 	// Background jobs must leave the Go scheduler processors for reads, or those wait up to 10 ms for a preemption.
-	if processorCount := tuning.Background.GetSlotCount() + 2; runtime.GOMAXPROCS(0) < processorCount {
+	// An explicit GOMAXPROCS=1 is for many nodes per core, where idle threads cost more. See journal/decisions/wide-overload.md.
+	if processorCount := tuning.Background.GetSlotCount() + 2; runtime.GOMAXPROCS(0) < processorCount && os.Getenv("GOMAXPROCS") != "1" {
 		runtime.GOMAXPROCS(processorCount)
 	}
 	if err := startProfiler(config.Debug.PprofListen, logger); err != nil {
