@@ -64,3 +64,26 @@ The second check reviewed the two replacements and the new test.
 
 `TestHeartbeatsAndStatusContinueWithHungDisk` sometimes froze its node on 2 cores. Every suspended `openat` that I read was of `/sys/devices/system/cpu/online`, which glibc's allocator opens in a new thread of a cgo build.
 A real disk cannot block that. The test now sets `MALLOC_ARENA_MAX`, and passed 192 of 192 runs. A model that had not written the change found it as strict.
+
+## From a6acd1e to 615a6d0
+
+A model that had written none of the changes read the diff of every existing test, check, mutation and promise. No scenario file changed. A verdict without numbers rests on reading alone.
+
+| Change | Verdict | Evidence and action |
+| --- | --- | --- |
+| Simulator: the group at the decision replaced the challenged group in `checkDeletion` | **Weaker; restored** | P4 names both groups. The quorum is now checked in each. |
+| The known issue of 3 empty disks just after 2 evictions was removed | **Still open; restored** | The regression test waits for convergence first. With the disks emptied 0, 0.3, 0.9 and 3 s after the eviction, the alarm stays on 2, 0, 0 and 0 of 12 seeds. With the departure delay of 1,000 members, it stays on 12, 12, 8 and 0. The row and an expected-to-fail test are back. |
+| Two tests of old evictions ran 16 seeds as assertions, but had searched 40 and 100 | **Weaker; restored** | All 140 pass, in 49 s of CPU time. |
+| `TestOverloadOfABusyProcessorEndsInTime` | Same workload; supplemented | As an assertion it would pass if every seed failed its set-up. At least 6 of 12 must now reach the pause, and all 12 do. |
+| `TestStolenKeyStoresNoRecord` replaces a known issue | **Narrower** | The fix needs `--stolen`. After a plain revocation the key still stores 1/32 of each capacity, which the test requires and the threat model states. |
+| A proof and a deletion survive a change of the group | **Looser rule; accepted** | P4 still needs 6 provers in the present group. New cases cover a voter and a prover that leave it. |
+| `TestAdmissionWindow`: 64 comparisons under congestion, not 8, and complete cells no longer one at a time. `TestLateRepliesExtendALeaseButStartNone`: replies after 5/8 of a lease, not 3/8. | **Looser rules; accepted** | Both follow a deliberate change of the product. |
+| Ten mutations are detected by a unit test, no longer by a simulator script | **Weaker; stated** | Each rule is pinned, but nothing shows its effect on a network. Three are about a wrong 404: 2 liars, a damaged holder among snapshots, and unreadable data of an unnamed source. |
+| `TestReturnerFindsANetworkOfNewcomers` (e5678f1) | Stricter set-up, **weaker mutation** | Another test now detects "newcomers probe no evicted member", so nothing shows that this one needs the pull of tombstones. |
+| Tests and faults that revoke with an accepted loss | Same | That is what every revocation meant before. Plain revocations have tests of their own. |
+| Recovery by `network recover` in place of `first-start`; no splitting of cells by history | Accepted | The mechanisms are gone, and each simulator scenario has an assertion. |
+| `runKnownStepBackRace` searches 4 seeds | Same | Every check still applies, and a fix must now hold on all 4. |
+| `TestNewcomerDefersTheShareOfAStalledNewcomer`, `TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured`, `TestFullCellIsComparedAgainAfterASplit` | Accepted | Only the set-up changed: a record in each piece, a newcomer on every ring, and a wait for the retry's jitter. |
+| Store: 6 reads at the start, not 4; 2 log records per segment, not 1; one more block | Accepted | Each grows by just the new files or stamps. |
+| Store: tests remove `ends` or the mirror | Same | Without that they would not reach the code that they test. New tests cover both files. |
+| The other removed known issues, and the checker | Same or stricter | The checker requires the quorum in both groups. |

@@ -28,6 +28,8 @@ type loggedIntent struct {
 	nonce   proof.Nonce
 	group   placement.Group
 	provers []placement.Position
+	// groupAtDecision equals group, the challenged one, unless the outcome states another.
+	groupAtDecision placement.Group
 	// syncedAt is when the entry became durable, so it precedes the decision to delete.
 	syncedAt time.Duration
 	// isCurrent is false once an outcome has left the key out.
@@ -94,8 +96,9 @@ func (s *simulation) inspectLog(m *member, durable vfs.FS) {
 		if deletion.Confirmed && !slices.Contains(m.confirmedNonces, deletion.Nonce) {
 			m.confirmedNonces = append(m.confirmedNonces, deletion.Nonce)
 		}
+		intents[index].groupAtDecision = deletion.Group
 		if deletion.GroupAtDecision != nil {
-			intents[index].group = deletion.GroupAtDecision
+			intents[index].groupAtDecision = deletion.GroupAtDecision
 		}
 		intents[index].isCurrent, intents[index].isConfirmed = true, deletion.Confirmed
 		return nil
@@ -149,12 +152,14 @@ func (s *simulation) checkDeletion(pruner *member, key record.Key) {
 		s.fail(CheckProofQuorum, "%v deleted %.8s, but never sent a challenge with nonce %.8s", pruner, key, intent.nonce)
 		return
 	}
-	provers := slices.DeleteFunc(slices.Clone(challenge.provers[key]), func(prover *member) bool {
-		position := prover.certificate.Position
-		return !intent.group.Contains(position) || !slices.Contains(intent.provers, position)
-	})
-	if len(provers) < proofQuorum || len(intent.group) != groupSize || intent.group.Contains(pruner.certificate.Position) {
-		s.fail(CheckProofQuorum, "%v deleted %.8s on genuine proofs from %v, in group %.4s", pruner, key, provers, intent.group)
+	for _, group := range []placement.Group{intent.group, intent.groupAtDecision} {
+		provers := slices.DeleteFunc(slices.Clone(challenge.provers[key]), func(prover *member) bool {
+			position := prover.certificate.Position
+			return !group.Contains(position) || !slices.Contains(intent.provers, position)
+		})
+		if len(provers) < proofQuorum || len(group) != groupSize || group.Contains(pruner.certificate.Position) {
+			s.fail(CheckProofQuorum, "%v deleted %.8s on genuine proofs from %v, in group %.4s", pruner, key, provers, group)
+		}
 	}
 	if age := intent.syncedAt - challenge.sentAt; age > s.networkFile.ProofLifetime() {
 		s.fail(CheckProofAge, "%v deleted %.8s at least %v after its challenge, limit %v", pruner, key, age, s.networkFile.ProofLifetime())

@@ -39,7 +39,7 @@ func (s *simulation) leaveAfterJoins() bool {
 
 func TestCopiesOfNewcomersResolveOldEvictionsAfterLeaves(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 16; seed += *scriptSeedCount {
+	for seed := uint64(1); seed <= 100; seed += *scriptSeedCount {
 		runPlan(t, "script", seed, func(s *simulation, _ struct{}) {
 			if s.leaveAfterJoins() {
 				s.fail(checkScript, "a possible-loss alarm stays, expected none")

@@ -69,13 +69,17 @@ func TestOverloadEndsAfterAPause(t *testing.T) {
 func TestOverloadOfABusyProcessorEndsInTime(t *testing.T) {
 	t.Parallel()
 	var symptom error
+	pauseCount := 0
 	for seed := uint64(1); seed <= 12 && symptom == nil; seed++ {
 		if err := pauseOnASharedProcessor(t, seed, 950*time.Microsecond); !errors.Is(err, errBusyBeforePause) {
 			symptom = err
+			pauseCount++
 		}
 	}
 	if symptom != nil {
 		t.Error(symptom)
+	} else if pauseCount < 6 {
+		t.Errorf("%d of 12 seeds reached the pause, expected at least 6", pauseCount)
 	}
 }
 
