@@ -88,3 +88,83 @@ which take the spare capacity for several hundred milliseconds. Opening the conn
 | Up to 48 reads wait for their response in their own threads, instead of in Go's poller | 2.3 to 1.6 | 12.5 to 9.4 | 3.9 to 2.4 |
 
 Both remove a single thread whose delays were added to every request, which independent clients would not share.
+
+## Definitions at 38d6836
+
+These complete [the method](../../docs/benchmark-method.md).
+
+**Records** are an AES-CTR key stream of the seed, so they are incompressible and distinct. *Mixed* sizes are lognormal with median 2 KiB and
+  sigma 1, and at least 1 KiB; 0.1% are log-uniform from 64 KiB to 4 MiB. Their mean is about 4,500 bytes.
+  *Full-size* records are lognormal with median 64 KiB and sigma 1.5, from 1 KiB to 4 MiB, with a mean of 195 kB.
+
+**The space bound.** When the clock stops, and again at the end, the blocks allocated to each store must not exceed its records' bytes plus 96 bytes per record, plus its footer cache up to 80 bytes per record, plus the larger of 1 MiB and 8 KiB per deleted record of 64 KiB or more, for at most as many as the store still holds records. At the first check, uploads that are being written count too, and data that awaits a rewrite may count twice.
+
+**Timeouts and profiles.** A run that exceeds `--timeout` is void, and names the state and a node that lags. After its faults, `churn` waits at most 2 scaled hours, or 4 minutes if that is longer. `--profile` writes one file per second, and `go tool pprof -top profiles/node-3-*` merges them. Newcomers are numbered after the founders.
+
+### return
+
+Records are uploaded in random key order before the limits apply. `--impaired` pauses the neighbour that shares most.
+The roofline is the time of the busiest disk or downlink, if each surplus record is read by its holder and the 6 least busy members without any seek. Impaired members read nothing. It leaves out `first_proof_seconds`.
+
+### reclaim and prune
+
+The load first runs for 10 s by itself. The clock omits the groups that contain both paused nodes.
+The benchmark computes their ranges. It takes the counts there from the blocked cells in a node's status, or from its keys once it has pruned nothing for 1 s.
+
+| Figure | Meaning | Target |
+| --- | --- | --- |
+| `handoff_seconds`, `prune_seconds` | Until the last newcomer is active and synchronized, and the rest. Newcomers take over gradually, so pruning starts during the hand-off. | |
+| `deletions_per_second`, `deletions_per_cpu_second` | Over the whole wave. The CPU time is that of all nodes, hand-off and foreground load included. | |
+| `bytes_moved_per_byte_freed` | Record bytes fetched or pushed, over record bytes deleted. The paused nodes free nothing, so the least is about 32/30. | At most 1.2 |
+| `disk_written_mb`, `store_written_mb` | As counted by the kernel, and by the stores | |
+
+The roofline is the larger of two bounds, from rates measured in the same run after the nodes have stopped. The bytes come from the placement rule and the
+records acknowledged before the wave, not from the nodes' counters, and the foreground load is taken to be free. So is the freeing of blocks, which `disk_free_seconds` estimates from the rate of unlinks.
+
+- Disk: the bytes that the newcomers must hold, over the best of three rates at which 4, 16 and 48 writers append 1 GiB with an fsync per 8 MiB each.
+  To that it adds 6 reads of each surplus record, however many nodes prune it, at the best rate of direct reads of those files.
+- CPU: hashing those bytes once and sending them over loopback TLS, plus hashing each freed byte 8 times, divided by the number of cores.
+
+In `prune`, `roofline_deletions_per_cpu_second` counts only the 8 hashes of each record. `prune.hold_file` holds the audits back.
+
+### upload and read
+
+512 closed-loop clients for 10 s, fewer where their records would exceed 128 MiB. An upload case has
+a fresh cluster and ends early after 1 GiB. Figures are named like `upload_4kib_http_per_second`. The CLI runs one `get` per core at a time. `kill_` and `pause_` have 2,000 reads/s or 500 uploads/s besides, and `large_` has one client per two cores.
+
+### members and events
+
+In `members`, only the 18 that get the node's heartbeats accept connections. The node is too small for a share, so it copies no record, and NAT traversal is off.
+
+Among 400 idle nodes with `hour` = 2m, one node joins, another is killed and evicted, and that one returns, 4 times over. Each measurement goes on for 20 s after the event, and until no surplus is left.
+`join_`, `eviction_` and `return_` followed by `cpu_seconds`, `calls`, `handshakes` or `METHOD_calls` are means per event over all nodes, less the rates of an idle minute. The targets are 6 CPU-seconds and 6,000 calls.
+`start_*` are the totals of the network's start, here and in `churn`.
+
+### churn and peak
+
+98% of the records are uploaded in key order to members of their groups, where they share fsyncs; in random order the disk would need 13 minutes.
+The last 20,000 come from 2,048 clients through random nodes, which overloads the machine.
+
+With `--full 0.05`, 5% have no free space until the faults end, and are not killed. With `--repair-delay-bytes 1MB`, a seventh copy waits the longest delay, 4 scaled hours.
+
+A node becomes an entry node, and a candidate for the next fault, once it votes. The load continues after the last fault until the surplus is gone. Unwritten keys are read 50 times a second, or twice with `--emulated`.
+
+| Figure | Target |
+| --- | --- |
+| `hour_N_peak_surplus_count`, sampled every 2 scaled minutes | Levels off |
+| `final_reclaim_scaled_minutes`, until no surplus is left. Deferred repairs may end later; the final checks wait for them. | At most 30 |
+| `bytes_moved_per_byte_freed`, `store_bytes_read_per_byte_freed` during the faults. They include repairs, client reads and the page cache. | None; compare runs with and without `--full` |
+| `idle_pss_mib`, `idle_core_percent`, `idle_sent_bytes_per_second`: means per node over 30 s after the upload, most of which is not idle yet, so use `--idle 120s`; `idle_empty_*` before it | Under 32 MiB and 0.5% |
+
+The proportional set size divides the executable's pages among the processes; `idle_rss_mib` counts them in each.
+
+| Figure of `--emulated` | Meaning |
+| --- | --- |
+| `return_N_seconds` | From the start of the process until each copy that it displaced is unlisted and its holder, paused or not, has no unreclaimed byte. Holders are polled every 0.2 s. Copies on killed nodes, and those that are needed again, drop out. |
+| `return_byte_*`, `large_return_p50_seconds` | That time for each byte, and for returns that free at least half of a node's data |
+| `return_untimed_mb` | Surplus in groups with two full members. It must be gone at the end. |
+| `fewest_live_copy_count` | A lower bound for any record, from its acknowledgement on. A copy counts in a sample only if its node showed it before, in a receipt or a key list, and in the next key list. `fewest_running_copy_count` omits paused nodes. |
+| `net_bytes_read_per_byte_freed` | By the disks, less their rate under the same load before the faults |
+
+With `--gateway`, `entry_node_cores_used` and
+`entry_node_deletion_count` cover the listed nodes only.
