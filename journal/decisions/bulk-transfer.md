@@ -89,3 +89,24 @@ The emulation drops a node's whole cache after each 40 MB, so it may hide a gain
 | --- | --- | --- |
 | 0 | 2.00 | 18.8 |
 | 0.1 | 2.12 | 18.9 |
+
+## Thresholds at 38d6836
+
+A source returns a share of at most one part at once, and one of up to 8 that fits the windows if round trips take under 10 ms and transfers under 100. Differences of up to 1 MiB go first, and cells with under 6 holders go in the order of fewest holders.
+
+If the filesystem refuses records that fit the quota, the node keeps up to 7 MiB of them in memory, and transfers nothing more until it can write them.
+
+One window bounds the bytes that the node has requested, and one those of each source. They start at about 100 and 20 Mbit/s, and are steered to a queueing delay of 10 ms, or up to 20 on slow links,
+which the receiver measures by reading each source's clock. Delay that three quarters of the sources share is on the node's own link, and shrinks its window; the rest shrinks the source's.
+Large reads take up to 3/4 of the node's window. Other traffic that keeps a router's queue full reduces a transfer to 4 parts per round trip.
+
+From a round trip of 10 ms, parts travel on [bulk connections](../../docs/networking.md#further-connections), and yield to clients: a source delays its parts, and a receiver its requests, for the time that the bytes
+of reads and uploads take on its link. That is at most 400 ms at once and a third of the time. The link is assumed to carry 100 Mbit/s, or a tenth more than in the last second.
+
+| Event | Result |
+| --- | --- |
+| A request takes 1 s plus 4 times the usual latency | It is repeated, at a much faster source if possible. The timeout doubles, the window halves, and the overdue bytes stay in it. Time behind earlier replies that keep arriving does not count, because an upload limit hides its queue from the probes. A transfer that advances has no time limit. |
+| A source stalls, fails, or times out 4 times in a row | Its batches go to others. |
+| A source has 40 MiB staged for the peer, or 256 MiB in all | It answers "busy", and the share goes to another. It drops a batch after 20 to 40 s without a request. |
+
+A receiver holds about 128 MiB of batches at most, and has at most 8 requests in one source's disk queue, which takes 12.

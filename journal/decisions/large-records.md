@@ -88,3 +88,65 @@ Besides, one silent member gets only the time of a read after 5 absent votes. Tw
 | --- | --- | --- | --- | --- | --- |
 | 100 Mbit/s | 667 ms | 314 ms | 1.08 s | 1.06 | 1.11 |
 | 20 Mbit/s (`--uplink-mbit 20`) | 1,179 ms | 545 ms | 2.66 s | 1.05 | 1.11 |
+
+## Thresholds at 38d6836
+
+### Parts
+
+A part has 32 KiB at a round trip of over 30 ms, and up to 256 KiB at shorter ones once the link has carried 8 such parts in a second.
+Over long round trips, records of 1 MiB or more instead use [parallel connections](../../docs/networking.md#further-connections) and parts of 13 KiB, which an idle connection delivers in one round trip.
+In a network of up to 200 members, which reuses those connections, so do all uploads over 64 KiB and reads over 26 KiB.
+Such a transfer is paced to 10.5 MB/s, and a relay's copies to 60% of that, because many idle connections that start at once overflow a router's queue. A holder keeps up to 16 MiB of the blocks being read for a second.
+For 30 s after the downlink has been measured below 4.8 Mbit/s, reads ask for no parallel connections and keep a third as many parts pending.
+
+A peer gets its next part when it finishes one, so fast peers do more.
+Its parts go to others when it fails or is late, and peers with an idle connection repeat up to a sixth of the parts at the end, and more if those are long overdue.
+A peer is also late once it has taken 6 times as long as a repetition of one of its parts. A read repeats one part after 200 ms even if none has arrived, so one slow holder cannot keep them all.
+A transfer is retried after 10 s without progress. A whole request has 25 s, so 4 MiB needs about 2 Mbit/s.
+
+### Reads
+
+The first reply gives the record's size. The entry node reserves the memory, and reads from up to one holder per 96 KiB.
+If the whole group is distant and connected, and the node measures no [congestion](../../docs/protocol.md#congestion), up to 16 reads at a time ask 6 holders for a first part together with the size. Those send one for a record of over 576 KiB.
+
+### Uploads
+
+The relays are the group's members and, for more than 448 KiB over long round trips, the next 7 nearest nodes, which keep nothing and replace joining members. A relay replies once enough members for a quorum have the part.
+
+Parts stay in memory, at most 256 MiB on a node, and are dropped 10 to 20 s after an upload is abandoned. At the limit, the slowest incomplete uploads give way. A relay that alters a part costs the entry node 7 more transfers.
+
+### Admission
+
+Uploads of all sizes take turns on the entry node's uplink, and large reads on its downlink. The first request of every read, whose reply may be a small record, has a third queue.
+A request starts while less is in progress than the link carries in a second, or than 6 MiB of large reads, 32 first requests and 2 MiB of uploads, counting all 7 copies.
+Above a [congestion](../../docs/protocol.md#congestion) of 150 ms, those three amounts shrink in inverse proportion to it. A hedge then waits 8 times the excess, up to 12.5 s, a late upload is not repeated, and a request that too few members answer gets 429 instead of 503.
+For 30 s after the downlink has been measured, the 6 MiB shrink to what it carries in 3 s.
+A rate counts only as far as the last two seconds confirm it. The node measures the link while requests wait, which takes one to two seconds of a burst.
+It answers 429 to those that would not end within 18 s, and to those that are still queued on a full link after 25 s, or have by then received only some parts of a large record. So it does if a download fails while others fill the link.
+
+A member reports a read of a record or a part, or a small write, that has waited 100 ms for its disk, so that disk latency is not measured as the link's rate.
+
+| Request | Its turn |
+| --- | --- |
+| Small upload | Each copy counts until its member's receipt or report. The rest count until the fifth receipt or, once 2 have arrived, for 3 times as long as the latest took. A retry takes a new turn. |
+| First request of a read, forwarded upload | It does not count from the report until the reply is ready. That makes room for up to 32 times the amounts above. |
+| Large read | It does not count while most of its pending parts are reported. That makes room for 3 seconds at the measured rate. While such reads are the larger part of those in progress, and for a second after, a waiting read gets 429 only after 14 s. |
+
+Before the uplink, a small upload waits until 5 members of its group each owe the node receipts for less than 32 MiB. That counts unfinished uploads, and ended ones whose copy the member has reported, each as at least 20 KiB.
+It gets 429 once 3 members without such room have given no receipt for 5 s, or would give it after 18 s. So slow or hung disks delay only the groups that need them for a quorum.
+Once uploads hold 192 of the gateway's 256 MiB, one of any size gets 429 at once if 3 members of its group each owe receipts for 16 MiB of reported copies.
+A node counts only its own requests, so it also admits uploads to disks that other gateways or forwarders have filled.
+An admitted upload that still waits for disks after 25 s, or that members with full queues refuse for 5 s, gets 429 if enough members for a quorum have given a receipt, for it or in the last 12.5 s for another. Otherwise it gets 503.
+A late request is not repeated while the link is full, nor an upload that 5 members have stored or are storing. That upload asks only the members with a transient failure again, every 4 s.
+A node has at most 32 hedges of small reads unanswered, and 4 with one member. One that later replies have overtaken does not count.
+
+### Congestion
+
+On full links a late part is queued, not lost, and a repeated part of an upload costs 7 transfers. So a node estimates its queueing delay, as the larger of:
+
+- the time that its bytes in progress need, once a request waits or 4 are in progress, without those that wait for disks while others arrive;
+- the median latency of its last 15 parts, once that has exceeded two round trips and 50 ms for a second.
+
+Above a second of backlog, a read starts with the holders that owe the node the fewest parts.
+A node repeats a part only after 3 times that delay, unless the peer has failed or stalled. Members neither fetch nor serve a missing part before 4 times that median, or 8 s.
+A relay with such a median waits as long for its remaining targets, which bounds the queues to them.
