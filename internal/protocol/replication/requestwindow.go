@@ -63,9 +63,12 @@ func (w *requestWindow) finishRequest(slotCount int, isLate bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.admittedCount -= slotCount
-	if isLate || len(w.waiting) == 0 {
+	switch {
+	case w.admittedCount+len(w.waiting) == 0: // The next burst starts with the smallest window.
+		w.extraCount = 0
+	case isLate || len(w.waiting) == 0:
 		w.extraCount = max(w.extraCount-1, 0)
-	} else {
+	default:
 		w.extraCount++
 	}
 	w.admitWaiting()

@@ -45,7 +45,10 @@ func TestKnownBugSlowConnectionFailsAnUploadBehindARouterQueue(t *testing.T) {
 		}
 		err := uploadRecord(f.nearest[0], slowBytesPerSecond/2)
 		f.require(err == nil, "the upload with an even slower connection returned %v, expected nil", err)
-		if err = uploadRecord(f.nearest[1], slowBytesPerSecond); err == nil {
+		for index := 1; index < len(f.nearest) && err == nil; index++ { // The first uploads of about a quarter of the nodes fail.
+			err = uploadRecord(f.nearest[index], slowBytesPerSecond)
+		}
+		if err == nil {
 			return nil
 		}
 		f.require(errors.Is(err, api.ErrBusy), "the upload returned %v, expected nil or %v", err, api.ErrBusy)
