@@ -195,7 +195,7 @@ func newRevokeCommand() *cobra.Command {
 	isLost := command.Flags().Bool("accept-loss", false, "declare the members' disks lost: records that only they have become \"not found\"")
 	isStolen := command.Flags().Bool("stolen", false, "declare the keys stolen: no member accepts records from them, and they never count as handed over")
 	admittedBy := addAdmittedByFlags(command)
-	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
+	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, revoke those that have left without --accept-loss, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
 		if err != nil && (admittedBy.registrar == "" || !errors.Is(err, errNoArgument)) {

@@ -43,4 +43,4 @@ Each row is one mutation, which its test detects.
 **Wrong guess.** The first test expected 404 once the loss of 3 of 5 destroyed members was accepted. The other 2 may have the last copies, so 503 is right until all 5 are.
 
 **Found by** a tester, a model that did not write the code: a plain revocation superseded a finished leave, so 5 members without any record caused an alarm and 503s.
-`revoke` now accepts the loss of a member that the gateway lists as having left. Without a gateway, or with an archived tombstone, the alarm asks for the flag.
+The first fix accepted the loss of a member that the gateway listed as having left. A cut-off gateway then had a rejoined member declared lost, so `revoke` now refuses and names the flag. Without a gateway, or with an archived tombstone, the alarm asks for the flag.

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -117,18 +118,32 @@ func TestRevocationOfAnUnlistedKeyIsUndelivered(t *testing.T) {
 	}
 }
 
-func TestRevocationAfterAFinishedLeaveIsNotPending(t *testing.T) {
-	authority := openWithActiveFounders(t)
-	member := &authority.members[0]
-	member.State = identity.StateDeparted
-	for _, evictedSecondsAgo := range []*int64{new(int64(1)), nil} {
-		member.EvictedSecondsAgo = evictedSecondsAgo
-		revocations, err := authority.Revoke([]string{member.Position.String()}, identity.RevocationPlain)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if actual, isEvicted := revocations[0].IsPendingRevocation(), evictedSecondsAgo != nil; actual != isEvicted {
-			t.Errorf("IsPendingRevocation() = %v with isEvicted = %v, expected the same", actual, isEvicted)
-		}
+// The table may be from before a rejoin.
+func TestRevocationAfterAFinishedLeaveImpliesNoLoss(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		kind                identity.RevocationKind
+		evictedSecondsAgo   *int64
+		isForced, isRefused bool
+	}{
+		"plain":         {kind: identity.RevocationPlain, isRefused: true},
+		"forced":        {kind: identity.RevocationPlain, isForced: true},
+		"accepted loss": {kind: identity.RevocationLost},
+		"evicted":       {kind: identity.RevocationPlain, evictedSecondsAgo: new(int64(1))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			authority := openWithActiveFounders(t)
+			member := &authority.members[0]
+			member.State, member.EvictedSecondsAgo = identity.StateDeparted, testCase.evictedSecondsAgo
+			authority.SetForced(testCase.isForced)
+			_, err := authority.Revoke([]string{member.Position.String()}, testCase.kind)
+			saved := authority.GetNetwork().Revocations
+			if testCase.isRefused {
+				if err == nil || !strings.Contains(err.Error(), "--accept-loss") || len(saved) != 0 {
+					t.Errorf("Revoke returned %v and saved %v, expected a refusal that names --accept-loss", err, saved)
+				}
+			} else if err != nil || len(saved) != 1 || saved[0].GetRevocationKind() != testCase.kind {
+				t.Errorf("Revoke returned %v and saved %v, expected one revocation of kind %d", err, saved, testCase.kind)
+			}
+		})
 	}
 }

@@ -31,7 +31,7 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 			issued[name] = append(issued[name], certificate)
 		}
 	}
-	isRevoked, indexes, hasLeft := a.findRevoked(), a.indexRevocations(), a.findFinishedLeaves()
+	isRevoked, indexes := a.findRevoked(), a.indexRevocations()
 	var revocations []identity.Member
 	for _, target := range targets {
 		certificates := issued[strings.ToLower(target)]
@@ -40,16 +40,13 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 		}
 		for _, certificate := range certificates {
 			merged := kind
-			if hasLeft[certificate.Position] {
-				merged = merged.Merge(identity.RevocationLost)
-			}
 			if index, found := indexes[certificate.Position]; found {
 				merged = merged.Merge(a.network.Revocations[index].GetRevocationKind())
 			}
 			revocations, isRevoked[certificate.Position] = append(revocations, identity.NewRevocation(a.key, certificate, merged)), true
 		}
 	}
-	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations)); err != nil {
+	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations), a.checkFinishedLeaves(revocations)); err != nil {
 		return nil, err
 	}
 	if err := a.saveRevocations(revocations); err != nil {
@@ -138,6 +135,7 @@ func mayBeWorking(survey *api.NetworkStatus, position placement.Position) bool {
 }
 
 // SetForced sets whether joining members may replace working ones in Revoke. Stolen keys could otherwise answer the survey, block every join, and never be revoked.
+// It also allows pending revocations of members that have left.
 func (a *Authority) SetForced(isForced bool) { a.isForced = isForced }
 
 // SetSurvey sets the function with which Revoke gets the health of the members, if its result depends on joining ones.
@@ -198,15 +196,26 @@ func (a *Authority) ListRevokedTargets(targets []string) (positions []placement.
 	return positions
 }
 
-// findFinishedLeaves returns the members of the imported table that have left. Their disks no longer count as copies, and they hand nothing over.
-func (a *Authority) findFinishedLeaves() map[placement.Position]bool {
+// checkFinishedLeaves returns an error if a pending one of revocations is for a member that has left, and so would never hand over.
+// Only the operator may declare its disk lost, because the imported table may be from before a rejoin.
+func (a *Authority) checkFinishedLeaves(revocations []identity.Member) error {
 	hasLeft := map[placement.Position]bool{}
 	for _, member := range a.members {
 		if member.State == identity.StateDeparted && member.EvictedSecondsAgo == nil {
 			hasLeft[member.Position] = true
 		}
 	}
-	return hasLeft
+	var positions []string
+	for index := range revocations {
+		if revocation := &revocations[index]; revocation.IsPendingRevocation() && hasLeft[revocation.Position()] {
+			positions = append(positions, revocation.Position().String())
+		}
+	}
+	if len(positions) == 0 || a.isForced {
+		return nil
+	}
+	return fmt.Errorf("the gateway lists %d of the members as having left, so they would never hand over; revoke them with --accept-loss, "+
+		"or pass --force if they may have rejoined: %s", len(positions), strings.Join(positions, " "))
 }
 
 // restoreRevocation returns the revocation of certificate that has signature, and false if this authority has issued none.
