@@ -16,7 +16,7 @@ Once the other 6 disks were empty, the record got 404 while an evicted member ha
 **Still open:** an upload from the last 10 s before a power loss that is truncated or zeroed. The node fetches it again without an alarm.
 Those bytes equal the ones that a crash just before the fsync leaves, so only a second write, which begins after that fsync and is durable before the receipt, can tell the two apart. Written at the same time, it would make every torn write a false loss.
 
-No fix with one fsync per receipt exists, by this argument, which nobody else has checked yet. The writes that one flush covers can reach the medium in any order. So a power loss during it can leave every other byte as the completed flush would, and the entry missing.
+No fix with one fsync per receipt exists, by this argument. The writes that one flush covers can reach the medium in any order. So a power loss during it can leave every other byte as the completed flush would, and the entry missing.
 No receipt was given then. Recovery sees the same disk if the flush completed, the receipt was given, and the entry was destroyed later. It must report both or neither.
 
 I tried that second write, as a flush of the catalog in each group commit. It reports the loss, and was dropped:
@@ -24,6 +24,10 @@ I tried that second write, as a flush of the catalog in each group commit. It re
 - Each upload takes two fsyncs in a row, and waits for the log's mutex, which rewrites and checkpoints hold. 64 concurrent uploads of 4 KiB took 68 to 90 µs each instead of 50 to 59, in 3 noisy runs on ext4 in memory.
 - The log grows with every upload. On a full filesystem its checkpoint no longer fitted, and `TestFullStoreOpensServesAndFrees` failed.
 - The likeliest cause is a device that drops fsynced writes at a power loss. It would drop the later catalog entry too.
+
+**Second reading,** by a model that did not write the argument. It holds for one fsync, but a fix exists: an fsync of `store/ends` in `recordEnd`. That file does not grow and needs no mutex.
+With that line, the known-bug test reports the loss, and `TestFullStoreOpensServesAndFrees` passes. Of the other short store tests, only `TestConcurrentPutsShareSyncs` fails.
+`BenchmarkPutClient` took 80 to 96 µs for 4 KiB instead of 38 to 84, in 3 noisy runs on ext4 in memory. A hard disk was not measured. So this is a trade-off, and no limit of the fault model.
 
 **Tests.** `TestCompletionWaitsForTheCatalog`, `TestCleanStopCatalogsTheLastUpload` and `TestDamageAfterTheCatalogedEndIsALoss`, each with a mutation. `TestKnownBugTruncationOfTheLastUploadIsNoLoss` is expected to fail. `TestModel` checks that no torn write counts as a loss.
 

@@ -1,0 +1,44 @@
+# An independent check of checkpoints, revocation, recovery and store format 4
+
+A model that wrote none of the code read the safety rules that changed after 92fa767, and tested builds from bb9b054 to 7eec5d1. It had 3 busy cores and ext4 in memory, and mostly `hour` = 30s.
+
+## Finds
+
+Each came from reading where two features meet, and was shown on 8 to 27 processes. Each script was repeated after its fix. The random runs found nothing.
+
+| Steps | Result | Now |
+| --- | --- | --- |
+| A recovery, then a plain revocation of the silent members | 404 for 13 of 64 saved records | 503 |
+| 5 of 13 hand over, then a recovery | Exit status 0, nobody listed, and 503 for 32 of 32 uploads | Refused, and lists the 5 |
+| `revoke --admitted-by`, then a recovery on empty disks | A void certificate became active | It stays out |
+| A recovery with a silent registrar and stopped invitees | Exit status 0, and 404 for 64 of 64 records once the registrar was declared lost | Refused, by its author's run. With an emptied registrar the 404 remains: [open](../bugs/recovery-from-an-old-ledger.md). |
+| Silent members start after a true `--assume-stopped` | Two generations without a partition, and lasting 404s | They merge; [a window is open](../bugs/earlier-generation-restarts.md). |
+| A plain revocation of 5 members that had left | `possible_loss`, and 503 for 21 of 32 unwritten keys | The first fix caused the next row. |
+| The same for one that has rejoined, through a cut-off gateway | Its loss was accepted without a message | Refused, and names `--accept-loss` |
+
+**Not explained.** After a recovery of 7 of 9 members on 32 rings with `hour` = 10m, all voted only 19 s after the command had returned. In similar runs a third to half of the uploads got 503 meanwhile. One node's stacks at 4 s showed no running comparison.
+
+## Without a find
+
+| Test | Size |
+| --- | --- |
+| Random operator actions on 13 processes, on 1, 4 or 32 rings | 13 runs of 2 minutes, with 318 actions, 11,089 acknowledged writes and 78,685 successful reads. 10,984 reads got no reply within 1 s, and were not judged. |
+| `fenwick-check` at 5caa18e: `conflicting-views`, `adjacent-churn`, `frozen-pruner`, `crash-in-commit`, `dead-devices`, `power-loss`, `full-disk` | 45,602 acknowledged writes, 81,489 reads and 195,545 deletions. The first three ran again at 7eec5d1, after the change to the prover's second check. |
+| Simulator | 600 new seeds, 500 with recoveries, and 12 with 210 founders |
+| Directories of a6acd1e, killed during joins: as written, copied without holes, and at a full quota | 36 directories, each start killed 14 times at growing delays. No key was lost, and every log was valid. |
+| Hard links, `chmod` and a copy of every store, each followed by a leave | 2,500 records and 8,500 deletions |
+| 5 records of 300 kB overwritten below the page cache on all 7 provers | All were readable after the leave and a remount. |
+| Hand-over of 6 invitees; a registrar revoked as stolen; 2 of 7 revocations pending with the last copies; newcomers with revocations in their network file; 3 invalid feature levels | Once each |
+
+The actions were kills, returns, pauses, partitions, leaves, revocations, recoveries, and stores of 5 or more members that were emptied, rolled back, overwritten by a live backup, or partly removed.
+A 404 was wrong if any member's disk still listed the key, which held for none of 542. With `HasListedKeys` always true, 1 of 2 runs reported wrong ones, so the check can fail but is not sensitive.
+
+**Wrong guess.** A checkpoint covers a pending revocation for ever, although the revoked side can save more records. But that side needs 5 members, and the others complete no comparison while those are all faulty.
+
+The argument of [K14](../bugs/k14-torn-tail-hides-loss.md) holds only for one fsync per receipt, so its row is no limit of the fault model.
+
+## Not examined
+
+- Dishonest members, beyond the simulator's faults. Sampled comparisons and shared reads were read, and ran in these tests, but no test forced their interleavings.
+- Notaries, disputed evictions, the index of distant holders, and real processes above 200 members.
+- Changes to audits and leases after 7eec5d1; a second feature level; a power loss during an upgrade; filesystems other than ext4.
