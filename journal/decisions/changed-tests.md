@@ -87,3 +87,13 @@ A model that had written none of the changes read the diff of every existing tes
 | Store: 6 reads at the start, not 4; 2 log records per segment, not 1; one more block | Accepted | Each grows by just the new files or stamps. |
 | Store: tests remove `ends` or the mirror | Same | Without that they would not reach the code that they test. New tests cover both files. |
 | The other removed known issues, and the checker | Same or stricter | The checker requires the quorum in both groups. |
+
+## Mutations that new mechanisms masked
+
+Six mutations survived once distant holders listed their keys and the overload rules changed.
+
+| Mutations | Cause | Change |
+| --- | --- | --- |
+| Four about former holders | The names of distant holders also led a read to the record. | Both scripts remove those names from the replies. They then failed without a mutation: a member that lists a key replies "listed", and reads asked only members that replied "not held" for their former holders. Reads now ask both. |
+| An eviction on 10 votes | A collector now waits 30 s for signatures, which outlasted the test. | The test checks again 25 s later. |
+| The periodic check under congestion | A second rule postpones it too. | The mutation removes both. |

@@ -19,7 +19,7 @@ func init() {
 			{p2p + "/circuit.go", "return dialer.Dial(ctx, address, id)", "_ = dialer\n\treturn t.Client.Dial(ctx, address, id)"},
 		}},
 		{"connection in backoff stays in use", detectByTest(p2p, "TestConnectionInRetransmissionBackoffTakesNoNewCalls"), []edit{
-			{p2p + "/remote.go", "r.retireStalledLocked(now)", ""},
+			{p2p + "/remote.go", "now + r.retireStalledLocked(now)", "now + time.Second"},
 		}},
 		{"expired request is handled", detectByTest(p2p, "TestExpiredRequestIsNotHandled"), []edit{
 			{p2p + "/receive.go", "if readClock() > deadline {", "if false {"},

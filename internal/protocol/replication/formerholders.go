@@ -9,13 +9,16 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
+// incompleteStatuses are the replies to a read from a member that can have unresolved former holders.
+var incompleteStatuses = []wire.Status{wire.StatusNotHeld, wire.StatusListed}
+
 // listFormerHolders returns the present former holders of the key, other than asked, according to the members of the group that could not vote.
 // While those are full, the holders keep their copies, however far from the key the growth of the network puts them.
 func (r *readAttempt) listFormerHolders(asked []*identity.Member) (holders []*identity.Member) {
 	s, results, pendingCount := r.service, sched.NewQueue[summaryResult](r.service.Runtime), 0
 	query := wire.SummaryQuery{Range: record.Span(r.key), Group: r.group.ComputeID()}
 	for index, position := range r.group {
-		if r.statuses[index] == wire.StatusNotHeld {
+		if slices.Contains(incompleteStatuses, r.statuses[index]) {
 			s.summaries.requestImmediately(r.view.GetMember(position), query, results.Push)
 			pendingCount++
 		}

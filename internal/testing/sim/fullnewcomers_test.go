@@ -8,7 +8,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 const (
@@ -61,6 +63,18 @@ func (f *guardFixture) joinFullWaves(records []*trackedRecord, waveCount, waveSi
 	return newcomers, records[index]
 }
 
+// omitDistantHolders removes the names of blocked pruners from the replies to reads, which then depend on the former holders.
+func (f *guardFixture) omitDistantHolders() {
+	for _, method := range []wire.Method{wire.MethodRead, wire.MethodReadFirstPart} {
+		f.addFilter(method, func(packet *simnet.Packet, _, _ *member) {
+			misses := []wire.Status{wire.StatusAbsent, wire.StatusNotHeld, wire.StatusListed}
+			if packet.Request != nil && slices.Contains(misses, wire.Status(packet.Message.Kind)) {
+				packet.Message.Body = nil
+			}
+		})
+	}
+}
+
 // The holders are no founders, whose exits a newcomer sees when it receives its first table. They end up behind the 14 nearest members.
 func TestFullNewcomersPassFormerHoldersOn(t *testing.T) {
 	t.Parallel()
@@ -75,6 +89,7 @@ func TestFullNewcomersPassFormerHoldersOn(t *testing.T) {
 			}
 			f.waitForEvictions(entry, staying)
 			f.sleep(2 * f.networkFile.DepartureTimeout())
+			f.omitDistantHolders()
 			err := f.readThrough(f.getFarthest(), lacking.Key)
 			f.require(err == nil, "a saved record is on %v, and its read returned %v", f.listHolders(lacking.Key), err)
 

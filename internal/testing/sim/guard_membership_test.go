@@ -173,10 +173,13 @@ func TestEvictionNeedsTwoThirdsOfPanel(t *testing.T) {
 				return !slices.Contains(signers, sender) || !slices.Contains(signers, receiver)
 			})
 			f.stopNode(subject, false)
-			f.sleep(3 * f.networkFile.DepartureTimeout())
-			for _, m := range signers {
-				actual := f.getKnownState(m, subject)
-				f.require(actual == expected, "%v has state %s for the subject, expected %s", m, actual, expected)
+			// The second delay outlasts a collector's timeout for the dropped signatures.
+			for _, delay := range []time.Duration{3 * f.networkFile.DepartureTimeout(), 25 * time.Second} {
+				f.sleep(delay)
+				for _, m := range signers {
+					actual := f.getKnownState(m, subject)
+					f.require(actual == expected, "%v has state %s for the subject, expected %s", m, actual, expected)
+				}
 			}
 		})
 	}

@@ -52,6 +52,7 @@ func TestEmptiedGroupFindsDistantHolders(t *testing.T) {
 
 			f.removeFilters()
 			f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
+			f.omitDistantHolders()
 			f.sleep(4 * f.networkFile.DepartureTimeout())
 			err := f.readThrough(f.members[1], lacking.Key)
 			f.require(err == nil, "the read of a saved record returned %v", err)
