@@ -125,3 +125,41 @@ The node voted 2 s before that eviction, without the cell that the eviction then
 timeout, so the overload probably delayed the eviction. The check was not changed, and the run was not repeated.
 
 [take-over-cut.md](take-over-cut.md) has the simulator's violations.
+
+## Results for a6acd1e
+
+The runs of that release shared one busy AMD EPYC virtual machine, with ext4 on disks in memory: 6 cores for the soak, and 8 for 3 to 5 scenarios at a time. Each ran once, with small records.
+After 6d52067 the daemon changed only in an alarm about IPv6. The runs of 1c66dc2 have not been repeated; the [journal](promise-check-1c66dc2.md#runs) has their setup.
+
+| Run | Commit | Size | Violations |
+| --- | --- | --- | --- |
+| `soak.toml` on 32 rings | 6d52067 | 45,625 acknowledged writes, 321,307 reads and 342,987 deletions | 0 |
+| All 30 scenarios on 1 ring | 6d52067 | 113,683 acknowledged writes, 281,790 reads and 223,323 deletions | 0 |
+| The 28 without an upgrade, on 32 rings | dc32e23 | 104,592 acknowledged writes, 264,909 reads and 194,812 deletions | 0 |
+| 10,000 [simulator](../../docs/simulator.md) seeds on 32 rings | 6d52067 | 5,000 with a forced membership fault | **1 seed** |
+| 10,000 seeds on 1, 2 or 4 rings | 6d52067 | 5,000 with a forced membership fault | 0 |
+| `soak.toml` on 1 ring | 1c66dc2 | 44,967 acknowledged writes, 317,976 reads and 542,227 deletions | 0 |
+| 8 scenarios on 32 rings, full-size, at 80 ms and 1% loss, on 5 cores | 1c66dc2 | 2,783 acknowledged writes, 62,607 reads and 6,645 deletions | **P6 and P7 in 4 runs, and P2 in 2 of them**, with a saturated link emulator |
+| Those 4 with a faster emulator, alone on 8 cores | 1c66dc2 | 1,908 acknowledged writes, 33,541 reads and 3,905 deletions | 0 |
+| 3 power losses during pruning and migration | 1c66dc2 | 13,291 acknowledged writes and 45,820 logged deletions | 0 |
+
+**An overload of 1,000 nodes on 32 rings can sustain itself.** On 96 cores with `hour` = 2m, 6,000 uploads/s and churn made leases lapse, and running members were evicted.
+Four minutes after the load, 72% of the sampled nodes voted. That run's records were not read back. [The journal](wide-overload.md) has the profile.
+
+**A small network that is far short of CPU misses the deadlines of P6 and P7 under heavy churn.** Its background work [slows down](../../docs/protocol.md#congestion), and its members vote again by themselves.
+`stale-founder` replaces half of 40 nodes in 17 s, and P6 allows 30 s after its last fault:
+
+| `stale-founder` on 32 rings | Time until it has converged |
+| --- | --- |
+| Alone on 8 cores, 6 runs | 4 to 5 s |
+| On 3 cores, 2 runs | 48 s |
+| Three at once on 8 cores | 48 to 62 s |
+| On 2 cores, 1 run | Over 150 s, by when every member voted and only rewrites remained |
+
+The last three rows ran in memory, with the checker's wait raised to 150 s. Nothing is pruned while fsyncs take longer than the proof lifetime, which is 2 s there.
+Such churn can also leave a possible-loss alarm, and "unavailable" for missing keys, until members that were destroyed just before it are revoked.
+
+Seed [9400702](background-seeds.md) on 32 rings lost no record, but did not converge: 2 newcomers were destroyed while all founders left, which raised a possible-loss alarm. Nor did seed 772000128, outside this campaign, in which a dishonest member delayed a leave by the hand-over's limit of an hour.
+
+Random runs can miss a case that needs many faults at one key, such as 3 or more lost disks. Only simulator scripts and a few scenarios test those.
+The soak on 32 rings never stopped a pruner between its intent and its outcome; the scenarios and the power losses did.
