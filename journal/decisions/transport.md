@@ -104,3 +104,93 @@ CPU time is that of both ends. The tests in `test/nat` need root, iproute2 and n
 | 4 KiB reads while 4 MiB uploads fill 100 Mbit/s with an 80 ms round trip and a 20 ms router queue | Median 110 ms, maximum 290 to 370 ms; uploads at 68 to 82 Mbit/s over 10 s | `go test -v -run SlowLink ./test/nat` |
 
 The throughput of 12 processes needs 12 free cores; on an overloaded machine only the CPU time per call reproduces.
+
+## Timers and limits at 38d6836
+
+### NAT
+
+1. A public address or forwarded port. Up to 3 connected members report the node's IP address and dial it back. One suffices, and it may be behind a router itself. Members without an IPv4 route cannot outvote one that reaches an IPv4 address.
+2. A port mapping by UPnP. The search is repeated each minute while the node needs one. NAT-PMP does not work on Linux, where go-libp2p 0.52 finds no default gateway.
+3. Two relays among the members with public addresses, once two rounds of dial-backs have failed. Each serves at most 32 members, first those without another relay, within its upload limit, and cannot read the traffic.
+   A node uses only relays that it can dial itself. One that is confirmed only by IPv6 also uses relays that have IPv4. Any other takes at most one without IPv4, unless no member has a public IPv4 address, and keeps its priority at relays with IPv4.
+4. Hole punching, which replaces a relayed connection if the routers keep the source port. A failed punch is repeated 3 times in the first minute, and then after pauses that grow from 150 s to an hour. Only its dials leave from the listening port.
+   If a punch takes longer than 0.5 s, the node that started it also dials from a new port, which reaches a peer with a forwarded port.
+
+Dial-backs are repeated every 2 minutes, and within 10 s of a change of address. A node withdraws a public address only for a replacement.
+After a failed dial, at most every 10 s, it asks 3 members for its address on new connections, because older ones can show an earlier address.
+Connections by IPv6 show no IPv4 address, so a node that has them asks for it on new connections: for its dial-backs, and every 10 s while its router forwards an IPv4 port.
+After a restart it advertises the same addresses, and asks the same relays first. With or without NAT traversal, it reads its interfaces' addresses every 5 s.
+
+An active node raises the same alarm once its dial-backs have failed and it has had no relay for 20 s, or has been reachable only by IPv6 for as long, directly or through a relay, while a member has a public IPv4 address. A public node does not take a `/dns/` name for one. With `peers.advertise` the latter takes 140 s.
+
+If no peer offers dial-backs, a node asks 3 of them to dial its advertised public addresses, and one connection suffices. A relay reservation, which is renewed every 30 s, lasts as long as its connection. A full relay gives away a slot that has not been renewed for 75 s.
+
+### Scheduling
+
+| Bottleneck | Rule |
+| --- | --- |
+| One connection | A lane that was idle goes next. Backlogged lanes share in the ratio 256 : 64 : 16 : 4 : 2 : 1 by class. Relayed traffic counts as control. |
+| The upload limit, across all connections | Strict order by class, then size. Relayed traffic keeps 1/3 of the limit, each audit lane 1/16, and each other lane 1/128. |
+| The uplink, without an upload limit | TCP shares it equally among connections. To get priorities across peers and an empty router queue, set the limit to about 90% of the uplink. |
+
+The upload limit counts the frames of messages and of relayed traffic, but not TLS, TCP and IP overhead (about 5%), handshakes, or frames
+without payload. The kernel holds at most about 64 KiB of unsent bytes per connection (`TCP_NOTSENT_LOWAT`). On Linux, connections use CUBIC.
+
+No message overtakes the bytes in a socket or a relay. So a **send window** of 8 KiB to 4 MiB limits the bytes that the peer has not acknowledged, except those of small control messages:
+
+| Main connection | The window shrinks above a queueing delay of |
+| --- | --- |
+| A circuit | 500 ms. On Linux, each end adds the queueing above 150 ms that TCP measures to the relay, so the circuit keeps its share of a router's queue. |
+| One that carries circuits; on Linux, also one that TCP has limited to 128 kB/s in the last 10 s | 100 ms more than TCP measures on the path |
+
+### Further connections
+
+| | Bulk | Parallel |
+| --- | --- | --- |
+| Carries | The dialer's [bulk transfers](../../docs/bulk-transfer.md), so that reads do not wait behind them | Both ends' [parts of reads and uploads](../../docs/large-records.md#parts) |
+| Per peer | Up to 6 | 6, and none below a round trip of 5 ms |
+| Dialed by one node | `peers.max_connections` | As many idle ones, the most recently used, and 128 more |
+| Closed | 5 to 20 s after its last call | 2 minutes after its last call, or once its dialer has had no read or write for 15 s. On Linux, also when losses have left its window below that of a new one. |
+
+On a full link, a heartbeat can wait seconds behind the bytes in a socket buffer. Once one has waited a tenth of the lease duration, and large messages have moved to or from that peer
+in the last minute, the node dials a **heartbeat** connection. With a lease of under 15 s and a round trip of 5 ms or more, it does not wait for that delay. It carries only the heartbeats of both ends, until a minute after the last large message, and is closed 2 minutes later.
+
+All three use only advertised direct addresses, and no hole punching. While there is none, the calls use the main connection. A failed dial is repeated after a minute.
+
+### Resource limits
+
+| Resource | Limit |
+| --- | --- |
+| Message | Header 2 MiB, body 4 MiB |
+| Calls to one peer, per class | 2,048 calls and 128 MiB of requests |
+| Requests from one peer and their queued replies, per class | 2,048 and 128 MiB |
+| Requests being received or handled, per class | 8,192 |
+| Buffered requests and replies of all peers | Admitted up to a total of 256 MiB (hand-off), 320 (repair), 352 (audit), 448 (write), 512 (read), 544 (control) |
+| Of those, reads | 96 MiB |
+| Of those, for all keys that are not members | 128 MiB (control) or 16 MiB, with at least 32 KiB for each message |
+| Messages of up to 32 KiB | 16 MiB above each byte limit |
+| Connections | `peers.max_connections`, besides the 12 neighbours on each ring. Above it, the least recently used idle ones are closed, except relay reservations. |
+| Inbound sockets, handshakes included | `peers.max_connections` + 1,792 |
+| Of those, per IPv4 address or IPv6 /48, except loopback | While half are in use: 16, and 128 circuits through it |
+| Circuits of a relay | 124 per member, and about 900 in all. Keys that are not members get none above half of either. |
+| Receive windows of tunnel streams | 256 KiB each, beyond 4 per connection up to 512 MiB for members and 32 MiB for other keys. A stream above that is reset. Windows grow to 2 MiB, by 128 MiB in all. |
+| Dial-backs in progress | 256 for members, and 32 for other keys, which get them only at the IP address that they connect from |
+| Concurrent dials | 160 (`LIBP2P_SWARM_FD_LIMIT`) |
+
+Many nodes can share an address, so one may use half of the sockets. Once all are in use, a new one replaces a socket that no member has authenticated: the oldest of the address with the most. Keys that are not members cannot use up any other total.
+While a total is used up, a connection that holds a part of it is closed after 2 s without progress, or when one request has been incomplete for 30 s.
+
+### Failures
+
+| Event | Behaviour |
+| --- | --- |
+| The peer is killed | Calls fail at once. It is dialed when called, at most every 200 ms. |
+| It is paused | Calls time out, and succeed as soon as it resumes. It skips the requests that have expired meanwhile. |
+| Packets are dropped | On Linux, new calls dial another connection after 3 lost retransmissions, unless this one carries circuits. It is closed after 10 s without acknowledgement. A dial fails after 5 s without a TCP answer, or 15 s in all. |
+| A relay is paused or cut off | It is pinged after 3 s of silence. 4 s later new calls use another relay, and its members look for another. Its circuits are closed 10 s after the ping. |
+| A circuit carries nothing | New calls dial another one 10 s after an unanswered ping. A peer's relays are dialed 500 ms apart, in random order. |
+| The listener fails | It is opened again after 1 s. |
+| Its addresses change | The connection is replaced if a ping takes over 200 ms (more on slow links). |
+| Another network or wire version; a malformed frame | The handshake fails; the connection is closed. |
+| No read or write for 10 to 15 s | Idle connections are closed, except those to neighbours and the 48 most recently used. |
+| No call for 2 minutes | The connection is closed. |
