@@ -65,3 +65,31 @@ a path check takes 7 µs of CPU, a size check 1 µs, and a probe 220 to 310 µs 
 | Deletion of a batch | None | 3 path and 5 size checks | 26 µs |
 
 The store's model test now fails 2% to 60% of the reads, and some opens, stats and listings, in a quarter of its processes, during recovery too.
+
+## Rules of recovery at 38d6836
+
+The catalog, in `store/tombstones`, lists each segment and the end of its entries. At startup, every byte before that end must belong to an entry or lie under a tombstone or a known gap.
+The node updates the catalog before it counts a range as complete, and when it stops. `store/ends` advances those ends with each receipt. After the end, a broken entry is a loss too, unless it is cut off or has a sector of zeros, as a torn write would.
+A file that is missing, truncated or unreadable, or a missing catalog, is a loss. So is a `store/` that is older than `membership/`, from a replaced disk or from before a rollback: `membership/` saves the catalog's generation with each completed range. The node then logs each file, raises the alarm "the store has lost records", and counts as
+a member with a replaced disk until it has caught up. No action is needed, but find out what removed the file. A file that you put back is indexed at the next start.
+
+A lost tombstone leaves a footer that lists records whose blocks are gone. Recovery therefore scans a segment that has more holes than its tombstones explain, or that was put back after its loss.
+A copy may have zeros in place of its holes. So the log has the inode number and change time of each sealed segment, and the records of one that differs count as copies only once they have been read.
+The start reads 256 MiB of them, and the rest takes at most half of the disk's time, under the alarm "store files were copied or modified". A `chown`, `chmod` or hard link has the same effect.
+
+Only a committed removal or another durable copy yields a tombstone. Data in which recovery finds no intact entry is a gap, which every start scans again.
+After a loss its bytes stay as they are, and a truncated file gets no footer, so you can also resume an interrupted copy of the file. A running node keeps such records, and indexes them at its next start.
+Once it notices them, at the latest at the end of a leave or within a lease duration after the hand-over of a revoked node, it raises the alarm "a store file was put back", and the leave waits for a restart.
+Only a torn write is freed: a gap after the cataloged end of a segment that shows no loss or, at the upgrade from format 1, a cut-off last entry.
+
+Recovery tries each read three times, and frees nothing that it could not read. Of two copies of a key it discards one only if the other is intact.
+A recovery that finds a loss or duplicates starts an epoch, so a `store/tombstones` that you put back later removes nothing.
+If `store/tombstones` or a part of it stays unreadable, the log is rewritten without it, and the records that it covered are pruned again.
+If its permissions are wrong, the node refuses to start.
+
+A damaged record of `tombstones` is restored from the mirror or, for one byte, from its checksum. Otherwise it can count as a loss.
+An unreadable part, or a segment that does not open, keeps its space, and is read again at growing intervals.
+
+A path check resolves the path from outside the data directory, and costs about 7 µs. The size is also checked before an append or truncation, which would hide a difference. Each batch of the scrub checks all open files.
+Device reads, including each retry of a damaged copy, evict the pages first, unless the start has measured that this is not needed. After a failed read, a probe tells a bad sector from a dead device.
+After an invalid proof, the prover, and the pruner if the batch is blocked, compare the SHA-256 of their copies with the keys, as the scrub does. Only the bad copy is left out.

@@ -128,3 +128,45 @@ go test ./internal/store -run '^$' -bench Deep -benchtime 1x -records 5000000
 
 On 32 cores, `-bench 'Put|Read'` gives about 500 MB/s of hand-off batches, 26,000 durable uploads of 4 KiB a second from 64 writers, and 4 GB/s of cached
 proof reads on one core. `go test ./internal/store -run Model -seeds 1000` runs the crash and fault model.
+
+## Thresholds at 38d6836
+
+### How records are written
+
+Uploads and scattered repairs go to `arrival` segments by group commit, and hand-off batches to `bulk` segments. Segments are sealed at 8 to 64 MiB.
+Small uploads, large uploads, repairs and hand-off each have their own file, so a small upload never waits for a bulk fsync.
+So do uploads to ranges gained in the last 3 days, which a returning member is likely to take back.
+
+### How records are read
+
+Proofs and hand-off read in disk order. Proofs [bypass the page cache](../../docs/disk-checks.md#assumptions) and keep two reads of 3 MiB queued. On a hard disk they pause for uploads, in at most half of the time. Hand-off keeps 3 to 6 MiB requested. On Linux the kernel's readahead is off for segments, because it would read past the end of every run. The first part of a large record prefetches the rest.
+
+### Sorting and merging
+
+Background rewrites turn those segments into `sorted` ones of 32 to 128 MiB, and merge these, so that a challenge takes about one seek per 4 MiB.
+
+- They have a budget of 1.85 bytes per byte stored. A small store with many ranges cannot meet both aims, and accepts more seeks.
+- They wait for a pause of 2 s in removals, hand-off, proofs and heavy uploads, but at most for 30 minutes or until 256 MiB of small records are unsorted.
+  A running one ends its file within one step of 4 to 16 MiB. While clients use the disk, it rests between steps for as long as a step took.
+- They wait while the store has records that are surplus or about to be, unless none has gone for 15 s, and at most for 30 minutes.
+- They use at most half of the free space, and none that would stop uploads. With under 8 MiB, the store stays as it is.
+
+### Compaction and reserves
+
+A segment whose dead bytes share too many blocks with live ones is compacted as soon as the node has no surplus left, or once removals pause: within 5 s, or 25 s per 8 MiB of large records that it must copy.
+On a full disk this proceeds in steps of 128 KiB, each of which frees the space for the next.
+
+Copies that a running sort has moved count as pending rewrite bytes instead, and go when it ends; that of a removed record is punched at once.
+
+[P6](../../docs/promises.md#p6-pruning-may-be-delayed-never-premature-once-churn-stops-surplus-is-reclaimed-within-30-minutes) and the [benchmarks](../../docs/benchmark-method.md) each require a lower total for their own workloads than the sum of the [worst cases of overhead](../../docs/storage.md#how-space-is-freed).
+
+Each start measures holes and direct reads on the file `filesystem-sample`. ext4 without clusters and XFS free space in all three ways; APFS is untested. On XFS each append allocates its blocks first, so that no speculative ones lie outside the quota. Btrfs keeps an extent until none of it is in use, so there, and wherever a hole is not known to free its block, every segment with a dead block is compacted.
+That waits up to 10 minutes while the segment's key range has more surplus, or a joining member will take more of it, unless the unreclaimed bytes reach half of the space left for uploads.
+A segment with a damaged or unreadable entry is not rewritten there until that is repaired or read, because its file could not be unlinked.
+An append on btrfs can retain one block outside the quota until its file is unlinked.
+
+The eight files `reserve*` are preallocated ballast: 2 to 64 MiB in all, from 32 MiB on btrfs, and at most 1/32 of the capacity. On btrfs they also hold half as much metadata.
+When the filesystem or the user's quota runs out of blocks, inodes or metadata space, the node unlinks them one by one to write logs, tombstones and compactions,
+and refuses records until they are restored. It also keeps 32 spare descriptors that sockets cannot take.
+
+`tombstones` is rewritten when over half is obsolete, and `footers-1` when it lacks 16 footers and 1/16 of all.
