@@ -161,3 +161,39 @@ On the new code they gave 2 in 22,700, which found bug 30 and a gap in the fix o
 
 With the node of commit f47ad83, the 6,400 seeds from 50,000,001 failed no check under `campaign.sh`. They drew every fault except read errors, took 6 minutes on 8 cores of a virtual machine, and cover
 194,520 acknowledged writes, 310,234 deletions and 488 rounds with more than 2 losses. 156 seeds needed a revocation, 68 had a forged receipt in a quorum, 12 converged late and 1 had an absent vote after a forged claim.
+
+## Scenarios and exemptions at 38d6836
+
+- **Tasks.** One runs until it blocks, and the next is drawn at random. Each process has its own clock origin.
+- **Network.** Each message has its own delay, and can be lost or cut off in one direction.
+- **Disk.** Every operation takes time and is a crash point. A power loss keeps a random part of what is unsynced. On a failed device, whatever the kernel can do from memory still succeeds. An open file outlives its name.
+
+A disk holds what a restart would find: synced files that still have their names, and nothing while its device has failed. They use the store's and the log's own read-only parsers, and their own quorum constants. Random seeds shrink the parts of [large records](../../docs/large-records.md).
+
+A run has 8 to 20 members at even or clustered positions, and an `hour` of 1 to 4 minutes. One in a hundred has 26 founders, so that a whole group can be evicted, and as many a real hour.
+Clients write, read and check through random nodes during one or two rounds of up to five overlapping faults. After each round the network must converge, and every record is read back. `-v` lists all faults:
+
+- **Churn:** adjacent joins and leaves, replacement of every member, permanent loss.
+- **Process:** kills and power losses at chosen steps, crash loops, pauses, changed addresses, stepped wall clocks.
+- **Disk:** empty, restored, full, hung or dead disks; damaged, unlinked, truncated or replaced files; I/O errors.
+- **Network:** partitions, also during joins and take-overs; one-way and pairwise cuts; loss, delay and dropped gossip.
+- **Admitted peers:** false receipts, proofs, bytes, denials and evictions; slow, busy, malformed and flapping members.
+- **Membership**, only with `-sim.fault` and in `TestMembershipFaults`: an old, empty or damaged member table with a new address, a return after turnover and years on the wall clocks, and a revocation during a partition, with joins.
+
+Each case in which a check tolerates a false assertion is counted. `TestSeeds` fails if more seeds use one than its ceiling in `exemption.go` allows: the rate below, plus 4 standard deviations.
+The ceilings do not apply with `-sim.fault`. A **forged claim** is a receipt, absent vote, summary or key list that a test double has made up. It excuses only the keys that it covers, until the network has converged without a liar.
+
+| Check | Tolerates | Reason | Ceiling, of all seeds |
+| --- | --- | --- | --- |
+| `write-quorum` | A receipt among the 5 that was forged for that key during that write | A liar can pass any test, and then discard the record. | 2% |
+| `catch-up` | An absent vote after a forged claim | The liar is a third member without the record. | 0.1% |
+| `not-found` | The same, if fewer than 5 honest members hold the record and faults affected all of them | The same | 0.02% |
+| `logged-first` | One discard of a record of which a fault has destroyed a second synced copy. The same process must write its tombstone, before the next convergence; after the loss of a file, within 2 fsyncs of the tombstones. | A file can be lost just after its last check. | 0.02% |
+| `convergence` | A key that the node lists as damaged, if its record was never saved and no disk has it intact | Nobody can supply it, and P4 forbids its deletion. | 0.02% |
+| `convergence` | Up to 2 minutes, where 30 scaled minutes are less | Request timeouts do not scale. | 0.1% |
+| `convergence` | A new bootstrap peer for a newcomer from which no chain of records and addresses leads to a voting member | Only its operator can supply one. | 0.02% |
+| `convergence` | A revocation of the members that are gone for good, after a possible-loss alarm, if they are 3 or more, or 5 with those that have restarted or been evicted | The alarm asks the operator for it. | 3.7% |
+
+A seed takes about 0.3 CPU seconds on one ring and [2.5 on 32](simulator-speed.md).
+`campaign.sh run` prints each failure at once, then the totals of faults, checks and exemptions, the count passed and the failed seeds. `LOG=FILE` keeps the whole output.
+An unchanged `sum of trace hashes` shows that a change of the code leaves those seeds as they were.
