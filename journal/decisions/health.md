@@ -59,3 +59,22 @@ A first-time auditor has no earlier copy to compare with. The node's own count o
 
 `TestHealthAfterLossOfNineOfTwenty` failed twice, and I first blamed the machine's load. The second log showed a connected node that reported reaching nobody for 5 s.
 The rule was a round without an answer, and an early round has only 8 probes, which can all go to stopped nodes. The verdict now needs 20 neighbours, or all, to have failed since the last answer.
+
+## Timers at 38d6836
+
+A full member counts for no key of a cell in which it has no room for a record that may be saved. It finds that out a few seconds after it refuses the write.
+In its own status, a node without a lease counts the ranges that it had fetched before.
+
+A node asks 4 of its neighbours every 5 s, and follows up on every group that has a new failure or under 6 copies, unless it is catching up and has over 64 neighbours.
+Follow-ups draw on the [retry budget](../../docs/protocol.md#congestion), so the times below grow while many neighbours stay down, and under congestion.
+Two unanswered probes make a neighbour unreachable. A synchronized neighbour's answer can be 5 s old.
+A widespread failure therefore shows within a minute. If just 3 of 450 neighbours fail and no request meets them, the first survivor of their group typically
+reports that after 35 s, and the last within 10 minutes. A finished repair can take as long to show as a seventh copy.
+
+A join, return, repair, leave or reclamation shows the bytes done and left, and the rate and time left from the last 5 minutes.
+It shows neither while all surplus lacks its proofs, or once it has not advanced for 10 s, and for longer than the time left or than twice its longest recent pause.
+The totals of a join and a repair are estimated from what the neighbours store, without deferred repairs. A return counts compared bytes too.
+The space freed is counted across restarts, and the age of surplus is not.
+
+The gateway's node asks every member through a tree of relays with a fan-out of 36. At 40,000 members that is three levels, and it receives about 15 MB.
+It answers within 28 s, and reuses the result for 1 ms per member.
