@@ -40,3 +40,9 @@ node, and its cost does not depend on the node count. Only devnet's configuratio
 
 The filter drops messages and not packets, so TCP handshakes still succeed across a cut. Tests of dial timeouts need a pause
 or real machines.
+
+## Process settings at 38d6836
+
+Unless the environment sets them, a node gets `GODEBUG=memprofilerate=0`
+and a `GOMAXPROCS` of twice its share of the cores, at least 5. Its timer slack is 250 µs. Above 8 nodes per core those are 2 and 1 ms, which keeps Go's monitor threads from taking the cores. Above 24, `GOMAXPROCS` is 1.
+Such nodes also run at nice 10 in the caller's session, and share half of the machine's memory through `GOMEMLIMIT`, with at least 48 MiB each.
