@@ -241,3 +241,50 @@ fenwick sim --nodes 1050 --records 1165000 --record-size 4500B --uploads 18.3 --
 ```
 
 This confirms the volumes. The times rest on the assumed disk and link speeds and have not been compared with real hard disks.
+
+## Results for a6acd1e
+
+### Links and churn
+
+Each cell has the fewest live copies of any key, and the share of surplus bytes freed after over 30 minutes. A network *collapses* if it loses 1% of the archive, or under a fifth of its nodes are active.
+A larger network meets rarer coincidences, so plan for one step less.
+
+| Mbit/s each way | 1% | 2% | 5% | 1%, none return | 2%, none return | 5%, none return |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 | 3; 0.5% | 3; 2.0% | Collapses | Collapses | Collapses | Collapses |
+| 50 | 3; 0.3% | 3; 0.3% | 2; 0.7% | 3; 0.1% | Collapses | Collapses |
+| 100 | 3; 0.2% | 3; 0.3% | 2; 0.4% | 3; 0 | 3; 0 | Collapses |
+| 300 | 4; 0.3% | 3; 0.4% | 3; 1.0% | 4; 0 | 3; 0 | 2; 0 |
+
+### The target network
+
+One run of all 40,000 nodes for 30 days (1c66dc2). The times are estimates, because the model is [only partly confirmed](../../docs/capacity.md#calibration).
+
+| | Result | Target |
+| --- | --- | --- |
+| Surplus freed after over 30 minutes | 0.42% | 1% |
+| The same once churn has stopped | **0.16%** | 0 |
+| Last byte of a large return | Median 21 minutes; 21% over 30 | |
+| Transfers per node, Mbit/s each way | 22.4 | 25 |
+| Keys under 5 live copies | 0.0056% | 0.006% |
+| Fewest live copies | 2 | 2 |
+| Fullest node at any time | 69% | 75% |
+| Gossip, kbit/s | 20 | 30 |
+
+The model divides each node's keys into about 256 ranges and tracks which nodes hold each. A test checks its groups against the daemon's placement code.
+Admission, take-over, deferred repair and pruning are simplified versions of the daemon's. The clock of surplus that a return causes starts with the return.
+
+### Measured against simulated times
+
+| Seconds | Measured | Simulated |
+| --- | --- | --- |
+| `bench return`, 80 machines of 8 GB | 12.9, 14.4, 11.5 | 14.0 |
+| The same on 20 machines, one ring (64c61d1) | 66.9, 70.9 | 63.7 |
+| `bench churn --emulated`: median byte; p99; median large return | **8.4; 37; 20** | 3; 10; 11 |
+| The same with `--nodes 50 --duration 4m` and spare CPU; only one large return | 3.0; 12.4; **16.5** | 3; 10; 11 |
+
+```sh
+fenwick sim --nodes 80 --records 468000 --record-size 195kB --uploads 1.3 --client-share 0.07 --duration 0 --outages 1 --downtime 1h --repair-delay-bytes 0
+fenwick sim --nodes 200 --records 16000 --record-size 195kB --uploads 2 --client-share 0.02 --duration 240h --hour 1m \
+  --churn 0.11 --paused 0.05 --bytes-per-seek 340kB --repair-delay-bytes 23MB    # a minute in the result is a real second
+```
