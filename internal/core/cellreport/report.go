@@ -56,6 +56,7 @@ type NearbyEvictions struct {
 	// Evicted has the members that have not returned, left or been revoked.
 	Evicted []Tenure
 	// Returned has the members that have returned and are not active yet. They change no group, so the asker may not know of them.
+	// In a message with MaxFormerHolderCount elements in both lists together, the last is a digest: see voting.TruncateEvictions.
 	Returned []placement.Position
 }
 

@@ -156,7 +156,7 @@ func TestReturnedFounderIsListedAsReturning(t *testing.T) {
 	n.restartAfterPowerLoss(0)
 	n.scheduler.RunFor(3 * time.Second)
 	view := n.services[9].GetStanding().View
-	if actual := view.ListNearbyEvictions(view.Responsibility[0], 8).Returned; !slices.Contains(actual, n.certificates[0].Position) {
+	if actual := view.ListNearbyEvictions(view.Responsibility[0]).Returned; !slices.Contains(actual, n.certificates[0].Position) {
 		t.Errorf("the returned members are %v, expected the founder", actual)
 	}
 }

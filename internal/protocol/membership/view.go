@@ -211,10 +211,9 @@ func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
 	return members
 }
 
-// ListNearbyEvictions returns at most limit evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
-func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.NearbyEvictions) {
-	members := v.listEvictedNear(keys, nearbyActiveCount)
-	for _, member := range members[:min(len(members), limit)] {
+// ListNearbyEvictions returns the evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
+func (v *View) ListNearbyEvictions(keys record.Range) (nearby voting.NearbyEvictions) {
+	for _, member := range v.listEvictedNear(keys, nearbyActiveCount) {
 		if member.IsPresent() {
 			nearby.Returned = append(nearby.Returned, member.Position())
 		} else {
@@ -224,7 +223,7 @@ func (v *View) ListNearbyEvictions(keys record.Range, limit int) (nearby voting.
 	return nearby
 }
 
-// ListEvictedTenures is the Evicted of ListNearbyEvictions without a limit, and reaches margin active members further.
+// ListEvictedTenures is the Evicted of ListNearbyEvictions, but reaches margin active members further.
 func (v *View) ListEvictedTenures(keys record.Range, margin int) (evicted []voting.Tenure) {
 	for _, member := range v.listEvictedNear(keys, nearbyActiveCount+margin) {
 		if !member.IsPresent() {

@@ -337,7 +337,7 @@ func (c *cellSync) buildSurvey() *voting.Survey {
 		}
 		sources = append(sources, source)
 	}
-	return &voting.Survey{
+	survey := &voting.Survey{
 		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
 		FindPresence: func(tenure voting.Tenure) voting.Presence {
 			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData && !hasDamagedCopy)
@@ -347,6 +347,8 @@ func (c *cellSync) buildSurvey() *voting.Survey {
 
 		HasUnaskedDistant: len(c.distant) > 0 && !c.hasAskedDistant,
 	}
+	survey.RestoreEvictions(func() voting.NearbyEvictions { return c.standing.ListNearbyEvictions(c.cell.Range) })
+	return survey
 }
 
 // hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.

@@ -146,8 +146,9 @@ func (s *Service) answerQuery(sender *identity.Member, query *wire.SummaryQuery)
 	}
 	standing, report := s.buildReport(query.Range)
 	if voting.LimitFormerHolders(&report, s.newPresenceFinder(query.Range)) {
-		report.Nearby = standing.ListNearbyEvictions(query.Range, wire.MaxTenureCount)
+		report.Nearby = standing.ListNearbyEvictions(query.Range)
 	}
+	report.Nearby = voting.TruncateEvictions(report.Nearby)
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)
@@ -185,7 +186,7 @@ func (s *Service) buildReport(keys record.Range) (*membership.Standing, voting.R
 	report := standing.Ledger.BuildReport(keys, standing.HasLease(s.Runtime.Now()))
 	report.HasUnreadableData = s.Store.HasUnreadableData()
 	if report.Disk != voting.DiskComplete {
-		report.Nearby = standing.ListNearbyEvictions(keys, wire.MaxTenureCount)
+		report.Nearby = standing.ListNearbyEvictions(keys)
 	}
 	return standing, report
 }
