@@ -108,7 +108,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Idle cost: skipped comparisons and rounds of 6](decisions/idle-events.md)
 - [The collapse at 1,000 nodes](decisions/overload-collapse.md)
 - [Churn without enough CPU](decisions/congestion.md)
-- [Open: an overload of 1,000 nodes that sustains itself](decisions/wide-overload.md)
+- [An overload that sustained itself](decisions/wide-overload.md)
 - [Read latency under churn](decisions/churn-read-latency.md)
 - [Uploads that fail under churn](decisions/failed-uploads.md)
 - [Runs of the churn benchmark before the first release](decisions/churn-runs.md)

@@ -50,3 +50,5 @@ Each was tried in one to three real runs.
 
 With a congestion of *c*, an eviction comes about 14*c* later, a missed write without a hint is found up to 4 minutes later, and the status learns of failed neighbors more slowly.
 Background work notices a stalled peer up to 20 s later. After a cut in one direction, which looks like a congestion, a lease can start up to 20 s later.
+
+The remaining causes, and their fixes, are in [wide-overload.md](../decisions/wide-overload.md).

@@ -2,7 +2,7 @@
 
 Found by the benchmarks of 1c66dc2: none of 3 runs of `bench churn` on 1,000 nodes was valid, and `stale-founder` on 2 or 3 cores missed P6 and P7.
 
-The likely cause is [K28](k28-overload-sustains-itself.md), which is only partly fixed. `TestOverloadOfABusyProcessorEndsInTime` is the expected-to-fail test of the shared cause. One run of each case after those fixes:
+The likely cause is [K28](k28-overload-sustains-itself.md), whose [later fixes](../decisions/wide-overload.md) let 1,000 nodes finish, though void by read latency. One run of each case after its first fixes:
 
 | Case | Result |
 | --- | --- |
