@@ -33,6 +33,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchmarkCommand("starvation", "Run reclaim with unprovable records that come first in key order", addBenchStarvationFlags),
 		newBenchmarkCommand("upload", "Measure peak upload rates, and faults at 70% of the peak", addBenchUploadFlags),
 		newBenchmarkCommand("read", "Measure peak read rates, faults at 70% of the peak, a hot record and large transfers", addBenchReadFlags),
+		newBenchmarkCommand("deposit", "Time import, export, restore, check and a nightly import on many small files", addBenchDepositFlags),
 		newBenchmarkCommand("deep", "Crash, reconcile and prune a node with millions of records", addBenchDeepFlags),
 		newBenchmarkCommand("churn", "Run 1,000 nodes idle, and then under departures, joins and pauses", addBenchChurnFlags),
 		newBenchmarkCommand("members", "Measure one node with the member table of a large, old network", addBenchMembersFlags),
