@@ -11,7 +11,8 @@ func init() {
 			{"core/quorum/quorum.go", "Write = 5", "Write = 4"},
 		}},
 		{"no view recheck after the fsync", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/receipt, group changes"), []edit{
-			{"protocol/replication/write.go", "standing = s.Membership.GetStanding()", ""},
+			{"protocol/replication/write.go", "status = s.decideReceipt(header.Key, header.Group)",
+				"if !isSameGroup || !standing.MayGiveReceipt(s.Runtime.Now(), record.Span(header.Key)) { status = wire.StatusNotVoting }"},
 		}},
 		{"no hash check before a receipt", detectByTest("testing/sim", "TestReceiptNeedsMatchingHash"), []edit{
 			{"protocol/replication/write.go", "record.ComputeKey(data) != header.Key", "false"},

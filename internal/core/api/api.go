@@ -37,6 +37,7 @@ func AdmitAll(int) error { return nil }
 // Node is a running node. Its methods are safe for concurrent use, and each returns within 30 seconds.
 type Node interface {
 	Recovery
+	Batches
 	// WriteRecord returns once WriteQuorum members have durably stored item, whose key the caller has verified.
 	// The caller never modifies item.Data afterwards.
 	WriteRecord(item record.Record) (WriteResult, error)

@@ -418,22 +418,14 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 	case header.Mode == wire.WriteForward:
 		return wire.StatusViewMismatch.NewReply()
 	}
-	s.CancelAudits(header.Key)
-	if status := s.storeRecords(quota.PriorityClient, []record.Record{{Key: header.Key, Data: data}}); status != wire.StatusOK || header.Mode == wire.WriteCopy {
-		return status.NewReply()
+	status := s.storeClientRecords(record.Record{Key: header.Key, Data: data})
+	if status == wire.StatusOK && header.Mode != wire.WriteCopy {
+		status = s.decideReceipt(header.Key, header.Group)
 	}
-	// A member that changed its view before this check has the record in any key list that it gives to a new member.
-	standing = s.Membership.GetStanding()
-	switch _, isSameGroup = standing.MatchGroup(record.Span(header.Key), header.Group); {
-	case !isSameGroup:
-		return wire.StatusViewMismatch.NewReply()
-	case !standing.MayGiveReceipt(s.Runtime.Now(), record.Span(header.Key)):
-		s.endSuspension(record.Span(header.Key), "a write needs a receipt")
-		return wire.StatusNotVoting.NewReply()
-	case header.Mode == wire.WriteSigned:
+	if status == wire.StatusOK && header.Mode == wire.WriteSigned {
 		return wire.Encode(wire.StatusOK, &wire.SignatureReply{Signature: s.Key.Sign(s.buildReceiptMessage(header))})
 	}
-	return wire.StatusOK.NewReply()
+	return status.NewReply()
 }
 
 func (s *Service) storeRecords(priority quota.Priority, records []record.Record) wire.Status {
@@ -442,7 +434,9 @@ func (s *Service) storeRecords(priority quota.Priority, records []record.Record)
 		return wire.StatusOK
 	case errors.Is(err, quota.ErrFull):
 		if priority == quota.PriorityClient {
-			s.noteRefusedWrite(records[0].Key)
+			for _, refused := range records {
+				s.noteRefusedWrite(refused.Key)
+			}
 		}
 		return wire.StatusFull
 	default:

@@ -39,6 +39,12 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(header *wire.Write) transport.Message {
 			return n.replication.HandleWrite(sender, header, request.Body)
 		})
+	case wire.MethodWriteBatch:
+		return wire.Handle(request, func(header *wire.WriteBatch) transport.Message {
+			return n.replication.HandleWriteBatch(header, request.Body)
+		})
+	case wire.MethodReadBatch:
+		return wire.Handle(request, n.replication.HandleReadBatch)
 	case wire.MethodWritePart:
 		return wire.Handle(request, func(header *wire.WritePart) transport.Message {
 			return n.replication.HandleWritePart(header, request)

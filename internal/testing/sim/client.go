@@ -77,6 +77,8 @@ func (s *simulation) runClients(current *round) {
 	for ; !current.isHealed; s.sleep(s.drawDuration(s.networkFile.LeaseDuration() / 6)) {
 		recent := s.records[len(s.records)*s.random.IntN(4)/4:]
 		switch tracked, choice := drawOne(s, recent...), s.random.IntN(10); {
+		case s.options.UsesBatches:
+			s.startBatchCall(recent, current.isReadOnly)
 		case choice < 2 && !current.isReadOnly:
 			s.startCall(func(entry *member) { s.writeRecord(entry, s.createRecord()) })
 		case choice < 3 && !current.isReadOnly:
@@ -101,6 +103,12 @@ func (s *simulation) readRepeatedly(records []*trackedRecord, duration, interval
 func (s *simulation) writeRecord(entry *member, tracked *trackedRecord) {
 	startedAt, current := s.scheduler.Now(), s.round
 	result, err := entry.run.node.WriteRecord(tracked.Record)
+	s.checkWrite(entry, tracked, current, startedAt, api.WriteOutcome{Result: result, Err: err})
+}
+
+// checkWrite checks P1 for a write that started at startedAt, in the round current.
+func (s *simulation) checkWrite(entry *member, tracked *trackedRecord, current *round, startedAt time.Duration, outcome api.WriteOutcome) {
+	result, err := outcome.Result, outcome.Err
 	s.logCall("write", entry, tracked, err)
 	if err != nil {
 		s.counts["failed writes"]++
@@ -129,6 +137,12 @@ func (s *simulation) writeRecord(entry *member, tracked *trackedRecord) {
 func (s *simulation) readRecord(entry *member, tracked *trackedRecord) {
 	isSaved, current := tracked.savedAt != 0, s.round
 	data, err := entry.run.node.ReadRecord(tracked.Key, api.AdmitAll)
+	s.checkRead(entry, tracked, current, isSaved, api.ReadOutcome{Data: data, Err: err})
+}
+
+// checkRead checks P2 and P3 for a read that started in the round current. isSaved tells whether tracked was saved by then.
+func (s *simulation) checkRead(entry *member, tracked *trackedRecord, current *round, isSaved bool, outcome api.ReadOutcome) {
+	data, err := outcome.Data, outcome.Err
 	s.logCall("read", entry, tracked, err)
 	switch {
 	case err == nil && !bytes.Equal(data, tracked.Data):

@@ -36,7 +36,7 @@ func (f *guardFixture) requireAlarm(m *member, text string, isExpected bool) {
 
 func TestVoteNeedsWorkingDevice(t *testing.T) {
 	t.Parallel()
-	for name, kind := range map[string]voteKind{"proof": proofVote, "duplicate receipt": duplicateReceiptVote} {
+	for name, kind := range map[string]voteKind{"proof": proofVote, "duplicate receipt": duplicateReceiptVote, "confirmation": confirmationVote} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			voter := f.nearest[0]
 			f.requireVote(voter, true, kind)
@@ -49,7 +49,10 @@ func TestVoteNeedsWorkingDevice(t *testing.T) {
 
 func TestVoteNeedsStoreAtItsPath(t *testing.T) {
 	t.Parallel()
-	for name, kind := range map[string]voteKind{"proof": proofVote, "receipt": receiptVote, "duplicate receipt": duplicateReceiptVote, "absent": absentVote} {
+	for name, kind := range map[string]voteKind{
+		"proof": proofVote, "receipt": receiptVote, "duplicate receipt": duplicateReceiptVote, "absent": absentVote,
+		"receipt in a batch": batchReceiptVote, "confirmation": confirmationVote,
+	} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			voter := f.nearest[0]
 			f.requireVote(voter, true, kind)

@@ -35,7 +35,12 @@ var (
 	}, wire.StatusAbsent}
 	duplicateReceiptVote = voteKind{"receipt for a duplicate", func(f *guardFixture) transport.Message { return f.buildWrite(f.saved.Record) }, wire.StatusOK}
 
-	allVotes = []voteKind{receiptVote, proofVote, absentVote}
+	batchReceiptVote = voteKind{"receipt in a batch", func(f *guardFixture) transport.Message {
+		return f.buildWriteBatch(f.createRecordInGroup().Record)
+	}, wire.StatusOK}
+	confirmationVote = voteKind{"confirmation", func(f *guardFixture) transport.Message { return f.buildConfirmation(f.saved.Key) }, wire.StatusOK}
+
+	allVotes = []voteKind{receiptVote, proofVote, absentVote, batchReceiptVote, confirmationVote}
 )
 
 func (f *guardFixture) buildWrite(item record.Record) transport.Message {
@@ -91,7 +96,7 @@ func TestVotePreconditions(t *testing.T) {
 
 func TestVoteIsCheckedAfterDiskAccess(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []voteKind{receiptVote, proofVote} {
+	for _, kind := range []voteKind{receiptVote, proofVote, batchReceiptVote, confirmationVote} {
 		for _, testCase := range []struct {
 			name       string
 			interrupt  func(f *guardFixture, voter *member)

@@ -65,6 +65,8 @@ type Options struct {
 	RingCount int
 	// FounderCount, unless zero, replaces the number of founders that Run draws.
 	FounderCount int
+	// UsesBatches makes the random clients write, confirm and read several records in each call.
+	UsesBatches bool
 	// Log, if set, receives the faults, the deletions and the nodes' logs.
 	Log io.Writer
 	// LogMessages adds every message, disk operation and client call to Log.

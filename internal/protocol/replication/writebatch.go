@@ -1,0 +1,275 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+)
+
+// A batch is one attempt with one request for each member. Whatever it leaves undone takes the path of a single record,
+// which has the retries and the errors. See journal/decisions/deposit-batches.md.
+const (
+	// batchAdmissionTimeout and batchTimeout fit into the 30 s of an api.Node beside requestTimeout.
+	batchAdmissionTimeout = time.Second
+	batchTimeout          = 3500 * time.Millisecond
+	// A member reads its copies for a confirmation until confirmationReadTimeout.
+	confirmationReadTimeout = 10 * time.Second
+	confirmationTimeout     = 2 * confirmationReadTimeout
+)
+
+// batchedWrite is one distinct record of a batch.
+type batchedWrite struct {
+	record.Record
+	group placement.Group
+	// requiredCount is zero for a record that takes no part in the attempt.
+	requiredCount int
+	replicas      []placement.Position
+	refusalCount  int
+}
+
+func (w *batchedWrite) isUndecided() bool {
+	return !w.isSaved() && len(w.group)-w.refusalCount >= w.requiredCount
+}
+
+func (w *batchedWrite) isSaved() bool {
+	return w.requiredCount > 0 && len(w.replicas) >= w.requiredCount
+}
+
+// batchedWrites is ascending by key.
+type batchedWrites []*batchedWrite
+
+func newBatchedWrites(items []record.Record) batchedWrites {
+	writes := make(batchedWrites, len(items))
+	for index, item := range items {
+		writes[index] = &batchedWrite{Record: item}
+	}
+	slices.SortFunc(writes, func(a, b *batchedWrite) int { return a.Key.Compare(b.Key) })
+	return slices.CompactFunc(writes, func(a, b *batchedWrite) bool { return a.Key == b.Key })
+}
+
+func (writes batchedWrites) findIndex(key record.Key) int {
+	index, _ := slices.BinarySearchFunc(writes, key, func(write *batchedWrite, key record.Key) int { return write.Key.Compare(key) })
+	return index
+}
+
+// WriteRecords implements api.Batches.
+func (s *Service) WriteRecords(items []record.Record) []api.WriteOutcome {
+	writes := newBatchedWrites(items)
+	s.attemptBatch(writes)
+	distinct, tasks := make([]api.WriteOutcome, len(writes)), sched.NewTaskGroup(s.Runtime, len(writes))
+	for index, write := range writes {
+		if write.isSaved() {
+			distinct[index].Result = api.WriteResult{Key: write.Key, Size: len(write.Data), Replicas: write.replicas}
+			continue
+		}
+		tasks.Go(func() { distinct[index].Result, distinct[index].Err = s.WriteRecord(write.Record) })
+	}
+	tasks.Wait()
+	outcomes := make([]api.WriteOutcome, len(items))
+	for index, item := range items {
+		outcomes[index] = distinct[writes.findIndex(item.Key)]
+	}
+	return outcomes
+}
+
+// attemptBatch sends those of writes that would go directly to their groups, unless the uplink is too slow for all of them at once.
+func (s *Service) attemptBatch(writes batchedWrites) {
+	view, sentBytes := s.Membership.GetStanding().View, 0
+	writes = slices.DeleteFunc(slices.Clone(writes), func(write *batchedWrite) bool {
+		_, forwarders := s.chooseForwarders(view, write.Key)
+		return len(forwarders) > 0 || len(write.Data) > s.getWholeSizeLimit()
+	})
+	if len(writes) < 2 {
+		return
+	}
+	for _, write := range writes {
+		sentBytes += len(write.Data) * quorum.GroupSize
+	}
+	link, err := s.uplink.Reserve(sentBytes, 1, batchAdmissionTimeout)
+	if err != nil {
+		return
+	}
+	defer link.Release()
+	s.Stage.YieldUplink(sentBytes)
+	if s.collectBatchReceipts(s.Membership.GetStanding().View, writes, false, batchTimeout) {
+		link.Complete()
+	}
+}
+
+// ConfirmRecords implements api.Batches.
+func (s *Service) ConfirmRecords(keys []record.Key) []bool {
+	items := make([]record.Record, len(keys))
+	for index, key := range keys {
+		items[index].Key = key
+	}
+	writes := newBatchedWrites(items)
+	s.collectBatchReceipts(s.Membership.GetStanding().View, writes, true, confirmationTimeout)
+	isSaved := make([]bool, len(keys))
+	for index, key := range keys {
+		isSaved[index] = writes[writes.findIndex(key)].isSaved()
+	}
+	return isSaved
+}
+
+// collectBatchReceipts sets the replicas of writes. It returns false if it has stopped waiting for a reply that could save one.
+func (s *Service) collectBatchReceipts(view *membership.View, writes batchedWrites, isConfirmation bool, timeout time.Duration) bool {
+	writesByMember := map[placement.Position]batchedWrites{}
+	for _, write := range writes {
+		write.group, write.requiredCount = view.Ring.FindGroup(write.Key), view.Revocations.FindHolders(write.Key).GetWriteQuorum()
+		receivers := []placement.Position(write.group)
+		if !isConfirmation {
+			receivers = append(listJoiners(view, write.group, write.Key), receivers...)
+		}
+		for _, position := range receivers {
+			writesByMember[position] = append(writesByMember[position], write)
+		}
+	}
+	fanout := s.Client.NewFanout(transport.ClassWrite, timeout)
+	fanout.Observe = func(reply rpc.Reply) {
+		if position := reply.Peer.Position(); !isConfirmation && reply.GetStatus() != wire.StatusIncomplete && isMissed(reply) {
+			s.noteMissedWrites(position, writesByMember[position].listKeys(position)...)
+		}
+	}
+	for _, member := range view.GetMembers(slices.SortedFunc(maps.Keys(writesByMember), placement.Position.Compare)) {
+		fanout.Send(member, writesByMember[member.Position()].buildRequest(isConfirmation))
+	}
+	for deadline := s.Runtime.Now().Add(timeout); slices.ContainsFunc(writes, (*batchedWrite).isUndecided); {
+		reply, ok := fanout.ReceiveUnlessStalled(fanout.LimitOptionalWait(deadline.Sub(s.Runtime.Now())))
+		if !ok {
+			return false
+		}
+		position := reply.Peer.Position()
+		requested := writesByMember[position]
+		for index, status := range wire.DecodeStatuses(reply.GetStatus(), reply.Body, len(requested)) {
+			switch write := requested[index]; {
+			case !write.group.Contains(position):
+			case status == wire.StatusOK:
+				write.replicas = append(write.replicas, position)
+			default:
+				write.refusalCount++
+			}
+		}
+	}
+	return true
+}
+
+// listKeys returns the keys of the writes whose group has the member at position.
+func (writes batchedWrites) listKeys(position placement.Position) (keys []record.Range) {
+	for _, write := range writes {
+		if write.group.Contains(position) {
+			keys = append(keys, record.Span(write.Key))
+		}
+	}
+	return keys
+}
+
+func (writes batchedWrites) buildRequest(isConfirmation bool) transport.Message {
+	header, contents := wire.WriteBatch{IsConfirmation: isConfirmation}, make([][]byte, len(writes))
+	for index, write := range writes {
+		header.Entries = append(header.Entries, record.Entry{Key: write.Key, Size: uint32(len(write.Data))})
+		header.Groups, contents[index] = append(header.Groups, write.group.ComputeID()), write.Data
+	}
+	request := wire.Encode(wire.MethodWriteBatch, &header)
+	request.Body = slices.Concat(contents...)
+	return request
+}
+
+// HandleWriteBatch answers wire.MethodWriteBatch.
+func (s *Service) HandleWriteBatch(header *wire.WriteBatch, body []byte) transport.Message {
+	if len(header.Entries) == 0 || len(header.Entries) > api.MaxBatchCount || len(header.Groups) != len(header.Entries) {
+		return wire.StatusMalformed.NewReply()
+	}
+	var statuses []wire.Status
+	if header.IsConfirmation {
+		statuses = s.confirmCopies(header.Entries)
+	} else if statuses = s.storeBatch(header.Entries, body); statuses == nil {
+		return wire.StatusMalformed.NewReply()
+	}
+	for index, entry := range header.Entries {
+		if statuses[index] == wire.StatusOK {
+			statuses[index] = s.decideReceipt(entry.Key, header.Groups[index])
+		}
+	}
+	return wire.EncodeStatuses(statuses)
+}
+
+// storeBatch returns wire.StatusOK for each of entries that is durable, or nil unless body is their bytes.
+func (s *Service) storeBatch(entries wire.EntryList, body []byte) []wire.Status {
+	records, err := wire.DecodeRecords(transport.Message{Header: wire.EncodeSizes(entries), Body: body})
+	if err != nil || !slices.EqualFunc(records, entries, func(item record.Record, entry record.Entry) bool { return item.Key == entry.Key }) {
+		return nil
+	}
+	view := s.Membership.GetStanding().View
+	records = slices.DeleteFunc(records, func(item record.Record) bool { return !view.Accepts(record.Span(item.Key)) })
+	status, statuses := s.storeClientRecords(records...), make([]wire.Status, len(entries))
+	for index, entry := range entries {
+		if statuses[index] = status; !view.Accepts(record.Span(entry.Key)) {
+			statuses[index] = wire.StatusViewMismatch
+		}
+	}
+	return statuses
+}
+
+// confirmCopies returns wire.StatusOK for each of entries that it has read intact from a working disk.
+func (s *Service) confirmCopies(entries wire.EntryList) []wire.Status {
+	statuses, keys := slices.Repeat([]wire.Status{wire.StatusNotHeld}, len(entries)), make([]record.Key, len(entries))
+	for index, entry := range entries {
+		keys[index] = entry.Key
+	}
+	if s.Store.CheckDeviceReads() != nil || !slices.ContainsFunc(keys, s.Store.Has) {
+		return statuses
+	}
+	deadline := s.Runtime.Now().Add(confirmationReadTimeout)
+	s.wholeReads.Acquire()
+	defer s.wholeReads.Release()
+	if s.Runtime.Now() >= deadline {
+		return statuses
+	}
+	diskCheck := s.Store.BeginDiskCheck()
+	s.CancelAudits(keys...)
+	s.Store.ReadChunks(keys, func(indexes []int, _ [][]byte) bool {
+		for _, index := range indexes {
+			statuses[index] = wire.StatusOK
+		}
+		return s.Runtime.Now() < deadline
+	})
+	if diskCheck.Finish() != nil {
+		return slices.Repeat([]wire.Status{wire.StatusDiskFailed}, len(entries))
+	}
+	return statuses
+}
+
+// storeClientRecords applies the exclusion rule to the ascending records, and stores them.
+func (s *Service) storeClientRecords(records ...record.Record) wire.Status {
+	keys := make([]record.Key, len(records))
+	for index, item := range records {
+		keys[index] = item.Key
+	}
+	s.CancelAudits(keys...)
+	return s.storeRecords(quota.PriorityClient, records)
+}
+
+// decideReceipt returns wire.StatusOK if the node, which has a durable copy of key, may give a receipt in the group with groupID.
+// A member that changed its view before this check has the record in any key list that it gives to a new member.
+func (s *Service) decideReceipt(key record.Key, groupID placement.GroupID) wire.Status {
+	standing := s.Membership.GetStanding()
+	switch _, isSameGroup := standing.MatchGroup(record.Span(key), groupID); {
+	case !isSameGroup:
+		return wire.StatusViewMismatch
+	case !standing.MayGiveReceipt(s.Runtime.Now(), record.Span(key)):
+		s.endSuspension(record.Span(key), "a write needs a receipt")
+		return wire.StatusNotVoting
+	}
+	return wire.StatusOK
+}
