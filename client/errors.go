@@ -25,6 +25,10 @@ var (
 	ErrRefused = api.ErrRefused
 	// ErrBusy reports that the gateway is at its limit of concurrent requests.
 	ErrBusy = errors.New("gateway is busy")
+	// ErrQuotaExceeded reports an upload past a quota. StatusError.RetryAfter is the time until it may succeed.
+	ErrQuotaExceeded = errors.New("quota exceeded")
+	// ErrWithheld reports a record on the gateway's denylist.
+	ErrWithheld = errors.New("record is withheld by this gateway")
 	// ErrTooLarge reports a record or request above the size limit.
 	ErrTooLarge = errors.New("size limit exceeded")
 	// ErrUnauthorized reports a missing or wrong token, or a gateway that does not accept this client.
@@ -34,15 +38,17 @@ var (
 )
 
 var causeByCode = map[schema.Code]error{
-	schema.CodeNotFound:     ErrNotFound,
-	schema.CodeUnavailable:  ErrUnavailable,
-	schema.CodeGroupFull:    ErrGroupFull,
-	schema.CodeRefused:      ErrRefused,
-	schema.CodeBusy:         ErrBusy,
-	schema.CodeTooLarge:     ErrTooLarge,
-	schema.CodeUnauthorized: ErrUnauthorized,
-	schema.CodeForbidden:    ErrUnauthorized,
-	schema.CodeHashMismatch: ErrHashMismatch,
+	schema.CodeNotFound:      ErrNotFound,
+	schema.CodeUnavailable:   ErrUnavailable,
+	schema.CodeGroupFull:     ErrGroupFull,
+	schema.CodeRefused:       ErrRefused,
+	schema.CodeBusy:          ErrBusy,
+	schema.CodeQuotaExceeded: ErrQuotaExceeded,
+	schema.CodeWithheld:      ErrWithheld,
+	schema.CodeTooLarge:      ErrTooLarge,
+	schema.CodeUnauthorized:  ErrUnauthorized,
+	schema.CodeForbidden:     ErrUnauthorized,
+	schema.CodeHashMismatch:  ErrHashMismatch,
 }
 
 const maxErrorBytes = 16 << 10

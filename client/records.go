@@ -2,16 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
-
-	"github.com/fenwick-commons/fenwick/internal/core/api"
-	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
 // Put stores data as one record, and returns once WriteQuorum members have it on disk. Repeating it is harmless.
@@ -53,24 +48,4 @@ func (c *Client) Get(ctx context.Context, key Key) ([]byte, error) {
 		return nil, err
 	}
 	return data, nil
-}
-
-// CheckCopies has the gateway challenge the close group of each key, and returns one result per key, in order.
-func (c *Client) CheckCopies(ctx context.Context, keys []Key) ([]CopyCheck, error) {
-	results := make([]CopyCheck, 0, len(keys))
-	for batch := range slices.Chunk(keys, api.MaxCheckCount) {
-		body, err := json.Marshal(schema.CheckRequest{Keys: batch})
-		if err != nil {
-			return nil, err
-		}
-		response, err := sendForJSON[schema.CheckResponse](ctx, c, http.MethodPost, "/v1/check", body)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.EqualFunc(response.Results, batch, func(result CopyCheck, key Key) bool { return result.Key == key }) {
-			return nil, fmt.Errorf("the gateway's %d check results do not match the %d requested keys", len(response.Results), len(batch))
-		}
-		results = append(results, response.Results...)
-	}
-	return results, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/receipt"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
@@ -45,6 +46,8 @@ type Node interface {
 	ReadRecord(key record.Key, admit AdmitFunc) ([]byte, error)
 	// CheckCopies challenges the close group of each key and returns one result per key, in order.
 	CheckCopies(keys []record.Key) []CopyCheck
+	// CollectReceipts asks the holders of up to receipt.MaxKeyCount keys to sign, and returns one record per key, in order.
+	CollectReceipts(keys []record.Key) receipt.Document
 	GetStatus() Status
 	// IterateMembers yields a snapshot of the member table in ascending order of position, departed members included.
 	IterateMembers() iter.Seq[Member]
@@ -80,6 +83,8 @@ type CopyCheck struct {
 	UnfinishedCount int `json:"unfinished_count,omitempty"`
 	// NotFound is the authoritative answer that the record is not stored.
 	NotFound bool `json:"not_found,omitempty"`
+	// Withheld reports that the record is on the gateway's denylist, and was not checked.
+	Withheld bool `json:"withheld,omitempty"`
 	// Error is set if the record could not be read, which the proofs are verified against.
 	Error string `json:"error,omitempty"`
 }

@@ -23,6 +23,8 @@ const (
 	CodeTooLarge             Code = "too_large"
 	CodeUnsupportedMediaType Code = "unsupported_media_type"
 	CodeBusy                 Code = "busy"
+	CodeQuotaExceeded        Code = "quota_exceeded"
+	CodeWithheld             Code = "withheld"
 	CodeInternal             Code = "internal"
 	CodeUnavailable          Code = "unavailable"
 	CodeGroupFull            Code = "group_full"
@@ -39,7 +41,7 @@ type MemberList struct {
 	Members []api.Member `json:"members"`
 }
 
-// CheckRequest is the body of POST /v1/check.
+// CheckRequest is the body of POST /v1/check and POST /v1/receipts.
 type CheckRequest struct {
 	Keys []record.Key `json:"keys"`
 }

@@ -80,6 +80,10 @@ func Run(ctx context.Context, options Options) error {
 	if err := startProfiler(config.Debug.PprofListen, logger); err != nil {
 		return err
 	}
+	gatewayConfig, err := loadAccessConfig(ctx, options.DataDirectory, config.Gateway, logger)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", config.Gateway.Listen)
 	if err != nil {
 		return fmt.Errorf("gateway.listen: %w", err)
@@ -116,11 +120,10 @@ func Run(ctx context.Context, options Options) error {
 	if err := errors.Join(pathErr, tokenErr); err != nil { // A node with a full or failed disk must still start.
 		logger.Warn("cannot load the administration token, so the node refuses to leave until it is restarted", "error", err)
 	}
-	server := gateway.New(gateway.Config{
-		Node: running, Network: running, PruneLogDirectory: directory.GetPath(datadir.PruneLogDirectory),
-		AdminToken: adminToken, DataDirectory: absolutePath,
-		Token: config.Gateway.Token, ListenAddress: listener.Addr().String(), Logger: logger,
-	})
+	gatewayConfig.Node, gatewayConfig.Network, gatewayConfig.AdminToken = running, running, adminToken
+	gatewayConfig.DataDirectory, gatewayConfig.PruneLogDirectory = absolutePath, directory.GetPath(datadir.PruneLogDirectory)
+	gatewayConfig.ListenAddress = listener.Addr().String()
+	server := gateway.New(gatewayConfig)
 	logger.Info("node started", "position", credentials.Certificate.Position, "gateway", "http://"+listener.Addr().String(),
 		"addresses", p2p.FormatPeer(transport.Peer{PublicKey: credentials.Certificate.PublicKey, Addresses: link.transport.GetAddresses()}))
 

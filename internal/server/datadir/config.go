@@ -52,6 +52,9 @@ const minUploadLimit Size = 16_000
 type GatewayConfig struct {
 	Listen string `toml:"listen"`
 	Token  string `toml:"token"`
+	// Denylist and AccessLog are paths, which may be relative to the data directory.
+	Denylist  string `toml:"denylist"`
+	AccessLog string `toml:"access_log"`
 }
 
 // DebugConfig is the [debug] table.

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"crypto/subtle"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -9,60 +11,130 @@ import (
 	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
+	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 )
+
+// anonymousPaths are those to which anyone may POST. Their handlers limit an anonymous caller.
+var anonymousPaths = []string{"/v1/check"}
+
+// caller is the sender of a request other than GET or HEAD. The zero value is the operator.
+type caller struct {
+	// token is nil unless the request has a named token.
+	token *tokens.Token
+	// isAnonymous is true if the request may not write.
+	isAnonymous bool
+}
+
+type callerContextKey struct{}
+
+func getCaller(r *http.Request) caller {
+	sender, _ := r.Context().Value(callerContextKey{}).(caller)
+	return sender
+}
 
 // accessPolicy decides which requests a gateway serves.
 type accessPolicy struct {
 	token, adminToken string
-	// isPublic is true if the operator has exposed the gateway: by its listen address, or by a token for use behind a proxy.
-	isPublic    bool
+	tokens            *tokens.Registry
+	// isExposed is true if the configuration exposes the gateway: by its listen address, or by a token for use behind a proxy.
+	isExposed   bool
 	crossOrigin *http.CrossOriginProtection
 }
 
-func newAccessPolicy(listenAddress, token, adminToken string) accessPolicy {
+func newAccessPolicy(config Config) accessPolicy {
 	return accessPolicy{
-		token:       token,
-		adminToken:  adminToken,
-		isPublic:    token != "" || listenAddress != "" && !isLoopback(listenAddress),
+		token:       config.Token,
+		adminToken:  config.AdminToken,
+		tokens:      config.Tokens,
+		isExposed:   config.Token != "" || config.ListenAddress != "" && !isLoopback(config.ListenAddress),
 		crossOrigin: http.NewCrossOriginProtection(),
 	}
 }
 
-func (p *accessPolicy) authorize(r *http.Request) error {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		return p.authorizeWrite(r)
+// authorize returns r with its caller, or an error if the gateway refuses it.
+func (p *accessPolicy) authorize(r *http.Request) (*http.Request, error) {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return r, p.authorizeRead(r)
 	}
-	if p.isPublic {
-		return nil
-	}
-	return checkHost(r)
-}
-
-func (p *accessPolicy) authorizeWrite(r *http.Request) error {
 	if err := p.crossOrigin.Check(r); err != nil {
-		return newError(schema.CodeForbidden, "%s is refused: %v", r.Method, err)
+		return r, newError(schema.CodeForbidden, "%s is refused: %v", r.Method, err)
 	}
-	if hasToken(r, p.adminToken) {
-		return nil
+	sender, err := p.identifyWriter(r)
+	if err != nil && getBearerToken(r) == "" && slices.Contains(anonymousPaths, r.URL.Path) {
+		sender, err = caller{isAnonymous: true}, p.authorizeRead(r)
 	}
-	if p.token != "" {
-		if !hasToken(r, p.token) {
-			return newError(schema.CodeUnauthorized, "missing or wrong token: send \"Authorization: Bearer TOKEN\", or set FENWICK_TOKEN for the CLI")
-		}
-		return nil
+	if sender != (caller{}) {
+		r = r.WithContext(context.WithValue(r.Context(), callerContextKey{}, sender))
 	}
-	if isForwarded(r) {
-		return newError(schema.CodeForbidden, "%s through a proxy needs a token, and this gateway has none configured", r.Method)
-	}
-	if !isLoopback(r.RemoteAddr) {
-		return newError(schema.CodeForbidden, "%s from %s needs a token, and this gateway has none configured", r.Method, r.RemoteAddr)
-	}
-	return checkHost(r)
+	return r, err
 }
 
-// isForwarded reports whether a proxy has marked r, whose address is then the proxy's and not the client's.
+func (p *accessPolicy) authorizeRead(r *http.Request) error {
+	if p.isExposed {
+		return nil
+	}
+	hostErr := checkHost(r)
+	if hostErr != nil {
+		if _, hasNamedTokens, err := p.tokens.FindToken(""); err == nil && hasNamedTokens {
+			return nil
+		}
+	}
+	return hostErr
+}
+
+// identifyWriter returns an error unless the sender of r may write.
+func (p *accessPolicy) identifyWriter(r *http.Request) (caller, error) {
+	if hasToken(r, p.adminToken) || hasToken(r, p.token) {
+		return caller{}, nil
+	}
+	token, hasNamedTokens, err := p.tokens.FindToken(getBearerToken(r))
+	switch {
+	case err != nil:
+		return caller{}, fmt.Errorf("read the gateway's tokens: %w", err)
+	case token != nil:
+		return caller{token: token}, nil
+	case hasNamedTokens || p.token != "":
+		return caller{}, newError(schema.CodeUnauthorized,
+			"missing, wrong or revoked token: send \"Authorization: Bearer TOKEN\", or set FENWICK_TOKEN for the CLI")
+	case isForwarded(r):
+		return caller{}, newError(schema.CodeForbidden,
+			"%s through a proxy or over HTTP/1.0 needs a token, and this gateway has none: see \"fenwick token create\"", r.Method)
+	case !isLoopback(r.RemoteAddr):
+		return caller{}, newError(schema.CodeForbidden, "%s from %s needs a token, and this gateway has none configured", r.Method, r.RemoteAddr)
+	}
+	return caller{}, checkHost(r)
+}
+
+var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
+
+// isForwarded reports whether r may be from a proxy, whose address is not the client's.
+// By default nginx adds no header, but before version 1.29.7 it uses HTTP/1.0, which hardly any client does.
 func isForwarded(r *http.Request) bool {
-	return slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}, func(name string) bool { return r.Header[name] != nil })
+	return !r.ProtoAtLeast(1, 1) || slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header[name] != nil })
+}
+
+// getClientAddress returns the address of the connection or, on loopback, the last one in X-Forwarded-For.
+// That is the only one that the operator's proxy has written.
+func getClientAddress(r *http.Request) netip.Addr {
+	address, _ := netip.ParseAddr(stripPort(r.RemoteAddr)) // The listener is TCP.
+	if address.IsLoopback() {
+		chain := strings.Join(r.Header["X-Forwarded-For"], ",")
+		if forwarded, err := netip.ParseAddr(strings.TrimSpace(chain[strings.LastIndex(chain, ",")+1:])); err == nil {
+			address = forwarded
+		}
+	}
+	return address.Unmap().WithZone("")
+}
+
+// requireOperator refuses a named token, which only deposits.
+func requireOperator(serve handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if getCaller(r) != (caller{}) {
+			discardBody(w, r)
+			return newError(schema.CodeForbidden, "a named token only deposits; this request needs gateway.token or the file admin.token")
+		}
+		return serve(w, r)
+	}
 }
 
 // requireAdmin restricts serve to requests with the administration token.
@@ -75,10 +147,18 @@ func (p *accessPolicy) requireAdmin(serve handler) handler {
 	}
 }
 
+// getBearerToken returns the token of r, or "".
+func getBearerToken(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}
+
 // hasToken reports whether r has the bearer token expected. No request has an empty one.
 func hasToken(r *http.Request, expected string) bool {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return expected != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
+	return expected != "" && subtle.ConstantTimeCompare([]byte(getBearerToken(r)), []byte(expected)) == 1
 }
 
 // checkHost refuses DNS rebinding, in which a browser sends the attacker's domain name as the Host.

@@ -3,7 +3,8 @@
 // Invariants:
 //   - The node receives a record only after its whole body has arrived and has been hashed.
 //   - Stored bytes are never served with a media type that a browser executes.
-//   - Every request other than GET and HEAD passes the checks of accessPolicy.authorizeWrite.
+//   - Every request other than GET and HEAD passes the checks of accessPolicy.identifyWriter.
+//   - The node receives a record only through admitUpload, and is asked for one only through withholdingNode.
 package gateway
 
 import (
@@ -19,6 +20,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/server/denylist"
+	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 )
 
 const (
@@ -43,9 +46,15 @@ type Config struct {
 	Network api.Network
 	// PruneLogDirectory is the node's prune-log directory, which the gateway only reads.
 	PruneLogDirectory string
-	// Token, if set, is required for every write and check, on loopback too.
-	// If it is empty, only loopback clients can make such requests.
-	Token string
+	// Once Token is set or Tokens has had one, every write needs a token, on loopback too.
+	// Until then, only loopback clients can write. Tokens may be nil.
+	Token  string
+	Tokens *tokens.Registry
+	// Denylist may be nil.
+	Denylist *denylist.File
+	// AccessLogPath, unless empty, receives the uploads with one of Tokens, or every upload if LogsAllUploads is set.
+	AccessLogPath  string
+	LogsAllUploads bool
 	// AdminToken is required for a leave, and is also accepted in place of Token. If it is empty, every leave is refused.
 	AdminToken string
 	// DataDirectory is the absolute path at which the node's owner finds AdminToken.
@@ -58,25 +67,29 @@ type Config struct {
 
 // Gateway is the HTTP interface of one node.
 type Gateway struct {
-	node              api.Node
-	network           api.Network
-	surveys           surveyCache
-	relayBudget       *semaphore.Weighted
-	dataDirectory     string
-	pruneLogDirectory string
-	logger            *slog.Logger
-	access            accessPolicy
-	uploadBudget      *semaphore.Weighted
-	readBudget        *readBudget
-	documentBudget    *readBudget
-	checkBudget       *semaphore.Weighted
-	revocationMutex   sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
-	stallTimeout      time.Duration
-	headRetryTimeout  time.Duration
-	metrics           *metrics
-	dashboard         *dashboard
-	routes            *http.ServeMux
-	server            *http.Server
+	node                 withholdingNode
+	network              api.Network
+	surveys              surveyCache
+	relayBudget          *semaphore.Weighted
+	dataDirectory        string
+	pruneLogDirectory    string
+	logger               *slog.Logger
+	access               accessPolicy
+	uploadBudget         *semaphore.Weighted
+	readBudget           *readBudget
+	documentBudget       *readBudget
+	checkBudget          *semaphore.Weighted
+	anonymousCheckBudget *semaphore.Weighted
+	checkLimiter         *checkLimiter
+	receiptBudget        *semaphore.Weighted
+	accessLog            accessLog
+	revocationMutex      sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
+	stallTimeout         time.Duration
+	headRetryTimeout     time.Duration
+	metrics              *metrics
+	dashboard            *dashboard
+	routes               *http.ServeMux
+	server               *http.Server
 }
 
 // handler serves a request. It returns an error only if it has not started the response.
@@ -89,22 +102,26 @@ func New(config Config) *Gateway {
 	}
 	documentBudget := newReadBudget()
 	g := &Gateway{
-		node:              config.Node,
-		network:           config.Network,
-		relayBudget:       semaphore.NewWeighted(maxConcurrentRelays),
-		dataDirectory:     config.DataDirectory,
-		pruneLogDirectory: config.PruneLogDirectory,
-		logger:            config.Logger,
-		access:            newAccessPolicy(config.ListenAddress, config.Token, config.AdminToken),
-		uploadBudget:      semaphore.NewWeighted(budgetBytes),
-		readBudget:        newReadBudget(),
-		documentBudget:    documentBudget,
-		checkBudget:       semaphore.NewWeighted(maxConcurrentChecks),
-		stallTimeout:      defaultStallTimeout,
-		headRetryTimeout:  defaultHeadRetryTimeout,
-		metrics:           newMetrics(config.Node),
-		dashboard:         &dashboard{node: config.Node, budget: documentBudget, pruneLogDirectory: config.PruneLogDirectory},
-		routes:            http.NewServeMux(),
+		node:                 withholdingNode{config.Node, config.Denylist},
+		network:              config.Network,
+		relayBudget:          semaphore.NewWeighted(maxConcurrentRelays),
+		dataDirectory:        config.DataDirectory,
+		pruneLogDirectory:    config.PruneLogDirectory,
+		logger:               config.Logger,
+		access:               newAccessPolicy(config),
+		accessLog:            accessLog{config.AccessLogPath, config.LogsAllUploads},
+		uploadBudget:         semaphore.NewWeighted(budgetBytes),
+		readBudget:           newReadBudget(),
+		documentBudget:       documentBudget,
+		checkBudget:          semaphore.NewWeighted(maxConcurrentChecks),
+		anonymousCheckBudget: semaphore.NewWeighted(maxConcurrentAnonymousChecks),
+		checkLimiter:         newCheckLimiter(),
+		receiptBudget:        semaphore.NewWeighted(maxReceiptKeyCount),
+		stallTimeout:         defaultStallTimeout,
+		headRetryTimeout:     defaultHeadRetryTimeout,
+		metrics:              newMetrics(config.Node),
+		dashboard:            &dashboard{node: config.Node, budget: documentBudget, pruneLogDirectory: config.PruneLogDirectory},
+		routes:               http.NewServeMux(),
 	}
 	for pattern, serve := range g.listRoutes() {
 		g.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { g.writeError(w, r, serve(w, r)) })
@@ -127,16 +144,17 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"PUT /v1/records/{key}":    g.writeRecord,
 		"GET /v1/records/{key}":    g.readRecord,
 		"POST /v1/check":           g.checkCopies,
+		"POST /v1/receipts":        g.serveReceipts,
 		"GET /v1/status":           g.serveStatus,
 		"GET /v1/members":          g.documentBudget.limitStream(g.serveMembers),
 		"GET /v1/local/keys":       g.documentBudget.limitStream(g.serveLocalKeys),
 		"GET /v1/local/directory":  g.serveDataDirectory,
 		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
-		"POST /v1/members/sync":    g.syncMembers,
-		"POST /v1/revocations":     g.applyRevocations,
+		"POST /v1/members/sync":    requireOperator(g.syncMembers),
+		"POST /v1/revocations":     requireOperator(g.applyRevocations),
 		"POST /v1/invitations":     g.access.requireAdmin(g.createInvitation),
 		"GET /v1/statements":       g.serveStatements,
-		"POST /v1/statements":      g.publishStatement,
+		"POST /v1/statements":      requireOperator(g.publishStatement),
 		"GET /v1/prune-log":        g.listPruneLog,
 		"GET /v1/prune-log/{name}": g.documentBudget.limitStream(g.servePruneLogFile),
 		"GET /ipfs/{path...}":      g.serveTree,
@@ -150,8 +168,8 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /healthz":             serveLiveness,
 		"GET /readyz":              g.serveReadiness,
 
-		"POST /v1/members/probe":                      g.probeMembers,
-		"PUT /v1/members/snapshot":                    g.applySnapshot,
+		"POST /v1/members/probe":                      requireOperator(g.probeMembers),
+		"PUT /v1/members/snapshot":                    requireOperator(g.applySnapshot),
 		"GET /v1/network":                             g.serveNetworkStatus,
 		"GET /v1/members/{position}/prune-log":        g.listMemberLog,
 		"GET /v1/members/{position}/prune-log/{name}": g.documentBudget.limitStream(g.serveMemberLogFile),
@@ -190,7 +208,8 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	w.Header()["X-Content-Type-Options"] = noSniff
-	if err := g.access.authorize(r); err != nil {
+	r, err := g.access.authorize(r)
+	if err != nil {
 		discardBody(w, r)
 		g.writeError(w, r, err)
 	} else if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, recordPathPrefix) {

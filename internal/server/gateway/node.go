@@ -49,7 +49,7 @@ func (g *Gateway) serveLocalKeys(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (g *Gateway) serveDataDirectory(w http.ResponseWriter, r *http.Request) error {
-	if !isLoopback(r.RemoteAddr) || !isLoopback(r.Host) || isForwarded(r) || !r.ProtoAtLeast(1, 1) { // nginx defaults to HTTP/1.0.
+	if !isLoopback(r.RemoteAddr) || !isLoopback(r.Host) || isForwarded(r) {
 		return newError(schema.CodeForbidden, "the data directory is shown only to clients on loopback")
 	}
 	return writeJSON(w, http.StatusOK, schema.DataDirectory{Path: g.dataDirectory})

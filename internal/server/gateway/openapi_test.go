@@ -40,6 +40,7 @@ func TestOpenAPIMatchesGateway(t *testing.T) {
 	}{
 		{"POST", "/v1/records", "data", 201},
 		{"POST", "/v1/check", `{"keys":["` + key + `","` + strings.Repeat("0", 64) + `"]}`, 200},
+		{"POST", "/v1/receipts", `{"keys":["` + key + `","` + strings.Repeat("0", 64) + `"]}`, 200},
 		{"GET", "/v1/status", "", 200},
 		{"GET", "/v1/members", "", 200},
 		{"GET", "/v1/local/directory", "", 200},

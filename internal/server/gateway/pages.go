@@ -49,6 +49,7 @@ type errorPage struct{ Title, Advice, Message string }
 var adviceByCode = map[schema.Code]string{
 	schema.CodeNotFound:    "The archive has nothing at this address.",
 	schema.CodeUnavailable: "Too few of the nodes that keep this are responding. That does not mean that it is lost. Try again later.",
+	schema.CodeWithheld:    "The operator of this gateway withholds this. It has not been deleted from the archive.",
 	schema.CodeBusy:        "This gateway is busy. Try again in a moment.",
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"net/http"
@@ -9,16 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
-const (
-	recordPathPrefix = "/v1/records/"
-	// maxCheckBytes is about twice the size of a request with api.MaxCheckCount keys.
-	maxCheckBytes = 128 * api.MaxCheckCount
-)
+const recordPathPrefix = "/v1/records/"
 
 func parseKey(r *http.Request) (record.Key, error) {
 	key, err := record.ParseKey(strings.TrimPrefix(r.URL.Path, recordPathPrefix))
@@ -55,7 +51,8 @@ func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error
 	} else {
 		err = checkPlainBody(r.Header)
 	}
-	if err != nil {
+	needsReceipt, flagErr := parseFlag(r, "receipt")
+	if err = cmp.Or(err, flagErr); err != nil {
 		discardBody(w, r)
 		return err
 	}
@@ -64,14 +61,18 @@ func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error
 		if hasKey && item.Key != expectedKey {
 			return newError(schema.CodeHashMismatch, "body of %d bytes has SHA-256 %s, expected %s", len(body), item.Key, expectedKey)
 		}
-		result, err := g.node.WriteRecord(item)
+		result, err := g.saveRecord(r, item)
+		response := schema.WriteResponse{WriteResult: result}
+		if err == nil && needsReceipt {
+			response.Receipt, err = g.collectUploadReceipt(item.Key)
+		}
 		if err != nil {
 			return err
 		}
 		if !hasKey {
 			w.Header().Set("Location", "records/"+item.Key.String()) // It is relative, to keep a proxy's path prefix.
 		}
-		return writeJSON(w, http.StatusCreated, result)
+		return writeJSON(w, http.StatusCreated, response)
 	})
 }
 
@@ -120,25 +121,4 @@ func formatETag(key record.Key) string {
 func formatDigest(key record.Key) string {
 	text := append(make([]byte, 0, 2*record.KeySize), "sha-256=:"...)
 	return string(append(base64.StdEncoding.AppendEncode(text, key[:]), ':'))
-}
-
-func (g *Gateway) checkCopies(w http.ResponseWriter, r *http.Request) error {
-	return g.consumeBody(w, r, maxCheckBytes, func(body []byte) error {
-		var request schema.CheckRequest
-		if err := decodeJSON(body, &request); err != nil {
-			return err
-		}
-		if len(request.Keys) == 0 || len(request.Keys) > api.MaxCheckCount {
-			return newError(schema.CodeBadRequest, "\"keys\" has %d elements, expected 1 to %d", len(request.Keys), api.MaxCheckCount)
-		}
-		if !g.checkBudget.TryAcquire(1) {
-			return newError(schema.CodeBusy, "%d checks are in progress, which is the limit", maxConcurrentChecks)
-		}
-		defer g.checkBudget.Release(1)
-		results := g.node.CheckCopies(request.Keys)
-		for index := range results {
-			results[index].Provers = replaceNil(results[index].Provers)
-		}
-		return g.documentBudget.writeDocument(w, schema.CheckResponse{Results: results})
-	})
 }

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
@@ -37,18 +40,37 @@ var statusByCode = map[schema.Code]int{
 	schema.CodeTooLarge:             http.StatusRequestEntityTooLarge,
 	schema.CodeUnsupportedMediaType: http.StatusUnsupportedMediaType,
 	schema.CodeBusy:                 http.StatusTooManyRequests,
+	schema.CodeQuotaExceeded:        http.StatusTooManyRequests,
+	schema.CodeWithheld:             http.StatusUnavailableForLegalReasons,
 	schema.CodeInternal:             http.StatusInternalServerError,
 	schema.CodeUnavailable:          http.StatusServiceUnavailable,
 	schema.CodeGroupFull:            http.StatusInsufficientStorage,
 }
 
 // requestError is an error that the gateway itself has classified.
-type requestError schema.Error
+type requestError struct {
+	Code    schema.Code
+	Message string
+	// retryDelay, if above one second, is the Retry-After of a temporary refusal.
+	retryDelay time.Duration
+}
 
 func (e *requestError) Error() string { return e.Message }
 
 func newError(code schema.Code, format string, arguments ...any) error {
-	return &requestError{Code: code, Message: fmt.Sprintf(format, arguments...)}
+	return newDelayedError(code, 0, format, arguments...)
+}
+
+func newDelayedError(code schema.Code, retryDelay time.Duration, format string, arguments ...any) error {
+	return &requestError{Code: code, Message: fmt.Sprintf(format, arguments...), retryDelay: retryDelay}
+}
+
+// getRetrySeconds returns the Retry-After of the temporary refusal err.
+func getRetrySeconds(err error) int {
+	if classified, ok := errors.AsType[*requestError](err); ok {
+		return max(1, int(math.Ceil(classified.retryDelay.Seconds())))
+	}
+	return 1
 }
 
 func classifyError(err error) schema.Code {
@@ -80,8 +102,8 @@ func (g *Gateway) writeError(w http.ResponseWriter, r *http.Request, err error) 
 	code := classifyError(err)
 	g.metrics.errors.WithLabelValues(string(code)).Inc()
 	switch code {
-	case schema.CodeBusy, schema.CodeUnavailable:
-		w.Header().Set("Retry-After", "1")
+	case schema.CodeBusy, schema.CodeUnavailable, schema.CodeQuotaExceeded:
+		w.Header().Set("Retry-After", strconv.Itoa(getRetrySeconds(err)))
 	case schema.CodeUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case schema.CodeInternal:

@@ -33,6 +33,9 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 	if err != nil {
 		return err
 	}
+	if err := g.node.checkPath(root, names); err != nil {
+		return err
+	}
 	w.Header().Set("Vary", "Accept")
 	isRaw, err := isRawBlockRequested(r)
 	if err != nil {

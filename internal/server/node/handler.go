@@ -97,6 +97,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		})
 	case wire.MethodChallenge:
 		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.prune.HandleChallenge(sender, header) })
+	case wire.MethodAttest:
+		return wire.Handle(request, n.signer.HandleAttest)
 	case wire.MethodHintRepair:
 		return wire.Handle(request, n.replication.HandleHintRepair)
 	}

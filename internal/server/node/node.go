@@ -19,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/attest"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
@@ -89,6 +90,7 @@ type Node struct {
 	notary      *notary.Service
 	logKeeper   *logkeeper.Service
 	registrar   *registrar.Service
+	signer      *attest.Signer
 	departed    sched.Signal
 	neighbors   atomic.Pointer[neighborSet]
 	// getReachabilityAlarm and getHandshakeCount may be nil.
@@ -167,6 +169,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs, notaryCache)
 	n.registrar = n.newRegistrar(fs)
+	n.signer = n.newReceiptSigner(guard)
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
 	n.replication.Start()

@@ -4,13 +4,16 @@ info:
   version: "1"
   description: >-
     The HTTP interface of a Fenwick node. Every GET also answers HEAD. If the gateway has a token, every other method
-    needs it; if it has none, only loopback clients may use those methods.
+    needs one, except for a small check; if it has none, only loopback clients may use those methods. A named token
+    may upload, check and get receipts.
 paths:
   /v1/records:
     post:
       operationId: createRecord
       summary: Save the body as a record, on 5 of its 7 holders before the response
       security: &writeSecurity [{token: []}, {}]
+      parameters: &uploadParameters
+        - {name: receipt, in: query, description: Adds the holders' signed receipt to the response., schema: {type: boolean}}
       requestBody: {$ref: "#/components/requestBodies/Record"}
       responses:
         "201": {$ref: "#/components/responses/Saved"}
@@ -22,6 +25,7 @@ paths:
       operationId: putRecord
       summary: Save the body as a record if its SHA-256 is the key
       security: *writeSecurity
+      parameters: *uploadParameters
       requestBody: {$ref: "#/components/requestBodies/Record"}
       responses:
         "201": {$ref: "#/components/responses/Saved"}
@@ -51,6 +55,7 @@ paths:
     post:
       operationId: checkCopies
       summary: Challenge the close group of each key
+      description: Without a required token, a request has at most 32 keys, and a client 8 keys per second after its first 128.
       security: *writeSecurity
       requestBody:
         required: true
@@ -81,7 +86,23 @@ paths:
                         saved: {type: boolean, description: The record is as safe as after a 201.}
                         unfinished_count: {type: integer, description: Holders without a proof that were busy or answered too late.}
                         not_found: {type: boolean, description: The record is not stored.}
+                        withheld: {type: boolean, description: The record is on the gateway's denylist.}
                         error: {type: string, description: The record could not be read.}
+        default: *error
+  /v1/receipts:
+    post:
+      operationId: collectReceipts
+      summary: Have the holders of saved records sign each one's key and size, and the time
+      security: *writeSecurity
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [keys], properties: {keys: {type: array, minItems: 1, maxItems: 256, items: *hex}}}
+      responses:
+        "200":
+          description: One record per key, in order. Saved as a file, it is the input of "fenwick receipt verify".
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: *error
   /v1/status:
     get:
@@ -390,6 +411,7 @@ components:
               key: *hex
               size: *count
               replicas: {type: array, items: *hex}
+              receipt: {$ref: "#/components/schemas/Receipt"}
     Content:
       description: Immutable stored bytes.
       headers:
@@ -402,7 +424,8 @@ components:
     Error:
       description: >-
         400 bad_request or hash_mismatch; 401 unauthorized; 403 forbidden; 404 not_found; 408 upload_timeout;
-        409 refused; 413 too_large; 415 unsupported_media_type; 429 busy; 500 internal; 503 unavailable; 507 group_full.
+        409 refused; 413 too_large; 415 unsupported_media_type; 429 busy or quota_exceeded; 451 withheld; 500 internal;
+        503 unavailable; 507 group_full.
       headers:
         Retry-After: {description: "Seconds to wait, with 429 and 503.", schema: {type: integer}}
       content:
@@ -411,12 +434,39 @@ components:
             type: object
             required: [code, error]
             properties:
-              code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, precondition_failed, range_not_satisfiable, too_large, unsupported_media_type, busy, internal, unavailable, group_full]}
+              code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, precondition_failed, range_not_satisfiable, too_large, unsupported_media_type, busy, quota_exceeded, withheld, internal, unavailable, group_full]}
               error: {type: string}
   schemas:
     Hex256: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A key or a position.}
     State: {type: string, enum: [joining, active, leaving, departed, revoked]}
     Range: {type: object, required: [first, last], properties: {first: *hex, last: *hex}}
+    Receipt:
+      type: object
+      required: [fenwick_receipt, network, records, certificates]
+      properties:
+        fenwick_receipt: {type: integer, description: The format version., enum: [1]}
+        network: *hex
+        records:
+          type: array
+          items:
+            type: object
+            required: [key, size]
+            properties:
+              key: *hex
+              size: *count
+              signatures:
+                type: array
+                minItems: 5
+                maxItems: 7
+                items:
+                  type: object
+                  required: [signer, signed_at, signature]
+                  properties:
+                    signer: *hex
+                    signed_at: {type: integer, description: Seconds since the Unix epoch.}
+                    signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+              error: {type: string, description: Why the record has no signatures.}
+        certificates: {type: array, items: {type: object, required: [public_key, position, signature]}}
     Member:
       type: object
       required: [position, state]

@@ -1,0 +1,32 @@
+package wire
+
+import (
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// MethodAttest has the request Attest and the reply AttestReply.
+const MethodAttest Method = 196
+
+// Attest asks a member of Group to sign a depositor's receipt for each of the ascending Keys that it stores.
+type Attest struct {
+	_     struct{} `cbor:",toarray"`
+	Group placement.GroupID
+	Keys  []record.Key
+}
+
+// AttestReply omits the records that the member lacks, or had no time to read.
+type AttestReply struct {
+	_            struct{} `cbor:",toarray"`
+	SignedAt     int64
+	Attestations []Attestation
+}
+
+// Attestation is the signature of receipt.BuildMessage for one record.
+type Attestation struct {
+	_         struct{} `cbor:",toarray"`
+	Key       record.Key
+	Size      uint32
+	Signature identity.Signature
+}

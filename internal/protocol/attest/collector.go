@@ -1,0 +1,222 @@
+package attest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/receipt"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+)
+
+const (
+	// Rounds begin until roundStartTimeout after the start of a collection, and each lasts at most roundTimeout.
+	roundStartTimeout = 20 * time.Second
+	roundTimeout      = 8 * time.Second
+	// minSpareTimeout is the least wait for the signatures beyond the quorum, which keep a receipt valid if a key is stolen.
+	minSpareTimeout     = 50 * time.Millisecond
+	maxConcurrentRounds = 64
+	// A collection ends after maxIdlePassCount consecutive passes without a new signature, which take about 3 s.
+	maxIdlePassCount = 6
+	firstRetryDelay  = 100 * time.Millisecond
+)
+
+// Collector is the entry node's side.
+type Collector struct {
+	Runtime    sched.Runtime
+	Authority  identity.PublicKey
+	Client     *rpc.Client
+	Membership *membership.Service
+}
+
+// pendingRecord is the state of one key. One round at a time modifies it.
+type pendingRecord struct {
+	key           record.Key
+	group         placement.Group
+	requiredCount int
+	// attestations is parallel to group.
+	attestations []attestation
+}
+
+// attestation is the verified signature of member, or the reason for the lack of one if member is nil.
+type attestation struct {
+	member    *identity.Member
+	size      uint32
+	signature receipt.Signature
+	reason    string
+}
+
+// listSigned returns the attestations that have the most frequent size, so that a member that lies about it is left out.
+func (p *pendingRecord) listSigned() (signed []attestation) {
+	for _, candidate := range p.attestations {
+		agreeing := slices.DeleteFunc(slices.Clone(p.attestations), func(other attestation) bool {
+			return other.member == nil || other.size != candidate.size
+		})
+		if len(agreeing) > len(signed) {
+			signed = agreeing
+		}
+		if 2*len(signed) > len(p.attestations) {
+			break
+		}
+	}
+	return signed
+}
+
+func (p *pendingRecord) isComplete() bool { return len(p.listSigned()) >= p.requiredCount }
+
+func (p *pendingRecord) describeFailure() string {
+	var reasons []string
+	for index, current := range p.attestations {
+		if current.member == nil {
+			reasons = append(reasons, fmt.Sprintf("%.8s: %s", p.group[index], current.reason))
+		}
+	}
+	return fmt.Sprintf("%d of %d required signatures (%s)", len(p.listSigned()), p.requiredCount, strings.Join(reasons, "; "))
+}
+
+// CollectReceipts implements api.Node.
+func (c *Collector) CollectReceipts(keys []record.Key) receipt.Document {
+	deadline := c.Runtime.Now().Add(roundStartTimeout)
+	var records []*pendingRecord
+	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), record.Key.Compare)) {
+		records = append(records, &pendingRecord{key: key, requiredCount: quorum.Write})
+	}
+	delays := sched.Backoff{First: firstRetryDelay, Max: roundTimeout}
+	for pending, idlePassCount := slices.Clone(records), 0; ; idlePassCount++ {
+		previousCount := countSignatures(pending)
+		c.runPass(pending, deadline)
+		if countSignatures(pending) > previousCount {
+			idlePassCount = 0
+			delays.Reset()
+		}
+		pending = slices.DeleteFunc(pending, (*pendingRecord).isComplete)
+		if len(pending) == 0 || idlePassCount+1 >= maxIdlePassCount || c.Runtime.Now() >= deadline {
+			return c.buildDocument(keys, records)
+		}
+		sched.Sleep(c.Runtime, delays.NextDelay())
+	}
+}
+
+func countSignatures(records []*pendingRecord) (count int) {
+	for _, current := range records {
+		count += len(current.listSigned())
+	}
+	return count
+}
+
+// runPass runs a round for each cell of the current view that has some of the ascending records pending.
+func (c *Collector) runPass(pending []*pendingRecord, deadline sched.Instant) {
+	view, tasks := c.Membership.GetStanding().View, sched.NewTaskGroup(c.Runtime, maxConcurrentRounds)
+	for len(pending) > 0 {
+		cell, count := view.Ring.FindCell(record.Range{First: pending[0].key, Last: record.FullRange.Last}), 0
+		for ; count < len(pending) && cell.Range.Contains(pending[count].key); count++ {
+			current := pending[count]
+			current.requiredCount = view.Revocations.FindHolders(current.key).GetWriteQuorum()
+			if !slices.Equal(current.group, cell.Group) {
+				current.group = cell.Group
+				current.attestations = slices.Repeat([]attestation{{reason: wire.StatusNoReply.String()}}, len(cell.Group))
+			}
+		}
+		batch := pending[:count]
+		pending = pending[count:]
+		tasks.Go(func() {
+			if c.Runtime.Now() < deadline {
+				c.runRound(view, batch)
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+// runRound asks each member of the group of batch for the signatures that it has not given yet.
+func (c *Collector) runRound(view *membership.View, batch []*pendingRecord) {
+	group, startedAt := batch[0].group, c.Runtime.Now()
+	fanout := c.Client.NewFanout(transport.ClassWrite, roundTimeout)
+	for index, position := range group {
+		request := wire.Attest{Group: group.ComputeID()}
+		for _, current := range batch {
+			if current.attestations[index].member == nil {
+				request.Keys = append(request.Keys, current.key)
+			}
+		}
+		if len(request.Keys) > 0 {
+			fanout.Send(view.GetMember(position), wire.Encode(wire.MethodAttest, &request))
+		}
+	}
+	for deadline, isComplete := startedAt.Add(roundTimeout), false; ; {
+		timeout := deadline.Sub(c.Runtime.Now())
+		if isComplete {
+			timeout = fanout.LimitOptionalWait(timeout)
+		}
+		reply, ok := fanout.ReceiveUnlessStalled(timeout)
+		if !ok {
+			return
+		}
+		c.Membership.SyncTableOnMismatch(reply)
+		c.addReply(batch, slices.Index(group, reply.Peer.Position()), reply)
+		if !isComplete && !slices.ContainsFunc(batch, func(current *pendingRecord) bool { return !current.isComplete() }) {
+			now := c.Runtime.Now()
+			deadline, isComplete = min(deadline, now.Add(max(minSpareTimeout, now.Sub(startedAt)))), true
+		}
+	}
+}
+
+// addReply verifies the signatures of the member at memberIndex in the group of batch.
+func (c *Collector) addReply(batch []*pendingRecord, memberIndex int, reply rpc.Reply) {
+	decoded, status := rpc.Decode[wire.AttestReply](reply)
+	attestationByKey := map[record.Key]wire.Attestation{}
+	if decoded != nil {
+		for _, received := range decoded.Attestations {
+			attestationByKey[received.Key] = received
+		}
+	}
+	for _, current := range batch {
+		result := &current.attestations[memberIndex]
+		received, isReceived := attestationByKey[current.key]
+		switch {
+		case result.member != nil:
+		case decoded == nil:
+			result.reason = status.String()
+		case !isReceived:
+			result.reason = "lacks the record, or did not read it in time"
+		case !reply.Peer.Certificate.PublicKey.Verify(
+			receipt.BuildMessage(c.Authority, current.key, received.Size, decoded.SignedAt), received.Signature):
+			result.reason = "sent an invalid signature"
+		default:
+			signature := receipt.Signature{Signer: reply.Peer.Position(), SignedAt: decoded.SignedAt, Signature: received.Signature}
+			*result = attestation{member: reply.Peer, size: received.Size, signature: signature}
+		}
+	}
+}
+
+// buildDocument returns a document with an element for each of keys, from the ascending records.
+func (c *Collector) buildDocument(keys []record.Key, records []*pendingRecord) receipt.Document {
+	document := receipt.Document{Version: receipt.FormatVersion, Network: c.Authority, Certificates: []identity.Certificate{}}
+	hasCertificate := map[placement.Position]bool{}
+	for _, key := range keys {
+		index, _ := slices.BinarySearchFunc(records, key, func(current *pendingRecord, key record.Key) int { return current.key.Compare(key) })
+		if !records[index].isComplete() {
+			document.Records = append(document.Records, receipt.Record{Key: key, Error: records[index].describeFailure()})
+			continue
+		}
+		item := receipt.Record{Key: key}
+		for _, signed := range records[index].listSigned() {
+			item.Size, item.Signatures = signed.size, append(item.Signatures, signed.signature)
+			if !hasCertificate[signed.signature.Signer] {
+				hasCertificate[signed.signature.Signer] = true
+				document.Certificates = append(document.Certificates, signed.member.Certificate.WithoutRings())
+			}
+		}
+		document.Records = append(document.Records, item)
+	}
+	return document
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
+)
+
+type accessEvent string
+
+const (
+	// eventUpload precedes a write, and eventFailed follows it if the write was not acknowledged.
+	eventUpload accessEvent = "upload"
+	eventFailed accessEvent = "failed"
+	// eventRefused is an upload of a record on the denylist.
+	eventRefused accessEvent = "refused"
+)
+
+// accessEntry is one line of the access log.
+type accessEntry struct {
+	Time  time.Time   `json:"time"`
+	Event accessEvent `json:"event"`
+	// Token is the name of a named token.
+	Token string `json:"token,omitempty"`
+	// Address is the client's, as a proxy on loopback reports it, or else that of the connection.
+	Address string      `json:"address"`
+	Key     record.Key  `json:"key"`
+	Size    int         `json:"size"`
+	Code    schema.Code `json:"code,omitempty"`
+}
+
+// accessLog records who has uploaded what, as JSON lines.
+type accessLog struct {
+	// path is empty if nothing is logged.
+	path string
+	// hasAllUploads extends the log to the callers without a named token.
+	hasAllUploads bool
+}
+
+// appendEntry adds the time and the caller of r to entry. It opens the file each time, so a rename rotates the log.
+func (l accessLog) appendEntry(r *http.Request, entry accessEntry) error {
+	token := getCaller(r).token
+	if l.path == "" || token == nil && !l.hasAllUploads {
+		return nil
+	}
+	entry.Time, entry.Address = time.Now().UTC(), getClientAddress(r).String()
+	if token != nil {
+		entry.Token = token.Name
+	}
+	line, err := encodeJSON(entry)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = file.Write(line)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("write the access log: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/fenwick-commons/fenwick/internal/core/receipt"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
+)
+
+// maxReceiptKeyCount bounds the keys of all requests for receipts in progress. Each takes about 8 KiB.
+const maxReceiptKeyCount = 16 * receipt.MaxKeyCount
+
+func (g *Gateway) collectReceipts(keys []record.Key) (receipt.Document, error) {
+	if !g.receiptBudget.TryAcquire(int64(len(keys))) {
+		return receipt.Document{}, newError(schema.CodeBusy, "requests for receipts in progress fill the limit of %d keys", maxReceiptKeyCount)
+	}
+	defer g.receiptBudget.Release(int64(len(keys)))
+	return g.node.CollectReceipts(keys), nil
+}
+
+func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request) error {
+	return g.consumeKeys(w, r, receipt.MaxKeyCount, func(keys []record.Key) error {
+		document, err := g.collectReceipts(keys)
+		if err != nil {
+			return err
+		}
+		return g.documentBudget.writeDocument(w, document)
+	})
+}
+
+// parseFlag returns the boolean query parameter name, which is false if absent.
+func parseFlag(r *http.Request, name string) (bool, error) {
+	if r.URL.RawQuery == "" || !r.URL.Query().Has(name) {
+		return false, nil
+	}
+	text := r.URL.Query().Get(name)
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, newError(schema.CodeBadRequest, "%s is %.100q, expected \"true\" or \"false\"", name, text)
+	}
+	return value, nil
+}
+
+// collectUploadReceipt returns the receipt of the record key, which has just been saved.
+func (g *Gateway) collectUploadReceipt(key record.Key) (*receipt.Document, error) {
+	document, err := g.collectReceipts([]record.Key{key})
+	if err != nil {
+		return nil, err
+	}
+	if failure := document.Records[0].Error; failure != "" {
+		return nil, newError(schema.CodeUnavailable, "record %s is saved, but has no receipt: %s", key, failure)
+	}
+	return &document, nil
+}

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
+	"github.com/fenwick-commons/fenwick/internal/server/tokens"
+)
+
+// totalQuotaRetryDelay is the Retry-After of a quota without a period, which only the operator can raise.
+const totalQuotaRetryDelay = 24 * time.Hour
+
+// saveRecord stores item for the caller of r, under the rules of admitUpload.
+func (g *Gateway) saveRecord(r *http.Request, item record.Record) (api.WriteResult, error) {
+	reportResult, err := g.admitUpload(r, item.Key, len(item.Data))
+	if err != nil {
+		return api.WriteResult{}, err
+	}
+	result, err := g.node.WriteRecord(item)
+	reportResult(err)
+	return result, err
+}
+
+// admitUpload applies the denylist, the token's quota and the access log to one record of the authorized request r.
+// Every route calls it before the node gets a record, and then reportResult once, with the error of the write.
+func (g *Gateway) admitUpload(r *http.Request, key record.Key, size int) (reportResult func(error), err error) {
+	token := getCaller(r).token
+	if err := g.node.checkKey(key); err != nil {
+		g.logUploadFailure(r, eventRefused, key, size, err)
+		return nil, err
+	}
+	refund := func() {}
+	if token != nil {
+		if refund, err = g.access.tokens.ChargeUpload(*token, size, time.Now()); err != nil {
+			return nil, classifyChargeError(err)
+		}
+	}
+	// The line precedes the write, so that no crash leaves a stored record without one.
+	if err := g.accessLog.appendEntry(r, accessEntry{Event: eventUpload, Key: key, Size: size}); err != nil {
+		refund()
+		return nil, err
+	}
+	return func(writeErr error) {
+		if writeErr != nil {
+			refund()
+			g.logUploadFailure(r, eventFailed, key, size, writeErr)
+		}
+	}, nil
+}
+
+func (g *Gateway) logUploadFailure(r *http.Request, event accessEvent, key record.Key, size int, cause error) {
+	if err := g.accessLog.appendEntry(r, accessEntry{Event: event, Key: key, Size: size, Code: classifyError(cause)}); err != nil {
+		g.logger.Error("cannot log a failed upload", "key", key, "error", err)
+	}
+}
+
+func classifyChargeError(err error) error {
+	quotaErr, isQuota := errors.AsType[*tokens.QuotaError](err)
+	if !isQuota {
+		return err
+	}
+	delay := totalQuotaRetryDelay
+	if resetTime, hasPeriod := quotaErr.GetResetTime(); hasPeriod {
+		delay = time.Until(resetTime)
+	}
+	return newDelayedError(schema.CodeQuotaExceeded, delay, "%v", err)
+}

@@ -1,0 +1,97 @@
+package tokens
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
+)
+
+// Registry is a node's view of a Directory. It is safe for concurrent use, and a nil Registry has no tokens.
+type Registry struct {
+	directory Directory
+	listPath  string
+
+	listMutex sync.Mutex // protects loadedFile and activeTokens
+	// loadedFile is nil until the list has existed.
+	loadedFile   fs.FileInfo
+	activeTokens map[record.Key]Token
+
+	usageMutex sync.Mutex // protects usages and the usage files
+	usages     map[record.Key]Usage
+}
+
+// NewRegistry performs no I/O.
+func NewRegistry(directory Directory) *Registry {
+	return &Registry{directory: directory, listPath: directory.getPath(listFileName), usages: map[record.Key]Usage{}}
+}
+
+// FindToken returns the active token with secret, or nil. isRequired reports that a token has ever been created.
+// It costs one stat, so that a command's change applies to the next request.
+func (r *Registry) FindToken(secret string) (token *Token, isRequired bool, err error) {
+	if r == nil {
+		return nil, false, nil
+	}
+	info, err := os.Stat(r.listPath)
+	r.listMutex.Lock()
+	defer r.listMutex.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, r.loadedFile != nil, nil // A list that disappears must not open the gateway.
+	} else if err != nil {
+		return nil, true, err
+	}
+	if !textfile.IsSameVersion(r.loadedFile, info) {
+		list, err := r.directory.ListTokens()
+		if err != nil {
+			return nil, true, err
+		}
+		r.loadedFile, r.activeTokens = info, map[record.Key]Token{}
+		for _, listed := range list {
+			if !listed.IsRevoked() {
+				r.activeTokens[listed.SecretHash] = listed
+			}
+		}
+	}
+	if found, isFound := r.activeTokens[record.ComputeKey([]byte(secret))]; isFound {
+		return &found, true, nil
+	}
+	return nil, true, nil
+}
+
+// ChargeUpload adds a record of size bytes to the usage of token, or returns a *QuotaError.
+// The caller calls refund if the upload fails.
+func (r *Registry) ChargeUpload(token Token, size int, now time.Time) (refund func(), err error) {
+	chargedBytes := int64(max(size, MinChargeBytes))
+	r.usageMutex.Lock()
+	defer r.usageMutex.Unlock()
+	usage, isLoaded := r.usages[token.SecretHash]
+	if !isLoaded {
+		if usage, err = r.directory.ReadUsage(token, now); err != nil {
+			return nil, err
+		}
+	}
+	usage = usage.advance(token, now)
+	if token.QuotaBytes > 0 && chargedBytes > token.QuotaBytes-usage.UsedBytes {
+		return nil, &QuotaError{Token: token, Usage: usage, ChargedBytes: chargedBytes}
+	}
+	usage.UsedBytes += chargedBytes
+	if err := r.directory.writeUsage(token, usage); err != nil {
+		return nil, err
+	}
+	r.usages[token.SecretHash] = usage
+	return func() { r.refundUpload(token, usage.PeriodStart, chargedBytes) }, nil
+}
+
+func (r *Registry) refundUpload(token Token, periodStart time.Time, chargedBytes int64) {
+	r.usageMutex.Lock()
+	defer r.usageMutex.Unlock()
+	if usage := r.usages[token.SecretHash]; usage.PeriodStart.Equal(periodStart) {
+		usage.UsedBytes -= chargedBytes
+		r.usages[token.SecretHash] = usage
+		_ = r.directory.writeUsage(token, usage) // The next charge writes it again, and reports a failure.
+	}
+}
