@@ -53,7 +53,7 @@ Exit status: 0 if every file is saved, 1 otherwise.`,
 	addUploadFlags(command, &options.UploadOptions)
 	command.Flags().BoolVarP(&options.FollowLinks, "follow-links", "L", false, "store what the symbolic links inside a directory lead to")
 	command.Flags().BoolVar(&options.SkipSpecial, "skip-special", false, "leave out symbolic links, devices, sockets and pipes, instead of failing")
-	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, paths []string) error {
+	return bindDepositCommand(command, func(gateway *client.Client, console archive.Console, paths []string) error {
 		return archive.Put(command.Context(), gateway, console, paths, options)
 	})
 }
@@ -111,7 +111,7 @@ The CID is printed once every block is saved. A rerun skips the saved blocks.`,
 	command.Flags().BoolVar(&options.SkipSpecial, "skip-special", false, "leave out devices, sockets and pipes, instead of failing")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, `include entries whose name starts with "."; --hidden=false leaves them out`)
 	manifestPath := command.Flags().String("manifest", "", "write the blocks' keys to `FILE`, for \"fenwick check\"")
-	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) (err error) {
+	return bindDepositCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) (err error) {
 		options.SkipHidden = !*includesHidden
 		if *manifestPath != "" {
 			file, createErr := os.Create(*manifestPath)

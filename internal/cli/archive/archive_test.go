@@ -54,7 +54,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) resetConsole() Console {
 	f.stdout.Reset()
 	f.stderr.Reset()
-	return Console{&f.stdout, &f.stderr}
+	return Console{Stdout: &f.stdout, Stderr: &f.stderr}
 }
 
 func writeFile(path, content string) {
@@ -127,7 +127,7 @@ func TestPutOutputPassesSha256sum(t *testing.T) {
 	}
 	output := must(os.Create("sums"))
 	defer output.Close()
-	must(0, Put(t.Context(), f.gateway, Console{output, &f.stderr}, []string{"."}, putOptions))
+	must(0, Put(t.Context(), f.gateway, Console{Stdout: output, Stderr: &f.stderr}, []string{"."}, putOptions))
 	expectContains(t, f.stderr.String(), `skipped: "./sums"`)
 	if _, err := exec.LookPath("sha256sum"); err != nil {
 		t.Skip("needs sha256sum on PATH")

@@ -78,7 +78,7 @@ func TestImportTreatsInputAsPutDoes(t *testing.T) {
 	defer output.Close()
 	defer blocks.Close()
 	options := ImportOptions{UploadOptions: uploadOptions, SkipSpecial: true, Manifest: blocks}
-	must(0, Import(t.Context(), f.gateway, Console{output, &f.stderr}, "input", options))
+	must(0, Import(t.Context(), f.gateway, Console{Stdout: output, Stderr: &f.stderr}, "input", options))
 	expectFile(t, "input/cid", expectedRoot+"\n")
 
 	defer func(original *os.File) { os.Stdin = original }(os.Stdin)

@@ -16,7 +16,11 @@ import (
 )
 
 // Console is a command's output: results on Stdout, and messages and a progress bar on Stderr.
-type Console struct{ Stdout, Stderr io.Writer }
+type Console struct {
+	Stdout, Stderr io.Writer
+	// ResultCopy, unless nil, also receives each line of the results.
+	ResultCopy io.Writer
+}
 
 // progress draws a bar if Stderr is a terminal, and keeps it apart from the other output. It is safe for concurrent use.
 type progress struct {
@@ -60,7 +64,13 @@ func (p *progress) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (p *progress) printResult(line string) error { return p.printLine(p.console.Stdout, line) }
+func (p *progress) printResult(line string) error {
+	err := p.printLine(p.console.Stdout, line)
+	if err == nil && p.console.ResultCopy != nil {
+		err = p.printLine(p.console.ResultCopy, line)
+	}
+	return err
+}
 
 func (p *progress) printMessage(format string, arguments ...any) {
 	_ = p.printLine(p.console.Stderr, printable.EscapeControls(fmt.Sprintf(format, arguments...)))

@@ -177,10 +177,10 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 	return group.Wait()
 }
 
-// isRequestFailure reports whether err is a response that concerns one request. A wrong URL or token, or a gateway that is unreachable, fails all.
+// isRequestFailure reports whether err is a response that concerns one request. A wrong URL or token, an exhausted quota, or a gateway that is unreachable, fails all.
 func isRequestFailure(err error) bool {
 	statusErr, isResponse := errors.AsType[*client.StatusError](err)
-	return isResponse && !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, statusErr.StatusCode)
+	return isResponse && !errors.Is(err, client.ErrQuotaExceeded) && !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, statusErr.StatusCode)
 }
 
 func (u *uploader) reportBatch(current batch) error {

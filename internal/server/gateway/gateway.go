@@ -168,6 +168,12 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /healthz":             serveLiveness,
 		"GET /readyz":              g.serveReadiness,
 
+		"GET /deposit":           newAssetHandler("deposit.html", "text/html; charset=utf-8"),
+		"GET /deposit.css":       newAssetHandler("deposit.css", "text/css; charset=utf-8"),
+		"GET /deposit.js":        newAssetHandler("deposit.js", "text/javascript; charset=utf-8"),
+		"GET /deposit-client.js": newAssetHandler("deposit-client.js", "text/javascript; charset=utf-8"),
+		"GET /deposit-tree.js":   newAssetHandler("deposit-tree.js", "text/javascript; charset=utf-8"),
+
 		"POST /v1/members/probe":                      requireOperator(g.probeMembers),
 		"PUT /v1/members/snapshot":                    requireOperator(g.applySnapshot),
 		"GET /v1/network":                             g.serveNetworkStatus,

@@ -36,7 +36,7 @@ func (f *guardFixture) requireAlarm(m *member, text string, isExpected bool) {
 
 func TestVoteNeedsWorkingDevice(t *testing.T) {
 	t.Parallel()
-	for name, kind := range map[string]voteKind{"proof": proofVote, "duplicate receipt": duplicateReceiptVote, "confirmation": confirmationVote} {
+	for name, kind := range map[string]voteKind{"proof": proofVote, "duplicate receipt": duplicateReceiptVote, "confirmation": confirmationVote, "attestation": attestationVote} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			voter := f.nearest[0]
 			f.requireVote(voter, true, kind)

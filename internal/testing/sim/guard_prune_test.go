@@ -66,6 +66,7 @@ func TestAuditIsCheckedAtDeletion(t *testing.T) {
 		}, false},
 		{"pruner gives a proof", func(f *guardFixture, pruner *member) { f.voteInTransientView(pruner, proofVote) }, false},
 		{"pruner gives a receipt", func(f *guardFixture, pruner *member) { f.voteInTransientView(pruner, duplicateReceiptVote) }, false},
+		{"pruner attests", func(f *guardFixture, pruner *member) { f.voteInTransientView(pruner, attestationVote) }, false},
 		{"pruner confirms its copy", func(f *guardFixture, pruner *member) { f.voteInTransientView(pruner, confirmationVote) }, false},
 	} {
 		runGuardTest(t, testCase.name, guardMemberCount, func(f *guardFixture) {

@@ -372,6 +372,12 @@ paths:
       summary: Read the data of the dashboard page, whose form may change with the page
       responses:
         "200": {description: "Status, neighbours, surplus history and recent deletions.", content: {application/json: {schema: {type: object}}}}
+  /deposit:
+    get:
+      operationId: getDepositPage
+      summary: The page on which a citizen deposits a file or looks one up
+      responses:
+        "200": {description: A static page., content: {text/html: {schema: {type: string}}}}
   /metrics:
     get:
       operationId: getMetrics

@@ -1,0 +1,220 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/ipfs/go-cid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/receipt"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
+)
+
+// blockReadConcurrency is the number of a tree's blocks with links that are read at once.
+const blockReadConcurrency = 16
+
+// DepositWithReceipt runs deposit, which prints a manifest or a CID, and then writes the receipt for that to receiptPath.
+func DepositWithReceipt(ctx context.Context, gateway *client.Client, console Console, receiptPath string, deposit func(Console) error) error {
+	if err := checkReceiptPath(receiptPath); err != nil {
+		return err
+	}
+	var results bytes.Buffer
+	if err := deposit(Console{Stdout: console.Stdout, Stderr: console.Stderr, ResultCopy: &results}); err != nil {
+		return fmt.Errorf("%w; no receipt was written", err)
+	}
+	err := writeReceipt(ctx, gateway, console, receiptPath, func(writer *receiptWriter) error {
+		if root, err := cid.Decode(strings.TrimSpace(results.String())); err == nil {
+			return writer.addTree(root)
+		}
+		return manifest.Read(&results, "the output", writer.addEntry)
+	})
+	if err != nil {
+		return fmt.Errorf("everything is saved, but has no receipt; try \"fenwick receipt create\": %w", err)
+	}
+	return nil
+}
+
+// CreateReceipt writes the receipt for source, which is a manifest's path, "CID" or "CID/PATH", to receiptPath.
+func CreateReceipt(ctx context.Context, gateway *client.Client, console Console, source, receiptPath string) error {
+	if err := checkReceiptPath(receiptPath); err != nil {
+		return err
+	}
+	return writeReceipt(ctx, gateway, console, receiptPath, func(writer *receiptWriter) error {
+		root, names, err := tree.ParsePath(trimSource(source))
+		if err != nil {
+			return readManifest(source, writer.addEntry)
+		}
+		entry, err := tree.Resolve(ctx, gateway.Get, root, names...)
+		if err != nil {
+			return err
+		}
+		return writer.addTree(entry.CID)
+	})
+}
+
+// checkReceiptPath refuses to replace anything but an empty file, because an older receipt cannot be obtained again.
+func checkReceiptPath(path string) error {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(filepath.Dir(path))
+	} else if err == nil && (!info.Mode().IsRegular() || info.Size() > 0) {
+		err = fmt.Errorf("%q exists, and a receipt never replaces a file", path)
+	}
+	if err != nil {
+		return fmt.Errorf("receipt: %w", err)
+	}
+	return nil
+}
+
+// writeReceipt creates the file at path only if every record that addRecords adds has been signed.
+func writeReceipt(ctx context.Context, gateway *client.Client, console Console, path string, addRecords func(*receiptWriter) error) error {
+	directory, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	name := filepath.Base(path)
+	if info, err := directory.Lstat(name); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		_ = directory.Remove(name) // Create reports a file that remains.
+	}
+	writer := &receiptWriter{
+		gateway: gateway, pipeline: newPipeline(ctx), hasCertificate: map[client.Position]bool{},
+		progress: startProgress(console, "receipt", false, func() int64 { return -1 }),
+	}
+	err = outputfile.Create(directory, name, func(output io.Writer) error {
+		writer.encoder = json.NewEncoder(output)
+		err := addRecords(writer)
+		if err == nil {
+			err = writer.submitPending()
+		}
+		if err = cmp.Or(writer.pipeline.wait(), err); err == nil && writer.recordCount == 0 {
+			return errors.New("the receipt would have no records")
+		}
+		return err
+	})
+	if err == nil {
+		writer.progress.finish(fmt.Sprintf("receipt for %d records written to %q", writer.recordCount, path))
+	}
+	return err
+}
+
+// receiptWriter writes one document for each batch of records.
+type receiptWriter struct {
+	gateway  *client.Client
+	progress *progress
+	pipeline *pipeline
+	// root goes into the next document.
+	root    string
+	pending []receipt.Record
+
+	// Only the pipeline's report step uses the fields below.
+	encoder        *json.Encoder
+	hasCertificate map[client.Position]bool
+	recordCount    int
+}
+
+func (w *receiptWriter) addEntry(entry manifest.Entry) error {
+	return w.addRecord(receipt.Record{Key: entry.Key, Name: entry.Name})
+}
+
+func (w *receiptWriter) addRecord(item receipt.Record) error {
+	if w.pending = append(w.pending, item); len(w.pending) < receipt.MaxKeyCount {
+		return nil
+	}
+	return w.submitPending()
+}
+
+// addTree adds every block under root, with the content of those that can have links.
+func (w *receiptWriter) addTree(root cid.Cid) error {
+	w.root = root.String()
+	return walkBreadthFirst(root, func(ids []cid.Cid) ([][]byte, error) {
+		records, blocks := make([]receipt.Record, len(ids)), make([][]byte, len(ids))
+		group, ctx := errgroup.WithContext(w.pipeline.ctx)
+		group.SetLimit(blockReadConcurrency)
+		for index, id := range ids {
+			group.Go(func() (err error) {
+				if records[index].Key, err = tree.ExtractKey(id); err == nil && id.Type() != cid.Raw {
+					blocks[index], err = w.gateway.Get(ctx, records[index].Key)
+				}
+				records[index].Block = blocks[index]
+				return err
+			})
+		}
+		err := group.Wait()
+		for index := 0; err == nil && index < len(records); index++ {
+			err = w.addRecord(records[index])
+		}
+		return blocks, err
+	})
+}
+
+// walkBreadthFirst passes each distinct CID at and under root to getBlocks, in batches. The content of a raw block may be nil.
+func walkBreadthFirst(root cid.Cid, getBlocks func([]cid.Cid) ([][]byte, error)) error {
+	isQueued := map[cid.Cid]bool{root: true}
+	for queue := []cid.Cid{root}; len(queue) > 0; {
+		batch := queue[:min(len(queue), receipt.MaxKeyCount)]
+		queue = queue[len(batch):]
+		blocks, err := getBlocks(batch)
+		if err != nil {
+			return err
+		}
+		for index, id := range batch {
+			children, err := tree.ListChildren(id, blocks[index])
+			if err != nil {
+				return err
+			}
+			for _, child := range children {
+				if !isQueued[child] {
+					isQueued[child], queue = true, append(queue, child)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (w *receiptWriter) submitPending() error {
+	records, root := w.pending, w.root
+	if len(records) == 0 {
+		return nil
+	}
+	w.pending, w.root = nil, ""
+	var document client.Receipt
+	return w.pipeline.submit(func(ctx context.Context) (err error) {
+		keys := make([]client.Key, len(records))
+		for index := range records {
+			keys[index] = records[index].Key
+		}
+		document, err = w.gateway.GetReceipt(ctx, keys...)
+		return err
+	}, func() error {
+		for index := range records {
+			document.Records[index].Name, document.Records[index].Block = records[index].Name, records[index].Block
+		}
+		document.Root = root
+		document.Certificates = slices.DeleteFunc(document.Certificates, func(certificate identity.Certificate) bool {
+			return w.hasCertificate[certificate.Position]
+		})
+		for _, certificate := range document.Certificates {
+			w.hasCertificate[certificate.Position] = true
+		}
+		w.recordCount += len(records)
+		w.progress.advance(len(records))
+		return w.encoder.Encode(document)
+	})
+}

@@ -1,0 +1,108 @@
+// Encodes and decodes the UnixFS blocks of the deposit page. The parameters are those of package tree, so a file gets
+// the CID that "fenwick import" gives it. A block is named by {codec, key}, where key is its SHA-256 in hexadecimal.
+
+export const chunkBytes = 256 * 1024;
+export const rawCodec = 0x55, protobufCodec = 0x70;
+const maxLinkCount = 174;
+const directoryType = 1, fileType = 2, shardedDirectoryType = 5;
+const sha256Prefix = [0x12, 32];
+const base32Digits = "abcdefghijklmnopqrstuvwxyz234567";
+const base58Digits = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
+
+const parseHex = text => text.match(/../g).map(pair => parseInt(pair, 16));
+const formatHex = bytes => Array.from(bytes, value => value.toString(16).padStart(2, "0")).join("");
+const encodeCID = block => [1, block.codec, ...sha256Prefix, ...parseHex(block.key)];
+
+// decodeCID returns null unless bytes is a CID of version 0 or 1 with a SHA-256 digest.
+function decodeCID(bytes) {
+  const [, codecHex = "70", key] = formatHex(bytes).match(/^(?:01(55|70))?1220(.{64})$/) ?? [];
+  return key ? { codec: parseInt(codecHex, 16), key } : null;
+}
+
+export function formatCID(block) {
+  const bits = encodeCID(block).map(value => value.toString(2).padStart(8, "0")).join("");
+  return "b" + bits.match(/.{1,5}/g).map(group => base32Digits[parseInt(group.padEnd(5, "0"), 2)]).join("");
+}
+
+// findReference returns the block of the first CID or key in text, which may be a link, or null.
+export function findReference(text) {
+  const [, cidV1, cidV0, key] = text.match(/\b(?:(b[a-z2-7]{58})|(Qm[a-z1-9]{44})|([0-9a-f]{64}))\b/i) ?? [];
+  if (cidV1) {
+    const bits = Array.from(cidV1.toLowerCase().slice(1), digit => base32Digits.indexOf(digit).toString(2).padStart(5, "0"));
+    return decodeCID(bits.join("").match(/.{8}/g).map(group => parseInt(group, 2)));
+  }
+  if (cidV0) {
+    const value = Array.from(cidV0).reduce((sum, digit) => sum * 58n + BigInt(base58Digits.indexOf(digit)), 0n);
+    return decodeCID(parseHex(value.toString(16)));
+  }
+  return key ? { codec: rawCodec, key: key.toLowerCase() } : null;
+}
+
+// encodeVarint divides, because bitwise operators would truncate a size to 32 bits.
+const encodeVarint = value => value < 128 ? [value] : [128 + value % 128, ...encodeVarint(Math.floor(value / 128))];
+const encodeInteger = (fieldNumber, value) => [fieldNumber * 8, ...encodeVarint(value)];
+const encodeBytes = (fieldNumber, bytes) => [fieldNumber * 8 + 2, ...encodeVarint(bytes.length), ...bytes];
+const sumField = (blocks, field) => blocks.reduce((sum, block) => sum + block[field], 0);
+
+// saveNode saves a dag-pb block. totalBytes counts every block at and under one, and fileBytes only the content.
+async function saveNode(children, metadata, saveBlock) {
+  const links = children.flatMap(child => encodeBytes(2, [
+    ...encodeBytes(1, encodeCID(child)), ...encodeBytes(2, new TextEncoder().encode(child.name ?? "")), ...encodeInteger(3, child.totalBytes),
+  ]));
+  const content = Uint8Array.from([...links, ...encodeBytes(1, metadata)]);
+  const key = await saveBlock(content);
+  const totalBytes = content.length + sumField(children, "totalBytes");
+  return { codec: protobufCodec, key, content, totalBytes, fileBytes: sumField(children, "fileBytes") };
+}
+
+// saveTree links the saved chunks into a file under name in a directory. It returns the new blocks, with the directory first.
+export async function saveTree(name, chunks, saveBlock) {
+  const nodes = [];
+  let level = chunks;
+  while (level.length > 1) {
+    const parents = [];
+    for (let start = 0; start < level.length; start += maxLinkCount) {
+      const children = level.slice(start, start + maxLinkCount);
+      parents.push(await saveNode(children, [
+        ...encodeInteger(1, fileType), ...encodeInteger(3, sumField(children, "fileBytes")),
+        ...children.flatMap(child => encodeInteger(4, child.fileBytes)),
+      ], saveBlock));
+    }
+    nodes.push(...parents);
+    level = parents;
+  }
+  return [await saveNode([{ ...level[0], name }], encodeInteger(1, directoryType), saveBlock), ...nodes];
+}
+
+export class InvalidBlockError extends Error {}
+
+// decodeFields returns the values of each field number of a protobuf message.
+function decodeFields(bytes = new Uint8Array()) {
+  const fields = {};
+  let offset = 0;
+  const readVarint = () => {
+    for (let value = 0, scale = 1; offset < bytes.length; scale *= 128) {
+      value += bytes[offset] % 128 * scale;
+      if (bytes[offset++] < 128) return value;
+    }
+    throw new InvalidBlockError("block ends within an integer");
+  };
+  while (offset < bytes.length) {
+    const tag = readVarint(), value = readVarint();
+    const isBytes = tag % 8 === 2 && value <= bytes.length - offset;
+    if (!isBytes && tag % 8 !== 0) throw new InvalidBlockError(`block has an invalid field at offset ${offset}`);
+    (fields[Math.floor(tag / 8)] ??= []).push(isBytes ? bytes.subarray(offset, offset += value) : value);
+  }
+  return fields;
+}
+
+export function decodeNode(bytes) {
+  const fields = decodeFields(bytes), metadata = decodeFields(fields[1]?.[0]), type = metadata[1]?.[0];
+  const links = (fields[2] ?? []).map(decodeFields).map(link => {
+    const block = decodeCID(link[1]?.[0] ?? []);
+    if (!block) throw new InvalidBlockError("block links to an unsupported CID");
+    return { ...block, name: new TextDecoder("utf-8", { ignoreBOM: true }).decode(link[2]?.[0]), totalBytes: link[3]?.[0] };
+  });
+  const isSharded = type === shardedDirectoryType;
+  return { links, isSharded, isDirectory: isSharded || type === directoryType, fileBytes: metadata[3]?.[0] };
+}
