@@ -1,9 +1,40 @@
 package mutation
 
 func init() {
+	const rules, witness, sealer = "rules/cleanstop/cleanstop.go", "rules/cleanstop/witness.go", "protocol/membership/cleanstop.go"
+	byModel := func(faults string) detector { return detectByTest("rules/cleanstop", "TestEveryHistory/"+faults) }
+	byDisk := func(name string) detector {
+		return detectByTest("testing/sim", "TestOnlyTheLastSealedDiskIsIntact/"+name)
+	}
+	byLedger := detectByTest("rules/voting", "TestConfirmedRestartReportsWhatALapseDoes")
+	byStop := detectByTest("testing/sim", "TestStoppedNodeNeitherVotesNorGrants")
 	registerMutations("clean stop", []mutation{
 		{"catalog is not flushed", detectByTest("testing/sim", "TestCleanStopCatalogsTheLastUpload"), []edit{
 			{"server/node/node.go", "_ = n.store.FlushCatalog()", ""},
 		}},
+		{"the keys may differ", byModel("subject"), []edit{{rules, "keys != seal.Keys", "false"}}},
+		{"one third confirms", byModel("subject"), []edit{{rules, "quorum.TwoThirds(", "quorum.OneThird("}}},
+		{"one witness counts twice", byModel("subject"), []edit{{rules, " && !slices.Contains(t.confirmers, from.Position)", ""}}},
+		{"a process in between is ignored", byModel("subject"), []edit{{witness, "predecessorIndex == len(", "predecessorIndex <= len("}}},
+		{"a witness confirms an unknown predecessor", byModel("witness"), []edit{{witness, "return TestimonyNone", "return TestimonyConfirms"}}},
+		{"a witness has not heard its own panel", byModel("witness"), []edit{{rules, " || !t.hasHeardPanel", ""}}},
+		{"a refuted witness keeps its knowledge", byModel("witness"), []edit{{rules, "nil, false, t.witness.selectOwn()", "nil, false, t.witness"}}},
+		{"a seal passes on unconfirmed knowledge", byModel("witness"), []edit{{rules, "\tif t.IsPending() {", "\tif false {"}}},
+		{"a displaced witness remembers", byModel("panel"), []edit{{rules, " || !isOnPanel(known.Position)", ""}}},
+		{"a witness remembers although its panel has grown", byModel("panel"), []edit{{rules, "panelSize > t.witness.PanelSize", "false"}}},
+		{"a witness without a lease confirms", byModel("eviction"), []edit{{rules, "!hasLease || ", ""}}},
+		{"a returner confirms", byModel("eviction"), []edit{{rules, " && slices.Contains(t.claim.Panel, from)", ""}}},
+		{"a refutation is ignored", detectByTest("rules/cleanstop", "TestOneRefutationOutweighsAQuorum"), []edit{{rules, "\t\tt.DropClaim()\n", ""}}},
+		{"the seal outlasts a start", byDisk("crash before the first heartbeat"), []edit{{sealer, "RetryWithReserve(s.marker.remove)", "RetryWithReserve(func() error { return nil })"}}},
+		{"the store is not compared", byDisk("older store"), []edit{{"server/node/stop.go", "hash.Write(page[index].Key[:])", "_ = index"}}},
+		{"no start is clean", byDisk("clean stop"), []edit{{sealer, "standing.Ledger.ConfirmSeal()", ""}}},
+		{"a stopped node takes a lease", byStop, []edit{{"protocol/membership/lease.go", "\tif s.sealer.isStopped {", "\tif false {"}}},
+		{"a stopped node grants", byStop, []edit{{"protocol/membership/lease.go", " && !s.sealer.isStopped", ""}}},
+		{"the seal omits suspect keys", byLedger, []edit{{"rules/voting/seal.go", "Suspect: l.suspect.Add(lacking...)", "Suspect: lacking"}}},
+		{"the seal omits outside holders", byLedger, []edit{{"rules/voting/seal.go", "l.AddFormerHolder(holder.Tenure, holder.Keys, expiresAt)", "_ = holder"}}},
+		{"the seal omits entrants", byLedger, []edit{{"rules/voting/seal.go", "l.AddEntrant(known.Position, known.Keys)", "_ = known"}}},
+		{"the seal omits incomplete exits", byLedger, []edit{{"rules/voting/seal.go", "l.incompleteExits = sealed.IncompleteExits", ""}}},
+		{"a confirmation undoes an expiry", byLedger, []edit{{"rules/voting/seal.go", "l.sealed != nil && len(keys) > 0", "false"}}},
+		{"a confirmation undoes a later loss", byLedger, []edit{{"rules/voting/ledger.go", "\tl.sealed = nil\n", ""}}},
 	})
 }

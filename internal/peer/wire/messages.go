@@ -33,6 +33,8 @@ type Heartbeat struct {
 	MaxFeatureLevel identity.FeatureLevel
 	// NotaryDigest covers the notary checkpoints that the sender has.
 	NotaryDigest uint32
+	// PredecessorID, unless zero, is the process whose clean stop the sender has started from.
+	PredecessorID uint64
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -59,6 +61,8 @@ type HeartbeatReply struct {
 	StatementDigest identity.StatementID
 	// NotaryCheckpoints has the replier's, if their digest differs from the sender's.
 	NotaryCheckpoints []proof.NotaryCheckpoint
+	// Testimony is a cleanstop.Testimony about Heartbeat.PredecessorID.
+	Testimony uint8
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 
@@ -44,7 +45,7 @@ func (f *stateFile) remove() error {
 	}
 	f.account.Release(f.size)
 	f.size = 0
-	return f.fs.SyncDirectory(".")
+	return f.fs.SyncDirectory(path.Dir(f.name))
 }
 
 func (s *Service) getTableState() lifecycle.TableState {

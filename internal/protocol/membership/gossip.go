@@ -251,6 +251,7 @@ func (s *Service) handleGossip(senderKey identity.PublicKey, request *wire.Gossi
 		reply.Unconfirmed, reply.IsActivationUnconfirmed = standing.Unconfirmed, standing.IsActivationUnconfirmed
 		if len(request.Members) > 0 && request.Members[0].State == identity.StateActive {
 			members = append(members, copyMembers(s.refreshView().findPanel(s.position, 1))...) // The newcomer learns of others that have entered it.
+			s.sealer.updatePanels()
 		}
 	}
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {

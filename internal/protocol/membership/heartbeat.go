@@ -87,7 +87,7 @@ func (h *heartbeater) run() {
 		monitor.update(h.lateReplies.removeFrom(silent))
 		s.expireLedger()
 		if standing, now := s.GetStanding(), s.runtime.Now(); standing.HasLease(now) {
-			if backoff.Reset(); !standing.HasSupport(now) { // The delay doubles with each round.
+			if backoff.Reset(); !standing.HasSupport(now) || s.sealer.isAwaitingTestimony() { // The delay doubles with each round.
 				interval = min(interval, now.Sub(standing.LeasedAt)+firstRetryInterval+s.client.GetRetryDelay())
 			}
 		} else {
@@ -146,7 +146,7 @@ func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (sil
 	responsive := slices.DeleteFunc(slices.Clone(panel), isSilent)
 	// During a congestion the replies that extend the support are on their way, and a full round would only delay them.
 	isSupportEnding := standing.SupportExpiry < sentAt.Add(s.network.LeaseDuration()/4) && s.client.GetCongestion() == 0
-	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !standing.HasSupport(sentAt) || isSupportEnding {
+	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !standing.HasSupport(sentAt) || isSupportEnding || s.sealer.isAwaitingTestimony() {
 		return nil, false
 	}
 	h.partialIndex++
@@ -183,7 +183,7 @@ func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (sil
 func (h *heartbeater) buildRequest(self *identity.Member, panel []*identity.Member) transport.Message {
 	s := h.service
 	return wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
-		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
+		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID, PredecessorID: s.sealer.getPredecessorID(),
 		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(), NotaryDigest: s.notaries.ComputeDigest(), MaxFeatureLevel: s.features.maxLevel,
 	})
 }

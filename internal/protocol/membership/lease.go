@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -19,6 +20,7 @@ type leaseState struct {
 	holder     lease.Holder
 	grantor    lease.Grantor
 	duplicates lease.DuplicateDetector
+	restarts   cleanstop.Tracker
 	// isDuplicated is the verdict of duplicates at the last round. The node takes no lease while it is set.
 	isDuplicated bool
 	// evictedSinceLapse has the evictions that the node has learned of since it last held a lease. It survives restarts.
@@ -72,14 +74,17 @@ func (s *Service) beginLeaseRound(self *identity.Member, panel []*identity.Membe
 // addPanelReply counts the reply of the member at position, and starts or extends the lease if round allows that.
 // A reply that isLate follows finishLeaseRound. It starts no lease, because a later round may have replaced the basis of this one.
 func (s *Service) addPanelReply(round *lease.Round, position placement.Position, reply *wire.HeartbeatReply, isLate bool) {
-	round.AddReply(lease.Reply{
-		From: lease.MemberID{Position: position, Incarnation: reply.Incarnation}, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned,
-	})
+	from := lease.MemberID{Position: position, Incarnation: reply.Incarnation}
+	round.AddReply(lease.Reply{From: from, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned})
 	if round.IsGranted(false) {
 		s.saveFirstTable()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.sealer.isStopped {
+		return
+	}
+	s.sealer.addTestimony(from, cleanstop.Testimony(reply.Testimony))
 	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
 	if isLate && !standing.HasLease(now) || !s.tableState.AllowsLeases() || s.findOtherPosition() != nil || s.features.isOutdated() {
 		return
@@ -120,9 +125,10 @@ func (s *Service) isRoundCurrent(round *lease.Round) bool {
 func (s *Service) finishLeaseRound(round *lease.Round) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.checkForDuplicate(); !s.isRoundCurrent(round) || s.leases.isDuplicated {
+	if s.checkForDuplicate(); !s.isRoundCurrent(round) || s.leases.isDuplicated || s.sealer.isStopped {
 		return
 	}
+	s.sealer.finishRound()
 	switch s.leases.holder.FinishRound(round, s.runtime.Now(), s.hasLease()) {
 	case lease.ActionRaiseIncarnation:
 		if s.getSelf().State != identity.StateJoining { // That would restart the join, for a claim that may be false.
@@ -130,6 +136,7 @@ func (s *Service) finishLeaseRound(round *lease.Round) {
 		}
 	case lease.ActionAssumeEviction:
 		s.logger.Warn("the node may have been evicted while it had no lease", "incarnation", round.GetIncarnation())
+		s.sealer.dropClaim()
 		s.changeLedger(s.addUnknownSuccessors)
 		s.raiseIncarnation()
 	}
@@ -156,6 +163,7 @@ func (s *Service) raiseIncarnation() {
 
 // dropLease is for a node under whose identity records may have been acknowledged that its disk lacks. The caller holds mutex.
 func (s *Service) dropLease() {
+	s.sealer.dropClaim()
 	s.updateStanding(func(standing *Standing) {
 		standing.LeaseExpiry = 0
 		standing.Ledger.RestartCatchUp()
@@ -206,12 +214,15 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
 		s.recordGrantee(request)
+		if position := request.Sender.Position(); s.leases.grantor.FindGrantee(position) != nil {
+			reply.Testimony = uint8(s.leases.restarts.AddHeartbeat(position, request.ProcessID, request.PredecessorID, reply.Leased))
+		}
 		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
 		isFit := !request.DiskFailed && s.features.allowsBuild(request.MaxFeatureLevel) && s.checkNotVoid(known.member, nil) == nil
 		if known.member.IsPresent() && known.member.Incarnation == request.Sender.Incarnation && isFit && !s.table.isKeyRevoked(senderKey) {
 			known.lastHeardAt = now
 			reply.EvictionSigned = s.leases.grantor.HasVoted(getMemberID(known.member))
-			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed && s.tableState.AllowsLeases()
+			reply.Granted = !reply.EvictionSigned && !standing.IsActivationUnconfirmed && s.tableState.AllowsLeases() && !s.sealer.isStopped
 		}
 	}
 	s.mutex.Unlock()

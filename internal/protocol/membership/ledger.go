@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
@@ -27,7 +28,11 @@ func (s *Service) readClock() voting.Clock {
 }
 
 func (s *Service) addFormerHolder(ledger *voting.Ledger, tenure voting.Tenure, keys record.RangeSet) {
-	ledger.AddFormerHolder(tenure, keys, s.runtime.Now().Add(outsideHolderTimeoutCount*s.network.DepartureTimeout()))
+	ledger.AddFormerHolder(tenure, keys, s.getHolderExpiry())
+}
+
+func (s *Service) getHolderExpiry() sched.Instant {
+	return s.runtime.Now().Add(outsideHolderTimeoutCount * s.network.DepartureTimeout())
 }
 
 // restoreLedger returns the ledger at a start in view. hasRecord reports that the node is a founder or has a saved record.

@@ -107,8 +107,8 @@ func (s *Service) takeChanges(hasEveryMember bool) savedState {
 	s.dropFormerGrantees()
 	standing := s.GetStanding()
 	return savedState{
-		NetworkGeneration: s.table.generation,
-		Authority:         &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
+		NetworkGeneration: s.table.generation, Seal: s.sealer.buildSeal(standing),
+		Authority: &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
 		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
 		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
 		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),

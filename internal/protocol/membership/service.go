@@ -73,6 +73,7 @@ type Service struct {
 	snapshotFetcher *snapshotFetcher
 	downloader      *tableDownloader
 	allowances      *HandOverAllowances
+	sealer          *Sealer
 	viewSignal      sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
@@ -131,6 +132,7 @@ func New(config Config) (*Service, error) {
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
 	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
 	s.archive.scrubIndex = s.heartbeats.processID
+	s.sealer = &Sealer{service: s, marker: newStateFile(config, stopMarkerName)}
 	s.downloader = &tableDownloader{service: s, mutex: sched.NewMutex(runtime)}
 	s.snapshots = &snapshotStore{file: newStateFile(config, "snapshot")}
 	s.snapshotFetcher = &snapshotFetcher{runtime: runtime, client: s.client, logger: s.logger, authority: s.network.Authority, receiver: s}
@@ -161,14 +163,19 @@ func New(config Config) (*Service, error) {
 	}
 	s.repairSelf()
 	view := s.beginViewChange().buildView(placement.NewRings(s.network.GetRingCount(), nil))
+	ledger := s.restoreLedger(saved, view, own != nil)
+	if err := s.sealer.load(saved.Seal, &ledger); err != nil {
+		return nil, err
+	}
 	s.standing.Store(&Standing{
-		View: view, Ledger: s.restoreLedger(saved, view, own != nil), Unconfirmed: saved.Unconfirmed,
+		View: view, Ledger: ledger, Unconfirmed: saved.Unconfirmed,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.table.entries[s.position].member.GetState() == identity.StateActive,
 	})
 	s.publishView()
 	if snapshot != nil && snapshot.Generation > s.table.generation { // The table is lost, or was not saved after the snapshot.
 		s.enterGeneration(snapshot)
 	}
+	s.sealer.updatePanels()
 	if saved.Authority == nil {
 		s.state.requestSave() // The saved table is what ties the directory to this network.
 	}

@@ -62,6 +62,7 @@ type savedState struct {
 	RevokedRecords   []*identity.Member     `cbor:"24,keyasint,omitempty"`
 	// NetworkGeneration is that of Members.
 	NetworkGeneration identity.Generation `cbor:"30,keyasint,omitempty"`
+	Seal              *savedSeal          `cbor:"50,keyasint,omitempty"`
 }
 
 type version2Grantee struct {

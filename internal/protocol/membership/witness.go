@@ -30,6 +30,7 @@ func (s *Service) dropFormerGrantees() {
 		stored := s.table.entries[known.Position]
 		return stored == nil || !stored.member.IsPresent() || !view.isOnPanel(known.Position)
 	})
+	s.sealer.updatePanelsLocked()
 	maps.DeleteFunc(s.leases.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
 	maps.DeleteFunc(s.leases.missedRemovals, func(position placement.Position, _ lease.MissedRemovals) bool {
 		return grantor.FindGrantee(position) == nil

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
 )
 
-var errStoreClosed = errors.New("the store accepts no records, because the node is departing")
+var errStoreClosed = errors.New("the store accepts no records, because the node is departing or stopping")
 
 // GatedStore is a store that a leaving node can close. A write or fetch that was admitted before the leave
 // could otherwise store a record after the node has found its store empty.
@@ -18,13 +20,17 @@ type GatedStore struct {
 	*store.Store
 	// gate is held for reading during each Put, and for writing once the store is closed. No task waits for it.
 	gate sync.RWMutex
+	// isStopping refuses further calls of Put, so that RefusePuts finds a moment without any.
+	isStopping atomic.Bool
+	// isClosed is set once gate is held for good.
+	isClosed atomic.Bool
 	// putCounts counts the records of every Put by the first byte of their keys, each after it has become visible.
 	putCounts [256]atomic.Uint32
 }
 
 // Put is store.Store.Put, but fails once the store is closed.
 func (s *GatedStore) Put(priority quota.Priority, records []record.Record) error {
-	if !s.gate.TryRLock() {
+	if s.isStopping.Load() || !s.gate.TryRLock() {
 		return errStoreClosed
 	}
 	defer s.gate.RUnlock()
@@ -51,6 +57,16 @@ func (s *GatedStore) CloseIf(shouldClose func() bool) (isClosed bool) {
 	}
 	if isClosed = shouldClose(); !isClosed {
 		s.gate.Unlock()
+	} else {
+		s.isClosed.Store(true)
 	}
 	return isClosed
+}
+
+// RefusePuts closes the store, and returns once no Put is in progress.
+func (s *GatedStore) RefusePuts(runtime sched.Runtime) {
+	s.isStopping.Store(true)
+	for !s.isClosed.Load() && !s.CloseIf(func() bool { return true }) {
+		sched.Sleep(runtime, time.Millisecond)
+	}
 }

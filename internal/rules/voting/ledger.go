@@ -40,6 +40,8 @@ type Ledger struct {
 	// suspect is the part of it for which the node may have voted before then.
 	unverified, suspect record.RangeSet
 	distrustEpoch       Epoch
+	// sealed is nil unless a clean restart awaits its confirmation.
+	sealed *sealedDoubt
 }
 
 // NewLedger returns the ledger of a node that has never voted, and is in no group.
@@ -111,6 +113,7 @@ func (l *Ledger) FinishCatchUp() {
 func (l *Ledger) DistrustDisk(keys record.RangeSet) {
 	l.applyEvent(keys, EventInterrupt)
 	l.unverified, l.suspect, l.distrustEpoch = l.unverified.Add(keys...), l.suspect.Add(keys...), l.epoch
+	l.sealed = nil
 }
 
 // GetDistrustEpoch returns a value that each call of DistrustDisk raises.
@@ -159,13 +162,13 @@ func (l *Ledger) HasResolved(keys record.Range, position placement.Position) boo
 // Where a successor may depend on a dropped holder, the node becomes unverified, and so counts as the faulty holder in place of that one.
 func (l *Ledger) ExpireOutside(retained record.RangeSet, now sched.Instant) {
 	l.suspect = l.suspect.Intersect(retained)
-	l.unverified = l.unverified.Add(l.overflow.keys.Subtract(retained)...)
+	l.markUnverified(l.overflow.keys.Subtract(retained))
 	l.overflow.keys = l.overflow.keys.Intersect(retained)
 	l.updateFormerHolders(func(holder FormerHolder) record.RangeSet {
 		if now < holder.expiresAt {
 			return holder.Keys
 		}
-		l.unverified = l.unverified.Add(holder.Keys.Intersect(l.incompleteExits).Subtract(retained)...)
+		l.markUnverified(holder.Keys.Intersect(l.incompleteExits).Subtract(retained))
 		return holder.Keys.Intersect(retained)
 	})
 }

@@ -146,7 +146,7 @@ func Run(ctx context.Context, options Options) error {
 
 func saveState(running *node.Node) error {
 	saved := make(chan error, 1)
-	go func() { saved <- running.SaveState() }()
+	go func() { saved <- running.Stop() }()
 	select {
 	case err := <-saved:
 		return err

@@ -136,7 +136,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if n.store, err = store.Open(runtime, fs, n.account, storeOptions); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	if n.isStoreEmpty() {
+	if !n.openSeal() && n.isStoreEmpty() {
 		n.membership.ReportLostRecords(n.membership.GetStanding().Responsibility) // The list of the store's files may have been removed with them.
 	}
 	n.reportLostFiles()

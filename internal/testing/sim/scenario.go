@@ -176,7 +176,7 @@ func (s *simulation) runFaultRound() {
 
 // drawFaults returns one to five faults, usually with churn among them so that there is something to prune.
 func (s *simulation) drawFaults() (selected []fault) {
-	all := slices.Concat(lightChurnFaults, heavyChurnFaults, processFaults, diskFaults, networkFaults, peerFaults)
+	all := slices.Concat(lightChurnFaults, heavyChurnFaults, processFaults, cleanStopFaults, diskFaults, networkFaults, peerFaults)
 	if len(s.options.ForcedFaults) > 0 {
 		return s.drawForcedFaults(all)
 	}

@@ -1,0 +1,159 @@
+package membership
+
+import (
+	"fmt"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// This file applies the rules of package cleanstop to the table and the standing.
+
+// stopMarkerName is the file without which a saved seal is void. Removing it at a start is cheaper than rewriting the table.
+const stopMarkerName = "stopped"
+
+// savedSeal is in each state that a process saves after it has stopped.
+type savedSeal struct {
+	Process cleanstop.Seal `cbor:"1,keyasint"`
+	Ledger  voting.Sealed  `cbor:"2,keyasint"`
+}
+
+// StoreSummary describes a store that accepts no more records.
+type StoreSummary struct {
+	Keys cleanstop.KeyDigest
+	// Lacking has the cells in which the node knows of a record that it could not fetch.
+	Lacking record.RangeSet
+}
+
+// Sealer seals a node's state at a clean stop, and opens that seal at the next start.
+type Sealer struct {
+	service *Service
+	marker  *stateFile
+
+	// The mutex of service protects the fields below.
+
+	// loaded is the seal of the previous process until OpenSeal, or nil.
+	loaded *cleanstop.Seal
+	// isStopped ends leases and grants. finalStore is nil until Seal.
+	isStopped  bool
+	finalStore *StoreSummary
+}
+
+// GetSealer returns the node's only Sealer.
+func (s *Service) GetSealer() *Sealer { return s.sealer }
+
+// load durably invalidates saved, which may be nil, and applies it to ledger if it was valid.
+func (s *Sealer) load(saved *savedSeal, ledger *voting.Ledger) error {
+	content, err := s.marker.read()
+	if err != nil || len(content) == 0 {
+		return err
+	}
+	if err := s.marker.account.RetryWithReserve(s.marker.remove); err != nil {
+		return fmt.Errorf("remove %s: %w", s.marker.name, err)
+	}
+	if saved != nil && s.service.tableState == lifecycle.TableEstablished {
+		s.loaded = &saved.Process
+		ledger.RestoreSealed(saved.Ledger, s.service.getHolderExpiry())
+	}
+	return nil
+}
+
+// OpenSeal reports whether the previous process has stopped cleanly with the store's present keys. The node then asks its panel
+// to confirm that. It must precede the node's first message, and calls digestKeys only if there is a seal.
+func (s *Sealer) OpenSeal(digestKeys func() cleanstop.KeyDigest) bool {
+	if s.loaded == nil {
+		return false
+	}
+	keys := digestKeys()
+	s.service.mutex.Lock()
+	defer s.service.mutex.Unlock()
+	seal := s.loaded
+	s.loaded = nil
+	return seal != nil && s.service.leases.restarts.OpenSeal(*seal, keys)
+}
+
+// EndVotes ends the node's lease and its grants for the rest of the process.
+func (s *Sealer) EndVotes() {
+	s.service.mutex.Lock()
+	defer s.service.mutex.Unlock()
+	s.isStopped = true
+	s.service.updateStanding(func(standing *Standing) { standing.LeaseExpiry = 0 })
+}
+
+// Seal saves the member table with a seal. store must be from after EndVotes.
+func (s *Sealer) Seal(store StoreSummary) error {
+	s.service.mutex.Lock()
+	s.finalStore = &store
+	s.service.mutex.Unlock()
+	if err := s.service.SaveTable(); err != nil {
+		return err
+	}
+	return s.marker.replaceState(savedState{})
+}
+
+// buildSeal returns nil unless the process has stopped as a present member. The caller holds the mutex of service.
+func (s *Sealer) buildSeal(standing *Standing) *savedSeal {
+	if s.finalStore == nil || !standing.Self.IsPresent() {
+		return nil
+	}
+	leases := &s.service.leases
+	return &savedSeal{
+		Process: leases.restarts.BuildSeal(s.service.heartbeats.processID, s.finalStore.Keys, leases.holder.Basis.Panel),
+		Ledger:  standing.Ledger.Seal(standing.Retained, s.finalStore.Lacking),
+	}
+}
+
+// dropClaim is for a node whose disk may be older than its last process. The caller holds the mutex of service.
+func (s *Sealer) dropClaim() {
+	s.loaded = nil
+	s.service.leases.restarts.DropClaim()
+}
+
+// updatePanels must follow the view with a newcomer, and precede its confirmation.
+func (s *Sealer) updatePanels() {
+	s.service.mutex.Lock()
+	defer s.service.mutex.Unlock()
+	s.updatePanelsLocked()
+}
+
+func (s *Sealer) updatePanelsLocked() {
+	view := s.service.GetStanding().View
+	s.service.leases.restarts.UpdatePanels(len(view.findPanel(s.service.position, 1)), view.isOnPanel)
+}
+
+// addTestimony requires the mutex of service.
+func (s *Sealer) addTestimony(from lease.MemberID, testimony cleanstop.Testimony) {
+	restarts := &s.service.leases.restarts
+	if testimony == cleanstop.TestimonyRefutes && restarts.GetPredecessorID() != 0 {
+		s.service.logger.Warn("another process has run with this key since the disk's last stop", "witness", from.Position)
+	}
+	if restarts.AddTestimony(from, testimony) {
+		s.service.changeLedger(func(ledger *voting.Ledger) { ledger.DistrustDisk(record.RangeSet{record.FullRange}) })
+	}
+}
+
+// finishRound follows a round of heartbeats. The caller holds the mutex of service.
+func (s *Sealer) finishRound() {
+	if s.service.leases.restarts.FinishRound(s.service.hasLease()) {
+		s.service.logger.Info("the panel has confirmed a clean restart")
+		s.service.updateStanding(func(standing *Standing) { standing.Ledger.ConfirmSeal() })
+	}
+}
+
+// getPredecessorID returns wire.Heartbeat.PredecessorID.
+func (s *Sealer) getPredecessorID() uint64 {
+	s.service.mutex.RLock()
+	defer s.service.mutex.RUnlock()
+	return s.service.leases.restarts.GetPredecessorID()
+}
+
+// isAwaitingTestimony reports whether the node asks its whole panel at short intervals. It does so during its first lease duration.
+func (s *Sealer) isAwaitingTestimony() bool {
+	s.service.mutex.RLock()
+	defer s.service.mutex.RUnlock()
+	leasedFor := s.service.runtime.Now().Sub(s.service.GetStanding().LeasedAt)
+	return s.service.leases.restarts.IsPending() && leasedFor < s.service.network.LeaseDuration()
+}

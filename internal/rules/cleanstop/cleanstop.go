@@ -1,0 +1,120 @@
+// Package cleanstop tells a restart after a clean stop from the restore of an older disk. It performs no I/O,
+// and its types are not safe for concurrent use. journal/decisions/clean-stops.md has the reasons.
+//
+// A stopping process writes a Seal. The next one claims to be its direct successor, and the members of the panel testify.
+//
+// Invariants:
+//   - A confirmed process has the key set of its predecessor, and no process between the two has held a lease.
+//   - A witness confirms a succession only if it knows every process to which it has granted a lease since the predecessor.
+//
+// The caller grants and takes no lease after Stop, and durably invalidates a seal before its successor does either.
+package cleanstop
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+)
+
+// KeyDigest is the SHA-256 of the ascending keys of a store.
+type KeyDigest [32]byte
+
+// Seal is the final state of a process.
+type Seal struct {
+	ProcessID uint64    `cbor:"1,keyasint"`
+	Keys      KeyDigest `cbor:"2,keyasint"`
+	// Panel is that of the node's last lease.
+	Panel   []lease.MemberID `cbor:"3,keyasint"`
+	Witness Witness          `cbor:"4,keyasint"`
+}
+
+// Tracker is a process's claim of a clean start, and its state as a witness for other members. The zero value makes no claim.
+type Tracker struct {
+	// claim is the seal of the predecessor. It is nil without one, and once the claim is refuted.
+	claim       *Seal
+	confirmers  []placement.Position
+	isConfirmed bool
+	// hasHeardPanel is set once the panel has had the time of one round to refute the claim, and has granted a lease.
+	hasHeardPanel bool
+	witness       Witness
+}
+
+// OpenSeal claims the succession of seal, and reports whether it has: keys must be those of the seal.
+func (t *Tracker) OpenSeal(seal Seal, keys KeyDigest) bool {
+	if keys != seal.Keys {
+		return false
+	}
+	t.claim, t.witness = &seal, seal.Witness.inherit()
+	return true
+}
+
+// GetPredecessorID returns the process that this one claims to succeed, or zero.
+func (t *Tracker) GetPredecessorID() uint64 {
+	if t.claim == nil {
+		return 0
+	}
+	return t.claim.ProcessID
+}
+
+// IsPending reports whether the claim is neither confirmed nor refuted.
+func (t *Tracker) IsPending() bool { return t.claim != nil && !t.isConfirmed }
+
+// AddTestimony counts the reply of a member of the panel, and reports whether that has refuted a confirmed claim.
+func (t *Tracker) AddTestimony(from lease.MemberID, testimony Testimony) (isRetracted bool) {
+	switch {
+	case t.claim == nil:
+	case testimony == TestimonyRefutes:
+		isRetracted = t.isConfirmed
+		t.DropClaim()
+	case testimony == TestimonyConfirms && slices.Contains(t.claim.Panel, from) && !slices.Contains(t.confirmers, from.Position):
+		t.confirmers = append(t.confirmers, from.Position)
+	}
+	return isRetracted
+}
+
+// FinishRound follows each round of heartbeats, and reports whether that has confirmed the claim.
+// The confirmers intersect the grantors of every lease of another process.
+func (t *Tracker) FinishRound(hasLease bool) (isConfirmed bool) {
+	t.hasHeardPanel = t.hasHeardPanel || hasLease
+	if !t.IsPending() || len(t.confirmers) < max(quorum.TwoThirds(len(t.claim.Panel)), 1) {
+		return false
+	}
+	t.isConfirmed = true
+	return true
+}
+
+// DropClaim is for a node whose disk may be older than its last process. It then testifies only to what this process has seen.
+func (t *Tracker) DropClaim() {
+	t.claim, t.isConfirmed, t.witness = nil, false, t.witness.selectOwn()
+}
+
+// AddHeartbeat must precede each grant to subject, on whose panel the node is. It returns the testimony about the sender's claim.
+// A node without a lease may have been replaced on that panel, and one that has not heard its own may have an old disk.
+func (t *Tracker) AddHeartbeat(subject placement.Position, processID, predecessorID uint64, hasLease bool) Testimony {
+	testimony := t.witness.addHeartbeat(subject, processID, predecessorID)
+	if testimony == TestimonyConfirms && (!hasLease || !t.hasHeardPanel) {
+		return TestimonyNone
+	}
+	return testimony
+}
+
+// UpdatePanels must precede the confirmation of a newcomer. panelSize is that of the node's view.
+// It forgets the subjects that can get a lease without the members that have witnessed their last process.
+func (t *Tracker) UpdatePanels(panelSize int, isOnPanel func(subject placement.Position) bool) {
+	hasGrown := panelSize > t.witness.PanelSize
+	t.witness.PanelSize = panelSize
+	t.witness.Subjects = slices.DeleteFunc(t.witness.Subjects, func(known Subject) bool {
+		return hasGrown || !isOnPanel(known.Position)
+	})
+}
+
+// BuildSeal returns the seal of the process with processID. It passes on no inherited knowledge that is unconfirmed.
+func (t *Tracker) BuildSeal(processID uint64, keys KeyDigest, panel []lease.MemberID) Seal {
+	witness := t.witness.inherit()
+	if t.IsPending() {
+		witness = t.witness.selectOwn()
+	}
+	return Seal{ProcessID: processID, Keys: keys, Panel: panel, Witness: witness}
+}

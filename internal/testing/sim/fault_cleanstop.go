@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+)
+
+// cleanStopTimeout is the daemon's, after which it exits without a seal.
+const cleanStopTimeout = 5 * time.Second
+
+var cleanStopFaults = []fault{
+	{"clean restart", func(s *simulation) { s.rebootMembers(s.impairSome()) }},
+	{"whole-network clean restart", func(s *simulation) { s.rebootMembers(s.impair(s.drawMembers(len(s.members))...)) }},
+	{"backup of a clean stop", (*simulation).restoreSealedBackups},
+}
+
+// stopCleanly does to members what SIGTERM does, and then cuts their power.
+func (s *simulation) stopCleanly(members ...*member) {
+	tasks := sched.NewTaskGroup(s.operator, len(members))
+	for _, m := range members {
+		tasks.Go(func() {
+			run, stopped := m.run, s.operator.NewSignal()
+			if m.isServing() {
+				run.process.Go(func() {
+					_ = run.node.Stop() // The daemon exits after an error too.
+					stopped.Notify()
+				})
+				stopped.Wait(cleanStopTimeout)
+			}
+			if m.run == run {
+				s.stopNode(m, true)
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+func (s *simulation) rebootMembers(members []*member) {
+	s.stopCleanly(members...)
+	s.restartAfter(s.drawOutage(), members...)
+}
+
+// backUpAtCleanStop restarts members, and returns the disks that they had while stopped.
+func (s *simulation) backUpAtCleanStop(members []*member) (backups []*memfs.FS) {
+	s.stopCleanly(members...)
+	for _, m := range members {
+		backups = append(backups, m.disk.fs.CloneDurable())
+	}
+	s.restartAfter(0, members...)
+	return backups
+}
+
+func (s *simulation) restoreSealedBackups() {
+	victims := s.claimSomeLosses()
+	backups := s.backUpAtCleanStop(victims)
+	s.sleep(s.drawOutage())
+	for index, m := range victims {
+		s.restoreSnapshot(m, backups[index])
+	}
+	s.restartAfter(s.drawOutage(), victims...)
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+func TestCleanRestartWithOneMemberMissingRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{groupSize + 1, guardMemberCount, 24} {
+		for _, restartCount := range []int{1, 3} {
+			runGuardTest(t, fmt.Sprintf("%d members, %d restarts", memberCount, restartCount), memberCount, func(f *guardFixture) {
+				missing := f.nearest[0]
+				f.stopCleanly(f.nearest...)
+				f.destroyMember(missing)
+				for range restartCount {
+					f.stopCleanly(f.nearest[1:]...)
+					f.restartAfter(f.networkFile.DepartureTimeout(), f.nearest[1:]...)
+					f.sleep(f.networkFile.LeaseDuration())
+				}
+				f.requireDecidedRead(missing)
+			})
+		}
+	}
+}
+
+// The members of a real upgrade return over several departure timeouts. The first ones wait for 2/3 of their panels.
+func TestSlowCleanRestartWithOneMemberMissingRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", 20, func(f *guardFixture) {
+		missing := f.nearest[0]
+		f.stopCleanly(f.nearest...)
+		f.destroyMember(missing)
+		for _, m := range f.nearest[1:] {
+			f.restartAfter(f.networkFile.DepartureTimeout()/5, m)
+		}
+		f.requireDecidedRead(missing)
+	})
+}
+
+// requireDiskAfterStart blocks all comparisons of m, starts it, and requires that it then reports expected.
+func (f *guardFixture) requireDiskAfterStart(m *member, expected voting.Disk) {
+	f.limitResponders(wire.MethodSummarize, m)
+	f.restartAfter(0, m)
+	f.sleep(settleDuration)
+	actual := f.requestSummary(m, f.saved.Key).Report.Disk
+	f.require(actual == expected, "%v reports Disk = %d, expected %d", m, actual, expected)
+}
+
+// copyDirectory replaces the files of directory on target by those on source.
+func copyDirectory(source, target *memfs.FS, directory string) {
+	for _, name := range listFiles(target, directory) {
+		target.LoseFile(name)
+	}
+	for _, name := range listFiles(source, directory) {
+		content, err := vfs.ReadFile(source, name)
+		requireSuccess(errors.Join(err, vfs.ReplaceFile(target, name, content)))
+	}
+}
+
+func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
+	t.Parallel()
+	runAndWrite := func(f *guardFixture) {
+		f.sleep(settleDuration)
+		f.callThrough(f.nearest[1], f.writeRecord, f.createRecordInGroup())
+	}
+	for name, testCase := range map[string]struct {
+		stop     func(*guardFixture, *member)
+		expected voting.Disk
+	}{
+		"clean stop": {func(f *guardFixture, m *member) { f.stopCleanly(m) }, voting.DiskIntact},
+		"crash":      {func(f *guardFixture, m *member) { f.stopNode(m, false) }, voting.DiskSuspect},
+		"backup of an earlier stop": {func(f *guardFixture, m *member) {
+			backups := f.backUpAtCleanStop([]*member{m})
+			runAndWrite(f)
+			f.restoreSnapshot(m, backups[0])
+		}, voting.DiskSuspect},
+		"disk put back after another one": {func(f *guardFixture, m *member) {
+			f.stopCleanly(m)
+			sealed := m.disk.fs.CloneDurable()
+			f.wipeDisk(m)
+			f.restartAfter(0, m)
+			runAndWrite(f)
+			f.restoreSnapshot(m, sealed)
+		}, voting.DiskSuspect},
+		"older store": {func(f *guardFixture, m *member) {
+			f.sleep(time.Minute) // The ledger's generation is that of this store.
+			older := m.disk.fs.CloneDurable()
+			runAndWrite(f)
+			f.stopCleanly(m)
+			mixed := m.disk.fs.CloneDurable()
+			copyDirectory(mixed, older, membershipDirectory)
+			f.restoreSnapshot(m, older)
+		}, voting.DiskSuspect},
+		"crash before the first heartbeat": {func(f *guardFixture, m *member) {
+			f.stopCleanly(m)
+			f.dropRequests(wire.MethodHeartbeat, func(sender, _ *member) bool { return sender == m })
+			f.startNode(m)
+			f.require(f.waitUntil(time.Second, time.Millisecond, m.isServing), "%v has not started", m)
+			f.stopNode(m, true)
+			f.removeFilters()
+		}, voting.DiskSuspect},
+		"clean stop of a suspect process": {func(f *guardFixture, m *member) {
+			f.stopNode(m, false)
+			f.requireDiskAfterStart(m, voting.DiskSuspect)
+			f.stopCleanly(m)
+		}, voting.DiskSuspect},
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			testCase.stop(f, f.nearest[0])
+			f.requireDiskAfterStart(f.nearest[0], testCase.expected)
+		})
+	}
+}
+
+func TestStoppedNodeNeitherVotesNorGrants(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		stopped, grantCount := f.nearest[0], 0
+		f.requireVote(stopped, true, receiptVote, proofVote, absentVote)
+		f.callThrough(stopped, func(m *member, _ *trackedRecord) { f.require(m.run.node.Stop() == nil, "Stop of %v failed", m) }, nil)
+		f.addFilter(wire.MethodHeartbeat, func(packet *simnet.Packet, sender, _ *member) {
+			if reply, err := wire.Decode[wire.HeartbeatReply](packet.Message); packet.Request != nil && sender == stopped && err == nil && reply.Granted {
+				grantCount++
+			}
+		})
+		f.sleep(f.networkFile.LeaseDuration())
+		f.require(grantCount == 0 && !stopped.isVoting(), "%v has granted %d leases and isVoting() = %t after Stop", stopped, grantCount, stopped.isVoting())
+	})
+}
+
+// restoreSealedHolders leaves a record on one stopped member. Its other holders, and restoredCount further members,
+// return with backups from a clean stop of the whole network. Each of the remaining members restarts cleanly, crashes or runs on.
+func (s *simulation) restoreSealedHolders(memberCount, restoredCount int) {
+	s.startNetworkAt(placement.SpreadPositions(memberCount), time.Minute)
+	group := s.members[:groupSize]
+	s.callThrough(group[0], s.writeRecord, s.createRecordNear(group))
+	s.sleep(s.networkFile.LeaseDuration())
+	backups := s.backUpAtCleanStop(s.members)
+	s.checkConvergence()
+	skipped, holder := group[:2], group[2]
+	s.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+		return getMethod(packet) >= wire.MethodWrite && (slices.Contains(skipped, sender) || slices.Contains(skipped, receiver))
+	})
+	tracked := s.createRecordNear(group)
+	s.callThrough(holder, s.writeRecord, tracked)
+	restored := s.members[3:][:groupSize-3+restoredCount]
+	s.stopCleanly(append(slices.Clone(restored), holder)...)
+	s.round.filters = nil
+	for _, m := range s.members {
+		if slices.Contains(restored, m) {
+			s.restoreSnapshot(m, backups[m.index])
+		} else if m != holder && m != skipped[0] && s.drawChance(0.2) {
+			s.stopNode(m, true)
+		} else if m != holder && s.drawChance(0.5) {
+			s.stopCleanly(m)
+		}
+	}
+	// A restore of all members that reach each other is outside the fault model, so one witness starts first.
+	others := s.selectMembers(func(m *member) bool { return m != holder })
+	s.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	s.restartAfter(0, slices.Concat(skipped[:1], others)...)
+	s.readRepeatedly([]*trackedRecord{tracked}, 3*s.networkFile.DepartureTimeout(), 100*time.Millisecond)
+	if tracked.savedAt == 0 {
+		s.fail(checkScript, "%.8s is not saved", tracked.Key)
+	}
+	s.restartAfter(0, holder)
+	s.checkConvergence()
+}
+
+func TestSealedBackupsDoNotHideAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	for _, counts := range [][2]int{{8, 0}, {8, 1}, {12, 0}, {12, 5}, {17, 10}, {24, 0}, {24, 8}} {
+		runPlan(t, fmt.Sprintf("%d members, %d further backups", counts[0], counts[1]), 1, func(s *simulation, counts [2]int) {
+			s.restoreSealedHolders(counts[0], counts[1])
+		}, counts)
+	}
+}
+
+// Every running disk and every message is as after a clean restart with one member missing, where 404 is right.
+func TestKnownBugBackupsOfOneCleanStopHideAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "snapshots-of-one-time", guardMemberCount, func(f *guardFixture) error {
+		holder, written := f.nearest[0], f.createRecordInGroup()
+		backups := f.backUpAtCleanStop(f.nearest)
+		f.checkConvergence()
+		f.callThrough(holder, f.writeRecord, written)
+		f.stopCleanly(f.nearest...)
+		written.savedAt = 0 // The run's own check would end it.
+		for index, m := range f.nearest[1:] {
+			f.restoreSnapshot(m, backups[index+1])
+		}
+		f.restartAfter(0, f.nearest[1:]...)
+		f.sleep(2 * settleDuration)
+		if err := f.readThrough(f.getFarthest(), written.Key); errors.Is(err, api.ErrNotFound) {
+			return fmt.Errorf("the read of a record on the stopped %v returned: %w", holder, err)
+		}
+		return nil
+	})
+}
