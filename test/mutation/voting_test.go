@@ -22,9 +22,12 @@ func init() {
 		{"forgotten eviction is ignored", detectByTest("rules/voting", "TestEveryCombinationOfFates/empty entrant"), []edit{{"rules/voting/verdict.go", "s.appendForgottenEvictions(verdict.Evicted)", "verdict.Evicted"}}},
 		{"source without history accounts for an eviction", detectByTest("rules/voting", "TestSourceWithoutAHistoryAccountsForNoEviction"), []edit{{"rules/voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
 		{"snapshot accounts for a later eviction", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
-		{"unknown omitted evictions are ignored", detectByTest("rules/voting", "TestTruncatedEvictionsHideNoHolder"), []edit{{"rules/voting/verdict.go", "!s.hasUnknownEvictions && ", ""}}},
-		{"omitted evictions leave no mark", detectByTest("rules/voting", "TestTruncatedEvictionsHideNoHolder"), []edit{
-			{"rules/voting/truncation.go", "append(listed.Returned, computeEvictionDigest(omitted))", "append(listed.Returned, omitted.Returned[:0]...)"},
+		{"unknown omitted evictions are ignored", detectByTest("rules/voting", "TestOmittedEvictionsHideNoHolder"), []edit{{"rules/voting/verdict.go", "!s.hasOmittedEvictions() && ", ""}}},
+		{"omitted evictions leave no mark", detectByTest("rules/voting", "TestOmittedEvictionsHideNoHolder"), []edit{
+			{"core/cellreport/report.go", "NearbyEvictions{IsOmitted: true}", "NearbyEvictions{}"},
+		}},
+		{"omitted evictions are not requested", detectByTest("testing/sim", "TestLongListOfEvictionsIsRequestedApart"), []edit{
+			{"protocol/replication/reconcile.go", "\t\tc.askForOmittedEvictions()\n", ""},
 		}},
 		{"unknown returner is ignored", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
 		{"report omits nearby evictions", detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{

@@ -56,8 +56,17 @@ type NearbyEvictions struct {
 	// Evicted has the members that have not returned, left or been revoked.
 	Evicted []Tenure
 	// Returned has the members that have returned and are not active yet. They change no group, so the asker may not know of them.
-	// In a message with MaxFormerHolderCount elements in both lists together, the last is a digest: see voting.TruncateEvictions.
 	Returned []placement.Position
+	// IsOmitted reports that the lists are empty because they exceed the limit of the message.
+	IsOmitted bool
+}
+
+// Limit returns n if it has at most maxCount members, and otherwise a value with IsOmitted.
+func (n NearbyEvictions) Limit(maxCount int) NearbyEvictions {
+	if len(n.Evicted)+len(n.Returned) > maxCount {
+		return NearbyEvictions{IsOmitted: true}
+	}
+	return n
 }
 
 // Tenure names a member up to one of its incarnations.

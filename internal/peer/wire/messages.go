@@ -264,6 +264,16 @@ type SummaryQuery struct {
 	HasFoundDifference bool
 	// RemainingDelay, if positive, is for how long the asker still defers Range.
 	RemainingDelay time.Duration
+	// NeedsEveryEviction raises the limit of the report's nearby evictions. No other query may share the request.
+	NeedsEveryEviction bool
+}
+
+// GetEvictionLimit returns the most nearby evictions that the answer to q may list.
+func (q *SummaryQuery) GetEvictionLimit() int {
+	if q.NeedsEveryEviction {
+		return MaxQueryCount * MaxTenureCount
+	}
+	return MaxTenureCount
 }
 
 // IsReportRequested reports whether the answer has more than IsDeferred and Parts.
@@ -330,12 +340,12 @@ func (a *SummaryAnswer) IsWholeCopy() bool {
 	return a.Report.Disk == cellreport.DiskComplete && !a.LacksSpace
 }
 
-// HasValidReport reports whether Report is within the limits, and is about keys.
-func (a *SummaryAnswer) HasValidReport(keys record.Range) bool {
+// HasValidReport reports whether Report is within the limits of query, and is about its keys.
+func (a *SummaryAnswer) HasValidReport(query *SummaryQuery) bool {
 	return a.Report.Disk <= cellreport.DiskComplete && a.Report.UnverifiedKeys.IsValid() && len(a.Report.UnverifiedKeys) <= 1 &&
 		a.Report.PartialHistory.IsValid() && len(a.Report.PartialHistory) <= 1 &&
-		max(len(a.Report.FormerHolders), len(a.Report.Nearby.Evicted)+len(a.Report.Nearby.Returned)) <= MaxTenureCount &&
-		a.Report.FormerHolders.IsValid(keys)
+		len(a.Report.Nearby.Evicted)+len(a.Report.Nearby.Returned) <= query.GetEvictionLimit() &&
+		len(a.Report.FormerHolders) <= MaxTenureCount && a.Report.FormerHolders.IsValid(query.Range)
 }
 
 // Fetch asks for those of Keys that come first on the receiver's disk, up to a total size of MaxBytes.

@@ -64,7 +64,7 @@ func (b *summaryBatcher) request(member *identity.Member, query wire.SummaryQuer
 	}
 }
 
-// requestImmediately is request for a client's read, which must not wait behind comparisons.
+// requestImmediately is request without a shared message. A client's read must not wait behind comparisons.
 func (b *summaryBatcher) requestImmediately(member *identity.Member, query wire.SummaryQuery, deliver func(summaryResult)) {
 	b.runtime.Go(func() { b.sendBatch(member, []pendingQuery{{query, deliver}}) })
 }
@@ -123,7 +123,7 @@ func (b *summaryBatcher) sendBatch(member *identity.Member, batch []pendingQuery
 	for index, pending := range batch {
 		result := summaryResult{keys: pending.query.Range, reply: reply}
 		if decoded != nil && len(decoded.Answers) == len(batch) {
-			if answer := &decoded.Answers[index]; len(answer.Parts) > 0 && len(answer.Parts) <= max(pending.query.PartCount, 1) && answer.HasValidReport(result.keys) {
+			if answer := &decoded.Answers[index]; len(answer.Parts) > 0 && len(answer.Parts) <= max(pending.query.PartCount, 1) && answer.HasValidReport(&pending.query) {
 				result.answer, hasDisagreed = answer, hasDisagreed || pending.query.IsReportRequested() && !answer.Agrees
 			}
 		}

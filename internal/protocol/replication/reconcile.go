@@ -157,6 +157,27 @@ func (c *cellSync) run() voting.Outcome {
 	return c.applyVerdict(verdict)
 }
 
+// isNearbyCovered reports whether every member near the cell, and every other that was asked, is a source.
+func (c *cellSync) isNearbyCovered() bool { return c.hasAskedNearby && len(c.answers) == len(c.asked) }
+
+// askForOmittedEvictions replaces each answer whose nearby evictions did not fit into a shared request.
+func (c *cellSync) askForOmittedEvictions() {
+	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1, NeedsEveryEviction: true}
+	results := sched.NewQueue[summaryResult](c.service.Runtime)
+	for index, earlier := range c.answers {
+		if !earlier.answer.Report.Nearby.IsOmitted {
+			continue
+		}
+		c.service.summaries.requestImmediately(earlier.member, query, results.Push)
+		result, _ := results.Pop(sched.Forever)
+		replacement := sourceAnswer{earlier.member, result.answer}
+		if !c.trySource(replacement) {
+			break
+		}
+		c.answers[index] = replacement
+	}
+}
+
 // listDistant returns the unasked members other than nearby that can have been in the group of the cell.
 func (c *cellSync) listDistant(nearby []*identity.Member) []*identity.Member {
 	candidates := slices.Concat(c.standing.ListDistant(c.cell.Range.First), c.standing.ListDistant(c.cell.Range.Last))
@@ -262,6 +283,9 @@ func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourc
 			outcome = c.evaluateOutcome()
 		}
 	}
+	if c.isNearbyCovered() && c.evaluateOutcome() != voting.OutcomeComplete {
+		c.askForOmittedEvictions()
+	}
 	verdict := c.evaluate()
 	if !c.hasAskedNearby {
 		c.adoptable = verdict.FormerHolders
@@ -270,11 +294,18 @@ func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourc
 }
 
 // addSource compares with the member of result, and reports whether that has made it a source.
-func (c *cellSync) addSource(result sourceAnswer) (isSource bool) {
-	if answer := result.answer; answer != nil && c.coverMember(result.member, answer.Parts[0], answer.DiskEpoch) && answer.Agrees {
-		c.answers, isSource = append(c.answers, result), true
+func (c *cellSync) addSource(result sourceAnswer) bool {
+	if !c.trySource(result) {
+		return false
 	}
-	return isSource
+	c.answers = append(c.answers, result)
+	return true
+}
+
+// trySource fetches what the member of result has, and reports whether its report may count.
+func (c *cellSync) trySource(result sourceAnswer) bool {
+	answer := result.answer
+	return answer != nil && c.coverMember(result.member, answer.Parts[0], answer.DiskEpoch) && answer.Agrees
 }
 
 // getReplyTimeout returns how long the replies of pending are worth waiting for.
@@ -337,18 +368,16 @@ func (c *cellSync) buildSurvey() *voting.Survey {
 		}
 		sources = append(sources, source)
 	}
-	survey := &voting.Survey{
+	return &voting.Survey{
 		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
 		FindPresence: func(tenure voting.Tenure) voting.Presence {
 			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData && !hasDamagedCopy)
 		},
 		IsNearer:        s.Membership.IsNearer,
-		IsNearbyCovered: c.hasAskedNearby && len(c.answers) == len(c.asked) && !hasUnreadableCopy,
+		IsNearbyCovered: c.isNearbyCovered() && !hasUnreadableCopy,
 
 		HasUnaskedDistant: len(c.distant) > 0 && !c.hasAskedDistant,
 	}
-	survey.RestoreEvictions(func() voting.NearbyEvictions { return c.standing.ListNearbyEvictions(c.cell.Range) })
-	return survey
 }
 
 // hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.

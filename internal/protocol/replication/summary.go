@@ -111,7 +111,8 @@ func (s *Service) summarizeCell(keys record.Range) wire.Summary {
 // HandleSummarize answers wire.MethodSummarize.
 func (s *Service) HandleSummarize(sender *identity.Member, request *wire.Summarize) transport.Message {
 	if len(request.Queries) > wire.MaxQueryCount || slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool {
-		return !query.Range.IsValid() || query.PartCount < 0 || query.PartCount > splitCount
+		return !query.Range.IsValid() || query.PartCount < 0 || query.PartCount > splitCount ||
+			query.NeedsEveryEviction && len(request.Queries) > 1
 	}) {
 		return wire.StatusMalformed.NewReply()
 	}
@@ -148,7 +149,7 @@ func (s *Service) answerQuery(sender *identity.Member, query *wire.SummaryQuery)
 	if voting.LimitFormerHolders(&report, s.newPresenceFinder(query.Range)) {
 		report.Nearby = standing.ListNearbyEvictions(query.Range)
 	}
-	report.Nearby = voting.TruncateEvictions(report.Nearby)
+	report.Nearby = report.Nearby.Limit(query.GetEvictionLimit())
 	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
 	answer.Report, answer.Unfetchable = report, s.listUnfetchable(query.Range)
 	answer.Parts = s.summarizeParts(query)

@@ -56,3 +56,8 @@ func (s *Survey) appendSilentReturners(silent []placement.Position) []placement.
 	}
 	return silent
 }
+
+// hasOmittedEvictions reports whether a source knows of evictions near the cell that its report does not list.
+func (s *Survey) hasOmittedEvictions() bool {
+	return slices.ContainsFunc(s.Sources, func(source Source) bool { return source.Report.Nearby.IsOmitted })
+}

@@ -51,8 +51,6 @@ type Survey struct {
 	// HasUnaskedDistant reports that a present member beyond those can have been in the group.
 	HasUnaskedDistant bool
 	Checkpoints       Checkpoints
-	// hasUnknownEvictions reports that RestoreEvictions has failed for a source.
-	hasUnknownEvictions bool
 }
 
 func (s *Survey) findSource(position placement.Position) *Source {
@@ -150,7 +148,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)
 		verdict.Unreadable = s.listUnreadableSources()
-		counts.isEveryDiskListed = !s.hasUnknownEvictions && len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0
+		counts.isEveryDiskListed = !s.hasOmittedEvictions() && len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0
 		// A displaced member keeps its surplus while the group is full, however far from the cell further joins put it.
 		if counts.isEveryDiskListed && s.HasUnaskedDistant && !s.hasCredibleHistory() {
 			counts.isEveryDiskListed, verdict.NeedsDistantSources = false, true

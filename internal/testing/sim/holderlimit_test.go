@@ -25,7 +25,7 @@ func TestGroupResolvesMoreFormerHoldersThanAReportHolds(t *testing.T) {
 		f.sleep(settleDuration)
 		for _, m := range f.getGroup()[:groupSize-1] {
 			answer := f.requestSummary(m, f.saved.Key)
-			f.require(answer.HasValidReport(record.Span(f.saved.Key)) && answer.Report.Disk == voting.DiskSuspect,
+			f.require(answer.HasValidReport(&wire.SummaryQuery{Range: record.Span(f.saved.Key)}) && answer.Report.Disk == voting.DiskSuspect,
 				"%v reports %d former holders and Disk = %d, expected a valid count and DiskSuspect", m, len(answer.Report.FormerHolders), answer.Report.Disk)
 		}
 		f.removeFilters()
