@@ -32,7 +32,7 @@ func init() {
 			{"protocol/replication/reconcile.go", "source.Report.MarkLostRecord()", ""},
 		}},
 		{"source in another view counts", detectByTest("testing/sim", "TestSourcesCountOnlyInTheSameView"), []edit{
-			{"protocol/replication/reconcile.go", " && answer.Agrees {", " {"},
+			{"protocol/replication/reconcile.go", " && answer.Agrees\n}", "\n}"},
 		}},
 		{"source that lists less than its summary counts", detectByTest("testing/sim", "TestMissedRecordIsNotVotedAbsent/list is shorter than the summary"), []edit{
 			{"protocol/replication/difference.go", "search.comparedCount < remote.Count", "false"},
