@@ -5,6 +5,8 @@ package outputfile
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,7 +16,7 @@ import (
 	"syscall"
 )
 
-// TemporaryPrefix starts the name of an incomplete file. The name does not contain the final one, which may have the maximum length.
+// TemporaryPrefix starts the name of an incomplete file.
 const TemporaryPrefix = ".fenwick-partial-"
 
 // renameMutex makes the check for an existing entry and the rename one step, also for names that the filesystem treats as equal.
@@ -26,14 +28,29 @@ func Create(root *os.Root, name string, write func(io.Writer) error) error {
 	if err := checkAbsent(root, name); err != nil {
 		return err
 	}
-	return writeTemporary(root, name, func(file *os.File) error { return write(file) }, func(temporaryName string) error {
-		renameMutex.Lock()
-		defer renameMutex.Unlock()
-		if err := checkAbsent(root, name); err != nil {
-			return err
-		}
-		return root.Rename(temporaryName, name)
-	})
+	temporaryName, err := writeTemporary(root, name, func(file *os.File) error { return write(file) })
+	if err != nil {
+		return err
+	}
+	return commitNew(root, temporaryName, name, nil)
+}
+
+// commitNew renames the temporary file to name, unless writeErr is set or name exists. It removes the file after an error.
+func commitNew(root *os.Root, temporaryName, name string, writeErr error) error {
+	renameMutex.Lock()
+	defer renameMutex.Unlock()
+	return commitRename(root, temporaryName, name, cmp.Or(writeErr, checkAbsent(root, name)))
+}
+
+// commitRename renames the temporary file to name, unless err is set. It removes the file after an error.
+func commitRename(root *os.Root, temporaryName, name string, err error) error {
+	if err == nil {
+		err = root.Rename(temporaryName, name)
+	}
+	if err != nil {
+		return errors.Join(err, root.Remove(temporaryName))
+	}
+	return nil
 }
 
 func checkAbsent(root *os.Root, name string) error {
@@ -71,30 +88,42 @@ func replaceByRename(path string, data []byte, existing fs.FileInfo) error {
 		return err
 	}
 	defer root.Close()
-	return writeTemporary(root, name, func(file *os.File) error {
+	temporaryName, err := writeTemporary(root, name, func(file *os.File) error {
 		if existing != nil {
 			_ = file.Chmod(existing.Mode().Perm()) // Some filesystems have no permissions.
 		}
 		_, err := file.Write(data)
 		return err
-	}, func(temporaryName string) error { return root.Rename(temporaryName, name) })
-}
-
-// writeTemporary fills and syncs a new file in the directory of name, and passes it to commit. It removes the file after an error.
-func writeTemporary(root *os.Root, name string, write func(*os.File) error, commit func(temporaryName string) error) error {
-	temporaryName := filepath.Join(filepath.Dir(name), TemporaryPrefix+rand.Text())
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	})
 	if err != nil {
 		return err
+	}
+	return commitRename(root, temporaryName, name, nil)
+}
+
+// getTemporaryPrefix returns how the temporary files for name start. It has a hash, because name may have the maximum length.
+func getTemporaryPrefix(name string) string {
+	digest := sha256.Sum256([]byte(filepath.Base(name)))
+	return TemporaryPrefix + hex.EncodeToString(digest[:8]) + "-"
+}
+
+func createTemporary(root *os.Root, name string) (file *os.File, temporaryName string, err error) {
+	temporaryName = filepath.Join(filepath.Dir(name), getTemporaryPrefix(name)+rand.Text()[:12])
+	file, err = root.OpenFile(temporaryName, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+	return file, temporaryName, err
+}
+
+// writeTemporary fills and syncs a new file in the directory of name. It removes the file after an error.
+func writeTemporary(root *os.Root, name string, write func(*os.File) error) (temporaryName string, err error) {
+	file, temporaryName, err := createTemporary(root, name)
+	if err != nil {
+		return "", err
 	}
 	if err = write(file); err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = commit(temporaryName)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return "", errors.Join(err, root.Remove(temporaryName))
 	}
-	if err != nil {
-		return errors.Join(err, root.Remove(temporaryName))
-	}
-	return nil
+	return temporaryName, nil
 }

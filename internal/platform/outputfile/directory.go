@@ -1,0 +1,198 @@
+package outputfile
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// minSharedSyncCount small files are synced one by one, because a sync of the filesystem also waits for the data of other programs.
+	minSharedSyncCount = 32
+	// maxPendingCount bounds the files that wait for a sync of the filesystem, and maxOpenCount those that are being written.
+	maxPendingCount = 1 << 16
+	maxOpenCount    = 32
+	// minResumableBytes is the size from which an incomplete file is worth keeping.
+	minResumableBytes = 16 << 20
+)
+
+// Directory creates many files under one root, as Create does. It reuses or removes the temporary files
+// that an earlier run has left for the same names. It is safe for concurrent use.
+type Directory struct {
+	Root *os.Root
+	// syncer is nil unless one call can sync all files.
+	syncer    *filesystemSyncer
+	openSlots chan struct{}
+	// smallCount counts the calls of CreateSmall.
+	smallCount atomic.Int64
+	pending    chan pendingFile
+	committer  sync.WaitGroup
+	// leftovers has, for each directory that has been written to, a func() leftoverNames.
+	leftovers sync.Map
+}
+
+// leftoverNames lists temporary files by the result of getTemporaryPrefix.
+type leftoverNames map[string][]string
+
+// pendingFile is complete and closed, but not synced.
+type pendingFile struct {
+	name, temporaryName string
+	report              func(error)
+}
+
+// OpenDirectory opens the existing directory at path. CreateSmall uses at most descriptorCount file descriptors. The caller must call Close.
+func OpenDirectory(path string, descriptorCount int) (*Directory, error) {
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{
+		Root: root, syncer: openFilesystemSyncer(root), pending: make(chan pendingFile, maxPendingCount),
+		openSlots: make(chan struct{}, min(max(descriptorCount/2, 1), maxOpenCount)), // Opening a file also opens its directory.
+	}
+	d.committer.Go(d.commitPending)
+	return d, nil
+}
+
+// Close returns once every call of CreateSmall has reported its result.
+func (d *Directory) Close() error {
+	close(d.pending)
+	d.committer.Wait()
+	d.syncer.close()
+	return d.Root.Close()
+}
+
+// CreateSmall makes the file name with data, and calls report once, possibly later and from another goroutine.
+// Files share their syncs, so the caller need not wait for one to start the next.
+func (d *Directory) CreateSmall(name string, data []byte, report func(error)) {
+	temporaryName, isSynced, err := d.writeSmall(name, data)
+	switch {
+	case err != nil:
+		report(err)
+	case isSynced:
+		report(commitNew(d.Root, temporaryName, name, nil))
+	default:
+		d.pending <- pendingFile{name, temporaryName, report}
+	}
+}
+
+func (d *Directory) writeSmall(name string, data []byte) (temporaryName string, isSynced bool, err error) {
+	d.openSlots <- struct{}{}
+	defer func() { <-d.openSlots }()
+	d.removeLeftovers(d.listLeftovers(name))
+	file, temporaryName, err := createTemporary(d.Root, name)
+	if err != nil {
+		return "", false, err
+	}
+	_, err = file.Write(data)
+	if isSynced = d.smallCount.Add(1) <= minSharedSyncCount || !d.syncer.covers(file); isSynced && err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return "", false, errors.Join(err, d.Root.Remove(temporaryName))
+	}
+	return temporaryName, isSynced, nil
+}
+
+func (d *Directory) commitPending() {
+	for first := range d.pending {
+		files := []pendingFile{first}
+		for range len(d.pending) {
+			files = append(files, <-d.pending)
+		}
+		err := d.syncer.syncAll()
+		for _, file := range files {
+			file.report(commitNew(d.Root, file.temporaryName, file.name, err))
+		}
+	}
+}
+
+// CreateResumable is Create, except that write may get the incomplete file of an earlier call, whose bytes it must verify.
+// After an error for which isTemporary is true, it keeps a large incomplete file.
+func (d *Directory) CreateResumable(name string, write func(*os.File) error, isTemporary func(error) bool) error {
+	if err := checkAbsent(d.Root, name); err != nil {
+		return err
+	}
+	file, temporaryName, err := d.openResumable(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close() // The lock lasts until the file has its name.
+	if err = write(file); err == nil {
+		err = file.Sync()
+	} else if size, _ := file.Seek(0, io.SeekEnd); size >= minResumableBytes && isTemporary(err) {
+		return err
+	}
+	return commitNew(d.Root, temporaryName, name, err)
+}
+
+// openResumable returns a locked temporary file for name. The lock keeps another process from taking it for a leftover.
+func (d *Directory) openResumable(name string) (file *os.File, temporaryName string, err error) {
+	leftovers := d.listLeftovers(name)
+	for index, leftover := range leftovers {
+		if info, err := d.Root.Lstat(leftover); err != nil || info.Size() < minResumableBytes || !isReplaceable(info) {
+			continue
+		}
+		if file, err = d.Root.OpenFile(leftover, os.O_RDWR, 0); err != nil {
+			continue
+		}
+		// Its previous owner may have given the file its name just before the lock.
+		if lockFile(file) == nil && errors.Is(checkAbsent(d.Root, leftover), fs.ErrExist) {
+			d.removeLeftovers(leftovers[:index])
+			d.removeLeftovers(leftovers[index+1:])
+			return file, leftover, nil
+		}
+		file.Close()
+	}
+	d.removeLeftovers(leftovers)
+	if file, temporaryName, err = createTemporary(d.Root, name); err == nil {
+		_ = lockFile(file) // Without locks, no process adopts a file.
+	}
+	return file, temporaryName, err
+}
+
+func lockFile(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+
+// listLeftovers returns the temporary files for name that existed before the first write to its directory.
+func (d *Directory) listLeftovers(name string) []string {
+	directory := filepath.Dir(name)
+	getNames, isListed := d.leftovers.Load(directory)
+	if !isListed {
+		getNames, _ = d.leftovers.LoadOrStore(directory, sync.OnceValue(func() leftoverNames { return d.readLeftovers(directory) }))
+	}
+	if names := getNames.(func() leftoverNames)(); len(names) > 0 { //nolint:errcheck // The map has no other type.
+		return names[getTemporaryPrefix(name)]
+	}
+	return nil
+}
+
+func (d *Directory) readLeftovers(directory string) (names leftoverNames) {
+	file, err := d.Root.Open(directory)
+	if err != nil {
+		return nil // A directory can be writable but not readable.
+	}
+	defer file.Close()
+	entryNames, _ := file.Readdirnames(-1)
+	for _, entryName := range entryNames {
+		if strings.HasPrefix(entryName, TemporaryPrefix) {
+			if names == nil {
+				names = leftoverNames{}
+			}
+			prefix := entryName[:strings.LastIndexByte(entryName, '-')+1]
+			names[prefix] = append(names[prefix], filepath.Join(directory, entryName))
+		}
+	}
+	return names
+}
+
+func (d *Directory) removeLeftovers(temporaryNames []string) {
+	for _, temporaryName := range temporaryNames {
+		_ = d.Root.Remove(temporaryName) // A leftover only wastes space.
+	}
+}
