@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	commandConstructors = append(commandConstructors, newPutCommand, newRestoreCommand, newCheckCommand, newImportCommand, newExportCommand)
+	commandConstructors = append(commandConstructors, newPutCommand, newRestoreCommand, newCheckCommand, newImportCommand, newExportCommand, newListCommand)
 }
 
 // bindArchiveCommand adds the gateway flags to command and makes run its action.
@@ -100,15 +100,20 @@ Exit status: 0 if every record has --min-copies, 1 otherwise.`,
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "import --gateway URL PATH",
+		Use:   "import --gateway URL [--parent CID] [--car] PATH",
 		Short: "Store a directory or a file of any size and print its CID",
 		Long: `Store PATH as UnixFS blocks, with the same CID as "ipfs add -r --hidden --cid-version=1". "-" is stdin.
-The CID is printed once every block is saved. A rerun skips the saved blocks.`,
-		Args: cobra.ExactArgs(1),
+The CID is printed once every block is saved. A rerun skips the saved blocks.
+With --car, PATH is a CAR file, whose blocks are verified and stored as they are. Its roots are printed.`,
+		Example: "  fenwick import --gateway URL --parent \"$(cat yesterday.cid)\" filings > today.cid",
+		Args:    cobra.ExactArgs(1),
 	}
 	var options archive.ImportOptions
 	addUploadFlags(command, &options.UploadOptions)
 	command.Flags().BoolVar(&options.SkipSpecial, "skip-special", false, "leave out devices, sockets and pipes, instead of failing")
+	command.Flags().StringVar(&options.Parent, "parent", "", "send only what differs from the earlier import with this `CID[/PATH]`")
+	command.Flags().BoolVar(&options.IsCAR, "car", false, "PATH is a CAR file")
+	command.MarkFlagsMutuallyExclusive("parent", "force")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, `include entries whose name starts with "."; --hidden=false leaves them out`)
 	manifestPath := command.Flags().String("manifest", "", "write the blocks' keys to `FILE`, for \"fenwick check\"")
 	return bindDepositCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) (err error) {
@@ -127,13 +132,33 @@ The CID is printed once every block is saved. A rerun skips the saved blocks.`,
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "export --gateway URL CID[/PATH] [-o OUTPUT]",
+		Use:   "export --gateway URL [--car] CID[/PATH] [-o OUTPUT]",
 		Short: "Write an imported directory or file, verifying every block",
-		Long:  "Write an imported directory or file, verifying every block. Existing files are never replaced.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Write an imported directory or file, verifying every block. A rerun resumes: it skips the files that have the right content,
+and continues a large one. Existing files are never replaced.`,
+		Args: cobra.ExactArgs(1),
 	}
 	outputPath := command.Flags().StringP("output", "o", "", "`OUTPUT` path, or \"-\" for stdout (default: the argument's last component)")
+	isCAR := command.Flags().Bool("car", false, "write the blocks as one CAR file of version 1")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
+		if *isCAR {
+			return archive.ExportCAR(command.Context(), gateway, console, arguments[0], *outputPath)
+		}
 		return archive.Export(command.Context(), gateway, console, arguments[0], *outputPath)
+	})
+}
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ls --gateway URL CID[/PATH]",
+		Short: "List an imported directory",
+		Long:  "Print the CID, size in bytes and name of each entry of an imported directory, in ascending order of name.",
+		Args:  cobra.ExactArgs(1),
+	}
+	var options archive.ListOptions
+	command.Flags().BoolVarP(&options.Recursive, "recursive", "R", false, "also list every directory below")
+	command.Flags().BoolVar(&options.JSON, "json", false, "print one JSON object per entry, with name, type, cid, size and target")
+	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
+		return archive.List(command.Context(), gateway, console, arguments[0], options)
 	})
 }

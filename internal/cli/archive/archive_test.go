@@ -218,7 +218,7 @@ func TestImportAndExport(t *testing.T) {
 	isFull.Store(false)
 	var blocks bytes.Buffer
 	must(0, Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: uploadOptions, Manifest: &blocks}))
-	expectContains(t, f.stderr.String(), "1 records uploaded")
+	expectContains(t, f.stderr.String(), "2 records uploaded") // The failed chunk, and the root block, which comes last.
 	root := strings.TrimSpace(f.stdout.String())
 
 	writeFile("blocks", blocks.String())

@@ -33,11 +33,7 @@ func openImportedTree(ctx context.Context, gateway *client.Client, source string
 	if source == "" {
 		return nil, nil
 	}
-	root, names, err := tree.ParsePath(trimSource(source))
-	if err != nil {
-		return nil, fmt.Errorf("--cid: %w", err)
-	}
-	entry, err := tree.Resolve(ctx, gateway.Get, root, names...)
+	entry, err := resolveSource(ctx, gateway, source)
 	if err != nil {
 		return nil, fmt.Errorf("--cid: %w", err)
 	}

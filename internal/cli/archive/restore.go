@@ -15,15 +15,19 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
 	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
 const (
 	// DefaultRestoreParallelism keeps records of the largest size within half of a gateway's read budget.
 	DefaultRestoreParallelism = 32
+	// batchedReadsPerSlot is the number of small records that count as one concurrent read.
+	batchedReadsPerSlot = 32
 	// maxGatewayFailureCount is the number of failed reads, other than "not found", after which a restore stops.
 	maxGatewayFailureCount = 100
 )
@@ -38,13 +42,17 @@ type RestoreOptions struct {
 }
 
 type restorer struct {
-	gateway *client.Client
-	root    *os.Root
+	source tree.Source
+	output *outputfile.Directory
 	// imported may be nil.
 	imported *importedTree
-	// pathMutexes, indexed by the hash of a path, make a repeated entry wait for its file, instead of writing it again.
+	// readSlots bounds the files that are compared, or read on their own.
+	readSlots *semaphore.Weighted
+	// pathMutexes, indexed by the hash of a path, make a repeated entry of a large file wait for it, instead of writing it again.
 	pathMutexes [1024]sync.Mutex
 	seed        maphash.Seed
+	// directories has the directories that exist.
+	directories sync.Map
 
 	writtenCount, writtenBytes, presentCount, notFoundCount, gatewayFailureCount atomic.Int64
 }
@@ -62,15 +70,19 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	if err := os.MkdirAll(options.OutputDirectory, 0o777); err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(options.OutputDirectory)
+	readCount := min(options.Parallelism, GetMaxConnectionCount()/4) // An output file also opens its directory.
+	output, err := outputfile.OpenDirectory(options.OutputDirectory, GetMaxConnectionCount()/2)
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	r := &restorer{gateway: gateway, root: root, imported: imported, seed: maphash.MakeSeed()}
+	r := &restorer{
+		source: newSource(gateway), output: output, imported: imported, readSlots: semaphore.NewWeighted(int64(max(readCount, 1))), seed: maphash.MakeSeed(),
+	}
 	progress := startProgress(console, "restore", false, func() int64 { return -1 })
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(options.Parallelism, GetMaxConnectionCount()/2)) // An output file also opens its directory.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var group errgroup.Group
+	group.SetLimit(min(options.Parallelism*batchedReadsPerSlot, tree.SmallFetchConcurrency))
 	var failedCount atomic.Int64
 	isNoted := map[string]bool{"": true}
 	err = readManifest(path, func(entry manifest.Entry) error {
@@ -82,21 +94,23 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 			}
 		}
 		group.Go(func() error {
-			defer progress.advance(1)
-			err := r.restoreRecord(ctx, entry, outputPath)
-			if err == nil || ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			failedCount.Add(1)
-			progress.printMessage("%s  %s: %s", entry.Key, quoteUnprintable(entry.Name), quoteUnprintable(err.Error()))
-			if r.gatewayFailureCount.Load() >= maxGatewayFailureCount {
-				return fmt.Errorf("restore stopped after %d failed reads", maxGatewayFailureCount)
-			}
+			r.restoreRecord(ctx, entry, outputPath, func(err error) {
+				if progress.advance(1); err == nil || ctx.Err() != nil {
+					return
+				}
+				failedCount.Add(1)
+				progress.printMessage("%s  %s: %s", entry.Key, quoteUnprintable(entry.Name), quoteUnprintable(err.Error()))
+				if r.gatewayFailureCount.Load() >= maxGatewayFailureCount {
+					stop(fmt.Errorf("restore stopped after %d failed reads", maxGatewayFailureCount))
+				}
+			})
 			return nil
 		})
 		return context.Cause(ctx)
 	})
-	err = cmp.Or(group.Wait(), err)
+	_ = group.Wait() // The tasks report their own errors.
+	closeErr := output.Close()
+	err = cmp.Or(context.Cause(ctx), err, closeErr)
 	if r.notFoundCount.Load() > 0 {
 		progress.printMessage(importNote)
 	}
@@ -119,16 +133,43 @@ func getOutputPath(entry manifest.Entry) (path, note string) {
 	return filepath.Join(".", filepath.Clean("/"+entry.Name)), note
 }
 
-func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path string) error {
+// restoreRecord calls report once, possibly after it has returned.
+func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path string, report func(error)) {
+	var data []byte
+	isFetched := false
+	if _, err := r.output.Root.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		data, isFetched = r.source.FetchSmall(ctx, entry.Key)
+	}
+	if !isFetched {
+		report(r.restoreSingleRecord(ctx, entry, path))
+		return
+	}
+	if err := r.createParentDirectory(path); err != nil {
+		report(err)
+		return
+	}
+	r.output.CreateSmall(path, data, func(err error) {
+		if errors.Is(err, fs.ErrExist) { // The manifest has the path twice.
+			err = r.checkExistingFile(path, entry.Key)
+		} else if err == nil {
+			r.countWrite(int64(len(data)))
+		}
+		report(err)
+	})
+}
+
+func (r *restorer) restoreSingleRecord(ctx context.Context, entry manifest.Entry, path string) error {
+	if err := r.readSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.readSlots.Release(1)
 	mutex := &r.pathMutexes[maphash.String(r.seed, path)%uint64(len(r.pathMutexes))]
 	mutex.Lock()
 	defer mutex.Unlock()
-	if info, err := r.root.Lstat(path); err == nil {
-		return r.checkExistingFile(path, info, entry.Key)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := r.checkExistingFile(path, entry.Key); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	data, err := r.gateway.Get(ctx, entry.Key)
+	data, err := r.source.Fetch(ctx, entry.Key)
 	switch {
 	case err == nil:
 		return r.createFile(path, int64(len(data)), func(file io.Writer) error {
@@ -153,9 +194,13 @@ func (r *restorer) restoreImportedFile(ctx context.Context, entry manifest.Entry
 	return r.createFile(path, source.Size, func(file io.Writer) error { return copyVerified(ctx, file, source, entry.Key) })
 }
 
-func (r *restorer) checkExistingFile(path string, info fs.FileInfo, expected client.Key) error {
+func (r *restorer) checkExistingFile(path string, expected client.Key) error {
+	info, err := r.output.Root.Lstat(path)
+	if err != nil {
+		return err
+	}
 	if info.Mode().IsRegular() {
-		file, err := r.root.Open(path)
+		file, err := r.output.Root.Open(path)
 		if err != nil {
 			return err
 		}
@@ -172,15 +217,31 @@ func (r *restorer) checkExistingFile(path string, info fs.FileInfo, expected cli
 	return errors.New("path exists with other content, and is not replaced")
 }
 
+func (r *restorer) createParentDirectory(path string) error {
+	directory := filepath.Dir(path)
+	if _, exists := r.directories.Load(directory); exists {
+		return nil
+	}
+	err := r.output.Root.MkdirAll(directory, 0o777)
+	if err == nil {
+		r.directories.Store(directory, true)
+	}
+	return err
+}
+
 // createFile leaves no file after an error.
 func (r *restorer) createFile(path string, sizeBytes int64, write func(io.Writer) error) error {
-	if err := r.root.MkdirAll(filepath.Dir(path), 0o777); err != nil {
-		return err
+	err := r.createParentDirectory(path)
+	if err == nil {
+		err = r.output.Create(path, write)
 	}
-	if err := outputfile.Create(r.root, path, write); err != nil {
-		return err
+	if err == nil {
+		r.countWrite(sizeBytes)
 	}
+	return err
+}
+
+func (r *restorer) countWrite(sizeBytes int64) {
 	r.writtenCount.Add(1)
 	r.writtenBytes.Add(sizeBytes)
-	return nil
 }

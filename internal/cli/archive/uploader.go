@@ -1,4 +1,4 @@
-// Package archive implements the archivist's commands put, check, import and export on a gateway client.
+// Package archive implements the archivist's commands, such as put, check, import and export, on a gateway client.
 package archive
 
 import (
@@ -28,12 +28,16 @@ const (
 	// MaxParallelism is the most records that the batches in progress hold.
 	MaxParallelism = maxConcurrentBatches * maxBatchCount
 
-	// A batch ends at maxBatchCount records or once it has maxBatchBytes.
-	maxBatchCount = 256
+	// A batch ends at maxBatchCount records to send, once it has maxBatchBytes, or at maxEntryCount entries.
+	maxBatchCount = client.MaxBatchCount
+	maxEntryCount = 64 * maxBatchCount
 	maxBatchBytes = 8 << 20
 	// markSaved samples sampleCount of a batch's records of at most maxSampledBytes.
 	sampleCount     = 16
 	maxSampledBytes = 64 << 10
+	// Records of at most maxCombinedRecordSize share requests of up to maxCombinedBytes, which a node sends to its peers in one step.
+	maxCombinedRecordSize = 32 << 10
+	maxCombinedBytes      = 256 << 10
 	// maxFailureCount is the number of failed records at which an upload stops.
 	maxFailureCount = 100
 )
@@ -62,6 +66,7 @@ type batch struct {
 // uploader saves a stream of records in bounded memory. It skips a record only if a check reports it as saved:
 // a failed write may have left copies that can be read and proved.
 type uploader struct {
+	ctx      context.Context
 	gateway  *client.Client
 	options  UploadOptions
 	progress *progress
@@ -70,6 +75,10 @@ type uploader struct {
 	pipeline    *pipeline
 	slots       *semaphore.Weighted
 	pending     batch
+	// isSaved has keys that need no request. It may be nil.
+	isSaved map[record.Key]bool
+	// isBatchRouteRefused is set once a gateway or a proxy has refused a request with several records.
+	isBatchRouteRefused atomic.Bool
 
 	uploadedCount, uploadedBytes, skippedCount, failedCount atomic.Int64
 	// firstFailure is written only by the pipeline's report step.
@@ -82,7 +91,7 @@ func newUploader(ctx context.Context, gateway *client.Client, options UploadOpti
 	}
 	options.Parallelism = min(options.Parallelism, GetMaxConnectionCount())
 	return &uploader{
-		gateway: gateway, options: options, progress: progress, reportSaved: reportSaved,
+		ctx: ctx, gateway: gateway, options: options, progress: progress, reportSaved: reportSaved,
 		pipeline: newPipeline(ctx), slots: semaphore.NewWeighted(int64(options.Parallelism)),
 	}, nil
 }
@@ -93,13 +102,17 @@ func (u *uploader) add(name string, item record.Record) error {
 		u.pending.uploads = map[record.Key]*upload{}
 	}
 	u.pending.entries = append(u.pending.entries, manifest.Entry{Key: item.Key, Name: name})
-	if u.pending.uploads[item.Key] == nil {
+	switch {
+	case u.isSaved[item.Key]:
+		u.skippedCount.Add(1)
+		u.progress.advance(len(item.Data))
+	case u.pending.uploads[item.Key] == nil:
 		u.pending.uploads[item.Key] = &upload{Record: item}
 		u.pending.byteCount += len(item.Data)
-	} else {
+	default:
 		u.progress.advance(len(item.Data))
 	}
-	if len(u.pending.entries) < maxBatchCount && u.pending.byteCount < maxBatchBytes {
+	if len(u.pending.uploads) < maxBatchCount && len(u.pending.entries) < maxEntryCount && u.pending.byteCount < maxBatchBytes {
 		return context.Cause(u.pipeline.ctx)
 	}
 	return u.submitPending()
@@ -113,8 +126,17 @@ func (u *uploader) submitPending() error {
 		func() error { return u.reportBatch(submitted) })
 }
 
-// markSaved sets wasSaved for the records that are saved. Showing that a small record is absent costs more than
-// uploading it, so it checks the large records and a sample of the small ones, and the rest only if one of those is saved.
+// flush returns nil once every record so far is saved.
+func (u *uploader) flush() error {
+	err := u.submitPending()
+	if err = cmp.Or(u.pipeline.wait(), err); err == nil {
+		u.pipeline = newPipeline(u.ctx)
+	}
+	return cmp.Or(err, u.describeFailures(u.firstFailure))
+}
+
+// markSaved sets wasSaved for the records that are saved. In a large network, asking for a small record costs as much as
+// uploading it, so it asks for the large records and a sample of the small ones, and for the rest only if one of those is saved.
 func (u *uploader) markSaved(ctx context.Context, current batch) error {
 	var sampledKeys, remainingKeys []record.Key
 	for _, key := range slices.SortedFunc(maps.Keys(current.uploads), record.Key.Compare) {
@@ -126,15 +148,15 @@ func (u *uploader) markSaved(ctx context.Context, current batch) error {
 		}
 	}
 	for _, keys := range [][]record.Key{sampledKeys, remainingKeys} {
-		checks, err := u.gateway.CheckCopies(ctx, keys)
-		hasSaved := false
-		for _, check := range checks {
-			if check.Saved {
-				current.uploads[check.Key].wasSaved, hasSaved = true, true
-			}
+		if len(keys) == 0 {
+			break
 		}
-		if !hasSaved {
+		isSaved, err := u.gateway.ConfirmSaved(ctx, keys)
+		if !slices.Contains(isSaved, true) {
 			return err
+		}
+		for index, key := range keys {
+			current.uploads[key].wasSaved = isSaved[index]
 		}
 	}
 	return nil
@@ -142,39 +164,94 @@ func (u *uploader) markSaved(ctx context.Context, current batch) error {
 
 func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 	if !u.options.Force {
-		if err := u.markSaved(ctx, current); err != nil && !isRequestFailure(err) { // Without the check, the records are sent again.
+		// After a refusal, the records are sent again.
+		if err := u.markSaved(ctx, current); err != nil && !isRequestFailure(err) && !isRouteRefused(err) {
 			return fmt.Errorf("check for saved records: %w", err)
 		}
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, item := range current.uploads {
-		if item.wasSaved {
-			u.skippedCount.Add(1)
-			u.progress.advance(len(item.Data))
-			continue
-		}
-		slotCount := int64(min(u.options.Parallelism, max(1, len(item.Data)/slotBytes)))
+	for _, items := range u.planRequests(current) {
+		slotCount := int64(min(u.options.Parallelism, max(len(items), len(items[0].Data)/slotBytes)))
 		if err := u.slots.Acquire(groupContext, slotCount); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 		group.Go(func() error {
 			defer u.slots.Release(slotCount)
-			_, item.err = u.gateway.Put(groupContext, item.Data)
-			u.progress.advance(len(item.Data))
-			if item.err == nil {
-				u.uploadedCount.Add(1)
-				u.uploadedBytes.Add(int64(len(item.Data)))
-			}
-			if !isRequestFailure(item.err) {
-				return item.err
-			}
-			if u.failedCount.Add(1) >= maxFailureCount {
-				return fmt.Errorf("stopped early: %w", u.describeFailures(item.err))
-			}
-			return nil // Other close groups may still accept their records.
+			return u.saveRecords(groupContext, items)
 		})
 	}
 	return group.Wait()
+}
+
+// planRequests returns the records of each request for what is not saved yet. A request takes at most half of the slots, so that two overlap.
+func (u *uploader) planRequests(current batch) (requests [][]*upload) {
+	var combined []*upload
+	combinedBytes := 0
+	for _, item := range current.uploads {
+		switch {
+		case item.wasSaved:
+			u.skippedCount.Add(1)
+			u.progress.advance(len(item.Data))
+		case len(item.Data) > maxCombinedRecordSize || u.isBatchRouteRefused.Load():
+			requests = append(requests, []*upload{item})
+		default:
+			if len(combined) > 0 && (2*len(combined) >= u.options.Parallelism || combinedBytes+len(item.Data) > maxCombinedBytes) {
+				requests, combined, combinedBytes = append(requests, combined), nil, 0
+			}
+			combined, combinedBytes = append(combined, item), combinedBytes+len(item.Data)
+		}
+	}
+	if len(combined) > 0 {
+		requests = append(requests, combined)
+	}
+	return requests
+}
+
+// saveRecords sends items in one request, and then each that is not saved in a request of its own, which has retries.
+func (u *uploader) saveRecords(ctx context.Context, items []*upload) error {
+	var outcomes []client.PutOutcome
+	if len(items) > 1 {
+		records := make([][]byte, len(items))
+		for index, item := range items {
+			records[index] = item.Data
+		}
+		var err error
+		if outcomes, err = u.gateway.PutBatch(ctx, records); isRouteRefused(err) {
+			u.isBatchRouteRefused.Store(true)
+		} else if err != nil && !isRequestFailure(err) {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index, item := range items {
+		if outcomes != nil && outcomes[index].Err == nil {
+			u.countUpload(item)
+			continue
+		}
+		group.Go(func() error { return u.saveRecord(ctx, item) })
+	}
+	return group.Wait()
+}
+
+func (u *uploader) countUpload(item *upload) {
+	u.progress.advance(len(item.Data))
+	u.uploadedCount.Add(1)
+	u.uploadedBytes.Add(int64(len(item.Data)))
+}
+
+func (u *uploader) saveRecord(ctx context.Context, item *upload) error {
+	if _, item.err = u.gateway.Put(ctx, item.Data); item.err == nil {
+		u.countUpload(item)
+		return nil
+	}
+	u.progress.advance(len(item.Data))
+	if !isRequestFailure(item.err) {
+		return item.err
+	}
+	if u.failedCount.Add(1) >= maxFailureCount {
+		return fmt.Errorf("stopped early: %w", u.describeFailures(item.err))
+	}
+	return nil // Other close groups may still accept their records.
 }
 
 // isRequestFailure reports whether err is a response that concerns one request. A wrong URL or token, an exhausted quota, or a gateway that is unreachable, fails all.
@@ -185,9 +262,9 @@ func isRequestFailure(err error) bool {
 
 func (u *uploader) reportBatch(current batch) error {
 	for _, entry := range current.entries {
-		if failure := current.uploads[entry.Key].err; failure != nil {
-			u.firstFailure = cmp.Or(u.firstFailure, failure)
-			u.progress.printMessage("not saved: %q: %v", entry.Name, failure)
+		if item := current.uploads[entry.Key]; item != nil && item.err != nil {
+			u.firstFailure = cmp.Or(u.firstFailure, item.err)
+			u.progress.printMessage("not saved: %q: %v", entry.Name, item.err)
 		} else if err := u.reportSaved(entry); err != nil {
 			return err
 		}
@@ -205,10 +282,11 @@ func (u *uploader) describeFailures(cause error) error {
 // finish uploads what is queued, prints a summary, and returns nil only if every record is saved.
 // inputErr is the error that ended the calls of add, if any.
 func (u *uploader) finish(inputErr error) error {
-	if inputErr == nil {
-		inputErr = u.submitPending()
+	err := inputErr
+	if err == nil {
+		err = u.flush()
 	}
-	err := u.pipeline.wait()
+	_ = u.pipeline.wait() // Its error is that of add or flush.
 	u.progress.finish(fmt.Sprintf("%d records uploaded (%s), %d already saved,", u.uploadedCount.Load(), formatBytes(u.uploadedBytes.Load()), u.skippedCount.Load()))
-	return cmp.Or(inputErr, err, u.describeFailures(u.firstFailure))
+	return err
 }

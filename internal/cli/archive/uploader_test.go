@@ -16,7 +16,7 @@ func TestPutContinuesAfterAnyFailureOfOneFile(t *testing.T) {
 		f := newFixture(t)
 		expected, handler := writeNumberedFiles(20), gateway.New(gateway.Config{Node: f.node})
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Path, record.ComputeKey([]byte("input/0000")).String()) || r.URL.Path == "/v1/check" {
+			if strings.HasSuffix(r.URL.Path, record.ComputeKey([]byte("input/0000")).String()) || !strings.HasPrefix(r.URL.Path, "/v1/records/") {
 				w.WriteHeader(status)
 			} else {
 				handler.ServeHTTP(w, r)

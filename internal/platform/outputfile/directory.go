@@ -113,6 +113,12 @@ func (d *Directory) commitPending() {
 	}
 }
 
+// Create is the function of that name under Root.
+func (d *Directory) Create(name string, write func(io.Writer) error) error {
+	d.removeLeftovers(d.listLeftovers(name))
+	return Create(d.Root, name, write)
+}
+
 // CreateResumable is Create, except that write may get the incomplete file of an earlier call, whose bytes it must verify.
 // After an error for which isTemporary is true, it keeps a large incomplete file.
 func (d *Directory) CreateResumable(name string, write func(*os.File) error, isTemporary func(error) bool) error {
@@ -157,7 +163,9 @@ func (d *Directory) openResumable(name string) (file *os.File, temporaryName str
 	return file, temporaryName, err
 }
 
-func lockFile(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+func lockFile(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
 
 // listLeftovers returns the temporary files for name that existed before the first write to its directory.
 func (d *Directory) listLeftovers(name string) []string {

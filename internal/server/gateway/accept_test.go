@@ -16,8 +16,10 @@ func TestAcceptAndRangeFollowTheSpecifications(t *testing.T) {
 		expectedStatus int
 		expectedType   string
 	}{
-		{"Accept", "application/vnd.ipld.car; version=1", 400, jsonType[0]},
-		{"Accept", "application/vnd.ipld.car, Application/VND.ipld.raw;q=0.5", 200, rawBlockType},
+		{"Accept", "application/vnd.ipld.dag-json", 400, jsonType[0]},
+		{"Accept", carType + "; version=2", 400, jsonType[0]},
+		{"Accept", carType + "; version=1; dups=y, " + rawBlockType + ";q=0.5", 200, carType + "; version=1; order=dfs; dups=y"},
+		{"Accept", "application/vnd.ipld.dag-json, Application/VND.ipld.raw;q=0.5", 200, rawBlockType},
 		{"Accept", rawBlockType + ", */*", 200, rawBlockType},
 		{"Accept", rawBlockType + ";q=0, */*", 200, binaryType[0]},
 		{"Accept", rawBlockType + ";q=0.1, */*", 200, binaryType[0]},
@@ -26,8 +28,8 @@ func TestAcceptAndRangeFollowTheSpecifications(t *testing.T) {
 	} {
 		header := expectStatus(t, g, newRequest(http.MethodGet, target, nil, testCase.name, testCase.value), testCase.expectedStatus).Header()
 		expectHeader(t, header, "Content-Type", testCase.expectedType)
-		if disposition := header.Get("Content-Disposition"); strings.HasPrefix(disposition, "attachment") != (testCase.expectedType == rawBlockType) {
-			t.Errorf("%+v: Content-Disposition is %q, expected an attachment only for a block", testCase, disposition)
+		if disposition := header.Get("Content-Disposition"); strings.HasPrefix(disposition, "attachment") != strings.HasPrefix(testCase.expectedType, "application/vnd.ipld.") {
+			t.Errorf("%+v: Content-Disposition is %q, expected an attachment only for blocks", testCase, disposition)
 		}
 	}
 }
@@ -35,9 +37,9 @@ func TestAcceptAndRangeFollowTheSpecifications(t *testing.T) {
 func FuzzParseAccept(f *testing.F) {
 	f.Add("text/html;q=0.5, */*;q=NaN, a/b;q=-1,;")
 	f.Fuzz(func(t *testing.T, value string) {
-		for mediaType, weight := range parseAccept(http.Header{"Accept": {value}}) {
-			if isPositive := weight > 0; !isPositive || mediaType == "" {
-				t.Errorf("%q accepts %q with the weight %v", value, mediaType, weight)
+		for _, accepted := range parseAccept(http.Header{"Accept": {value}}) {
+			if isPositive := accepted.weight > 0; !isPositive || accepted.mediaType == "" {
+				t.Errorf("%q accepts %+v", value, accepted)
 			}
 		}
 	})

@@ -82,6 +82,8 @@ func classifyError(err error) schema.Code {
 		return schema.CodeUnavailable
 	case errors.Is(err, api.ErrNotFound), errors.Is(err, api.ErrNoLogFile), errors.Is(err, tree.ErrNoEntry):
 		return schema.CodeNotFound
+	case errors.Is(err, api.ErrTooLargeForBatch):
+		return schema.CodeTooLarge
 	case errors.Is(err, tree.ErrInvalid):
 		return schema.CodeBadRequest
 	case errors.Is(err, api.ErrBusy):

@@ -18,7 +18,7 @@ const (
 	treeRequestBytes = 15 * tree.ChunkBytes
 )
 
-// serveTree serves /ipfs/{cid}/{path}: a block, a file or a directory listing.
+// serveTree serves /ipfs/{cid}/{path}: a block, a file, a directory listing or a CAR file.
 func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error {
 	w := treeResponse{retries: g.newRetryPolicy(r)}
 	err := w.retries.runStep(func() (err error) {
@@ -37,10 +37,14 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	w.Header().Set("Vary", "Accept")
-	isRaw, err := isRawBlockRequested(r)
+	format, err := selectFormat(r)
 	if err != nil {
 		return err
 	}
+	if format.mediaType == carType {
+		return g.serveCAR(w, r, root, names, format.parameters)
+	}
+	isRaw := format.mediaType == rawBlockType
 	if isRaw && len(names) == 0 {
 		return g.serveBlock(w.download, r, root)
 	}

@@ -30,11 +30,11 @@ func (n withholdingNode) checkKey(key record.Key) error {
 
 // checkPath is checkKey for the path names under root.
 func (n withholdingNode) checkPath(root cid.Cid, names []string) error {
-	key, err := tree.ExtractKey(root)
+	key, err := tree.ExtractKey(root) // A CID that names no record fails later, unless it contains its block.
 	if path := strings.Join(names, "/"); err == nil && n.denylist.IsDenied(key, path) {
 		return newError(schema.CodeWithheld, "%.500q is on this gateway's denylist", "/ipfs/"+root.String()+"/"+path)
 	}
-	return err
+	return nil
 }
 
 // ReadRecord implements api.Node.
@@ -43,6 +43,16 @@ func (n withholdingNode) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte
 		return nil, err
 	}
 	return n.Node.ReadRecord(key, admit)
+}
+
+// ReadRecords implements api.Batches.
+func (n withholdingNode) ReadRecords(keys []record.Key) []api.ReadOutcome {
+	return mapAllowedKeys(n, keys, n.Node.ReadRecords, func(_ record.Key, err error) api.ReadOutcome { return api.ReadOutcome{Err: err} })
+}
+
+// ConfirmRecords implements api.Batches.
+func (n withholdingNode) ConfirmRecords(keys []record.Key) []bool {
+	return mapAllowedKeys(n, keys, n.Node.ConfirmRecords, func(record.Key, error) bool { return false })
 }
 
 // CheckCopies implements api.Node.

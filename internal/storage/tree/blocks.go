@@ -32,6 +32,9 @@ var (
 // minBlockCost is the least that a block takes from an allowance, for the memory of its decoded form.
 const minBlockCost = 512
 
+// maxInlineBytes is the limit of IPFS for a block inside its CID.
+const maxInlineBytes = 128
+
 // fetchConcurrency equals the number of blocks that boxo reads ahead in a file.
 const fetchConcurrency = 10
 
@@ -57,6 +60,33 @@ func ExtractKey(id cid.Cid) (record.Key, error) {
 	return record.Key(hash.Digest), nil
 }
 
+// getInlineBlock returns the block that id contains, if it uses the identity hash. Such a block is no record.
+func getInlineBlock(id cid.Cid) (data []byte, isInline bool) {
+	if prefix := id.Prefix(); prefix.MhType != multihash.IDENTITY || prefix.MhLength > maxInlineBytes {
+		return nil, false
+	}
+	hash, err := multihash.Decode(id.Hash())
+	if err != nil {
+		return nil, false
+	}
+	return hash.Digest, true
+}
+
+func (s Source) fetchBlock(ctx context.Context, id cid.Cid) ([]byte, error) {
+	if data, isInline := getInlineBlock(id); isInline {
+		return data, nil
+	}
+	key, err := ExtractKey(id)
+	if err != nil {
+		return nil, err
+	}
+	data, err := s.Fetch(ctx, key)
+	if err != nil {
+		return nil, fmt.Errorf("read block %s: %w", id, err)
+	}
+	return data, nil
+}
+
 // blockService adapts records to boxo's ipld.DAGService. A reader sets source, and the importer sets store.
 type blockService struct {
 	source Source
@@ -80,16 +110,15 @@ func (s *blockService) Get(ctx context.Context, id cid.Cid) (ipld.Node, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	key, err := ExtractKey(id)
-	if err != nil {
-		return nil, err
-	}
 	if s.allowance.Load() <= 0 {
 		return nil, fmt.Errorf("%w: reading it needs more than %d bytes of blocks in memory", ErrInvalid, s.maxBytes)
 	}
-	data, err := s.source.Fetch(ctx, key)
+	data, err := s.source.fetchBlock(ctx, id)
+	if err == nil && s.source.observeBlock != nil {
+		err = s.source.observeBlock(id, data)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("read block %s: %w", id, err)
+		return nil, err
 	}
 	s.allowance.Add(-max(int64(len(data)), minBlockCost))
 	if err := s.reserveDecoded(id, data); err != nil {

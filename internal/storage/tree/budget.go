@@ -1,15 +1,25 @@
 package tree
 
 import (
+	"context"
+
 	"github.com/ipfs/go-cid"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
 const (
 	// decodedLinkBytes is the memory of a link beyond its encoded bytes: in its decoded block, and in a directory's list.
 	decodedLinkBytes = 320
-	// linksFieldNumber is that of PBNode.Links in dag-pb.
-	linksFieldNumber = 2
+	// The numbers of PBNode.Data and PBNode.Links in dag-pb.
+	dataFieldNumber, linksFieldNumber = 1, 2
+)
+
+// The limits of Source.FetchSmall, which together bound its memory.
+const (
+	SmallBlockBytes       = 64 << 10
+	SmallFetchConcurrency = 1024
 )
 
 // Budget bounds the memory of decoded blocks that have links. It must be safe for concurrent use.
@@ -22,8 +32,35 @@ type Budget interface {
 // Source supplies the blocks of a tree.
 type Source struct {
 	Fetch Fetch
+	// FetchSmall may be nil. It is Fetch for SmallFetchConcurrency concurrent calls, and returns false if the caller must use Fetch,
+	// as for any block above SmallBlockBytes.
+	FetchSmall func(context.Context, record.Key) ([]byte, bool)
 	// Budget may be nil. Resolve releases what it reserves. What an open File or a list of links holds is the caller's to release.
 	Budget Budget
+
+	// observeBlock, unless nil, receives each block that Resolve reads. Its error ends the read.
+	observeBlock func(cid.Cid, []byte) error
+}
+
+func (s Source) reserveBytes(byteCount int) error {
+	if s.Budget == nil || byteCount == 0 {
+		return nil
+	}
+	return s.Budget.ReserveDecoded(byteCount)
+}
+
+func (s Source) releaseBytes(byteCount int) {
+	if s.Budget != nil && byteCount > 0 {
+		s.Budget.ReleaseDecoded(byteCount)
+	}
+}
+
+func (s Source) fetchSmall(ctx context.Context, id cid.Cid) ([]byte, bool) {
+	key, err := ExtractKey(id)
+	if err != nil || s.FetchSmall == nil {
+		return nil, false
+	}
+	return s.FetchSmall(ctx, key)
 }
 
 // estimateDecodedBytes returns the memory that decoding the block takes, or 0 for a block without links, which takes about its own size.
@@ -42,6 +79,21 @@ func estimateDecodedBytes(id cid.Cid, block []byte) int {
 		return 0
 	}
 	return 2*len(block) + linkCount*decodedLinkBytes
+}
+
+// findProtobufData returns the field Data of a dag-pb block without decoding its links, or nil.
+func findProtobufData(block []byte) []byte {
+	for {
+		number, fieldType, length := protowire.ConsumeField(block)
+		if length < 0 {
+			return nil
+		}
+		if number == dataFieldNumber && fieldType == protowire.BytesType {
+			data, _ := protowire.ConsumeBytes(block[protowire.SizeTag(number):])
+			return data
+		}
+		block = block[length:]
+	}
 }
 
 // reserveDecoded charges the decoded form of block to the source's budget.

@@ -51,6 +51,9 @@ type Link struct {
 	Size uint64
 }
 
+// isSmallFile reports whether l declares a file that Source.FetchSmall returns.
+func (l Link) isSmallFile() bool { return l.CID.Type() == cid.Raw && l.Size <= SmallBlockBytes }
+
 // Resolve is Source.Resolve without a budget.
 func Resolve(ctx context.Context, fetch Fetch, root cid.Cid, names ...string) (Entry, error) {
 	return Source{Fetch: fetch}.Resolve(ctx, root, names...)

@@ -10,14 +10,16 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
 const (
-	// exportConcurrency is the number of entries in progress. A large file holds up to 15 chunks.
+	// exportConcurrency is the number of directories and large files in progress. A large file holds up to 15 chunks.
 	exportConcurrency = 32
 	// maxDirectoryBytes holds a directory of about 3 million entries.
 	maxDirectoryBytes = 1 << 30
@@ -25,86 +27,236 @@ const (
 
 // CopyTo writes the content of an entry of KindFile to destination.
 func (e Entry) CopyTo(ctx context.Context, destination io.Writer) error {
+	return e.copyFrom(ctx, 0, destination)
+}
+
+func (e Entry) copyFrom(ctx context.Context, offset int64, destination io.Writer) error {
 	file, err := e.Open(ctx)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if _, err := file.Seek(offset, io.SeekStart); err != nil {
+		return err
+	}
 	_, err = io.CopyBuffer(destination, file, make([]byte, min(e.Size+1, ChunkBytes)))
 	return err
 }
 
-// Export writes entry to outputPath, and a copy of all file content to progress, which must be safe for concurrent
-// use. A directory may be exported into an existing directory. Export never replaces an existing entry and never
-// writes through a symbolic link that it created. A file gets its name only once it is complete.
-func Export(ctx context.Context, entry Entry, outputPath string, progress io.Writer) error {
+// ExportOptions configures Export.
+type ExportOptions struct {
+	// Progress receives a copy of all file content that is written. It must be safe for concurrent use.
+	Progress io.Writer
+	// DescriptorCount bounds the file descriptors for small files.
+	DescriptorCount int
+}
+
+// Export writes entry to outputPath, and returns the bytes of content that were already there. It skips an existing entry that has the
+// right content, continues the incomplete file of an earlier export, and fails with fs.ErrExist for any other existing entry.
+// It never writes through a symbolic link. A file gets its name only once it is complete.
+func Export(ctx context.Context, entry Entry, outputPath string, options ExportOptions) (presentBytes int64, err error) {
 	rootPath, name := filepath.Split(outputPath)
 	if entry.Kind == KindDirectory {
 		rootPath, name = outputPath, "."
 		if err := os.Mkdir(rootPath, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
+			return 0, err
 		}
 	} else if name == "" {
-		return fmt.Errorf("%s is not a directory, so the output path %q must name a file", entry.CID, outputPath)
+		return 0, fmt.Errorf("%s is not a directory, so the output path %q must name a file", entry.CID, outputPath)
 	}
-	root, err := os.OpenRoot(cmp.Or(rootPath, "."))
+	output, err := outputfile.OpenDirectory(cmp.Or(rootPath, "."), options.DescriptorCount)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	defer root.Close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(exportConcurrency)
-	group.Go(func() error { return exporter{root, group, progress}.writeEntry(ctx, entry, name, 0) })
-	return group.Wait()
+	x := &exporter{
+		source: entry.source, output: output, progress: options.Progress, slots: semaphore.NewWeighted(exportConcurrency - 1),
+		smallSlots: semaphore.NewWeighted(SmallFetchConcurrency), unbatchedSlots: semaphore.NewWeighted(exportConcurrency),
+	}
+	ctx, x.fail = context.WithCancelCause(ctx)
+	defer x.fail(nil)
+	x.start(func() error { return x.writeEntry(ctx, entry, name, 0) })
+	x.tasks.Wait()
+	err = output.Close()
+	return x.presentBytes.Load(), cmp.Or(context.Cause(ctx), err)
 }
 
 type exporter struct {
-	root     *os.Root
-	group    *errgroup.Group
+	source   Source
+	output   *outputfile.Directory
 	progress io.Writer
+	tasks    sync.WaitGroup
+	fail     context.CancelCauseFunc
+	// slots bound the tasks that may start others. unbatchedSlots are for the files that Source.FetchSmall has not returned.
+	slots, smallSlots, unbatchedSlots *semaphore.Weighted
+	presentBytes                      atomic.Int64
 }
 
-func (x exporter) writeEntry(ctx context.Context, entry Entry, name string, depth int) error {
+func (x *exporter) start(task func() error) { x.tasks.Go(func() { x.reportError(task()) }) }
+
+func (x *exporter) reportError(err error) {
+	if err != nil {
+		x.fail(err)
+	}
+}
+
+func (x *exporter) writeEntry(ctx context.Context, entry Entry, name string, depth int) error {
 	switch {
 	case depth > maxDepth:
 		return newDepthError(entry.CID)
 	case entry.Kind == KindFile:
 		return wrapEntryError(name, x.writeFile(ctx, entry, name))
 	case entry.Kind == KindSymlink:
-		return wrapEntryError(name, x.root.Symlink(entry.Target, name))
-	case depth > 0:
-		if err := x.root.Mkdir(name, 0o777); err != nil {
-			return wrapEntryError(name, err)
-		}
+		return wrapEntryError(name, x.writeSymlink(entry, name))
+	}
+	isNew, err := x.createDirectory(name)
+	if err != nil {
+		return wrapEntryError(name, err)
 	}
 	links, err := entry.ListLinks(ctx, maxDirectoryBytes)
-	if err != nil {
-		return err
-	}
 	for _, link := range links {
-		writeChild := func() error {
-			childName := path.Join(name, link.Name)
-			child, err := entry.source.Resolve(ctx, link.CID)
-			if err != nil {
-				return wrapEntryError(childName, err)
-			}
-			return x.writeEntry(ctx, child, childName, depth+1)
+		err = cmp.Or(x.startChild(ctx, link, path.Join(name, link.Name), isNew, depth+1), ctx.Err())
+		if err != nil {
+			break
 		}
-		// Waiting for a free slot could deadlock, because every slot may hold a directory.
-		if !x.group.TryGo(writeChild) {
-			if err := writeChild(); err != nil {
-				return err
-			}
+	}
+	return err
+}
+
+func (x *exporter) createDirectory(name string) (isNew bool, err error) {
+	if err = x.output.Root.Mkdir(name, 0o777); errors.Is(err, fs.ErrExist) {
+		if info, statErr := x.output.Root.Lstat(name); statErr == nil && info.IsDir() {
+			return false, nil
 		}
-		if err := ctx.Err(); err != nil {
+	}
+	return true, err
+}
+
+func (x *exporter) writeSymlink(entry Entry, name string) error {
+	err := x.output.Root.Symlink(entry.Target, name)
+	if errors.Is(err, fs.ErrExist) {
+		if target, readErr := x.output.Root.Readlink(name); readErr == nil && target == entry.Target {
+			return nil
+		}
+	}
+	return err
+}
+
+// startChild writes the entry at link, in another task if a slot is free. isAbsent tells that name cannot exist yet.
+func (x *exporter) startChild(ctx context.Context, link Link, name string, isAbsent bool, depth int) error {
+	writeChild := func() error {
+		child, err := x.source.Resolve(ctx, link.CID)
+		if err != nil {
+			return wrapEntryError(name, err)
+		}
+		return x.writeEntry(ctx, child, name, depth)
+	}
+	if link.isSmallFile() && depth <= maxDepth {
+		if err := x.smallSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
+		x.start(func() error {
+			defer x.smallSlots.Release(1)
+			if x.writeSmallFile(ctx, link, name, isAbsent) || x.unbatchedSlots.Acquire(ctx, 1) != nil {
+				return nil
+			}
+			defer x.unbatchedSlots.Release(1)
+			return writeChild()
+		})
+		return nil
 	}
+	// Waiting for a free slot could deadlock, because every slot may hold a directory.
+	if !x.slots.TryAcquire(1) {
+		return writeChild()
+	}
+	x.start(func() error {
+		defer x.slots.Release(1)
+		return writeChild()
+	})
 	return nil
 }
 
-func (x exporter) writeFile(ctx context.Context, entry Entry, name string) error {
-	return outputfile.Create(x.root, name, func(file io.Writer) error { return entry.CopyTo(ctx, io.MultiWriter(file, x.progress)) })
+// writeSmallFile returns false if the file needs writeFile, which also reports why.
+func (x *exporter) writeSmallFile(ctx context.Context, link Link, name string, isAbsent bool) bool {
+	if !isAbsent {
+		if info, err := x.output.Root.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil && x.matchSmallFile(ctx, link, name, info)
+		}
+	}
+	data, isFetched := x.source.fetchSmall(ctx, link.CID)
+	if isFetched {
+		_, _ = x.progress.Write(data)
+		x.output.CreateSmall(name, data, func(err error) { x.reportError(wrapEntryError(name, err)) })
+	}
+	return isFetched
+}
+
+func (x *exporter) matchSmallFile(ctx context.Context, link Link, name string, info fs.FileInfo) bool {
+	if x.unbatchedSlots.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer x.unbatchedSlots.Release(1)
+	return x.checkExistingFile(name, info, func(local io.Reader) (int64, error) {
+		matcher := prefixMatcher{source: x.source, local: local}
+		err := matcher.matchLink(ctx, link.CID, uint64(info.Size()), 0)
+		return matcher.matchedBytes, err
+	}) == nil
+}
+
+// checkExistingFile fails with fs.ErrExist unless name, which has info, is a regular file of which measureMatch accepts every byte.
+func (x *exporter) checkExistingFile(name string, info fs.FileInfo, measureMatch func(io.Reader) (int64, error)) error {
+	if info.Mode().IsRegular() {
+		file, err := x.output.Root.Open(name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if matchedBytes, err := measureMatch(file); err != nil {
+			return err
+		} else if matchedBytes == info.Size() {
+			x.presentBytes.Add(matchedBytes)
+			return nil
+		}
+	}
+	return errOtherContent
+}
+
+var errOtherContent = fmt.Errorf("%w with other content, and is not replaced", fs.ErrExist)
+
+func (x *exporter) writeFile(ctx context.Context, entry Entry, name string) error {
+	measureMatch := func(local io.Reader) (int64, error) { return entry.measureMatchingPrefix(ctx, local) }
+	if info, err := x.output.Root.Lstat(name); err == nil && info.Size() != entry.Size {
+		return errOtherContent
+	} else if err == nil {
+		return x.checkExistingFile(name, info, measureMatch)
+	}
+	return x.output.CreateResumable(name, func(file *os.File) error {
+		offset, err := truncateToMatch(file, measureMatch)
+		if err != nil {
+			return err
+		}
+		x.presentBytes.Add(offset)
+		return entry.copyFrom(ctx, offset, io.MultiWriter(file, x.progress))
+	}, isFetchFailure)
+}
+
+// truncateToMatch keeps the bytes of file that measureMatch accepts, and seeks to their end.
+func truncateToMatch(file *os.File, measureMatch func(io.Reader) (int64, error)) (offset int64, err error) {
+	if info, err := file.Stat(); err != nil || info.Size() == 0 {
+		return 0, err
+	}
+	if offset, err = measureMatch(file); err != nil {
+		return 0, err
+	}
+	if err := file.Truncate(offset); err != nil {
+		return 0, err
+	}
+	return file.Seek(offset, io.SeekStart)
+}
+
+// isFetchFailure reports whether a later export may get past err.
+func isFetchFailure(err error) bool {
+	_, isLocal := errors.AsType[*fs.PathError](err)
+	return !isLocal && !errors.Is(err, ErrInvalid)
 }
 
 // wrapEntryError adds the quoted name to err, which may be nil. It drops the unquoted paths of a filesystem error.

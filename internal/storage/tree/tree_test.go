@@ -48,12 +48,22 @@ func (s memoryStore) fetch(_ context.Context, key record.Key) ([]byte, error) {
 }
 
 func (s memoryStore) importPath(t *testing.T, path string, includeHidden bool) cid.Cid {
-	isSkipped := func(path string) bool { return !includeHidden && strings.HasPrefix(filepath.Base(path), ".") }
+	isSkipped := func(path string, _ fs.FileMode) bool {
+		return !includeHidden && strings.HasPrefix(filepath.Base(path), ".")
+	}
 	return must(Importer{Store: s.store, SkipEntry: isSkipped}.Import(t.Context(), path))
 }
 
 func (s memoryStore) export(t *testing.T, root cid.Cid, outputPath string) error {
-	return Export(t.Context(), must(Resolve(t.Context(), s.fetch, root)), outputPath, io.Discard)
+	_, err := Export(t.Context(), must(s.newSource().Resolve(t.Context(), root)), outputPath, ExportOptions{Progress: io.Discard, DescriptorCount: 64})
+	return err
+}
+
+func (s memoryStore) newSource() Source {
+	return Source{Fetch: s.fetch, FetchSmall: func(_ context.Context, key record.Key) ([]byte, bool) {
+		data, exists := s[key]
+		return data, exists && len(data) <= SmallBlockBytes
+	}}
 }
 
 type namedNode struct {

@@ -10,6 +10,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
+// walkAheadCount is the number of a directory's entries whose blocks are fetched concurrently.
+const walkAheadCount = 16
+
 // Blocks lists the records that make up one file, directory or symbolic link. A directory's do not include its entries'.
 type Blocks struct {
 	Path string
@@ -19,30 +22,42 @@ type Blocks struct {
 	Err error
 }
 
-// WalkBlocks visits the entry id, which is labelled path, and every entry below it, in ascending order of name.
+// WalkBlocks visits the entry id, which is labelled path, and every entry below it, in ascending order of name, except one without any record.
 // It reads only blocks that can have links, and continues after an entry that is unreadable.
 func WalkBlocks(ctx context.Context, fetch Fetch, id cid.Cid, path string, visit func(Blocks) error) error {
-	return walkEntry(ctx, fetch, id, path, 0, visit)
+	return walkEntry(ctx, fetch, collectBlocks(ctx, fetch, id, path), 0, visit)
 }
 
-func walkEntry(ctx context.Context, fetch Fetch, id cid.Cid, path string, depth int, visit func(Blocks) error) error {
-	if depth > maxDepth {
-		return newDepthError(id)
+// collectedEntry has the blocks of an entry and, for a directory, its links.
+type collectedEntry struct {
+	Blocks
+	id    cid.Cid
+	links []Link
+}
+
+func collectBlocks(ctx context.Context, fetch Fetch, id cid.Cid, path string) collectedEntry {
+	if key, err := ExtractKey(id); err == nil && id.Type() == cid.Raw {
+		return collectedEntry{Blocks: Blocks{Path: path, Keys: []record.Key{key}}, id: id}
 	}
 	collector := &keyCollector{fetch: fetch, isListed: map[record.Key]bool{}}
 	links, err := collector.collectEntry(ctx, id, 0)
-	if len(collector.keys) == 0 {
-		return fmt.Errorf("%q: %w", path, err)
-	}
-	if err := visit(Blocks{Path: path, Keys: collector.keys, Err: err}); err != nil {
-		return err
-	}
-	for _, link := range links {
-		if err := walkEntry(ctx, fetch, link.CID, path+"/"+link.Name, depth+1, visit); err != nil {
+	return collectedEntry{Blocks{Path: path, Keys: collector.keys, Err: err}, id, links}
+}
+
+func walkEntry(ctx context.Context, fetch Fetch, entry collectedEntry, depth int, visit func(Blocks) error) error {
+	switch {
+	case depth > maxDepth:
+		return newDepthError(entry.id)
+	case len(entry.Keys) > 0:
+		if err := visit(entry.Blocks); err != nil {
 			return err
 		}
+	case entry.Err != nil:
+		return fmt.Errorf("%q: %w", entry.Path, entry.Err)
 	}
-	return nil
+	return visitInOrder(entry.links, walkAheadCount,
+		func(link Link) collectedEntry { return collectBlocks(ctx, fetch, link.CID, entry.Path+"/"+link.Name) },
+		func(_ Link, child collectedEntry) error { return walkEntry(ctx, fetch, child, depth+1, visit) })
 }
 
 type keyCollector struct {
@@ -63,10 +78,14 @@ func (c *keyCollector) addKey(key record.Key) (isNew bool) {
 
 // collectEntry adds the blocks of id, and returns its links if it is a directory.
 func (c *keyCollector) collectEntry(ctx context.Context, id cid.Cid, depth int) ([]Link, error) {
-	key, err := ExtractKey(id)
+	if _, isInline := getInlineBlock(id); !isInline {
+		if key, err := ExtractKey(id); err != nil || !c.addKey(key) {
+			return nil, err
+		}
+	}
 	switch {
-	case err != nil || !c.addKey(key) || id.Type() == cid.Raw:
-		return nil, err
+	case id.Type() == cid.Raw:
+		return nil, nil
 	case depth > maxDepth:
 		return nil, newDepthError(id)
 	}

@@ -44,13 +44,74 @@ paths:
   /ipfs/{path}:
     parameters:
       - {name: path, in: path, required: true, description: "A CID, optionally followed by names that are separated by unescaped slashes.", schema: {type: string}}
-      - {name: format, in: query, description: "raw selects the block, as Accept: application/vnd.ipld.raw does.", schema: {type: string, enum: [raw]}}
+      - {name: format, in: query, description: "The block or a CAR file, as with Accept: application/vnd.ipld.raw or .car.", schema: {type: string, enum: [raw, car]}}
+      - {name: dag-scope, in: query, description: The blocks of a CAR file below the end of the path., schema: {type: string, enum: [all, entity, block]}}
+      - {name: entity-bytes, in: query, description: "FROM:TO or FROM:*, the bytes of a file whose blocks a CAR file has.", schema: {type: string}}
+      - {name: car-dups, in: query, description: y repeats a block at each link to it., schema: {type: string, enum: ["y", "n"]}}
     get:
       operationId: getTreeEntry
-      summary: Read a block, a file or a directory index of an imported tree
+      summary: Read a block, a file, a directory index or a CAR file of an imported tree
       description: A directory's URL without a final slash is redirected with status 301.
       parameters: *conditions
       responses: *contentResponses
+  /v1/batch:
+    post:
+      operationId: putBatch
+      summary: Save up to 256 records of up to 64 KiB, and 512 KiB in total
+      security: *writeSecurity
+      requestBody:
+        required: true
+        description: For each record a frame, which is its key (32 bytes), its length (4 bytes, big-endian) and its bytes.
+        content: &frames {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: One result per frame, in order. Only the status 201 means that a record is saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, size, status]
+                      properties:
+                        key: *hex
+                        size: {type: integer}
+                        status: {type: integer, description: The status of a single upload.}
+                        replicas: {type: array, items: *hex}
+                        code: {type: string}
+                        error: {type: string}
+        default: *error
+    get:
+      operationId: getBatch
+      summary: Read up to 100 records of up to 64 KiB
+      parameters:
+        - {name: keys, in: query, required: true, explode: false, schema: {type: array, minItems: 1, maxItems: 100, items: *hex}}
+      responses:
+        "200":
+          description: >-
+            One frame per key, in order. If the highest bit of its length is set, its bytes are JSON with the status, code and error
+            of a single read, or with 413 for a larger record.
+          content: *frames
+        default: *error
+  /v1/confirm:
+    post:
+      operationId: confirmRecords
+      summary: Ask whether the holders of each key acknowledge it, as they would a repeated upload
+      security: *writeSecurity
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [keys], properties: {keys: {type: array, minItems: 1, maxItems: 256, items: *hex}}}
+      responses:
+        "200":
+          description: One element per key, in order. False does not mean that a record is absent.
+          content: {application/json: {schema: {type: object, required: [saved], properties: {saved: {type: array, items: {type: boolean}}}}}}
+        default: *error
   /v1/check:
     post:
       operationId: checkCopies

@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
+)
+
+// stdoutPath is the output path that selects standard output.
+const stdoutPath = "-"
+
+// trimSource removes the white space around a pasted CID. White space at the end of "CID/PATH" is part of a name.
+func trimSource(source string) string {
+	source = strings.TrimLeftFunc(source, unicode.IsSpace)
+	if strings.Contains(strings.TrimPrefix(source, "/ipfs/"), "/") {
+		return source
+	}
+	return strings.TrimSpace(source)
+}
+
+// resolveSource returns the entry at source, "CID" or "CID/PATH".
+func resolveSource(ctx context.Context, gateway *client.Client, source string) (tree.Entry, error) {
+	root, names, err := tree.ParsePath(trimSource(source))
+	if err != nil {
+		return tree.Entry{}, err
+	}
+	return newSource(gateway).Resolve(ctx, root, names...)
+}
+
+// Export writes the entry at source, "CID" or "CID/PATH", to outputPath. An outputPath of "-" selects Stdout, and an
+// empty one the last component of source. A rerun resumes.
+func Export(ctx context.Context, gateway *client.Client, console Console, source, outputPath string) error {
+	entry, err := resolveSource(ctx, gateway, source)
+	if err != nil {
+		return err
+	}
+	progress := startProgress(console, "export", true, func() int64 { return entry.Size })
+	outputPath = cmp.Or(outputPath, "./"+filepath.Base(trimSource(source)))
+	var presentBytes int64
+	switch {
+	case outputPath != stdoutPath:
+		presentBytes, err = tree.Export(ctx, entry, outputPath, tree.ExportOptions{Progress: progress, DescriptorCount: GetMaxConnectionCount() / 2})
+	case entry.Kind == tree.KindFile:
+		err = entry.CopyTo(ctx, io.MultiWriter(console.Stdout, progress))
+	default:
+		return fmt.Errorf("%s is not a file, so it cannot be written to stdout", trimSource(source))
+	}
+	summary := fmt.Sprintf("%s written to %q", formatBytes(progress.doneCount), outputPath)
+	if presentBytes > 0 {
+		summary += fmt.Sprintf(", %s already present,", formatBytes(presentBytes))
+	}
+	progress.finish(summary)
+	if err != nil {
+		return fmt.Errorf("export is incomplete: %w", err)
+	}
+	return nil
+}
+
+// ExportCAR writes every block at and below source to a CAR file whose root is that entry. outputPath is as for Export, with ".car" by default.
+func ExportCAR(ctx context.Context, gateway *client.Client, console Console, source, outputPath string) error {
+	source = trimSource(source)
+	root, names, err := tree.ParsePath(source)
+	if err != nil {
+		return err
+	}
+	file, err := newSource(gateway).OpenCAR(ctx, root, names, tree.CAROptions{Scope: tree.ScopeAll})
+	if err != nil {
+		return err
+	}
+	progress := startProgress(console, "export", true, func() int64 { return -1 })
+	outputPath = cmp.Or(outputPath, "./"+filepath.Base(source)+".car")
+	write := func(output io.Writer) error { return file.Write(ctx, io.MultiWriter(output, progress)) }
+	if outputPath == stdoutPath {
+		err = write(console.Stdout)
+	} else {
+		err = createFileAt(outputPath, write)
+	}
+	if err != nil {
+		return fmt.Errorf("export to %q has failed: %w", outputPath, err)
+	}
+	progress.finish(fmt.Sprintf("%s written to %q", formatBytes(progress.doneCount), outputPath))
+	return nil
+}
+
+func createFileAt(path string, write func(io.Writer) error) error {
+	directory, name := filepath.Split(path)
+	root, err := os.OpenRoot(cmp.Or(directory, "."))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return outputfile.Create(root, cmp.Or(name, "."), write)
+}

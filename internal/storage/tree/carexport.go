@@ -1,0 +1,292 @@
+package tree
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/ipfs/boxo/ipld/unixfs"
+	"github.com/ipfs/go-cid"
+	car "github.com/ipld/go-car/v2"
+	"github.com/ipld/go-car/v2/storage"
+)
+
+const (
+	carBufferBytes = 64 << 10
+	// indexedBlockBytes is the memory of go-car's index for each block. Charging every visit also ends a tree that repeats its subtrees.
+	indexedBlockBytes = 192
+	// dataModelExpansion bounds the memory of a decoded dag-cbor or dag-json block, as a multiple of its size.
+	dataModelExpansion = 64
+	// maxBlockDepth allows a sharded directory and a file of several levels at each of maxDepth levels.
+	maxBlockDepth = 8 * maxDepth
+)
+
+// Scope selects the blocks below the end of a path, as "dag-scope" does in the IPFS Trustless Gateway specification.
+type Scope string
+
+// The scopes.
+const (
+	// ScopeAll is every block that the entry leads to.
+	ScopeAll Scope = "all"
+	// ScopeEntity is a whole file, or a directory without its entries.
+	ScopeEntity Scope = "entity"
+	ScopeBlock  Scope = "block"
+)
+
+// ByteRange is the offsets First to Last of a file, both included. A negative one counts from the end.
+type ByteRange struct{ First, Last int64 }
+
+// WholeFile is the range of every byte.
+var WholeFile = ByteRange{0, -1}
+
+// CAROptions selects the blocks of a CAR file.
+type CAROptions struct {
+	Scope Scope
+	// Range applies to a file with ScopeEntity.
+	Range ByteRange
+	// HasDuplicates repeats a block at each link to it.
+	HasDuplicates bool
+	// HasPathBlocks adds the blocks that lead from the root to the entry.
+	HasPathBlocks bool
+}
+
+// CAR is an entry whose root block has been read, and which can be written as a CAR file.
+type CAR struct {
+	source  Source
+	options CAROptions
+	// blocks has those of the path, and last that of the entry.
+	blocks []carBlock
+	output storage.WritableCar
+}
+
+type carBlock struct {
+	id   cid.Cid
+	data []byte
+	err  error
+}
+
+// OpenCAR resolves the entry that names lead to from root. Without names, root need not be UnixFS.
+func (s Source) OpenCAR(ctx context.Context, root cid.Cid, names []string, options CAROptions) (*CAR, error) {
+	c, id := &CAR{source: s, options: options}, root
+	if len(names) > 0 {
+		var mutex sync.Mutex
+		recorder := s
+		recorder.observeBlock = func(id cid.Cid, data []byte) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			c.blocks = append(c.blocks, carBlock{id: id, data: data})
+			return s.reserveBytes(len(data))
+		}
+		entry, err := recorder.Resolve(ctx, root, names...)
+		if id = entry.CID; err != nil {
+			return nil, err
+		}
+		c.blocks = slices.DeleteFunc(c.blocks, func(block carBlock) bool { return block.id == id || !options.HasPathBlocks })
+	}
+	data, err := s.fetchBlock(ctx, id)
+	c.blocks = append(c.blocks, carBlock{id: id, data: data})
+	if err == nil && options.Scope == ScopeAll {
+		var reservedBytes int
+		_, reservedBytes, err = c.listLinks(c.blocks[len(c.blocks)-1]) // A malformed root fails before the first byte.
+		s.releaseBytes(reservedBytes)
+	}
+	return c, err
+}
+
+// GetRoot returns the CID of the entry, which is the root in the header.
+func (c *CAR) GetRoot() cid.Cid { return c.blocks[len(c.blocks)-1].id }
+
+// Write writes a CAR file of version 1, with the blocks in depth-first order. It may be called once.
+// What it reserves of the source's budget is the caller's to release.
+func (c *CAR) Write(ctx context.Context, destination io.Writer) (err error) {
+	buffer := bufio.NewWriterSize(destination, carBufferBytes)
+	c.output, err = storage.NewWritable(buffer, []cid.Cid{c.GetRoot()},
+		car.WriteAsCarV1(true), car.UseWholeCIDs(true), car.AllowDuplicatePuts(c.options.HasDuplicates))
+	if err != nil {
+		return err
+	}
+	last := len(c.blocks) - 1
+	for _, block := range c.blocks[:last] {
+		if err := c.writeBlock(ctx, block); err != nil {
+			return err
+		}
+	}
+	switch c.options.Scope {
+	case ScopeAll:
+		err = c.writeAll(ctx, c.blocks[last], 0)
+	case ScopeEntity:
+		err = c.writeEntity(ctx, c.blocks[last])
+	default:
+		err = c.writeBlock(ctx, c.blocks[last])
+	}
+	if err != nil {
+		return err
+	}
+	return buffer.Flush()
+}
+
+func (c *CAR) writeBlock(ctx context.Context, block carBlock) error {
+	if err := errors.Join(ctx.Err(), c.source.reserveBytes(indexedBlockBytes)); err != nil {
+		return err
+	}
+	return c.output.Put(ctx, block.id.KeyString(), block.data)
+}
+
+// listLinks returns the links of block, and the bytes that it has reserved for them.
+func (c *CAR) listLinks(block carBlock) (links []Link, reservedBytes int, err error) {
+	reservedBytes = estimateDecodedBytes(block.id, block.data)
+	if decoderByCodec[block.id.Type()] != nil {
+		reservedBytes = dataModelExpansion * len(block.data)
+	} else if block.id.Type() == cid.DagProtobuf && reservedBytes > 0 {
+		reservedBytes += len(block.data)
+	}
+	if err := c.source.reserveBytes(reservedBytes); err != nil {
+		return nil, 0, err
+	}
+	links, err = decodeLinks(block.id, block.data)
+	return links, reservedBytes, err
+}
+
+// writeBlockAndLinks writes block, and passes each of the links that selectLinks returns to writeChild, with its index there.
+func (c *CAR) writeBlockAndLinks(
+	ctx context.Context, block carBlock, depth int, selectLinks func([]Link) []Link, writeChild func(int, carBlock) error,
+) error {
+	if depth > maxBlockDepth {
+		return fmt.Errorf("%w: block %s is more than %d links below the root", ErrInvalid, block.id, maxBlockDepth)
+	}
+	links, reservedBytes, err := c.listLinks(block)
+	defer c.source.releaseBytes(reservedBytes)
+	if err == nil {
+		err = c.writeBlock(ctx, block)
+	}
+	if err != nil {
+		return err
+	}
+	links = selectLinks(links)
+	for index := 0; index < len(links) && err == nil; {
+		// Only raw blocks are read ahead, because the others would stay in memory while their subtrees are written.
+		run, aheadCount := links[index:index+1], 1
+		if c.source.FetchSmall != nil && run[0].isSmallFile() {
+			run, aheadCount = takePrefix(links[index:], Link.isSmallFile), SmallFetchConcurrency
+		} else if run[0].CID.Type() == cid.Raw {
+			run, aheadCount = takePrefix(links[index:], c.isLargeRaw), fetchConcurrency
+		}
+		err = visitInOrder(run, aheadCount, func(link Link) carBlock { return c.fetchAhead(ctx, link, aheadCount) }, func(_ Link, child carBlock) error {
+			if errors.Is(child.err, errNotFetched) {
+				child.data, child.err = c.source.fetchBlock(ctx, child.id)
+			}
+			if index++; child.err != nil {
+				return child.err
+			}
+			return writeChild(index-1, child)
+		})
+	}
+	return err
+}
+
+var errNotFetched = errors.New("the block was not read ahead")
+
+func (c *CAR) isLargeRaw(link Link) bool {
+	return link.CID.Type() == cid.Raw && (c.source.FetchSmall == nil || !link.isSmallFile())
+}
+
+func takePrefix(links []Link, isIncluded func(Link) bool) []Link {
+	if end := slices.IndexFunc(links, func(link Link) bool { return !isIncluded(link) }); end >= 0 {
+		return links[:end]
+	}
+	return links
+}
+
+func (c *CAR) fetchAhead(ctx context.Context, link Link, aheadCount int) carBlock {
+	if aheadCount <= fetchConcurrency {
+		data, err := c.source.fetchBlock(ctx, link.CID)
+		return carBlock{link.CID, data, err}
+	}
+	if data, isFetched := c.source.fetchSmall(ctx, link.CID); isFetched {
+		return carBlock{id: link.CID, data: data}
+	}
+	return carBlock{id: link.CID, err: errNotFetched}
+}
+
+func (c *CAR) writeAll(ctx context.Context, block carBlock, depth int) error {
+	isWritten := func(id cid.Cid) bool {
+		if _, isInline := getInlineBlock(id); isInline || c.options.HasDuplicates {
+			return false
+		}
+		isPresent, _ := c.output.Has(ctx, id.KeyString()) // It fails only for a malformed CID.
+		return isPresent
+	}
+	if isWritten(block.id) {
+		return nil
+	}
+	return c.writeBlockAndLinks(ctx, block, depth,
+		func(links []Link) []Link {
+			return slices.DeleteFunc(links, func(link Link) bool { return isWritten(link.CID) })
+		},
+		func(_ int, child carBlock) error { return c.writeAll(ctx, child, depth+1) })
+}
+
+// decodeMetadata returns nil unless block is UnixFS in dag-pb.
+func decodeMetadata(block carBlock) *unixfs.FSNode {
+	if block.id.Type() != cid.DagProtobuf {
+		return nil
+	}
+	metadata, err := unixfs.FSNodeFromBytes(findProtobufData(block.data))
+	if err != nil {
+		return nil
+	}
+	return metadata
+}
+
+func (c *CAR) writeEntity(ctx context.Context, block carBlock) error {
+	switch metadata := decodeMetadata(block); {
+	case metadata == nil:
+	case metadata.Type() == unixfs.THAMTShard:
+		return c.writeShard(ctx, block, len(fmt.Sprintf("%X", metadata.Fanout()-1)), 0)
+	case metadata.Type() == unixfs.TFile || metadata.Type() == unixfs.TRaw:
+		first, last, size := c.options.Range.First, c.options.Range.Last, int64(min(metadata.FileSize(), math.MaxInt64))
+		if first < 0 {
+			first = max(size+first, 0)
+		}
+		if last < 0 {
+			last += size
+		}
+		return c.writeFileRange(ctx, block, ByteRange{first, last}, 0)
+	}
+	return c.writeBlock(ctx, block)
+}
+
+// writeShard follows the links whose name is only an index of indexLength digits. The others are entries.
+func (c *CAR) writeShard(ctx context.Context, block carBlock, indexLength, depth int) error {
+	return c.writeBlockAndLinks(ctx, block, depth,
+		func(links []Link) []Link {
+			return slices.DeleteFunc(links, func(link Link) bool { return len(link.Name) != indexLength })
+		},
+		func(_ int, child carBlock) error { return c.writeShard(ctx, child, indexLength, depth+1) })
+}
+
+// writeFileRange writes block, and the blocks below it that have bytes of the range selected, whose offsets are relative to block.
+func (c *CAR) writeFileRange(ctx context.Context, block carBlock, selected ByteRange, depth int) error {
+	var offsets []int64
+	return c.writeBlockAndLinks(ctx, block, depth, func(links []Link) (overlapping []Link) {
+		metadata, offset := decodeMetadata(block), int64(0)
+		for index, link := range links {
+			if metadata == nil || index >= metadata.NumChildren() {
+				break
+			}
+			end := offset + int64(min(metadata.BlockSize(index), uint64(math.MaxInt64-offset)))
+			if offset <= selected.Last && end > selected.First && selected.First <= selected.Last {
+				overlapping, offsets = append(overlapping, link), append(offsets, offset)
+			}
+			offset = end
+		}
+		return overlapping
+	}, func(index int, child carBlock) error {
+		return c.writeFileRange(ctx, child, ByteRange{selected.First - offsets[index], selected.Last - offsets[index]}, depth+1)
+	})
+}
