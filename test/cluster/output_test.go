@@ -50,7 +50,7 @@ func TestPathKeepsTrailingSpace(t *testing.T) {
 func TestExportQuotesStoredNames(t *testing.T) {
 	const name = "\x1b[2K\rdone\n\x1b[8m"
 	url, output := startFakeGateway(t, fakenode.New()), t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(output, name), nil, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(output, name), []byte("other content"), 0o600))
 	requireFailure(t, fmt.Sprintf("%q: file already exists", name), "export", "--gateway", url, importContents(t, url, map[string]string{name: ""}), "-o", output)
 	requireFailure(t, `\x1b[2K\rdone`, "restore", "--gateway", url, "-o", output, filepath.Join(output, name, "absent"))
 }
