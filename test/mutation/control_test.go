@@ -13,7 +13,7 @@ var controlDirectory = flag.String("control-dir", "", "absolute path of the dire
 var controls = map[string][]edit{
 	// One audit runs at a time, and waits up to 30 s for every member.
 	"serial-audits": {
-		{"protocol/prune/scheduler.go", "s.runningCount < maxAuditCount", "s.runningCount < 1"},
+		{"protocol/prune/scheduler.go", "s.countSurveyed() < maxAuditCount", "s.runningCount < 1"},
 		{"protocol/prune/survey.go", "s.Client.GetHealth(member).IsStalled", "false"},
 		{"protocol/prune/service.go", "s.Network.ProofLifetime() * 7 / 8", "30 * time.Second"},
 		{"protocol/prune/audit.go", "r.collectProofs()", "r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize\nr.collectProofs()"},

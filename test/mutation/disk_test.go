@@ -6,8 +6,7 @@ func init() {
 	const voteTest = "TestVoteNeedsWorkingDiskAndLinkedFile/"
 	registerMutations("disk", []mutation{
 		{"proof without a disk check", detectByTest("testing/sim", "TestVoteNeedsWorkingDevice/proof"), []edit{
-			{"protocol/prune/prover.go", "diskCheck.Finish() != nil", "false"},
-			{"protocol/prune/prover.go", "diskCheck.StartProbe()", "_ = diskCheck"},
+			{"protocol/prune/prover.go", "diskCheck.Finish() != nil", "false && diskCheck.Finish() != nil"},
 		}},
 		{"rewrite discards a copy without a synced duplicate", detectByCheck(sim.CheckLoggedFirst, "file lost while running"), []edit{
 			{"storage/store/disk.go", "err := d.syncDirectory()\n", "err := error(nil)\n"},
@@ -82,7 +81,7 @@ func init() {
 			{"storage/store/read.go", "level >= checkHash &&", "false &&"},
 		}},
 		{"prover ignores an invalid proof", detectByTest("testing/sim", "TestInvalidProofFindsCopyWithWrongHash/prover"), []edit{
-			{"protocol/prune/prover.go", "request.VerifyHashes", "false"},
+			{"protocol/prune/prover.go", "current.VerifyHashes", "false"},
 		}},
 		{"pruner trusts its own copy", detectByTest("testing/sim", "TestInvalidProofFindsCopyWithWrongHash/pruner"), []edit{
 			{"protocol/prune/audit.go", "if r.hasInvalidProof &&", "if false &&"},

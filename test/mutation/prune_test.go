@@ -9,16 +9,14 @@ func init() {
 		}},
 		// A digest of the bytes cannot be computed from the index, so the pruner is mutated to accept a digest of the key.
 		{"proofs answered from the index", detectByCheck(sim.CheckPossession, "damaged records"), []edit{
-			{"protocol/prune/prover.go", "if !isFinished {", `
-			held, digests = proof.NewBitmap(len(request.Keys)), make([]proof.Digest, len(request.Keys))
-			for index, key := range request.Keys {
+			{"protocol/prune/prover.go", "content := proof.Challenge{", `
+			for index, key := range challenge.Keys {
 				if count, _ := s.Store.CountRange(record.Span(key)); count > 0 {
-					held.Set(index)
-					digests[index] = proof.NewDigester(request.Nonce).Compute(key[:])
+					challenge.result.setDigest(index, proof.NewDigester(challenge.Nonce).Compute(key[:]))
 				}
 			}
-			if !isFinished {`},
-			{"protocol/prune/prover.go", "result.setDigest(", "digest = proof.NewDigester(job.nonce).Compute(keys[index][:])\nresult.setDigest("},
+			content := proof.Challenge{`},
+			{"protocol/prune/prover.go", "result.setDigest(resultIndexes", "digest = proof.NewDigester(job.nonce).Compute(keys[index][:])\nresult.setDigest(resultIndexes"},
 		}},
 		{"no exclusion rule", detectByCheck(sim.CheckExclusion, "flapping member"), []edit{
 			{"protocol/prune/guard.go", "entry.canceled.Set(index)", "_ = index"},
@@ -57,6 +55,9 @@ func init() {
 		}},
 		{"audit waits for its slowest member", detectByTest("protocol/prune", "TestAuditDoesNotWaitForOneMember"), []edit{
 			{"protocol/prune/plan.go", "spares[0].getDelay() < maxDelay", "false"},
+		}},
+		{"audit starts although its syncs outlast the proofs", detectByTest("protocol/prune", "TestAuditStartsOnlyIfItsSyncsFitTheProofLifetime"), []edit{
+			{"protocol/prune/scheduler.go", "surveyed.getQuorumTime((*prover).getSyncTime) >= service.getRoundTimeout()", "false"},
 		}},
 		{"constant nonce", detectByTest("testing/sim", "TestEachAuditDrawsNewNonce"), []edit{
 			{"protocol/prune/prepared.go", "s.Runtime.FillRandom(nonce[:])", ""},

@@ -80,6 +80,7 @@ func (s *session) runWave(ctx context.Context, w *wave) (err error) {
 	s.report.AddHeadline("prune_seconds", w.totalSeconds-w.handoffSeconds)
 	s.report.AddHeadline("time_to_reclaim_seconds", w.totalSeconds)
 	s.reportDeletions(w.activity, w.totalSeconds)
+	s.report.addCallRates(computeCallRates(w.initialStatuses, w.finalStatuses, len(w.nodes), time.Since(startedAt)))
 	s.report.Add("moved_mb", w.activity.movedBytes/1e6)
 	s.report.AddHeadline("bytes_moved_per_byte_freed", w.activity.movedBytes/w.activity.prunedBytes)
 	return nil

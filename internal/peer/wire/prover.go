@@ -74,4 +74,6 @@ type ProverStatus struct {
 	FreeBytes uint32
 	// Fetching reports that the member is reconciling the range, so that a push may duplicate a transfer.
 	Fetching bool
+	// SyncTime is what the disk check after the reads will take.
+	SyncTime time.Duration
 }

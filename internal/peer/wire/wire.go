@@ -35,8 +35,8 @@ const (
 	MethodReleaseBatch                     // BatchID, none
 	MethodReadClock                        // none, the nanoseconds on a monotonic clock
 	MethodPush                             // EntryList, none
-	MethodChallenge                        // Challenge, ChallengeReply
-	MethodQueryProver                      // QueryProver, ProverStatus
+	MethodChallenge                        // List of Challenge; a ChallengeReply for each
+	MethodQueryProver                      // List of QueryProver; a ProverStatus for each
 	MethodHintRepair                       // record.RangeSet, none
 )
 

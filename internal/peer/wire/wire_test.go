@@ -39,7 +39,7 @@ func FuzzDecode(f *testing.F) {
 			checkStable[Heartbeat], checkStable[HeartbeatReply], checkStable[Gossip], checkStable[CompareMembers], checkStable[CompareMembersReply],
 			checkStable[WritePart], checkStable[GatherPart], checkStable[ReadPart], checkStable[DigestParts], checkStable[RecordSize], checkStable[StagedBatch], checkStable[FetchPart],
 			checkStable[Evict], checkStable[Write], checkStable[ForwardReply], checkStable[Read], checkStable[Summarize], checkStable[SummarizeReply],
-			checkStable[EntryList], checkStable[ListReply], checkStable[Fetch], checkStable[Challenge], checkStable[ChallengeReply], checkStable[QueryProver], checkStable[AwaitProver], checkStable[AwaitProverReply], checkStable[ProverStatus],
+			checkStable[EntryList], checkStable[ListReply], checkStable[Fetch], checkStable[List[Challenge]], checkStable[List[itemReply]], checkStable[ChallengeReply], checkStable[List[QueryProver]], checkStable[AwaitProver], checkStable[AwaitProverReply], checkStable[ProverStatus],
 		} {
 			check(t, message)
 		}

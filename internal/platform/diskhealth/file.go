@@ -112,6 +112,7 @@ func (f *monitoredFile) Sync() error {
 	m.mutex.Lock()
 	writtenAt, device := f.lastWriteAt, f.link.id.Device
 	m.mutex.Unlock()
+	startedAt := m.runtime.Now()
 	err := m.runModification(func(Ticket) error {
 		if err := f.File.Sync(); err != nil {
 			return err
@@ -119,6 +120,9 @@ func (f *monitoredFile) Sync() error {
 		return m.verifyLink(f.link, m.FS.Stat)
 	})
 	if err == nil {
+		m.mutex.Lock()
+		m.syncMeter.addSample(startedAt, m.runtime.Now())
+		m.mutex.Unlock()
 		m.addEvidence(device, writtenAt)
 	}
 	return err

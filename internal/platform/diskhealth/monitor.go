@@ -37,6 +37,7 @@ type Monitor struct {
 	startTimes map[Ticket]sched.Instant // of the running modifications
 	links      map[string]*link
 	probe      probe
+	syncMeter  syncMeter
 }
 
 // Wrap returns a monitor of filesystem, or filesystem itself if it is one.

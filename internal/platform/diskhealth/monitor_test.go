@@ -173,3 +173,33 @@ func TestChangesByAnotherProgramFailTheNextAppend(t *testing.T) {
 		})
 	}
 }
+
+func TestAwaitEvidenceEndsWithAnotherWriteOrItsTimeout(t *testing.T) {
+	for expectedProbeCount, writeDelay := range []time.Duration{time.Second / 2, time.Minute} {
+		runWithMonitor(func(f *fixture) {
+			ticket, startedAt := f.TakeTicket(), f.runtime.Now()
+			f.runtime.Go(func() {
+				sched.Sleep(f.runtime, writeDelay)
+				requireNoError(writeAndSync(f.file, 0))
+			})
+			f.AwaitEvidence(ticket, time.Second)
+			elapsed, expected := f.runtime.Now().Sub(startedAt), min(writeDelay+syncLatency, time.Second)
+			if requireNoError(f.Confirm(ticket)); elapsed != expected || f.probeCount != expectedProbeCount {
+				t.Errorf("waited %v and made %d probes, expected %v and %d", elapsed, f.probeCount, expected, expectedProbeCount)
+			}
+		})
+	}
+}
+
+func TestSyncLatencyIgnoresOneSampleAndExpires(t *testing.T) {
+	runWithMonitor(func(f *fixture) {
+		for syncCount, expected := range []time.Duration{0, syncLatency} {
+			if requireNoError(writeAndSync(f.file, 0)); f.GetSyncLatency() != expected {
+				t.Errorf("latency = %v after %d slow syncs, expected %v", f.GetSyncLatency(), syncCount+1, expected)
+			}
+		}
+		if sched.Sleep(f.runtime, 2*syncLatency); f.GetSyncLatency() != 0 {
+			t.Errorf("latency = %v after an idle time, expected 0", f.GetSyncLatency())
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
@@ -95,6 +96,22 @@ func (m *Monitor) Confirm(ticket Ticket) error {
 		return fmt.Errorf("probe the disk: no fsync has finished within %v", HangTimeout)
 	}
 	return cmp.Or(m.GetFailure(), waiting.err)
+}
+
+// AwaitEvidence returns once Confirm(ticket) would need no probe, or after timeout. It starts no probe itself.
+func (m *Monitor) AwaitEvidence(ticket Ticket, timeout time.Duration) {
+	waiting := &waiter{ticket: ticket, signal: m.runtime.NewSignal()}
+	m.mutex.Lock()
+	isNeeded := m.probe.evidenceAt <= ticket && timeout > 0
+	if isNeeded {
+		m.probe.waiters = append(m.probe.waiters, waiting)
+	}
+	m.mutex.Unlock()
+	if isNeeded && !waiting.signal.Wait(timeout) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.probe.waiters = slices.DeleteFunc(m.probe.waiters, func(other *waiter) bool { return other == waiting })
+	}
 }
 
 // requestProbe starts the probe task unless there is evidence from after ticket. The caller holds the mutex.

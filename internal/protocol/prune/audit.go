@@ -14,6 +14,11 @@ import (
 // Up to maxSmallBatchCount records and seekBytes, an audit costs mostly messages and syncs. Halving it would only double those.
 const maxSmallBatchCount = 32
 
+const (
+	reasonSlowLog   = "proofs expire, because this node has synced its prune log too slowly: its disk or CPU is overloaded"
+	reasonSlowSyncs = "proofs would expire, because this node and the members sync too slowly: their disks are overloaded"
+)
+
 var reasonTooFewProofs = fmt.Sprintf("fewer than %d members proved possession", quorum.Proof)
 
 // audit is one attempt to prune a batch.
@@ -41,8 +46,6 @@ type auditResult struct {
 	isGroupFailed bool
 	// hasWastedReads reports that a challenge deleted nothing. isBatchLarge reports that a smaller batch may avoid that, or make it cheaper.
 	hasWastedReads, isBatchLarge bool
-	// isLogTooSlow is that of the audit.
-	isLogTooSlow bool
 	// hasProgressed reports that a retry can succeed at once, after a push or without the damaged records.
 	hasProgressed bool
 	// isBlocked reports that no retry can succeed until a member gains space or becomes available.
@@ -64,7 +67,6 @@ func selectItems[Item any](items []Item, isSelected func(index int) bool) []Item
 // runAudit prunes the records that enough members have, and then pushes the others.
 func (s *Service) runAudit(current *audit) (result auditResult) {
 	defer func() {
-		result.isLogTooSlow = current.isLogTooSlow
 		result.isBatchLarge = len(current.entries) > maxSmallBatchCount || record.SumSizes(current.entries) > seekBytes
 	}()
 	if !current.needsInventory {
@@ -101,7 +103,7 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 // proveAndDelete challenges the group, and deletes the records that have a quorum of proofs.
 func (s *Service) proveAndDelete(current *audit) auditResult {
 	keys, byteCount := current.guarded.keys, record.SumSizes(current.entries)
-	reservation, err := s.Log.Reserve(len(keys))
+	reservation, err := s.reserveLog(len(keys))
 	if err != nil {
 		return auditResult{reason: fmt.Sprintf("cannot write the prune log: %v", err), isGroupFailed: true}
 	}
@@ -140,16 +142,24 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 	}
 	result.reason, result.blockers, result.hasWastedReads = reasonTooFewProofs, listBlockers(r.provers), result.deletedCount == 0
 	if current.isLogTooSlow {
-		result.reason, result.blockers = "the proofs expired, because this node synced its prune log too slowly: its disk or CPU is overloaded", nil
+		result.reason, result.blockers = reasonSlowLog, nil
 	} else if result.deletedCount < provedCount {
 		result.reason = "the proofs expired, the group changed or a peer challenged this node before the deletion"
 	} else if r.digests == nil && s.Runtime.Now() >= r.deadline {
 		result.reason = "the local disk did not read the records within the proof lifetime"
 	}
 	if r.hasInvalidProof && provedCount < len(keys) {
-		s.readDigests(s.queue.enqueueLocal(local), keys, true)
+		s.readDigests(s.queue.enqueueLocal(local), newDigestSet(nonce, keys), true)
 	}
 	return result
+}
+
+// reserveLog also creates the next file of the log if one is due, whose syncs would otherwise age the proofs.
+func (s *Service) reserveLog(keyCount int) (*prunelog.Reservation, error) {
+	if err := s.Log.PrepareFile(); err != nil {
+		return nil, err
+	}
+	return s.Log.Reserve(keyCount)
 }
 
 // startLocalRead computes the digests that the proofs of r are verified against, while the members compute theirs.
@@ -169,12 +179,13 @@ func (s *Service) startLocalRead(r *round, request readRequest, entries []record
 	}
 	job := s.queue.enqueueLocal(request)
 	s.Runtime.Go(func() {
-		if held, read, isFinished := s.readDigests(job, unreadKeys, false); isFinished {
+		read := newDigestSet(request.nonce, unreadKeys)
+		if s.readDigests(job, read, false) {
 			for position, index := range unreadIndexes {
-				digests[index] = read[position]
+				digests[index] = read.digests[position]
 			}
 			r.events.Push(func() {
-				if r.isLocalCopyDamaged = held.Count() < len(read); !r.isLocalCopyDamaged {
+				if r.isLocalCopyDamaged = read.held.Count() < len(unreadKeys); !r.isLocalCopyDamaged {
 					r.setDigests(digests)
 				}
 			})

@@ -80,7 +80,7 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 			removal = s.Store.Remove(selectItems(intent.Keys, deleted.Get))
 		}
 	})
-	current.isLogTooSlow = state.age >= state.proofLifetime && appendDuration > state.proofLifetime-s.getRoundTimeout()
+	current.isLogTooSlow = state.age >= state.proofLifetime && appendDuration > state.proofLifetime-s.getMaxRoundTimeout()
 	// The logged interval comes from the monotonic clock, so that a step of the wall clock does not distort it.
 	err := reservation.AppendOutcome(deleted, intent.ChallengedAt.Add(state.age), changes...)
 	if removal != nil {

@@ -50,7 +50,10 @@ type modeledStore struct {
 	device         sched.Mutex
 	bytesPerSecond float64
 	readCount      int
+	syncLatency    time.Duration
 }
+
+func (s *modeledStore) GetSyncLatency() time.Duration { return s.syncLatency }
 
 func (s *modeledStore) AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry {
 	entries := s.Store.AppendEntries(destination, bounds, limit)
@@ -97,6 +100,14 @@ type testNode struct {
 	intercept func(request transport.Message) (transport.Message, bool)
 }
 
+// listItems returns the items of request, or none unless it has method.
+func listItems[Item any](request transport.Message, method wire.Method) []Item {
+	if wire.Method(request.Kind) != method {
+		return nil
+	}
+	return requireValue(wire.Decode[wire.List[Item]](request)).Items
+}
+
 func (n *testNode) handleRequest(senderKey identity.PublicKey, _ transport.Class, request transport.Message) transport.Message {
 	if n.intercept != nil {
 		if reply, isAnswered := n.intercept(request); isAnswered {
@@ -105,9 +116,14 @@ func (n *testNode) handleRequest(senderKey identity.PublicKey, _ transport.Class
 	}
 	switch sender := n.Membership.FindSender(senderKey); wire.Method(request.Kind) {
 	case wire.MethodChallenge:
-		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.HandleChallenge(sender, header) })
+		return wire.HandleList(request, func(items []wire.Challenge) []transport.Message { return n.HandleChallenges(sender, items) })
 	case wire.MethodQueryProver:
-		return wire.Handle(request, func(header *wire.QueryProver) transport.Message { return n.HandleQueryProver(sender, header) })
+		return wire.HandleList(request, func(queries []wire.QueryProver) (replies []transport.Message) {
+			for _, query := range queries {
+				replies = append(replies, n.HandleQueryProver(sender, &query))
+			}
+			return replies
+		})
 	case wire.MethodAwaitProver:
 		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message { return n.HandleAwaitProver(sender, header) })
 	case wire.MethodPush:

@@ -19,8 +19,8 @@ type guardEntry struct {
 	canceled proof.Bitmap
 }
 
-func (e *guardEntry) overlaps(keys []record.Key) bool {
-	_, ok := record.Span(e.keys...).Intersect(record.Span(keys...))
+func (e *guardEntry) overlaps(bounds record.Range) bool {
+	_, ok := record.Span(e.keys...).Intersect(bounds)
 	return ok
 }
 
@@ -29,7 +29,7 @@ func (g *Guard) CancelAudits(keys ...record.Key) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, entry := range g.entries {
-		if len(keys) == 0 || !entry.overlaps(keys) {
+		if len(keys) == 0 || !entry.overlaps(record.Span(keys...)) {
 			continue
 		}
 		for _, key := range keys {
@@ -40,12 +40,14 @@ func (g *Guard) CancelAudits(keys ...record.Key) {
 	}
 }
 
-// listRanges returns the key ranges of the running audits.
-func (g *Guard) listRanges() (ranges record.RangeSet) {
+// listRanges returns the key ranges of the running audits that overlap bounds.
+func (g *Guard) listRanges(bounds record.Range) (ranges record.RangeSet) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, entry := range g.entries {
-		ranges = ranges.Add(record.Span(entry.keys...))
+		if entry.overlaps(bounds) {
+			ranges = ranges.Add(record.Span(entry.keys...))
+		}
 	}
 	return ranges
 }

@@ -24,10 +24,10 @@ func TestGuardCancelsOnlyKeysOfRunningAudits(t *testing.T) {
 func TestGuardListsRangesOfRunningAudits(t *testing.T) {
 	var guard Guard
 	entry := guard.register([]record.Key{{1}, {3}})
-	if ranges := guard.listRanges(); !ranges.Contains(record.Key{3}) || ranges.Contains(record.Key{4}) {
+	if ranges := guard.listRanges(record.FullRange); !ranges.Contains(record.Key{3}) || ranges.Contains(record.Key{4}) {
 		t.Errorf("listRanges = %v, expected the keys 1 to 3", ranges)
 	}
-	if guard.unregister(entry); len(guard.listRanges()) > 0 {
-		t.Errorf("listRanges = %v after the audit, expected none", guard.listRanges())
+	if guard.unregister(entry); len(guard.listRanges(record.FullRange)) > 0 {
+		t.Errorf("listRanges = %v after the audit, expected none", guard.listRanges(record.FullRange))
 	}
 }

@@ -1,6 +1,7 @@
 package prune
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
 
 func TestBlockedCellsWaitInOneRequestPerMember(t *testing.T) {
@@ -56,7 +56,7 @@ func TestSlowSmallAuditSendsNoQuery(t *testing.T) {
 			case wire.MethodChallenge:
 				sched.Sleep(node.Runtime, 2*time.Second)
 			case wire.MethodQueryProver:
-				if !requireValue(wire.Decode[wire.QueryProver](request)).Cancel {
+				if !listItems[wire.QueryProver](request, wire.MethodQueryProver)[0].Cancel {
 					queryCount++
 				}
 			}
@@ -76,32 +76,45 @@ func TestProverDropsAnExpiredChallenge(t *testing.T) {
 	prover, pruner := n.nodes[0], n.nodes[quorum.GroupSize]
 	standing := pruner.Membership.GetStanding()
 	keys, _ := record.TakeBatch(pruner.Store.AppendEntries(nil, record.FullRange, recordCount), maxChallengeBytes)
-	request := &wire.Challenge{Group: standing.Ring.FindGroup(keys[0]).ComputeID(), Keys: keys, Timeout: timeout}
+	challenges := []wire.Challenge{{Group: standing.Ring.FindGroup(keys[0]).ComputeID(), Keys: keys, Timeout: timeout}}
 	var status wire.Status
-	prover.process.Go(func() { status = wire.Status(prover.HandleChallenge(standing.Self, request).Kind) })
+	prover.process.Go(func() { status = wire.Status(prover.HandleChallenges(standing.Self, challenges)[0].Kind) })
 	n.scheduler.RunFor(time.Minute)
 	if status != wire.StatusBusy || n.countReads() > recordCount/4 {
 		t.Errorf("status = %v after %d reads, expected %v after at most %d", status, n.countReads(), wire.StatusBusy, recordCount/4)
 	}
 }
 
-func TestSlowLogSpacesAllAudits(t *testing.T) {
-	const proofLifetime = 2 * time.Second
-	scheduler := simsched.New(1)
-	defer scheduler.Close()
-	runtime, breaker := scheduler.NewProcess("pruner"), newSlowLogBreaker(proofLifetime)
-	for _, expected := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second, 8 * time.Second} {
-		breaker.countAttempt(runtime.Now())
-		for range 3 {
-			breaker.applyResult(runtime, auditResult{isLogTooSlow: true})
-		}
-		if delay := breaker.getDelay(runtime.Now()); delay < expected*3/4 || delay > expected*5/4 {
-			t.Errorf("delay = %v, expected about %v", delay, expected)
-		}
-	}
-	breaker.applyResult(runtime, auditResult{deletedCount: 1})
-	breaker.countAttempt(runtime.Now())
-	if delay := breaker.getDelay(runtime.Now()); delay > 0 {
-		t.Errorf("delay = %v after a deletion, expected none", delay)
+func TestAuditStartsOnlyIfItsSyncsFitTheProofLifetime(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		prunerLatency, proverLatency  time.Duration
+		expectsQuery, expectsDeletion bool
+	}{
+		"pruner alone is too slow":   {time.Minute, 0, false, false},
+		"both together are too slow": {30 * time.Second, 30 * time.Second, true, false},
+		"provers alone are too slow": {0, time.Minute, true, false},
+		"both are slow, but fit":     {25 * time.Second, 25 * time.Second, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetworkWithRoundTrip(t, 1, quorum.GroupSize+1, 1, time.Millisecond)
+			n.addCellSurplus(1)
+			for _, node := range n.nodes {
+				node.disk.syncLatency = testCase.proverLatency
+			}
+			n.nodes[quorum.GroupSize].disk.syncLatency = testCase.prunerLatency
+			n.startPruning()
+			n.scheduler.RunFor(5 * time.Minute)
+			if queryCount := n.countCalls("query_prover"); (queryCount > 0) != testCase.expectsQuery || queryCount > 10*quorum.GroupSize {
+				t.Errorf("the pruner sent %d queries, expected any = %t, and at most 10 surveys", queryCount, testCase.expectsQuery)
+			}
+			hasProofs := slices.ContainsFunc(n.nodes, func(node *testNode) bool { return node.provedBytes.Load() > 0 })
+			if isDeleted := n.countSurplus() == 0; isDeleted != testCase.expectsDeletion || hasProofs != isDeleted {
+				t.Errorf("isDeleted = %t and hasProofs = %t, expected %t for both", isDeleted, hasProofs, testCase.expectsDeletion)
+			}
+			for _, node := range n.nodes {
+				node.disk.syncLatency = 0
+			}
+			n.waitForSurplus(0, 2*time.Minute)
+		})
 	}
 }

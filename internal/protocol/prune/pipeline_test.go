@@ -127,8 +127,8 @@ func TestBlockedSurplusIsNotReadAgain(t *testing.T) {
 	n.scheduler.RunFor(time.Minute)
 
 	n.nodes[2].intercept = func(request transport.Message) (transport.Message, bool) {
-		if query, err := wire.Decode[wire.QueryProver](request); err == nil && len(query.Keys) > 0 {
-			inventoryCount++
+		for _, query := range listItems[wire.QueryProver](request, wire.MethodQueryProver) {
+			inventoryCount += min(len(query.Keys), 1)
 		}
 		return transport.Message{}, false
 	}
@@ -150,7 +150,11 @@ func TestAuditDoesNotWaitForOneMember(t *testing.T) {
 			if wire.Method(request.Kind) == method {
 				sched.Sleep(node.Runtime, time.Hour)
 			}
-			return wire.Encode(wire.StatusOK, cmp.Or(status, &wire.ProverStatus{})), status != nil && wire.Method(request.Kind) == wire.MethodQueryProver
+			queryCount := len(listItems[wire.QueryProver](request, wire.MethodQueryProver))
+			if status == nil || queryCount == 0 {
+				return transport.Message{}, false
+			}
+			return wire.JoinReplies(slices.Repeat([]transport.Message{wire.Encode(wire.StatusOK, status)}, queryCount)...), true
 		}
 	}
 	for name, impair := range map[string]func(*testNetwork, *testNode){

@@ -42,13 +42,14 @@ type prover struct {
 	// isUnfinished reports that the member was busy or did not finish in time.
 	isUnfinished bool
 
+	// rank orders the members with equal estimates. The last one is the spare.
+	rank int
+
 	state proverState
 	// attempt numbers the member's challenges. After failureCount refusals it may be challenged again at retryAt.
 	attempt, failureCount int
 	retryAt               sched.Instant
-	// latency is the time from challengedAt to the proof or the withdrawal, or zero.
-	challengedAt sched.Instant
-	latency      time.Duration
+	challengedAt          sched.Instant
 	// A challenged member expects to finish at finishAt. From dueAt, at twice its first estimate, it is no longer believed.
 	finishAt, dueAt sched.Instant
 	// Until movableUntil the challenge can be withdrawn before its first read. That shortens the whole queue, which ends at idleAt.
@@ -81,6 +82,9 @@ func (p *prover) getReadTime() time.Duration {
 	}
 	return computeReadTime(int(p.status.RemainingBytes), p.status.BytesPerSecond)
 }
+
+// getSyncTime returns the time that the member's disk check will take. It must have a status.
+func (p *prover) getSyncTime() time.Duration { return min(max(p.status.SyncTime, 0), maxEstimate) }
 
 func (p *prover) getEstimate() time.Duration { return p.getDelay() + p.getReadTime() }
 
@@ -142,7 +146,9 @@ func chooseAction(provers []*prover, challengedCount int, now sched.Instant, mar
 	if complete := selectProvers(spares, func(p *prover) bool { return !p.isIncomplete }); len(complete) > 0 {
 		spares = complete
 	}
-	slices.SortStableFunc(spares, func(a, b *prover) int { return cmp.Compare(a.getEstimate(), b.getEstimate()) })
+	slices.SortStableFunc(spares, func(a, b *prover) int {
+		return cmp.Or(cmp.Compare(a.getEstimate(), b.getEstimate()), cmp.Compare(a.rank, b.rank))
+	})
 	slices.SortStableFunc(pending, func(a, b *prover) int { return cmp.Compare(b.getRemainingTime(now), a.getRemainingTime(now)) })
 	switch excessCount := countProvers(provers, (*prover).isCounted) - challengedCount; {
 	case excessCount < 0 && len(spares) > 0:

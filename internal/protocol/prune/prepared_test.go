@@ -53,8 +53,7 @@ func TestPreparedNonceServesOneAudit(t *testing.T) {
 	firstKeys := map[proof.Nonce]record.Key{}
 	for _, node := range n.nodes {
 		node.intercept = func(request transport.Message) (transport.Message, bool) {
-			if wire.Method(request.Kind) == wire.MethodChallenge {
-				challenge := requireValue(wire.Decode[wire.Challenge](request))
+			for _, challenge := range listItems[wire.Challenge](request, wire.MethodChallenge) {
 				if earlier, isKnown := firstKeys[challenge.Nonce]; isKnown && earlier != challenge.Keys[0] {
 					t.Errorf("the audits from keys %s and %s have the same nonce", earlier, challenge.Keys[0])
 				}

@@ -2,6 +2,7 @@ package prune
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/batchhash"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -10,69 +11,105 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
-// HandleChallenge answers wire.MethodChallenge.
-func (s *Service) HandleChallenge(sender *identity.Member, request *wire.Challenge) transport.Message {
-	if len(request.Keys) == 0 {
-		return wire.StatusMalformed.NewReply()
-	}
-	keys := record.Span(request.Keys...)
+// maxProbeDelay is how long after their arrival small audits wait for an upload's fsync, or for further challenges that
+// share their probe.
+const maxProbeDelay = 100 * time.Millisecond
+
+// acceptedChallenge is a challenge in the queue.
+type acceptedChallenge struct {
+	*wire.Challenge
+	// index is its index in the request.
+	index  int
+	group  placement.Group
+	job    *readJob
+	result *digestSet
+}
+
+// HandleChallenges answers the items of wire.MethodChallenge. They are queued together, and share one disk check.
+func (s *Service) HandleChallenges(sender *identity.Member, challenges []wire.Challenge) []transport.Message {
 	var checkpoints []proof.NotaryCheckpoint
-	if s.ListNotaryCheckpoints != nil { // They must precede the view in which the group is checked.
+	if s.ListNotaryCheckpoints != nil { // They must precede the view in which the groups are checked.
 		checkpoints = s.ListNotaryCheckpoints()
 	}
-	group, status := s.checkStanding(keys, request.Group)
-	if status != wire.StatusOK {
-		if !request.IsUnsurveyed {
+	replies, diskCheck := make([]transport.Message, len(challenges)), s.Store.BeginDiskCheck()
+	probeAt := s.Runtime.Now().Add(maxProbeDelay)
+	var accepted []*acceptedChallenge
+	for index := range challenges {
+		current := &acceptedChallenge{Challenge: &challenges[index], index: index}
+		status := s.acceptChallenge(sender, current)
+		if status == wire.StatusOK {
+			accepted, status = append(accepted, current), wire.StatusBusy // A proof replaces it.
+		}
+		replies[index] = status.NewReply()
+	}
+	var finished []*acceptedChallenge
+	for _, current := range accepted {
+		if s.readDigests(current.job, current.result, current.VerifyHashes) {
+			finished = append(finished, current)
+		}
+	}
+	if len(finished) > 0 && finished[0].IsUnsurveyed {
+		diskCheck.AwaitOtherWrite(probeAt.Sub(s.Runtime.Now()))
+	}
+	isDiskFailed := len(finished) > 0 && diskCheck.Finish() != nil
+	for _, current := range finished {
+		if isDiskFailed {
+			replies[current.index] = wire.StatusDiskFailed.NewReply()
+		} else {
+			replies[current.index] = s.signProof(sender, current, checkpoints)
+		}
+	}
+	return replies
+}
+
+// acceptChallenge returns wire.StatusOK once it has queued challenge, whose job the caller must then run.
+func (s *Service) acceptChallenge(sender *identity.Member, challenge *acceptedChallenge) (status wire.Status) {
+	if len(challenge.Keys) == 0 {
+		return wire.StatusMalformed
+	}
+	keys := record.Span(challenge.Keys...)
+	if challenge.group, status = s.checkStanding(keys, challenge.Group); status != wire.StatusOK {
+		if !challenge.IsUnsurveyed {
 			s.NoteRefusedChallenge(keys)
 		}
-		return status.NewReply()
+		return status
 	}
-	byteCount := s.measureRecords(request.Keys)
+	byteCount := s.measureRecords(challenge.Keys)
 	if byteCount > maxChallengeBytes {
-		return wire.StatusTooLarge.NewReply()
+		return wire.StatusTooLarge
 	}
-	timeout := cmp.Or(min(max(request.Timeout, 0), maxEstimate), maxEstimate)
-	deadline := s.Runtime.Now().Add(timeout)
-	maxDelay, diskCheck := min(s.getMaxQueueDelay(), timeout), s.Store.BeginDiskCheck()
-	described := readRequest{peer: sender.Position(), nonce: request.Nonce, firstKey: keys.First, byteCount: byteCount, isProof: true}
-	job := s.queue.enqueue(described, min(cmp.Or(request.MaxDelay, maxDelay), maxDelay))
-	if job == nil {
-		return wire.StatusBusy.NewReply()
+	timeout := cmp.Or(min(max(challenge.Timeout, 0), maxEstimate), maxEstimate)
+	maxDelay := min(s.getMaxQueueDelay(), timeout-s.Store.GetSyncLatency()) // The disk check follows the reads.
+	described := readRequest{peer: sender.Position(), nonce: challenge.Nonce, firstKey: keys.First, byteCount: byteCount, isProof: true}
+	if challenge.job = s.queue.enqueue(described, min(cmp.Or(challenge.MaxDelay, maxDelay), maxDelay)); challenge.job == nil {
+		return wire.StatusBusy
 	}
-	job.deadline = min(job.deadline, deadline)
-	var probeAt sched.Instant
-	if request.IsUnsurveyed {
-		probeAt = s.probes.reserveProbe(s.Runtime.Now())
+	challenge.job.deadline = min(challenge.job.deadline, s.Runtime.Now().Add(timeout))
+	challenge.result = newDigestSet(challenge.Nonce, challenge.Keys)
+	if !challenge.VerifyHashes {
+		s.sharedReads.addChallenge(challenge.result)
 	}
-	if byteCount <= qos.TurnBytes && s.Runtime.Now() >= probeAt { // A probe would interrupt a longer read, during which some other write usually replaces it.
-		diskCheck.StartProbe()
-	}
-	held, digests, isFinished := s.readDigests(job, request.Keys, request.VerifyHashes)
-	if !isFinished {
-		return wire.StatusBusy.NewReply()
-	}
-	if delay := probeAt.Sub(s.Runtime.Now()); delay > 0 {
-		sched.Sleep(s.Runtime, delay)
-	}
-	if diskCheck.Finish() != nil {
-		return wire.StatusDiskFailed.NewReply()
-	}
-	if s.Runtime.Now() >= deadline {
+	return wire.StatusOK
+}
+
+// signProof must follow the reads and the disk check of challenge.
+func (s *Service) signProof(sender *identity.Member, challenge *acceptedChallenge, checkpoints []proof.NotaryCheckpoint) transport.Message {
+	if s.Runtime.Now() >= challenge.job.deadline {
 		return wire.StatusBusy.NewReply()
 	}
 	// Another member may have entered or left the group meanwhile. The commit rule decides whether the proof still counts.
-	standing := s.Membership.GetStanding()
+	standing, keys, held := s.Membership.GetStanding(), record.Span(challenge.Keys...), challenge.result.held
 	if status := s.checkVote(standing, keys); status != wire.StatusOK {
 		return status.NewReply()
 	}
-	challenge := proof.Challenge{Network: s.Network.Authority, Pruner: sender.Position(), Group: group, Nonce: request.Nonce, Keys: request.Keys}
-	signed := proof.Sign(challenge, standing.Self.Position(), s.Key, held, digests, checkpoints...)
+	content := proof.Challenge{
+		Network: s.Network.Authority, Pruner: sender.Position(), Group: challenge.group, Nonce: challenge.Nonce, Keys: challenge.Keys,
+	}
+	signed := proof.Sign(content, standing.Self.Position(), s.Key, held, challenge.result.digests, checkpoints...)
 	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{
 		Held: held, Signature: signed.Signature, Checkpoints: checkpoints, MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
 	})
@@ -116,15 +153,11 @@ func (s *Service) measureRecords(keys []record.Key) int {
 	return int(byteCount)
 }
 
-// readDigests runs job, which reads every byte of each of keys that the store holds intact. It returns false if the job was stopped.
+// readDigests runs job, which reads every byte of each record of result that the store holds intact. It returns false if the job was stopped.
 // With shouldVerifyHashes it also flags, and leaves out, the copies whose SHA-256 is not their key.
-func (s *Service) readDigests(job *readJob, keys []record.Key, shouldVerifyHashes bool) (held proof.Bitmap, digests []proof.Digest, isFinished bool) {
-	result := newDigestSet(job.nonce, keys)
-	if job.isProof && !shouldVerifyHashes {
-		s.sharedReads.addChallenge(result)
-		defer s.sharedReads.removeChallenge(result)
-	}
-	isFinished = s.queue.run(job, func(addProgress func(int) bool) {
+func (s *Service) readDigests(job *readJob, result *digestSet, shouldVerifyHashes bool) (isFinished bool) {
+	defer s.sharedReads.removeChallenge(result)
+	return s.queue.run(job, func(addProgress func(int) bool) {
 		s.sharedReads.removeChallenge(result)
 		keys, resultIndexes := result.listUnread()
 		if len(keys) == 0 {
@@ -158,7 +191,6 @@ func (s *Service) readDigests(job *readJob, keys []record.Key, shouldVerifyHashe
 			return shouldContinue
 		})
 	})
-	return result.held, result.digests, isFinished
 }
 
 // isFetching reports whether the node is about to fetch keys by itself. In a deferred cell it is not, until a push or the deadline starts the copy.
@@ -168,7 +200,7 @@ func (s *Service) isFetching(keys record.Range) bool {
 	return !state.IsCompared() && (!state.IsDeferred() || ledger.ListDueKeys(s.Runtime.Now()).Covers(keys))
 }
 
-// HandleQueryProver answers wire.MethodQueryProver. It never blocks.
+// HandleQueryProver answers one item of wire.MethodQueryProver. It never blocks.
 func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.QueryProver) transport.Message {
 	if !request.Range.IsValid() {
 		return wire.StatusMalformed.NewReply()
@@ -185,6 +217,7 @@ func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.Query
 	}
 	status := s.queue.getStatus(described)
 	status.Held, status.Fetching = proof.NewBitmap(len(request.Keys)), s.isFetching(request.Range)
+	status.SyncTime = s.Store.GetSyncLatency()
 	status.FreeBytes = uint32(min(s.Account.GetAvailableBytes(quota.PriorityRepair), record.MaxSize))
 	found := make([]record.Entry, 0, 1)
 	for index, key := range request.Keys {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxJobsPerPeer covers the audits of an honest peer, and several checks of copies.
-	maxJobsPerPeer = 4 * maxAuditCount
+	maxJobsPerPeer = 2*maxAuditCount + 2*maxChallengeBytes/seekBytes
 	// One peer gets 1/peerShareDivisor of any limit on the delay, so that it cannot keep the others out of the queue.
 	peerShareDivisor = 3
 	// seekBytes is what a hard disk reads in the time of one seek. Each job is charged that much more.

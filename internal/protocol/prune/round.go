@@ -9,7 +9,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
@@ -18,8 +17,10 @@ const (
 	// minMargin is added to the round-trip time to give the delay from which a round reacts to a late member.
 	// Shorter delays are noise of the scheduler, and reacting to them wastes reads.
 	minMargin = 200 * time.Millisecond
-	// checkInterval is how often a round looks for stalled members, and for those that it may challenge again.
-	checkInterval = 25 * time.Millisecond
+	// minCheckInterval is the least time after which a round without an event looks for stalled and overdue members.
+	minCheckInterval = 100 * time.Millisecond
+	// retryDelay times the number of a member's refusals is the time until it may be challenged again.
+	retryDelay = 25 * time.Millisecond
 	// confirmationDelay lets a challenge arrive before the query that asks whether it was accepted.
 	confirmationDelay = 5 * time.Millisecond
 	// A member that is busy or has another view is challenged at most maxFailureCount times in a round.
@@ -43,6 +44,8 @@ type round struct {
 	margin              time.Duration
 	// lastActiveAt is the last time at which a responsive member was still working on the challenge.
 	lastActiveAt sched.Instant
+	// A round without a survey has no estimates. From hedgeAt, unless it is zero, it takes its last member for late.
+	hedgeAt sched.Instant
 
 	// digests and verifier are nil until the pruner has read its own copies.
 	digests                             []proof.Digest
@@ -58,11 +61,11 @@ func (s *Service) newRound(surveyed *survey, nonce proof.Nonce, keys []record.Ke
 		service:         s,
 		challenge:       proof.Challenge{Network: s.Network.Authority, Pruner: surveyed.self, Group: surveyed.group, Nonce: nonce, Keys: keys},
 		query:           wire.QueryProver{Group: surveyed.group.ComputeID(), Range: record.Span(keys...), Bytes: uint32(byteCount), Nonce: nonce},
-		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.predictedAt != 0,
+		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.isSkipped,
 		startedAt: now, deadline: now.Add(timeout), margin: margin, lastActiveAt: now,
 	}
 	for _, known := range surveyed.provers {
-		added := &prover{member: known.member, reason: known.reason, isIncomplete: known.isIncomplete}
+		added := &prover{member: known.member, reason: known.reason, isIncomplete: known.isIncomplete, rank: known.rank}
 		if known.status != nil {
 			added.status = &wire.ProverStatus{Delay: known.status.Delay, RemainingBytes: uint32(byteCount), BytesPerSecond: known.status.BytesPerSecond}
 		}
@@ -83,16 +86,42 @@ func (r *round) collectProofs() {
 		if r.isProved() || r.isLocalCopyDamaged || now >= r.deadline {
 			break
 		}
+		r.hedgeLastChallenge(now)
 		if r.applyActions(now); !r.canImproveResult(now) {
 			break
 		}
-		nextQueryAt := r.queryLateProvers(now)
-		timeout := min(min(nextQueryAt, r.deadline).Sub(now), max(checkInterval, now.Sub(r.startedAt)/16))
+		timeout := min(r.queryLateProvers(now), r.findNextCheck(now)).Sub(now)
 		for apply, ok := r.events.Pop(timeout); ok; apply, ok = r.events.Pop(0) {
 			apply()
 		}
 	}
 	r.withdrawChallenges()
+}
+
+// hedgeLastChallenge adds the spare member once the last proof of a quorum takes far longer than the others.
+func (r *round) hedgeLastChallenge(now sched.Instant) {
+	replyCount := countProvers(r.provers, func(p *prover) bool { return p.state == stateReplied })
+	switch {
+	case !r.isUnsurveyed || replyCount < quorum.Proof-1:
+	case r.hedgeAt == 0:
+		r.hedgeAt = now.Add(now.Sub(r.startedAt)/2 + r.margin)
+	case now >= r.hedgeAt && replyCount < quorum.Proof:
+		r.challengedCount = quorum.GroupSize
+	}
+}
+
+// findNextCheck returns the time at which the round may have to act although it has had no event.
+func (r *round) findNextCheck(now sched.Instant) sched.Instant {
+	checkAt := min(now.Add(max(minCheckInterval, now.Sub(r.startedAt)/8)), r.deadline)
+	if r.hedgeAt > now {
+		checkAt = min(checkAt, r.hedgeAt)
+	}
+	for _, current := range r.provers {
+		if current.retryAt > now {
+			checkAt = min(checkAt, current.retryAt)
+		}
+	}
+	return checkAt
 }
 
 func (r *round) withdrawChallenges() {
@@ -158,12 +187,12 @@ func (r *round) applyActions(now sched.Instant) {
 	}
 }
 
-// sendRequest has the owner call handleReply with the reply of target.
-func (r *round) sendRequest(target *prover, class transport.Class, request transport.Message, handleReply func(reply rpc.Reply, isCurrent bool)) {
+// expectReply returns the function that has the owner call handleReply with a reply of target.
+func (r *round) expectReply(target *prover, handleReply func(reply rpc.Reply, isCurrent bool)) func(rpc.Reply) {
 	attempt := target.attempt
-	r.service.Client.Send(target.member, class, request, r.deadline.Sub(r.startedAt), func(reply rpc.Reply) {
+	return func(reply rpc.Reply) {
 		r.events.Push(func() { handleReply(reply, attempt == target.attempt) })
-	})
+	}
 }
 
 func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
@@ -181,15 +210,15 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 	default:
 		target.queryAt = now.Add(r.margin + r.service.Client.GetRetryDelay())
 	}
-	request := &wire.Challenge{
+	request := wire.Challenge{
 		Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof,
 		MaxDelay: maxDelay, IsUnsurveyed: r.isUnsurveyed, Timeout: r.deadline.Sub(now),
 	}
-	r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodChallenge, request), func(message rpc.Reply, isCurrent bool) {
+	deliver := r.expectReply(target, func(message rpc.Reply, isCurrent bool) {
 		switch reply, status := rpc.Decode[wire.ChallengeReply](message); {
 		case target.state == stateReplied || target.state == stateFailed:
 		case reply != nil: // It may have crossed a cancellation.
-			target.state, target.reply, target.reason, target.latency = stateReplied, reply, "", message.Elapsed
+			target.state, target.reply, target.reason = stateReplied, reply, ""
 			r.verifyReply(target)
 		case isCurrent && status == wire.StatusBusy && maxDelay > 0:
 			target.state = stateSpare
@@ -197,6 +226,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 			r.recordRefusal(target, message, status)
 		}
 	})
+	r.service.sendChallenge(target.member, request, int(r.query.Bytes), deliver)
 }
 
 func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Status) {
@@ -205,9 +235,9 @@ func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Sta
 	target.isUnfinished = target.isUnfinished || status == wire.StatusBusy || hasTimedOut
 	// A member with another view has probably not seen the latest change yet. The other members' work need not be repeated.
 	target.hasOtherView = r.service.Membership.SyncTableOnMismatch(message) != nil
-	isTransient := status == wire.StatusBusy || target.hasOtherView && r.isGroupCurrent()
+	isTransient := status == wire.StatusBusy && !r.isUnsurveyed || target.hasOtherView && r.isGroupCurrent()
 	if isTransient && target.failureCount < maxFailureCount {
-		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*checkInterval)
+		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*retryDelay)
 	}
 }
 
@@ -245,10 +275,10 @@ func (r *round) verifyReply(target *prover) {
 
 func (r *round) cancelChallenge(target *prover) {
 	request := r.query
-	request.Cancel, target.latency = true, r.service.Runtime.Now().Sub(target.challengedAt)
+	request.Cancel = true
 	target.state, target.status, target.wasCanceled, target.attempt = stateSpare, nil, true, target.attempt+1
 	if r.service.Runtime.Now() < r.deadline { // From then on the member drops the challenge by itself.
-		r.sendRequest(target, transport.ClassAudit, wire.Encode(wire.MethodQueryProver, &request), func(rpc.Reply, bool) {})
+		r.service.sendQuery(target.member, request, r.deadline.Sub(r.startedAt), func(rpc.Reply) {})
 	}
 }
 
@@ -274,11 +304,12 @@ func (r *round) queryLateProvers(now sched.Instant) sched.Instant {
 }
 
 func (r *round) queryProver(target *prover) {
-	r.sendRequest(target, transport.ClassControl, wire.Encode(wire.MethodQueryProver, &r.query), func(message rpc.Reply, isCurrent bool) {
+	deliver := r.expectReply(target, func(message rpc.Reply, isCurrent bool) {
 		if status, _ := rpc.Decode[wire.ProverStatus](message); status != nil && isCurrent {
 			r.applyStatus(target, status)
 		}
 	})
+	r.service.sendQuery(target.member, r.query, r.deadline.Sub(r.startedAt), deliver)
 }
 
 // applyStatus also schedules the next query of a challenged member. One that is reading is asked again only once it is overdue.

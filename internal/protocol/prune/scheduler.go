@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxAuditCount bounds the running surveys and audits. From maxOverlappedAuditCount on, only cells that have none start one,
+	// maxAuditCount bounds the running surveys and the audits that follow them. From maxOverlappedAuditCount on, only cells that have none start one,
 	// so that members that never finish a proof cannot take the capacity of the other cells.
 	maxAuditCount           = 32
 	maxOverlappedAuditCount = 12
@@ -59,9 +59,10 @@ type scheduler struct {
 	// events has the results of surveys and audits, which the owner applies.
 	events *sched.Queue[func()]
 
-	cells        []*cellState // ascending by range
-	nextIndex    int
-	runningCount int
+	cells     []*cellState // ascending by range
+	nextIndex int
+	// runningCount includes the unsurveyedCount audits that the window bounds.
+	runningCount, unsurveyedCount int
 	// While audits run, the cells are listed only for a new view and once per idleScanInterval. A listing per audit would be quadratic.
 	scannedView *membership.View
 	scannedAt   sched.Instant
@@ -69,12 +70,11 @@ type scheduler struct {
 	latestView    *membership.View
 	viewChangedAt sched.Instant
 	// hasDeleted reports a deletion since the node last had no surplus that it could prune.
-	hasDeleted bool
-	window     auditWindow
-	latencies  latencyTable
+	hasDeleted  bool
+	window      auditWindow
+	lateMembers lateMembers
 	// awaitRequests has the latest request to each member that a cell waits for.
 	awaitRequests map[placement.Position]*awaitRequest
-	slowLog       slowLogBreaker
 }
 
 func (s *scheduler) run() {
@@ -89,10 +89,11 @@ func (s *scheduler) run() {
 		}
 		s.latestView = view
 		if !s.isHeld() {
-			if view != s.scannedView || s.runningCount == 0 && s.service.Client.Retries.GetDelay(now) == 0 || now.Sub(s.scannedAt) >= idleScanInterval {
+			isBetweenAudits := len(s.cells) > 0 && s.runningCount == 0 && s.service.Client.Retries.GetDelay(now) == 0
+			if view != s.scannedView || isBetweenAudits || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.scannedView, s.scannedAt = view, now
 				s.findCells(view)
-				s.latencies.removeExpired(now)
+				s.lateMembers.removeExpired(now)
 			}
 			timeout = min(s.startAudits(view), s.awaitProvers(view))
 			s.reportBlockedCells()
@@ -100,7 +101,7 @@ func (s *scheduler) run() {
 				timeout = emptyScanInterval
 			}
 			if s.hasDeleted && s.runningCount == 0 && !slices.ContainsFunc(s.cells, func(state *cellState) bool { return state.reason == "" }) {
-				s.hasDeleted, s.window.size = false, firstWindowSize
+				s.hasDeleted = false
 				s.service.Store.EndRemovals()
 			}
 		}
@@ -172,7 +173,7 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 		}
 	}
 	now := s.service.Runtime.Now()
-	for skippedCount := 0; skippedCount < len(candidates) && s.runningCount < maxAuditCount; s.nextIndex++ {
+	for skippedCount := 0; skippedCount < len(candidates) && s.countSurveyed() < maxAuditCount; s.nextIndex++ {
 		if delay := s.startBatch(view, candidates[s.nextIndex%len(candidates)], now); delay > 0 {
 			skippedCount, timeout = skippedCount+1, min(timeout, delay)
 		} else {
@@ -181,6 +182,8 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 	}
 	return timeout
 }
+
+func (s *scheduler) countSurveyed() int { return s.runningCount - s.unsurveyedCount }
 
 // startTask runs task concurrently, and then the function that it returns in the scheduler's task.
 func (s *scheduler) startTask(task func() (apply func())) {
@@ -198,7 +201,7 @@ func (s *scheduler) startTask(task func() (apply func())) {
 // startBatch starts the survey for the next batch of state, or its audit if it is small, and returns zero. Otherwise it returns how long to wait.
 func (s *scheduler) startBatch(view *membership.View, state *cellState, now sched.Instant) time.Duration {
 	service := s.service
-	mayOverlap := state.runningCount < maxAuditsPerCell && s.runningCount < maxOverlappedAuditCount && state.failureCount == 0 && len(state.remainder) > 0
+	mayOverlap := state.runningCount < maxAuditsPerCell && s.countSurveyed() < maxOverlappedAuditCount && state.failureCount == 0 && len(state.remainder) > 0
 	if state.isSurveying || state.runningCount > 0 && !mayOverlap {
 		return idleScanInterval
 	}
@@ -208,23 +211,23 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	if delay := max(state.retryAt, state.surveyAt).Sub(now); delay > 0 {
 		return delay
 	}
-	if delay := s.slowLog.getDelay(now); delay > 0 {
-		return delay
-	}
 	if state.wait.listPending(now) != nil {
 		return state.wait.deadline.Sub(now)
 	}
 	if delay := service.Client.Retries.GetDelay(now); delay > 0 && state.isFailing() {
 		return delay
 	}
-	// An overload lengthens the round trip too, but then neither a survey nor a wider window helps.
-	roundTrip := service.Client.GetBaseRoundTrip()
-	if service.Client.IsOverloaded() {
-		roundTrip = 0
+	roundTimeout := service.getRoundTimeout()
+	if roundTimeout <= 0 {
+		state.reason, state.blockers = reasonSlowLog, nil
+		return service.Network.ProofLifetime()
 	}
+	// An overload lengthens the round trip too, but then a survey does not help.
+	isOverloaded := service.Client.IsOverloaded()
+	isDistant := service.Client.GetBaseRoundTrip() >= maxUnsurveyedRoundTrip && !isOverloaded
 	smallAuditDelay := state.smallAuditAt.Sub(now)
-	if !s.window.hasRoom(now, roundTrip) {
-		smallAuditDelay = idleScanInterval
+	if isOverloaded && !s.window.hasRoom(now, 0) || !s.window.hasRoom(now, service.computeWindowBytes()) {
+		smallAuditDelay = min(idleScanInterval, s.window.lifetime)
 	}
 	if state.isSmall && smallAuditDelay > 0 {
 		return smallAuditDelay
@@ -248,14 +251,14 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 		}
 	case smallAuditDelay > 0:
 		return smallAuditDelay
-	case roundTrip >= maxUnsurveyedRoundTrip:
+	case isDistant || roundTimeout < service.getMaxQueueDelay(): // With slow syncs, the audit may be unable to finish.
 		s.startSurvey(state, surveyed, keys, byteCount)
 	default:
-		s.latencies.predictSurvey(service.Runtime, surveyed)
-		surveyed.roundTrip, state.reason, state.blockers = max(surveyed.roundTrip, service.Client.GetBaseRoundTrip()), "", nil
+		s.lateMembers.rankProvers(now, surveyed, state.groupID)
+		surveyed.isSkipped, surveyed.roundTrip = true, service.Client.GetBaseRoundTrip()
+		state.reason, state.blockers = "", nil
 		s.startAudit(state, surveyed)
 	}
-	s.slowLog.countAttempt(now)
 	return 0
 }
 
@@ -273,7 +276,7 @@ func (s *scheduler) startSurvey(state *cellState, surveyed *survey, keys record.
 
 // findNextRange returns the first part of the remainder that has records and no running audit. It drops the empty parts before that.
 func (s *scheduler) findNextRange(state *cellState) (keys record.Range, byteCount int64, isFound bool) {
-	for _, keys := range state.remainder.Subtract(s.service.Guard.listRanges()) {
+	for _, keys := range state.remainder.Subtract(s.service.Guard.listRanges(state.cell.Range)) {
 		if count, byteCount := s.service.Store.CountRange(keys); count > 0 {
 			return keys, byteCount, true
 		}
@@ -305,6 +308,11 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 	state.setCapacity(surveyed.computeCapacityDigest())
 	if !state.needsInventory {
 		state.reason, state.blockers = "", nil
+	}
+	if surveyed.getQuorumTime((*prover).getSyncTime) >= service.getRoundTimeout() {
+		state.reason, state.blockers = reasonSlowSyncs, nil
+		state.surveyAt = now.Add(sched.AddJitter(service.Runtime, service.Network.ProofLifetime()))
+		return
 	}
 	// A cell's further audits only have to keep the queues from running empty.
 	maxDelay := service.getMaxQueueDelay() / 2
@@ -349,7 +357,11 @@ func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, [
 
 func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 	service := s.service
-	entries, keys := s.takeBatch(state, min(surveyed.computeBatchBytes(service.getBatchTime()), service.Options.BatchBytes))
+	maxBytes := service.getAssumedBatchBytes()
+	if !surveyed.isSkipped {
+		maxBytes = surveyed.computeBatchBytes(service.getBatchTime())
+	}
+	entries, keys := s.takeBatch(state, min(maxBytes, service.Options.BatchBytes))
 	if len(keys) == 0 {
 		return
 	}
@@ -357,13 +369,14 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 		survey: surveyed, entries: entries, guarded: service.Guard.register(keys),
 		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
 	}
-	if state.runningCount++; surveyed.predictedAt != 0 {
-		s.window.addAudit(surveyed)
+	if state.runningCount++; surveyed.isSkipped {
+		s.unsurveyedCount++
+		s.window.addAudit(current, service.Runtime.Now())
 	}
 	s.startTask(func() func() {
 		result := service.runAudit(current)
 		service.Guard.unregister(current.guarded)
-		return func() { s.finishAudit(state, surveyed, result) }
+		return func() { s.finishAudit(state, current, result) }
 	})
 }
 
@@ -391,10 +404,11 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 	return false
 }
 
-func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result auditResult) {
-	if state.runningCount--; surveyed.predictedAt != 0 {
-		s.window.removeAudit(surveyed, s.service.Client.IsOverloaded() || s.service.Runtime.IsOverloaded())
-		s.latencies.addSamples(s.service.Runtime.Now(), result.provers)
+func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditResult) {
+	if state.runningCount--; finished.survey.isSkipped {
+		s.unsurveyedCount--
+		s.window.removeAudit(finished)
+		s.lateMembers.addResults(s.service.Runtime.Now(), result.provers)
 	}
 	switch now := s.service.Runtime.Now(); {
 	case result.deletedCount > 0 && state.isBlocked():
@@ -407,7 +421,6 @@ func (s *scheduler) finishAudit(state *cellState, surveyed *survey, result audit
 		s.cells = slices.DeleteFunc(s.cells, func(other *cellState) bool { return other == state })
 	}
 	s.hasDeleted = s.hasDeleted || result.deletedCount > 0
-	s.slowLog.applyResult(s.service.Runtime, result)
 	if s.service.auditCount.Add(1); result.reason != "" {
 		s.service.failedAuditCount.Add(1)
 		s.service.Logger.Debug("audit left records", "first_key", state.cell.Range.First, "reason", result.reason, "members", result.blockers)

@@ -18,6 +18,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -52,6 +53,7 @@ type recordStore interface {
 	VerifyBatch(keys []record.Key)
 	BeginDiskCheck() store.DiskCheck
 	GetFailure() error
+	GetSyncLatency() time.Duration
 	CheckDeviceReads() error
 	Remove(keys []record.Key) *store.Removal
 	EndRemovals()
@@ -86,7 +88,8 @@ type Config struct {
 type Service struct {
 	Config
 	queue       readQueue
-	probes      probeSchedule
+	challenges  outbox[wire.Challenge]
+	queries     outbox[wire.QueryProver]
 	prepared    preparedAudits
 	sharedReads sharedReads
 	pruners     prunerList
@@ -101,7 +104,12 @@ type Service struct {
 func New(config Config) *Service {
 	config.Options.BatchCount = min(cmp.Or(max(config.Options.BatchCount, 0), proof.MaxBatchCount), proof.MaxBatchCount)
 	config.Options.BatchBytes = min(cmp.Or(max(config.Options.BatchBytes, 0), maxChallengeBytes), maxChallengeBytes)
-	return &Service{Config: config, queue: readQueue{runtime: config.Runtime, governor: config.Governor, timeout: config.Network.ProofLifetime()}}
+	return &Service{
+		Config:     config,
+		queue:      readQueue{runtime: config.Runtime, governor: config.Governor, timeout: config.Network.ProofLifetime()},
+		challenges: outbox[wire.Challenge]{runtime: config.Runtime, client: config.Client, method: wire.MethodChallenge},
+		queries:    outbox[wire.QueryProver]{runtime: config.Runtime, client: config.Client, method: wire.MethodQueryProver},
+	}
 }
 
 // getBatchTime returns the part of the proof lifetime that the reads of one batch are sized for.
@@ -110,8 +118,18 @@ func (s *Service) getBatchTime() time.Duration { return s.Network.ProofLifetime(
 // getMaxQueueDelay returns the longest expected wait with which a prover accepts a challenge.
 func (s *Service) getMaxQueueDelay() time.Duration { return s.Network.ProofLifetime() * 5 / 8 }
 
-// getRoundTimeout leaves an eighth of the proof lifetime for logging the intent.
-func (s *Service) getRoundTimeout() time.Duration { return s.Network.ProofLifetime() * 7 / 8 }
+// getAssumedBatchBytes returns the size of a batch whose members have not reported their speed.
+func (s *Service) getAssumedBatchBytes() int {
+	return min(int(assumedBytesPerSecond*s.getBatchTime().Seconds()), maxChallengeBytes)
+}
+
+// getMaxRoundTimeout leaves an eighth of the proof lifetime for logging the intent.
+func (s *Service) getMaxRoundTimeout() time.Duration { return s.Network.ProofLifetime() * 7 / 8 }
+
+// getRoundTimeout leaves more while this node's syncs take longer. It is not positive if they take a whole lifetime.
+func (s *Service) getRoundTimeout() time.Duration {
+	return min(s.getMaxRoundTimeout(), s.Network.ProofLifetime()-s.Store.GetSyncLatency())
+}
 
 // getAwaitTimeout returns how long a member keeps a request of wire.MethodAwaitProver. That bounds the delay after a lost
 // request, and after a change of which the member is not notified, such as that of its free space.
@@ -121,8 +139,10 @@ func (s *Service) getAwaitTimeout() time.Duration {
 
 // Start starts pruning.
 func (s *Service) Start() {
-	scheduler := &scheduler{service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime), latencies: latencyTable{}}
-	scheduler.window.size, scheduler.slowLog = firstWindowSize, newSlowLogBreaker(s.Network.ProofLifetime())
+	scheduler := &scheduler{
+		service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime), lateMembers: lateMembers{},
+		window: auditWindow{lifetime: s.getBatchTime()},
+	}
 	s.Runtime.Go(scheduler.run)
 }
 

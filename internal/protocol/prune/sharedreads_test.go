@@ -36,9 +36,13 @@ func TestReadServesOnlyEarlierChallenges(t *testing.T) {
 				prover.process.Go(func() {
 					keys, nonce := allKeys[current.start:current.end], proof.Nonce{byte(index)}
 					request := readRequest{peer: placement.Position{byte(index)}, nonce: nonce, byteCount: len(keys) * modeledRecordSize, isProof: !current.isOwnDigestRead}
-					held, digests, _ := prover.readDigests(prover.queue.enqueueLocal(request), keys, false)
+					result := newDigestSet(nonce, keys)
+					if request.isProof {
+						prover.sharedReads.addChallenge(result)
+					}
+					prover.readDigests(prover.queue.enqueueLocal(request), result, false)
 					for keyIndex, key := range keys {
-						if !held.Get(keyIndex) || digests[keyIndex] != proof.NewDigester(nonce).Compute(prover.offerable[key].Data) {
+						if !result.held.Get(keyIndex) || result.digests[keyIndex] != proof.NewDigester(nonce).Compute(prover.offerable[key].Data) {
 							t.Errorf("job %d has a wrong digest, or none, at index %d", index, keyIndex)
 						}
 					}
@@ -64,13 +68,13 @@ func TestOnlyOwnDigestsUseThePageCache(t *testing.T) {
 	prover, keys := n.nodes[0], slices.Collect(maps.Keys(n.surplus))
 	prover.Store = cacheOnlyStore{prover.disk}
 	for _, isProof := range []bool{false, true} {
-		var held proof.Bitmap
+		result := newDigestSet(proof.Nonce{}, keys)
 		prover.process.Go(func() {
-			held, _, _ = prover.readDigests(prover.queue.enqueueLocal(readRequest{isProof: isProof}), keys, false)
+			prover.readDigests(prover.queue.enqueueLocal(readRequest{isProof: isProof}), result, false)
 		})
 		n.scheduler.RunFor(time.Second)
-		if held.Get(0) == isProof {
-			t.Errorf("isProof = %t: the cached record is held: %t, expected %t", isProof, held.Get(0), !isProof)
+		if result.held.Get(0) == isProof {
+			t.Errorf("isProof = %t: the cached record is held: %t, expected %t", isProof, result.held.Get(0), !isProof)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package prune
 
 import (
-	"slices"
+	"cmp"
 	"testing"
 	"time"
 
@@ -52,60 +52,94 @@ func TestSmallAuditEndsADeferralOnlyIfItIsBlocked(t *testing.T) {
 	}
 }
 
-func TestPredictedSurveySparesTheSlowMember(t *testing.T) {
-	n := startTestNetwork(t, 1, quorum.GroupSize, 1)
-	node, table := n.nodes[0], latencyTable{}
-	view, now := node.Membership.GetStanding().View, node.Runtime.Now()
-	predicted := newSurvey(view, view.Ring.FindGroup(record.Key{}))
-	slow := predicted.provers[0]
-	table.addSamples(now, []*prover{{member: slow.member, latency: time.Second}})
-	if table.predictSurvey(node.Runtime, predicted); slices.ContainsFunc(predicted.provers[1:], func(p *prover) bool { return p.getEstimate() > slow.getEstimate()/2 }) {
-		t.Errorf("the estimate of the slow member is %v, expected twice that of every other", slow.getEstimate())
+func TestLateMemberIsLeftOutForAWhile(t *testing.T) {
+	n := startNetworkWithRoundTrip(t, 1, quorum.GroupSize+1, 1, time.Millisecond)
+	var challenged []*testNode
+	var late *testNode
+	for _, node := range n.nodes {
+		node.intercept = func(request transport.Message) (transport.Message, bool) {
+			if wire.Method(request.Kind) == wire.MethodChallenge {
+				if challenged, late = append(challenged, node), cmp.Or(late, node); node == late {
+					sched.Sleep(node.Runtime, time.Hour)
+				}
+			}
+			return transport.Message{}, false
+		}
 	}
-	if table.removeExpired(now.Add(minLatencyLifetime + 2*time.Second)); len(table) != 0 {
-		t.Errorf("%d samples outlive their lifetime, expected 0", len(table))
+	n.startPruning()
+	for index, expectedCount := range []int{quorum.GroupSize, quorum.Proof, quorum.GroupSize} {
+		if challenged = nil; index == 2 {
+			n.scheduler.RunFor(lateMemberLifetime)
+		}
+		n.addCellSurplus(1)
+		if n.waitForSurplus(0, 10*time.Second); len(challenged) != expectedCount {
+			t.Errorf("audit %d challenged %d members, expected %d", index, len(challenged), expectedCount)
+		}
 	}
 }
 
 func TestAuditWindow(t *testing.T) {
 	for _, testCase := range []struct {
 		name          string
-		isOverloaded  bool
-		roundTrip     time.Duration
+		entries       []record.Entry
+		maxBytes      int
 		expectedCount int
 	}{
-		{"idle machine", false, 0, maxWindowSize},
-		{"overloaded machine", true, 0, minWindowSize},
-		{"overloaded machine with a longer round trip", true, 4 * windowInterval, minWindowSize + 4},
+		{"large records", []record.Entry{{Size: 3 * seekBytes}}, 16 * seekBytes, 4},
+		{"tiny records count for their memory", make([]record.Entry, seekBytes/minChargedRecordBytes), 16 * seekBytes, 8},
+		{"overload", []record.Entry{{Size: 1}}, 0, minWindowCount},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			window, now := auditWindow{size: firstWindowSize}, sched.Instant(1)
-			for range 2 * maxWindowSize {
-				if len(window.running) > 0 {
-					window.removeAudit(window.running[0], testCase.isOverloaded)
-				}
-				for window.hasRoom(now, testCase.roundTrip) {
-					window.addAudit(&survey{predictedAt: now})
-				}
+			window, now := auditWindow{lifetime: time.Second}, sched.Instant(1)
+			for window.hasRoom(now, testCase.maxBytes) {
+				window.addAudit(&audit{entries: testCase.entries}, now)
 			}
 			if len(window.running) != testCase.expectedCount {
 				t.Errorf("%d audits run, expected %d", len(window.running), testCase.expectedCount)
 			}
-			if !window.hasRoom(now.Add(maxWindowTime), testCase.roundTrip) {
-				t.Errorf("audits that have run for %v still fill the window", maxWindowTime)
+			if !window.hasRoom(now.Add(window.lifetime), testCase.maxBytes) {
+				t.Errorf("audits that have run for %v still fill the window", window.lifetime)
 			}
 		})
 	}
 }
 
-func TestChallengesShareSpacedProbes(t *testing.T) {
-	var schedule probeSchedule
-	start := sched.Instant(time.Hour)
-	for _, step := range []struct{ arrival, expected time.Duration }{
-		{0, 0}, {1, probeInterval}, {probeInterval, probeInterval}, {probeInterval + 1, 2 * probeInterval}, {time.Second, time.Second},
-	} {
-		if actual := schedule.reserveProbe(start.Add(step.arrival)).Sub(start); actual != step.expected {
-			t.Errorf("a challenge at %v probes at %v, expected %v", step.arrival, actual, step.expected)
+func (n *testNetwork) countCalls(method string) (count int64) {
+	for _, node := range n.nodes {
+		count += node.Client.GetCallCounts()[method]
+	}
+	return count
+}
+
+func TestAuditsOfManyCellsShareRequests(t *testing.T) {
+	const recordCount = 20
+	for _, linkRoundTrip := range []time.Duration{time.Millisecond, roundTrip} {
+		n := startNetworkWithRoundTrip(t, 1, quorum.GroupSize+1, 64, linkRoundTrip)
+		n.addCellSurplus(recordCount)
+		n.startPruning()
+		n.waitForSurplus(0, 10*time.Second)
+		// A request has up to 2 of the modeled records.
+		if count, limit := n.countCalls("challenge"), int64(quorum.Proof*recordCount*2/3); count > limit {
+			t.Errorf("at %v, the audits sent %d requests with challenges, expected at most %d", linkRoundTrip, count, limit)
 		}
+		if count, limit := n.countCalls("query_prover"), int64(quorum.GroupSize*recordCount/2); count > limit {
+			t.Errorf("at %v, the audits sent %d requests with queries, expected at most %d", linkRoundTrip, count, limit)
+		}
+	}
+}
+
+func TestPrunersOfACellShareReads(t *testing.T) {
+	const recordCount, prunerCount = 40, 3
+	n := startNetworkWithRoundTrip(t, 1, quorum.GroupSize+prunerCount, 64, time.Millisecond)
+	n.addSurplus(recordCount, func([]*testNode) []*testNode { return n.nodes })
+	n.startPruning()
+	n.scheduler.RunFor(10 * time.Second)
+	var prunedBytes, provedBytes int64
+	for _, node := range n.nodes {
+		prunedBytes, provedBytes = prunedBytes+node.prunedBytes.Load(), provedBytes+node.provedBytes.Load()*modeledRecordSize/8
+	}
+	const distinctBytes = recordCount * modeledRecordSize
+	if limit := int64((quorum.Proof + 1) * distinctBytes); prunedBytes != prunerCount*distinctBytes || provedBytes > limit {
+		t.Errorf("%d bytes were pruned and %d proved, expected %d and at most %d", prunedBytes, provedBytes, prunerCount*distinctBytes, limit)
 	}
 }

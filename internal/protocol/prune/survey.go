@@ -11,9 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
@@ -28,8 +26,8 @@ type survey struct {
 	// local has the status of the pruner's own queue.
 	local     prover
 	roundTrip time.Duration
-	// predictedAt is zero if the members were asked.
-	predictedAt sched.Instant
+	// isSkipped reports that the members were not asked, and so have no status.
+	isSkipped bool
 }
 
 // newSurvey returns a survey in which no member has answered.
@@ -49,14 +47,11 @@ func (s *Service) isStalled(member *identity.Member) bool {
 // unless the seventh reply can decide the result.
 func (s *Service) runSurvey(target *survey, query wire.QueryProver) {
 	query.Group = target.group.ComputeID()
-	class, timeout := transport.ClassControl, s.getRoundTimeout()
-	if len(query.Keys) > 0 {
-		class = transport.ClassAudit
-	}
-	request, fanout, startedAt := wire.Encode(wire.MethodQueryProver, &query), s.Client.NewFanout(class, timeout), s.Runtime.Now()
+	timeout, startedAt := s.getMaxRoundTimeout(), s.Runtime.Now()
+	fanout := s.Client.NewFanout(getQueryClass(query), timeout)
 	for _, current := range target.provers {
 		if current.status, current.reason = nil, wire.StatusNoReply.String(); !s.isStalled(current.member) {
-			fanout.Send(current.member, request)
+			s.sendQuery(current.member, query, timeout, fanout.Expect(current.member))
 		}
 	}
 	for deadline := startedAt.Add(timeout); fanout.CountPending() > 0; {

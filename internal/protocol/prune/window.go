@@ -1,44 +1,91 @@
 package prune
 
 import (
+	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
-	minWindowSize   = 2
-	firstWindowSize = 4
-	// More than maxWindowSize audits, and one per windowInterval of the round trip, would only wait in the members' queues.
-	maxWindowSize  = 16
-	windowInterval = 2 * time.Millisecond
-	// An audit counts for at most maxWindowTime, so that members that never finish a proof cannot hold up the other cells.
-	maxWindowTime = idleScanInterval
+	// minChargedRecordBytes bounds the keys and digests in the window.
+	minChargedRecordBytes = 1 << 10
+	// Up to minWindowCount audits run whatever their size, and no more during an overload.
+	minWindowCount = 2
+	// A member that was late is left out for lateMemberLifetime. It gets no challenge that would show its recovery.
+	lateMemberLifetime = 2 * time.Second
 )
 
-// auditWindow bounds the running audits without a survey. Their records are usually cached, so that all nodes of a machine together
-// would otherwise keep reads and writes waiting for a processor. See journal/decisions/small-audits.md.
+// auditWindow bounds the running audits without a survey by the work that they give a disk. It is wide, so that all
+// pruners of a cell challenge it at the same time and one read serves them. See journal/decisions/grouped-audits.md.
 type auditWindow struct {
-	running []*survey
-	size    int
+	// lifetime is how long an audit counts, so that members that never finish a proof cannot hold up the other cells.
+	lifetime time.Duration
+	running  []windowEntry // oldest first
 }
 
-// hasRoom reports whether another audit may start at now.
-func (w *auditWindow) hasRoom(now sched.Instant, roundTrip time.Duration) bool {
-	for len(w.running) > 0 && now.Sub(w.running[0].predictedAt) >= maxWindowTime {
+type windowEntry struct {
+	audit     *audit
+	byteCount int
+	startedAt sched.Instant
+}
+
+// hasRoom reports whether another audit may start at now, if the running ones may have maxBytes.
+func (w *auditWindow) hasRoom(now sched.Instant, maxBytes int) bool {
+	for len(w.running) > 0 && now.Sub(w.running[0].startedAt) >= w.lifetime {
 		w.running = w.running[1:]
 	}
-	return len(w.running) < w.size+int(roundTrip/windowInterval)
+	byteCount := 0
+	for _, entry := range w.running {
+		byteCount += entry.byteCount
+	}
+	return len(w.running) < minWindowCount || byteCount < maxBytes
 }
 
-func (w *auditWindow) addAudit(started *survey) { w.running = append(w.running, started) }
+func (w *auditWindow) addAudit(started *audit, now sched.Instant) {
+	byteCount := seekBytes + max(record.SumSizes(started.entries), len(started.entries)*minChargedRecordBytes)
+	w.running = append(w.running, windowEntry{started, byteCount, now})
+}
 
-// removeAudit shrinks the window by one if isOverloaded, so that no audit replaces finished, and otherwise grows it by one.
-func (w *auditWindow) removeAudit(finished *survey, isOverloaded bool) {
-	if w.running = slices.DeleteFunc(w.running, func(other *survey) bool { return other == finished }); isOverloaded {
-		w.size = max(w.size-1, minWindowSize)
-	} else {
-		w.size = min(w.size+1, maxWindowSize)
+func (w *auditWindow) removeAudit(finished *audit) {
+	w.running = slices.DeleteFunc(w.running, func(entry windowEntry) bool { return entry.audit == finished })
+}
+
+// computeWindowBytes returns the size of the window. If the members are as fast as this node and have windows as full,
+// their queues stay within half of what they accept.
+func (s *Service) computeWindowBytes() int {
+	readTime := s.getMaxQueueDelay() / 2 / quorum.GroupSize
+	return int(min(float64(s.queue.getStatus(readRequest{}).BytesPerSecond)*readTime.Seconds(), maxChallengeBytes))
+}
+
+// lateMembers has the time until which each member is left out of audits without a survey, where the others suffice.
+type lateMembers map[placement.Position]sched.Instant
+
+// addResults records the members that did not answer their challenges before the end of the round.
+func (l lateMembers) addResults(now sched.Instant, provers []*prover) {
+	for _, current := range provers {
+		if current.wasCanceled || current.state == stateFailed {
+			l[current.member.Position()] = now.Add(lateMemberLifetime)
+		}
+	}
+}
+
+func (l lateMembers) removeExpired(now sched.Instant) {
+	maps.DeleteFunc(l, func(_ placement.Position, expiresAt sched.Instant) bool { return now >= expiresAt })
+}
+
+// rankProvers orders the members of target. Unless one was late, every pruner of the group leaves out the same.
+func (l lateMembers) rankProvers(now sched.Instant, target *survey, group placement.GroupID) {
+	offset := int(binary.BigEndian.Uint16(group[:]))
+	for index, current := range target.provers {
+		current.rank = (offset + index) % len(target.provers)
+		if now < l[current.member.Position()] {
+			current.rank += len(target.provers)
+		}
 	}
 }

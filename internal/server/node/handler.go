@@ -80,11 +80,14 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodPush:
 		return wire.Handle(request, func(offered *wire.EntryList) transport.Message { return n.replication.HandlePush(sender, *offered) })
 	case wire.MethodQueryProver:
-		return wire.Handle(request, func(header *wire.QueryProver) transport.Message {
-			if header.IsBlocked {
-				n.replication.NoteBlockedPruner(sender, header.Range.First)
+		return wire.HandleList(request, func(queries []wire.QueryProver) (replies []transport.Message) {
+			for _, query := range queries {
+				if query.IsBlocked {
+					n.replication.NoteBlockedPruner(sender, query.Range.First)
+				}
+				replies = append(replies, n.prune.HandleQueryProver(sender, &query))
 			}
-			return n.prune.HandleQueryProver(sender, header)
+			return replies
 		})
 	case wire.MethodAwaitProver:
 		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message {
@@ -96,7 +99,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 			return n.prune.HandleAwaitProver(sender, header)
 		})
 	case wire.MethodChallenge:
-		return wire.Handle(request, func(header *wire.Challenge) transport.Message { return n.prune.HandleChallenge(sender, header) })
+		return wire.HandleList(request, func(items []wire.Challenge) []transport.Message { return n.prune.HandleChallenges(sender, items) })
 	case wire.MethodAttest:
 		return wire.Handle(request, n.signer.HandleAttest)
 	case wire.MethodHintRepair:

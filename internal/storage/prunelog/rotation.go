@@ -25,16 +25,29 @@ func (id FileID) formatPath() string { return path.Join(Directory, id.FormatName
 func (l *Log) admitIntent(size int) error {
 	l.admissionLock.Lock()
 	defer l.admissionLock.Unlock()
-	if l.admittedSize == 0 || l.admittedSize >= rotationSize {
-		if err := l.rotateFile(); err != nil {
-			return err
-		}
+	if err := l.rotateIfDue(); err != nil {
+		return err
 	}
 	l.admittedSize += int64(size)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.openIntentCount++
 	return nil
+}
+
+// PrepareFile creates the file for the next intent if the current one is missing or full. AppendIntent would do so too.
+func (l *Log) PrepareFile() error {
+	l.admissionLock.Lock()
+	defer l.admissionLock.Unlock()
+	return l.rotateIfDue()
+}
+
+// rotateIfDue requires admissionLock.
+func (l *Log) rotateIfDue() error {
+	if l.admittedSize > 0 && l.admittedSize < rotationSize {
+		return nil
+	}
+	return l.rotateFile()
 }
 
 func (l *Log) finishIntent() {

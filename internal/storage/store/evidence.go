@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 )
@@ -19,6 +20,11 @@ func (s *Store) BeginDiskCheck() DiskCheck { return DiskCheck{s, s.disk.fs.TakeT
 // StartProbe overlaps the write and fsync that Finish may need with the caller's reads. It never blocks.
 func (c DiskCheck) StartProbe() { c.store.disk.fs.StartProbe(c.ticket) }
 
+// AwaitOtherWrite waits up to timeout for an fsync that saves Finish its probe.
+func (c DiskCheck) AwaitOtherWrite(timeout time.Duration) {
+	c.store.disk.fs.AwaitEvidence(c.ticket, timeout)
+}
+
 // Finish must follow the reads. It returns nil once a write from after BeginDiskCheck is durable and the store has not failed.
 func (c DiskCheck) Finish() error {
 	err := c.store.disk.fs.Confirm(c.ticket)
@@ -27,6 +33,9 @@ func (c DiskCheck) Finish() error {
 
 // CheckDeviceReads returns an error if no read is evidence on this filesystem, so that every DiskCheck fails. It never blocks.
 func (s *Store) CheckDeviceReads() error { return s.disk.fs.CheckDeviceReads() }
+
+// GetSyncLatency returns the expected duration of an fsync on the store's disk, or zero if it is unknown. It never blocks.
+func (s *Store) GetSyncLatency() time.Duration { return s.disk.fs.GetSyncLatency() }
 
 // VerifyDirectory returns an error if the store has failed, or if a restart would not find its directory. It costs one stat.
 func (s *Store) VerifyDirectory() error {

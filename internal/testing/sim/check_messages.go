@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -46,7 +47,12 @@ func (s *simulation) observeSend(packet *simnet.Packet) {
 			s.checkPossession(CheckDurableReceipt, sender, write.Key, deliveredAt)
 		}
 	case method == wire.MethodChallenge && status == wire.StatusOK:
-		s.checkProof(sender, packet, deliveredAt)
+		challenges := listChallenges(request)
+		for index, reply := range wire.SplitReplies(packet.Message, len(challenges)) {
+			if wire.Status(reply.Kind) == wire.StatusOK {
+				s.checkProof(sender, packet, challenges[index], reply, deliveredAt)
+			}
+		}
 	case method == wire.MethodRead && status == wire.StatusAbsent:
 		if read, err := wire.Decode[wire.Read](request); err == nil {
 			s.checkAbsentVote(sender, read.Key, deliveredAt)
@@ -55,12 +61,23 @@ func (s *simulation) observeSend(packet *simnet.Packet) {
 }
 
 func (s *simulation) observeChallenge(pruner *member, packet *simnet.Packet) {
-	if challenge, err := wire.Decode[wire.Challenge](packet.Message); err == nil && s.challenges[challenge.Nonce] == nil {
-		pruner.run.hasChallenged = true
-		s.challenges[challenge.Nonce] = &observedChallenge{
-			pruner: pruner, sentAt: packet.SentAt, provers: map[record.Key][]*member{}, inTransit: map[*simnet.Packet][]record.Key{},
+	for _, challenge := range listChallenges(packet.Message) {
+		if s.challenges[challenge.Nonce] == nil {
+			pruner.run.hasChallenged = true
+			s.challenges[challenge.Nonce] = &observedChallenge{
+				pruner: pruner, sentAt: packet.SentAt, provers: map[record.Key][]*member{}, inTransit: map[*simnet.Packet][]record.Key{},
+			}
 		}
 	}
+}
+
+// listChallenges returns the items of request, or none unless it is a well-formed request of wire.MethodChallenge.
+func listChallenges(request transport.Message) []wire.Challenge {
+	list, err := wire.Decode[wire.List[wire.Challenge]](request)
+	if wire.Method(request.Kind) != wire.MethodChallenge || err != nil {
+		return nil
+	}
+	return list.Items
 }
 
 func (s *simulation) observeDelivery(packet *simnet.Packet) {
@@ -75,24 +92,27 @@ func (s *simulation) observeDelivery(packet *simnet.Packet) {
 			receiver.run.summarySources[sender] = true
 		}
 	case method == wire.MethodChallenge:
-		request, err := wire.Decode[wire.Challenge](packet.Request.Message)
-		if err != nil || s.challenges[request.Nonce] == nil || s.challenges[request.Nonce].pruner != receiver {
-			return
-		}
-		challenge := s.challenges[request.Nonce]
-		for _, key := range challenge.inTransit[packet] {
-			if !slices.Contains(challenge.provers[key], sender) {
-				challenge.provers[key] = append(challenge.provers[key], sender)
+		for _, request := range listChallenges(packet.Request.Message) {
+			if challenge := s.challenges[request.Nonce]; challenge != nil && challenge.pruner == receiver {
+				challenge.addProver(sender, challenge.inTransit[packet])
 			}
 		}
 	}
 }
 
-func (s *simulation) checkProof(prover *member, packet *simnet.Packet, deliveredAt time.Duration) {
-	request, requestErr := wire.Decode[wire.Challenge](packet.Request.Message)
-	reply, replyErr := wire.Decode[wire.ChallengeReply](packet.Message)
-	if requestErr != nil || replyErr != nil {
-		s.fail(CheckPossession, "%v sent a proof, but the request has error %v and the reply has error %v", prover, requestErr, replyErr)
+func (c *observedChallenge) addProver(prover *member, keys []record.Key) {
+	for _, key := range keys {
+		if !slices.Contains(c.provers[key], prover) {
+			c.provers[key] = append(c.provers[key], prover)
+		}
+	}
+}
+
+// checkProof checks message, the part of packet that answers request.
+func (s *simulation) checkProof(prover *member, packet *simnet.Packet, request wire.Challenge, message transport.Message, deliveredAt time.Duration) {
+	reply, err := wire.Decode[wire.ChallengeReply](message)
+	if err != nil {
+		s.fail(CheckPossession, "%v sent a malformed proof: %v", prover, err)
 		return
 	}
 	s.counts["proofs"]++

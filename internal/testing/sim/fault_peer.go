@@ -134,11 +134,11 @@ func newReplayer() forgery {
 
 // relayChallenge passes each challenge to a holder of its first key, and returns that holder's proof.
 func (s *simulation) relayChallenge(m *member, class transport.Class, request transport.Message, _ func() transport.Message) (transport.Message, bool) {
-	challenge, err := wire.Decode[wire.Challenge](request)
-	if wire.Method(request.Kind) != wire.MethodChallenge || err != nil || len(challenge.Keys) == 0 {
+	challenges := listChallenges(request)
+	if len(challenges) == 0 || len(challenges[0].Keys) == 0 {
 		return transport.Message{}, false
 	}
-	holders := slices.DeleteFunc(s.listHolders(challenge.Keys[0]), func(holder *member) bool { return holder.double != nil || holder == m })
+	holders := slices.DeleteFunc(s.listHolders(challenges[0].Keys[0]), func(holder *member) bool { return holder.double != nil || holder == m })
 	if len(holders) == 0 {
 		return wire.StatusBusy.NewReply(), true
 	}

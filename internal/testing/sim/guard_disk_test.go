@@ -67,8 +67,8 @@ func TestDeletionNeedsPruneLogAtItsPath(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "unlinked", guardMemberCount, func(f *guardFixture) {
 		pruner := f.displaceHolder()
-		release := f.blockDisk(pruner, prunelog.Directory, f.removeFilters, memfs.OperationOpen)
-		release = f.blockDisk(pruner, prunelog.Directory, release, memfs.OperationSync)
+		f.require(len(listFiles(pruner.disk.fs, prunelog.Directory)) == 1, "%v has not prepared its log", pruner)
+		release := f.blockDisk(pruner, prunelog.Directory, f.removeFilters, memfs.OperationSync)
 		f.unlinkFilesIf(pruner, prunelog.Directory, func(string) bool { return true })
 		release()
 		f.requireDeletion(pruner, false)
@@ -136,8 +136,8 @@ func TestInvalidProofFindsCopyWithWrongHash(t *testing.T) {
 		f.removeFilters()
 		f.addFilter(wire.MethodChallenge, func(packet *simnet.Packet, _, _ *member) {
 			if packet.Request != nil {
-				packet.Message = wire.Encode(wire.StatusOK, &wire.ChallengeReply{Held: proof.NewBitmap(1)})
-			} else if request, err := wire.Decode[wire.Challenge](packet.Message); err == nil && request.VerifyHashes {
+				packet.Message = wire.JoinReplies(wire.Encode(wire.StatusOK, &wire.ChallengeReply{Held: proof.NewBitmap(1)}))
+			} else if challenges := listChallenges(packet.Message); len(challenges) == 1 && challenges[0].VerifyHashes {
 				followUp = packet
 			}
 		})
@@ -146,7 +146,7 @@ func TestInvalidProofFindsCopyWithWrongHash(t *testing.T) {
 		prover := f.membersByKey[followUp.To]
 		f.corruptCopy(prover, f.saved.Record)
 		f.sleep(settleDuration)
-		reply := decodeReply[wire.ChallengeReply](f, f.callHandler(pruner, prover, followUp.Message))
+		reply := decodeReply[wire.ChallengeReply](f, wire.SplitReplies(f.callHandler(pruner, prover, followUp.Message), 1)[0])
 		count := prover.run.node.GetStatus().DamagedCount
 		f.require(!reply.Held.Get(0) && count == 1, "Held = %v and DamagedCount = %d on %v, expected no key and 1", reply.Held, count, prover)
 	})

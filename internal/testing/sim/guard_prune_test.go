@@ -98,9 +98,16 @@ func TestDeletionNeedsSixValidProofs(t *testing.T) {
 			isAltered := map[*member]bool{f.nearest[0]: true, f.nearest[1]: true}
 			f.removeFilters()
 			f.addFilter(wire.MethodChallenge, func(packet *simnet.Packet, sender, _ *member) {
-				if reply, err := wire.Decode[wire.ChallengeReply](packet.Message); packet.Request != nil && err == nil && isAltered[sender] {
-					packet.Message = alter(reply)
+				if packet.Request == nil || !isAltered[sender] {
+					return
 				}
+				messages := wire.SplitReplies(packet.Message, len(listChallenges(packet.Request.Message)))
+				for index, message := range messages {
+					if reply, err := wire.Decode[wire.ChallengeReply](message); err == nil {
+						messages[index] = alter(reply)
+					}
+				}
+				packet.Message = wire.JoinReplies(messages...)
 			})
 			f.requireDeletion(pruner, false)
 			isAltered[f.nearest[0]] = false

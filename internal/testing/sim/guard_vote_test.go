@@ -27,7 +27,7 @@ type voteKind struct {
 var (
 	receiptVote = voteKind{"receipt", func(f *guardFixture) transport.Message { return f.buildWrite(f.createRecordInGroup().Record) }, wire.StatusOK}
 	proofVote   = voteKind{"proof", func(f *guardFixture) transport.Message {
-		return wire.Encode(wire.MethodChallenge, &wire.Challenge{Group: f.computeGroupID(), Nonce: f.drawBytes(), Keys: []record.Key{f.saved.Key}})
+		return wire.EncodeList(wire.MethodChallenge, wire.Challenge{Group: f.computeGroupID(), Nonce: f.drawBytes(), Keys: []record.Key{f.saved.Key}})
 	}, wire.StatusOK}
 	absentVote = voteKind{"absent vote", func(f *guardFixture) transport.Message {
 		unwrittenKey, _ := f.saved.Key.Next()

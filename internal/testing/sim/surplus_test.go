@@ -16,7 +16,8 @@ func TestDeferredMemberAcceptsPushesAtOnce(t *testing.T) {
 	runDeferralTest(t, "query of a pruner", func(f *guardFixture, _, successor *member) {
 		isFetching := func() bool {
 			query := wire.QueryProver{Group: f.computeGroupID(), Range: record.Span(f.saved.Key)}
-			return decodeReply[wire.ProverStatus](f, f.callHandler(f.getFarthest(), successor, wire.Encode(wire.MethodQueryProver, &query))).Fetching
+			reply := f.callHandler(f.getFarthest(), successor, wire.EncodeList(wire.MethodQueryProver, query))
+			return decodeReply[wire.ProverStatus](f, wire.SplitReplies(reply, 1)[0]).Fetching
 		}
 		f.require(!isFetching(), "%v reports that it is fetching a deferred cell", successor)
 		f.limitResponders(wire.MethodSummarize, successor)
