@@ -55,12 +55,12 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	roots, err := importInput(ctx, path, options.IsCAR, tree.Importer{
 		Store:      func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
 		BeforeRoot: uploader.flush,
-		SkipEntry: func(path string, entryType fs.FileMode) bool {
+		SkipEntry: func(path string, entry fs.DirEntry) bool {
 			if options.SkipHidden && strings.HasPrefix(filepath.Base(path), ".") {
 				hiddenCount, firstHiddenPath = hiddenCount+1, cmp.Or(firstHiddenPath, path)
 				return true
 			}
-			reason := findSkipReason(path, entryType, outputs, options.SkipSpecial)
+			reason := findSkipReason(entry, outputs, options.SkipSpecial)
 			if reason != "" {
 				progress.printMessage("skipped: %q: %s", path, reason)
 			}
@@ -122,14 +122,14 @@ func readParentKeys(ctx context.Context, gateway *client.Client, source string, 
 	})
 }
 
-// findSkipReason returns why Import leaves out the directory entry at path, as Put does, or "".
-func findSkipReason(path string, entryType fs.FileMode, outputs []fs.FileInfo, skipsSpecial bool) string {
-	if skipsSpecial && entryType&^(fs.ModeDir|fs.ModeSymlink) != 0 {
+// findSkipReason returns why Import leaves out entry, as Put does, or "".
+func findSkipReason(entry fs.DirEntry, outputs []fs.FileInfo, skipsSpecial bool) string {
+	if skipsSpecial && entry.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 		return "it is a special file"
 	}
 	if len(outputs) > 0 {
 		// The import of the entry reports an error.
-		if info, err := os.Lstat(path); err == nil && containsFile(outputs, info) {
+		if info, err := entry.Info(); err == nil && containsFile(outputs, info) {
 			return errOwnOutput.Error()
 		}
 	}

@@ -244,8 +244,8 @@ func (v *verifiedReceipt) findBlock(id cid.Cid) (verifiedRecord, error) {
 func computeLocalCID(ctx context.Context, path string, skipsHidden bool) (cid.Cid, error) {
 	return tree.Importer{
 		Store: func(cid.Cid, record.Record) error { return ctx.Err() },
-		SkipEntry: func(path string, entryType fs.FileMode) bool {
-			return skipsHidden && strings.HasPrefix(filepath.Base(path), ".") || findSkipReason(path, entryType, nil, true) != ""
+		SkipEntry: func(path string, entry fs.DirEntry) bool {
+			return skipsHidden && strings.HasPrefix(filepath.Base(path), ".") || findSkipReason(entry, nil, true) != ""
 		},
 	}.Import(ctx, path)
 }

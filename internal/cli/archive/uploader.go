@@ -171,7 +171,7 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, items := range u.planRequests(current) {
-		slotCount := int64(min(u.options.Parallelism, max(len(items), len(items[0].Data)/slotBytes)))
+		slotCount := int64(min(u.options.Parallelism, max((len(items)+1)/2, len(items[0].Data)/slotBytes)))
 		if err := u.slots.Acquire(groupContext, slotCount); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
@@ -183,7 +183,7 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 	return group.Wait()
 }
 
-// planRequests returns the records of each request for what is not saved yet. A request takes at most half of the slots, so that two overlap.
+// planRequests returns the records of each request for what is not saved yet. Two combined records share a slot, so two requests overlap.
 func (u *uploader) planRequests(current batch) (requests [][]*upload) {
 	var combined []*upload
 	combinedBytes := 0
@@ -195,7 +195,7 @@ func (u *uploader) planRequests(current batch) (requests [][]*upload) {
 		case len(item.Data) > maxCombinedRecordSize || u.isBatchRouteRefused.Load():
 			requests = append(requests, []*upload{item})
 		default:
-			if len(combined) > 0 && (2*len(combined) >= u.options.Parallelism || combinedBytes+len(item.Data) > maxCombinedBytes) {
+			if len(combined) > 0 && (len(combined) >= u.options.Parallelism || combinedBytes+len(item.Data) > maxCombinedBytes) {
 				requests, combined, combinedBytes = append(requests, combined), nil, 0
 			}
 			combined, combinedBytes = append(combined, item), combinedBytes+len(item.Data)
@@ -223,6 +223,7 @@ func (u *uploader) saveRecords(ctx context.Context, items []*upload) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit((len(items) + 1) / 2)
 	for index, item := range items {
 		if outcomes != nil && outcomes[index].Err == nil {
 			u.countUpload(item)

@@ -9,13 +9,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	chunker "github.com/ipfs/boxo/chunker"
 	"github.com/ipfs/boxo/ipld/merkledag"
 	"github.com/ipfs/boxo/ipld/unixfs"
+	"github.com/ipfs/boxo/ipld/unixfs/hamt"
 	"github.com/ipfs/boxo/ipld/unixfs/importer/balanced"
 	"github.com/ipfs/boxo/ipld/unixfs/importer/helpers"
-	unixfsio "github.com/ipfs/boxo/ipld/unixfs/io"
 	"github.com/ipfs/go-cid"
 	ipld "github.com/ipfs/go-ipld-format"
 
@@ -33,8 +34,8 @@ const (
 // maxDepth bounds the nesting of directories, in Import so that Export accepts whatever it stores.
 const maxDepth = 256
 
-// readAheadCount is the number of a directory's entries that are read concurrently.
-const readAheadCount = 8
+// A directory's entries are read ahead in readAheadCount concurrent groups of readGroupCount.
+const readAheadCount, readGroupCount = 8, 16
 
 // Importer converts files and directories to records.
 type Importer struct {
@@ -43,11 +44,11 @@ type Importer struct {
 	// BeforeRoot, unless nil, is called before Store receives the root block, and after it has received all others.
 	BeforeRoot func() error
 	// SkipEntry, unless nil, reports whether to leave out the directory entry at path.
-	SkipEntry func(path string, entryType fs.FileMode) bool
+	SkipEntry func(path string, entry fs.DirEntry) bool
 }
 
 // Import stores the file or directory at path and returns its CID. It follows a symbolic link only at path itself.
-// It holds one chunk, and the entries of the directories on the current path, in memory.
+// It holds one chunk, 128 small files, and the entries of the directories on the current path, in memory.
 func (i Importer) Import(ctx context.Context, path string) (cid.Cid, error) {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -68,13 +69,12 @@ func (i Importer) ImportStream(content io.Reader) (cid.Cid, error) {
 }
 
 // importRootLast calls run with an importer that holds each block back until the next, because only its end shows which is the root.
-// A sharded directory stores its root block twice.
 func (i Importer) importRootLast(run func(delayed Importer) (ipld.Node, error)) (cid.Cid, error) {
 	var heldID cid.Cid
 	var held record.Record
 	delayed := i
 	delayed.Store = func(id cid.Cid, block record.Record) (err error) {
-		if heldID.Defined() && (heldID != id || id.Type() == cid.Raw) {
+		if heldID.Defined() {
 			err = i.Store(heldID, held)
 		}
 		heldID, held = id, block
@@ -122,26 +122,33 @@ func importFile(service *blockService, path string) (ipld.Node, error) {
 	return importContent(service, file)
 }
 
-// readSmallFile returns the one block of a regular file of at most SmallBlockBytes, or nil. importEntry reports any error.
-func readSmallFile(path string, entryType fs.FileMode) ipld.Node {
-	if !entryType.IsRegular() {
-		return nil
+// preparedEntry is a directory entry whose Info may need no system call. node is the one block of a small file, or nil.
+type preparedEntry struct {
+	fs.DirEntry
+	node ipld.Node
+}
+
+// readSmallFile reads the entry at path if it is a regular file of at most SmallBlockBytes. importEntry reports any error.
+func readSmallFile(path string, entry fs.DirEntry) preparedEntry {
+	prepared := preparedEntry{DirEntry: entry}
+	if !entry.Type().IsRegular() {
+		return prepared
 	}
-	file, err := os.Open(path)
+	// The flag has no effect on a regular file, and saves the system calls with which os would set and clear it.
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return nil
+		return prepared
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil || info.Size() > SmallBlockBytes {
-		return nil
+	if err != nil || !info.Mode().IsRegular() || info.Size() > SmallBlockBytes {
+		return prepared
 	}
 	data := make([]byte, info.Size()+1) // The size is only a hint, because a file may grow.
-	count, err := io.ReadFull(file, data)
-	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil
+	if count, err := io.ReadFull(file, data); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return preparedEntry{fs.FileInfoToDirEntry(info), merkledag.NewRawNode(data[:count])}
 	}
-	return merkledag.NewRawNode(data[:count])
+	return prepared
 }
 
 func importContent(service *blockService, content io.Reader) (ipld.Node, error) {
@@ -174,37 +181,75 @@ func (i Importer) importDirectory(ctx context.Context, service *blockService, pa
 	if err != nil {
 		return nil, err
 	}
-	directory, err := unixfsio.NewDirectory(service, unixfsio.WithCidBuilder(merkledag.V1CidPrefix()),
-		unixfsio.WithMaxHAMTFanout(shardLinkCount), unixfsio.WithSizeEstimationMode(unixfsio.SizeEstimationLinks))
-	if err != nil {
-		return nil, err
-	}
-	if len(entries) > 0 && depth == maxDepth {
-		return nil, fmt.Errorf("the entries of %q are nested deeper than the limit of %d directories", path, maxDepth)
-	}
-	directory.SetHAMTShardingSize(shardThresholdSize)
 	// filepath.Join would resolve a ".." in path lexically, which is wrong after a symbolic link.
 	prefix := strings.TrimSuffix(path, "/") + "/"
-	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
-		return i.SkipEntry != nil && i.SkipEntry(prefix+entry.Name(), entry.Type())
+	links := make([]*ipld.Link, 0, len(entries))
+	err = visitInOrder(slices.Collect(slices.Chunk(entries, readGroupCount)), readAheadCount, func(group []fs.DirEntry) (prepared []preparedEntry) {
+		for _, entry := range group {
+			prepared = append(prepared, readSmallFile(prefix+entry.Name(), entry))
+		}
+		return prepared
+	}, func(_ []fs.DirEntry, group []preparedEntry) error {
+		for _, entry := range group {
+			if i.SkipEntry != nil && i.SkipEntry(prefix+entry.Name(), entry) {
+				continue
+			}
+			link, err := i.importChild(ctx, service, prefix+entry.Name(), entry, depth+1)
+			if err != nil {
+				return err
+			}
+			links = append(links, link)
+		}
+		return nil
 	})
-	readEntry := func(entry fs.DirEntry) ipld.Node { return readSmallFile(prefix+entry.Name(), entry.Type()) }
-	if err := visitInOrder(entries, readAheadCount, readEntry, func(entry fs.DirEntry, child ipld.Node) (err error) {
-		if child != nil {
-			err = service.Add(ctx, child)
-		} else {
-			child, err = i.importEntry(ctx, prefix+entry.Name(), entry.Type(), depth+1)
-		}
-		if err != nil {
-			return err
-		}
-		return directory.AddChild(ctx, entry.Name(), child)
-	}); err != nil {
-		return nil, err
-	}
-	node, err := directory.GetNode()
 	if err != nil {
 		return nil, err
 	}
-	return node, service.Add(ctx, node)
+	return buildDirectory(ctx, service, links)
+}
+
+func (i Importer) importChild(ctx context.Context, service *blockService, path string, entry preparedEntry, depth int) (link *ipld.Link, err error) {
+	node := entry.node
+	switch {
+	case depth > maxDepth:
+		err = fmt.Errorf("%q is nested deeper than the limit of %d directories", path, maxDepth)
+	case node != nil:
+		err = service.Add(ctx, node)
+	default:
+		node, err = i.importEntry(ctx, path, entry.Type(), depth)
+	}
+	if err == nil {
+		link, err = ipld.MakeLink(node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	link.Name = entry.Name()
+	return link, nil
+}
+
+// buildDirectory stores the blocks of a directory with links. boxo's Directory gives the same ones, but searches all links at each addition.
+func buildDirectory(ctx context.Context, service *blockService, links []*ipld.Link) (ipld.Node, error) {
+	linkBytes := 0
+	for _, link := range links {
+		linkBytes += len(link.Name) + link.Cid.ByteLen()
+	}
+	if linkBytes <= shardThresholdSize {
+		node := unixfs.EmptyDirNode()
+		if err := errors.Join(node.SetCidBuilder(merkledag.V1CidPrefix()), node.SetLinks(links)); err != nil {
+			return nil, err
+		}
+		return node, service.Add(ctx, node)
+	}
+	shard, err := hamt.NewShard(service, shardLinkCount)
+	if err != nil {
+		return nil, err
+	}
+	shard.SetCidBuilder(merkledag.V1CidPrefix())
+	for _, link := range links {
+		if err := shard.SetLink(ctx, link.Name, link); err != nil {
+			return nil, err
+		}
+	}
+	return shard.Node()
 }

@@ -48,7 +48,7 @@ func (s memoryStore) fetch(_ context.Context, key record.Key) ([]byte, error) {
 }
 
 func (s memoryStore) importPath(t *testing.T, path string, includeHidden bool) cid.Cid {
-	isSkipped := func(path string, _ fs.FileMode) bool {
+	isSkipped := func(path string, _ fs.DirEntry) bool {
 		return !includeHidden && strings.HasPrefix(filepath.Base(path), ".")
 	}
 	return must(Importer{Store: s.store, SkipEntry: isSkipped}.Import(t.Context(), path))
