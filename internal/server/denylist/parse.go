@@ -24,7 +24,10 @@ const (
 	maxHashFunctionCount = 8
 )
 
-var headerEndPattern = regexp.MustCompile(`(?m)^---[ \t\r]*$`)
+var (
+	headerEndPattern = regexp.MustCompile(`(?m)^---[ \t]*$`)
+	lineEndReplacer  = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+)
 
 // Parse returns the valid rules of content, and an error that names the first invalid line, if any.
 func Parse(content string) (*List, error) {
@@ -32,6 +35,7 @@ func Parse(content string) (*List, error) {
 		keyRules: map[record.Key]decision{}, pathRules: map[record.Key][]pathRule{},
 		hashedRules: map[string]decision{}, legacyRules: map[record.Key]decision{},
 	}
+	content = lineEndReplacer.Replace(content)
 	var firstErr error
 	var lineNumber int32
 	if bounds := headerEndPattern.FindStringIndex(content[:min(len(content), maxHeaderBytes)]); bounds != nil {
@@ -75,7 +79,7 @@ func (l *List) addRule(rule string, effect decision) error {
 		return nil // A gateway resolves no names.
 	}
 	subject, escapedPath, _ := strings.Cut(strings.TrimPrefix(rule, "/ipfs/"), "/")
-	key, err := record.ParseKey(subject)
+	key, err := record.ParseKey(strings.TrimPrefix(subject, `\`)) // sha256sum marks an escaped name with a backslash.
 	if err != nil {
 		id, err := cid.Decode(subject)
 		if err != nil {

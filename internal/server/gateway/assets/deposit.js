@@ -43,7 +43,7 @@ function chooseFile() {
   const [file] = getElement("file").files;
   deposit = file ? new Deposit(file) : null;
   setText("file-name", file?.name ?? "Choose a file");
-  setText("file-size", file ? formatBytes(file.size) : "or drop it here. Any type, any size.");
+  setText("file-size", file ? formatBytes(file.size) : "of any type and size");
   setText("deposit-button", "Deposit");
   setText("deposit-error", "");
 }
@@ -85,7 +85,8 @@ async function startDeposit() {
   if (!isSaved) {
     setVisible("deposit-form", true);
     setText("deposit-button", "Continue");
-    return getElement("deposit-button").focus();
+    getElement("deposit-button").focus();
+    return getElement("deposit-error").scrollIntoView({ block: "nearest" });
   }
   history.replaceState(null, "", `#${deposit.cid}`);
   closeLookup();

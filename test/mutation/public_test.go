@@ -1,0 +1,42 @@
+package mutation
+
+func init() {
+	const signer, collector, verifier = "protocol/attest/signer.go", "protocol/attest/collector.go", "core/receipt/verify.go"
+	detectInGateway := func(testName string) detector { return detectByTest("server/gateway", testName) }
+	detectInVerifier := func(caseName string) detector { return detectByTest("core/receipt", "TestVerifyRecord/"+caseName) }
+	registerMutations("public", []mutation{
+		{"a holder signs in another group", detectByTest("testing/sim", "TestAttestationIsCheckedAfterDiskAccess/group changes"), []edit{
+			{signer, "; !isSameGroup {", "; !isSameGroup && false {"},
+		}},
+		{"a holder signs without a lease", detectByTest("testing/sim", "TestAttestationIsCheckedAfterDiskAccess/lease expires"), []edit{
+			{signer, "if !standing.MayGiveReceipt(", "if false && !standing.MayGiveReceipt("},
+		}},
+		{"a holder signs on a failed disk", detectByTest("testing/sim", "TestVoteNeedsWorkingDevice/attestation"), []edit{
+			{signer, "diskCheck.Finish() != nil", "false && diskCheck.Finish() != nil"},
+		}},
+		{"a holder signs during its own audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner attests"), []edit{
+			{signer, "s.config.CancelAudits(request.Keys...)", ""},
+		}},
+		{"a wrong size enters a receipt", detectByTest("testing/sim", "TestAttestationNeedsAWriteQuorumOfHolders/holders lie"), []edit{
+			{collector, " || other.size != candidate.size", " || candidate.size > 1<<30"},
+		}},
+		{"a wrong signature enters a receipt", detectByTest("testing/sim", "TestAttestationNeedsAWriteQuorumOfHolders/holders lie"), []edit{
+			{collector, "case !reply.Peer.Certificate", "case false && !reply.Peer.Certificate"},
+		}},
+		{"a signer counts twice", detectInVerifier("repeated signer"), []edit{{verifier, "slices.Contains(publicKeys, known.publicKey)", "false"}}},
+		{"a stolen key counts", detectInVerifier("two stolen keys"), []edit{{verifier, "if !known.isExcluded", "if true"}}},
+		{"the earliest signer dates a receipt", detectInVerifier("unchanged"), []edit{{verifier, "times[quorum.Write-1]", "times[0]"}}},
+		{"a tree's receipt may omit links", detectByTest("cli/archive", "TestReceiptOfTreeCoversEveryBlock"), []edit{
+			{"cli/archive/receiptverify.go", "record.ComputeKey(item.block) != key", "item.size > 1<<30"},
+		}},
+		{"a default nginx is a client on loopback", detectInGateway("TestHTTP10IsNoLoopbackClient"), []edit{
+			{"server/gateway/access.go", "!r.ProtoAtLeast(1, 1) || ", ""},
+		}},
+		{"a missing list of tokens opens the gateway", detectInGateway("TestNamedToken"), []edit{
+			{"server/tokens/registry.go", "r.loadedFile != nil, nil", "false, nil"},
+		}},
+		{"an upload skips the denylist", detectInGateway("TestDenylistAppliesToEveryRoute"), []edit{
+			{"server/gateway/uploads.go", "g.node.checkKey(key); err != nil", "g.node.checkKey(key); false"},
+		}},
+	})
+}
