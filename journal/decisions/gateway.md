@@ -29,7 +29,7 @@ would otherwise see a connection reset instead of the 413 or 429.
 ## Who may write
 
 A token that loopback clients need not send would be void behind a reverse proxy, so a configured token is always
-required. Cross-origin writes are left to `http.CrossOriginProtection`. It cannot see DNS rebinding, in which the request
+required ([more on proxies](public-gateway.md#a-default-nginx)). Cross-origin writes are left to `http.CrossOriginProtection`. It cannot see DNS rebinding, in which the request
 is same-origin, hence the `Host` check. In Chromium against a real node: a cross-site `fetch` stored nothing, a cross-site
 form post to `/v1/leave` and a rebound host name got 403, stored HTML and SVG had the origin `null` and ran no script, and
 the dashboard could not load a stored `.js` file.

@@ -11,12 +11,18 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 )
 
+// absenceLifetime is how long requests without a token rely on the finding that no list exists.
+const absenceLifetime = 20 * time.Millisecond
+
 // Registry is a node's view of a Directory. It is safe for concurrent use, and a nil Registry has no tokens.
 type Registry struct {
 	directory Directory
 	listPath  string
 
-	listMutex sync.Mutex // protects loadedFile and activeTokens
+	listMutex sync.Mutex // protects the fields up to activeTokens
+	// absentUntil is when the next request looks for a list that has never existed. isLooking is true while one does.
+	absentUntil time.Time
+	isLooking   bool
 	// loadedFile is nil until the list has existed.
 	loadedFile   fs.FileInfo
 	activeTokens map[record.Key]Token
@@ -30,16 +36,35 @@ func NewRegistry(directory Directory) *Registry {
 	return &Registry{directory: directory, listPath: directory.getPath(listFileName), usages: map[record.Key]Usage{}}
 }
 
+// isKnownAbsent returns false if the caller must look for the list. Only one does at a time, so a hung disk blocks only one.
+func (r *Registry) isKnownAbsent() bool {
+	r.listMutex.Lock()
+	defer r.listMutex.Unlock()
+	if r.absentUntil.IsZero() {
+		return false
+	}
+	if r.isLooking || time.Now().Before(r.absentUntil) {
+		return true
+	}
+	r.isLooking = true
+	return false
+}
+
 // FindToken returns the active token with secret, or nil. isRequired reports that a token has ever been created.
-// It costs one stat, so that a command's change applies to the next request.
+// A command's change applies to the next call. That costs a stat, which a gateway without tokens seldom needs.
 func (r *Registry) FindToken(secret string) (token *Token, isRequired bool, err error) {
-	if r == nil {
+	if r == nil || secret == "" && r.isKnownAbsent() {
 		return nil, false, nil
 	}
+	startedAt := time.Now()
 	info, err := os.Stat(r.listPath)
 	r.listMutex.Lock()
 	defer r.listMutex.Unlock()
+	r.absentUntil, r.isLooking = time.Time{}, false
 	if errors.Is(err, fs.ErrNotExist) {
+		if r.loadedFile == nil {
+			r.absentUntil = startedAt.Add(absenceLifetime)
+		}
 		return nil, r.loadedFile != nil, nil // A list that disappears must not open the gateway.
 	} else if err != nil {
 		return nil, true, err

@@ -113,6 +113,7 @@ func (d Directory) CreateToken(name string, quotaBytes int64, period time.Durati
 		Name: name, SecretHash: record.ComputeKey([]byte(secret)), QuotaBytes: quotaBytes,
 		Period: identity.Duration(period), CreatedAt: now.UTC().Truncate(time.Second),
 	}
+	defer time.Sleep(absenceLifetime) // Afterwards, a running node requires a token.
 	return secret, d.updateList(func(list []Token) ([]Token, error) {
 		if findActive(list, name) >= 0 {
 			return nil, fmt.Errorf("token %q exists: revoke it, or choose another name", name)

@@ -75,6 +75,19 @@ func TestConcurrentCommandsLoseNoToken(t *testing.T) {
 	}
 }
 
+func TestFirstTokenIsRequiredAtOnce(t *testing.T) {
+	directory := GetDirectory(t.TempDir())
+	registry := NewRegistry(directory)
+	for _, expected := range []bool{false, true, true} {
+		if _, isRequired, err := registry.FindToken(""); err != nil || isRequired != expected {
+			t.Fatalf("FindToken() has isRequired = %t and error %v, expected %t", isRequired, err, expected)
+		}
+		if !expected {
+			must(directory.CreateToken("a", 0, 0, startTime))
+		}
+	}
+}
+
 func TestNames(t *testing.T) {
 	directory := GetDirectory(t.TempDir())
 	secret := must(directory.CreateToken("bürgeramt@example.org", 0, 0, startTime))
