@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -95,6 +96,9 @@ func TestCitizenDepositsAndLooksUpInBrowser(t *testing.T) {
 	nodes, networkPath := cluster.listNodes(), filepath.Join(cluster.directory, "network.json")
 	writeRules := cluster.enableDenylist(nodes[0])
 	pageURL := nodes[0].Gateway + "/deposit"
+	if _, err := exec.LookPath("nginx"); err == nil { // It adds a path prefix, and limits a body to 1 MiB.
+		pageURL = startNginx(t, nodes[0].Gateway) + "/deposit"
+	}
 	token := runCommand(t, "token", "create", "--data-dir", nodes[0].DataDirectory, "citizen", "--quota", "5MB")
 	importDirectoryOf := func(path string) string {
 		return runCommand(t, "import", "--gateway", nodes[1].Gateway, filepath.Dir(path))
