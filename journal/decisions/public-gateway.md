@@ -26,7 +26,7 @@ Time for a 1 KiB upload through the handler, on a node in memory, in three runs 
 | A `stat` of the absent list for each upload | 21.9, 21.1, 18.9 |
 | Named token: `stat`, usage file and access log | 44.3, 47.5, 49.9 |
 
-The guess that the `stat` takes 1 µs was wrong, and a hung disk could have blocked every upload in it. So while no list exists, one request looks for it every 20 ms, and `token create` waits that long.
+The guess that the `stat` takes 1 µs was wrong, and a hung disk could have blocked every upload in it. So while no list exists, one request looks for it every 20 ms, and `token create` waits that long. Alternating runs then gave 17.1, 14.7 and 15.8 µs, against 14.5, 17.2 and 13.7 without a list.
 
 The access log is written before the record, so a crash leaves no record without a line. It is never rotated by size, which would let a depositor flush it.
 

@@ -67,7 +67,7 @@ func TestKnownBugUnmarkedProxyIsALoopbackClient(t *testing.T) {
 	if node.GetWriteCount() > 0 {
 		symptom = errors.New("a gateway without a token stored a record that may be from anyone")
 	}
-	knownbug.Expect(t, "K76", symptom)
+	knownbug.Expect(t, "unmarked-proxy", symptom)
 }
 
 func TestNamedToken(t *testing.T) {
@@ -81,7 +81,7 @@ func TestNamedToken(t *testing.T) {
 	f.expectPost(t, "/v1/records", nil, 201)
 	for pattern := range f.listRoutes() {
 		method, path, _ := strings.Cut(pattern, " ")
-		isDeposit := slices.ContainsFunc([]string{"/v1/records", "/v1/batch", "/v1/check", "/v1/receipts"}, func(prefix string) bool {
+		isDeposit := slices.ContainsFunc([]string{"/v1/records", "/v1/batch", "/v1/confirm", "/v1/check", "/v1/receipts"}, func(prefix string) bool {
 			return strings.HasPrefix(path, prefix)
 		})
 		if method == "GET" || isDeposit {
