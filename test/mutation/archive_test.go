@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("archive", []mutation{
 		{"every prover counts towards saved", detectByTest("testing/sim", "TestUnconfirmedProverDoesNotMakeRecordSaved"), []edit{
-			{"protocol/prune/check.go", "received.reply.MayGiveReceipt", "true"},
+			{"protocol/prune/check.go", "reply.MayGiveReceipt.Get(index)", "true"},
 		}},
 		{"a leave needs no administration token", detectByTest("server/gateway", "TestLeaveNeedsAdminToken"), []edit{
 			{"server/gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},

@@ -3,13 +3,19 @@ package mutation
 func init() {
 	registerMutations("copycheck", []mutation{
 		{"another view counts as a missing copy", detectByTest("protocol/prune", "TestCheckDoesNotCountOtherViewsAsMissingCopies"), []edit{
-			{"protocol/prune/check.go", "p.hasOtherView &&", "false &&"},
+			{"protocol/prune/check.go", "|| current.hasOtherView", "|| false"},
 		}},
-		{"a timeout counts as a missing copy", detectByTest("protocol/prune", "TestTimeoutOfAChallengeIsUnfinishedWork"), []edit{
-			{"protocol/prune/round.go", "hasTimedOut := ", "hasTimedOut := false && "},
+		{"a timeout counts as a missing copy", detectByTest("protocol/prune", "TestCheckDoesNotCountTimeoutsAsMissingCopies"), []edit{
+			{"protocol/prune/check.go", "; s.Client.IsDown(holder) {", "; !unanswered.isStalled || s.Client.IsDown(holder) {"},
+		}},
+		{"a relayed proof counts", detectByTest("protocol/prune", "TestCheckAcceptsOnlyAHoldersOwnProof"), []edit{
+			{"protocol/prune/copyproof.go", " checker[:], prover[:],", ""},
+		}},
+		{"a check verifies no proof", detectByTest("protocol/prune", "TestCheckAcceptsOnlyAHoldersOwnProof"), []edit{
+			{"protocol/prune/check.go", "reply.Hash == computeCopyProof(", "reply.Hash != computeCopyProof(self, self, nil, nil) || reply.Hash == computeCopyProof("},
 		}},
 		{"a stalled holder counts as a missing copy", detectByTest("protocol/prune", "TestCheckDoesNotCountStalledHoldersAsMissingCopies"), []edit{
-			{"protocol/prune/check.go", "!c.service.Client.IsDown(p.member)", "false"},
+			{"protocol/prune/check.go", "; s.Client.IsDown(holder) {", "; unanswered.isStalled {"},
 		}},
 		{"a peer stays down after a reply", detectByTest("protocol/prune", "TestCheckDoesNotCountStalledHoldersAsMissingCopies"), []edit{
 			{"peer/rpc/client.go", ", health.downAt = now, 0, 0, 0", " = now, 0, 0"},

@@ -7,7 +7,7 @@ var methodNames = map[Method]string{
 	MethodCompareTombstones: "compare_tombstones", MethodEvict: "evict", MethodExcludeLeases: "exclude_leases", MethodConfirmSilence: "confirm_silence",
 	MethodWrite: "write", MethodWritePart: "write_part", MethodGatherPart: "gather_part", MethodAwaitProver: "await_prover",
 	MethodRead: "read", MethodReadPart: "read_part", MethodReadFirstPart: "read_first_part", MethodDigestParts: "digest_parts",
-	MethodWriteBatch: "write_batch", MethodReadBatch: "read_batch",
+	MethodWriteBatch: "write_batch", MethodReadBatch: "read_batch", MethodProveCopies: "prove_copies",
 	MethodSummarize: "summarize", MethodList: "list", MethodFetch: "fetch", MethodFetchPart: "fetch_part",
 	MethodReleaseBatch: "release_batch", MethodReadClock: "read_clock", MethodHintRepair: "hint_repair",
 	MethodVerifyCheckpoints: "verify_checkpoints", MethodOfferRecords: "offer_records", MethodHandOverRecord: "hand_over_record",

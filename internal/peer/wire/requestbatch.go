@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
 // The methods that serve several records of one client.
 const (
-	MethodWriteBatch Method = 228 // WriteBatch with the records' bytes as its body, EncodeStatuses
-	MethodReadBatch  Method = 229 // KeyList, EntryList with a body of the listed records that are small enough for a batch
+	MethodWriteBatch  Method = 228 // WriteBatch with the records' bytes as its body, EncodeStatuses
+	MethodReadBatch   Method = 229 // KeyList, EntryList with a body of the listed records that are small enough for a batch
+	MethodProveCopies Method = 230 // ProveCopies, ProveCopiesReply
 )
 
 // WriteBatch asks for one receipt for each of Entries, as Write does with WriteDirect.
@@ -44,4 +46,25 @@ func DecodeStatuses(status Status, body []byte, recordCount int) []Status {
 		}
 	}
 	return statuses
+}
+
+// ProveCopies asks a member to prove each of Keys for a check of copies. Unlike a Challenge it may span cells, and nobody logs its reply.
+type ProveCopies struct {
+	_     struct{} `cbor:",toarray"`
+	Nonce proof.Nonce
+	Keys  KeyList
+	// Groups is parallel to Keys.
+	Groups []placement.GroupID
+	// VerifyHashes is as in Challenge.
+	VerifyHashes bool
+}
+
+// ProveCopiesReply has a Status for each key: StatusOK if it is proved, StatusNotHeld, StatusBusy if it was not read in time, or a refusal.
+type ProveCopiesReply struct {
+	_        struct{} `cbor:",toarray"`
+	Statuses []byte
+	// MayGiveReceipt marks the keys for which the member would acknowledge a write.
+	MayGiveReceipt proof.Bitmap
+	// Hash covers both members' positions and the digest of each proved key, so another holder's reply is of no use to the member.
+	Hash proof.Digest
 }

@@ -1,8 +1,8 @@
 package prune
 
 import (
-	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,13 +13,17 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
 const (
-	checkConcurrency = 16
+	// A check reads checkConcurrency records, and asks checkedMemberCount members, at a time.
+	checkConcurrency, checkedMemberCount = 16, 128
 	// From the start of a check, reads begin until checkReadStartTimeout and are awaited until checkReadTimeout. Rounds begin until checkRoundStartTimeout.
 	checkReadStartTimeout  = 10 * time.Second
 	checkReadTimeout       = 20 * time.Second
@@ -162,63 +166,134 @@ func (c *copyCheck) waitForStalledHolders() {
 
 // challengeGroups challenges the groups in view of the records that need it, and reports whether any still does.
 func (c *copyCheck) challengeGroups(view *membership.View) bool {
-	tasks := sched.NewTaskGroup(c.service.Runtime, checkConcurrency)
-	for pending := c.listPending(); len(pending) > 0; {
-		cell := view.Ring.FindCell(record.Range{First: pending[0].Key, Last: record.FullRange.Last})
-		end := slices.IndexFunc(pending, func(entry record.Entry) bool { return !cell.Range.Contains(entry.Key) })
-		batch, byteCount := record.TakeBatch(pending[:cmp.Or(max(end, 0), len(pending))], qos.TurnBytes)
-		pending = pending[len(batch):]
-		tasks.Go(func() {
-			if c.mayStartRound() {
-				c.challengeBatch(newSurvey(view, cell.Group), batch, byteCount)
-			}
-		})
+	var challenged []*challengedRecord
+	copiesByHolder := map[placement.Position][]*challengedCopy{}
+	for _, entry := range c.listPending() {
+		group := view.Ring.FindGroup(entry.Key)
+		current := &challengedRecord{checkedRecord: c.findRecord(entry.Key), groupID: group.ComputeID()}
+		for _, holder := range view.GetMembers(group) {
+			added := &challengedCopy{challengedRecord: current, holder: holder, status: wire.StatusBusy}
+			current.copies, copiesByHolder[holder.Position()] = append(current.copies, added), append(copiesByHolder[holder.Position()], added)
+		}
+		challenged = append(challenged, current)
+	}
+	if !c.mayStartRound() {
+		return len(challenged) > 0
+	}
+	tasks := sched.NewTaskGroup(c.service.Runtime, checkedMemberCount)
+	for _, position := range slices.SortedFunc(maps.Keys(copiesByHolder), placement.Position.Compare) {
+		tasks.Go(func() { c.challengeHolder(view.Self.Position(), copiesByHolder[position]) })
 	}
 	tasks.Wait()
+	latest := c.service.Membership.GetStanding()
+	for _, current := range challenged {
+		_, isGroupCurrent := latest.MatchGroup(record.Span(current.result.Key), current.groupID)
+		current.updateResult(isGroupCurrent)
+	}
 	return len(c.listPending()) > 0
 }
 
-// challengeBatch replaces the results of batch, unless that would replace a saved one by an error.
-func (c *copyCheck) challengeBatch(surveyed *survey, batch []record.Key, byteCount int) {
-	digests := make([]proof.Digest, len(batch))
-	for index, key := range batch {
-		digests[index] = c.findRecord(key).digest
-	}
-	r := c.service.newRound(surveyed, c.nonce, batch, byteCount, checkRoundTimeout)
-	r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize
-	r.setDigests(digests)
-	r.collectProofs()
-	isDisputed := len(r.listProofs()) < quorum.GroupSize && !r.isGroupCurrent() || slices.ContainsFunc(r.provers, func(p *prover) bool { return p.hasOtherView && p.state != stateReplied })
-	unfinishedCount := countProvers(r.provers, func(p *prover) bool {
-		// A round neither challenges nor awaits a stalled member, which ends as a spare.
-		return p.isUnfinished && p.state != stateReplied || p.state == stateSpare && !c.service.Client.IsDown(p.member)
-	})
-	var stalledHolders []*identity.Member
-	for _, current := range r.provers {
-		if current.isStalled && current.state != stateReplied {
-			stalledHolders = append(stalledHolders, current.member)
+// challengedRecord is a record in one round.
+type challengedRecord struct {
+	*checkedRecord
+	groupID placement.GroupID
+	copies  []*challengedCopy
+}
+
+// challengedCopy is one holder's answer for a record. Only that holder's task writes it.
+type challengedCopy struct {
+	*challengedRecord
+	holder *identity.Member
+	// status is wire.StatusBusy while the holder may have the record, and has not answered.
+	status                                  wire.Status
+	mayGiveReceipt, isStalled, hasOtherView bool
+}
+
+// challengeHolder asks for copies, which have one holder and ascending keys, in one request after another.
+func (c *copyCheck) challengeHolder(self placement.Position, copies []*challengedCopy) {
+	s, holder := c.service, copies[0].holder
+	for failureCount := 0; len(copies) > 0 && failureCount < maxFailureCount && c.mayStartRound(); {
+		count, byteCount := 0, 0
+		for ; count < min(len(copies), maxCopyProofCount) && (count == 0 || byteCount+int(copies[count].size) <= qos.TurnBytes); count++ {
+			byteCount += int(copies[count].size)
+		}
+		if s.isStalled(holder) || !c.requestProofs(self, copies[:count]) {
+			for _, unanswered := range copies {
+				if unanswered.isStalled = s.isStalled(holder); s.Client.IsDown(holder) {
+					unanswered.status = wire.StatusNoReply
+				}
+			}
+			return
+		}
+		previousCount := len(copies)
+		if copies = slices.DeleteFunc(copies, func(asked *challengedCopy) bool { return asked.status != wire.StatusBusy }); len(copies) == previousCount {
+			failureCount++
+			sched.Sleep(s.Runtime, time.Duration(failureCount)*retryDelay)
 		}
 	}
-	for index, key := range batch {
-		result, receiptCount := api.CopyCheck{Key: key, Provers: []placement.Position{}, UnfinishedCount: unfinishedCount}, 0
-		for _, received := range r.provers {
-			if !received.isVerified || !received.reply.Held.Get(index) {
-				continue
-			}
-			if result.Provers = append(result.Provers, received.member.Position()); received.reply.MayGiveReceipt {
+}
+
+// requestProofs sets the statuses of copies, or returns false if their holder does not reply in time.
+// After an invalid proof it asks once more, so that the holder finds a copy with a wrong hash.
+func (c *copyCheck) requestProofs(self placement.Position, copies []*challengedCopy) (hasReplied bool) {
+	s, holder, request := c.service, copies[0].holder, wire.ProveCopies{Nonce: c.nonce}
+	digests := make([]proof.Digest, len(copies))
+	for index, asked := range copies {
+		request.Keys, request.Groups, digests[index] = append(request.Keys, asked.result.Key), append(request.Groups, asked.groupID), asked.digest
+	}
+	var reply *wire.ProveCopiesReply
+	var status wire.Status
+	for _, request.VerifyHashes = range []bool{false, true} {
+		fanout := s.Client.NewFanout(transport.ClassAudit, checkRoundTimeout)
+		fanout.Send(holder, wire.Encode(wire.MethodProveCopies, &request))
+		message, ok := fanout.ReceiveUnlessStalled(checkRoundTimeout)
+		if !ok || message.GetStatus() == wire.StatusNoReply {
+			return false
+		}
+		reply, status = rpc.Decode[wire.ProveCopiesReply](message)
+		if reply == nil || len(reply.Statuses) == len(copies) && reply.MayGiveReceipt.IsValidFor(len(copies)) &&
+			reply.Hash == computeCopyProof(self, holder.Position(), reply.Statuses, digests) {
+			break
+		}
+		reply, status = nil, wire.StatusMalformed
+	}
+	for index, asked := range copies {
+		if asked.status = status; reply != nil {
+			asked.status, asked.mayGiveReceipt = wire.Status(reply.Statuses[index]), reply.MayGiveReceipt.Get(index)
+		}
+		asked.hasOtherView = s.Membership.SyncTableOnMismatch(rpc.Reply{Peer: holder, Message: asked.status.NewReply()}) != nil
+	}
+	return true
+}
+
+// updateResult replaces the record's result, unless that would replace a saved one by an error.
+func (r *challengedRecord) updateResult(isGroupCurrent bool) {
+	result := api.CopyCheck{Key: r.result.Key, Provers: []placement.Position{}}
+	answerCount, receiptCount, isDisputed := 0, 0, false
+	r.stalledHolders = nil
+	for _, current := range r.copies {
+		switch current.status {
+		case wire.StatusOK:
+			if answerCount, result.Provers = answerCount+1, append(result.Provers, current.holder.Position()); current.mayGiveReceipt {
 				receiptCount++
 			}
+		case wire.StatusNotHeld:
+			answerCount++
+		case wire.StatusBusy:
+			result.UnfinishedCount++
 		}
-		switch result.Saved = receiptCount >= quorum.Write; {
-		case isDisputed && !result.Saved:
-			result.Error = textViewMismatch
-		case unfinishedCount > 0 && len(r.listProofs()) < quorum.Write:
-			result.Error = textTimeout
+		if isDisputed = isDisputed || current.hasOtherView; current.isStalled {
+			r.stalledHolders = append(r.stalledHolders, current.holder)
 		}
-		current := c.findRecord(key)
-		current.needsChallenge, current.stalledHolders = isDisputed, stalledHolders
-		if result.Error == "" || !current.result.Saved {
-			current.result = result
-		}
+	}
+	r.needsChallenge = isDisputed || answerCount < quorum.GroupSize && !isGroupCurrent
+	switch result.Saved = receiptCount >= quorum.Write; {
+	case r.needsChallenge && !result.Saved:
+		result.Error = textViewMismatch
+	case result.UnfinishedCount > 0 && answerCount < quorum.Write:
+		result.Error = textTimeout
+	}
+	if result.Error == "" || !r.result.Saved {
+		r.result = result
 	}
 }

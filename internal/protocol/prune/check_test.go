@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
-	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
@@ -59,7 +58,7 @@ func TestCheckDoesNotCountOtherViewsAsMissingCopies(t *testing.T) {
 			agreedAt := n.scheduler.Now() + testCase.duration
 			for _, node := range n.nodes[:testCase.memberCount] {
 				node.intercept = func(request transport.Message) (transport.Message, bool) {
-					return wire.StatusViewMismatch.NewReply(), wire.Method(request.Kind) == wire.MethodChallenge && n.scheduler.Now() < agreedAt
+					return wire.StatusViewMismatch.NewReply(), wire.Method(request.Kind) == wire.MethodProveCopies && n.scheduler.Now() < agreedAt
 				}
 			}
 			for _, check := range n.checkSurplus(func(int) time.Duration { return time.Millisecond }) {
@@ -77,7 +76,7 @@ func TestCheckDoesNotCountTimeoutsAsMissingCopies(t *testing.T) {
 		n.addCellSurplus(2)
 		for _, node := range n.nodes[:lateCount] {
 			node.intercept = func(request transport.Message) (transport.Message, bool) {
-				if wire.Method(request.Kind) == wire.MethodChallenge {
+				if wire.Method(request.Kind) == wire.MethodProveCopies {
 					sched.Sleep(node.Runtime, 2*checkRoundTimeout)
 				}
 				return transport.Message{}, false
@@ -91,20 +90,17 @@ func TestCheckDoesNotCountTimeoutsAsMissingCopies(t *testing.T) {
 	}
 }
 
-// A challenge times out at the round's deadline, so the round may get that failure before it ends.
-func TestTimeoutOfAChallengeIsUnfinishedWork(t *testing.T) {
+func TestCheckAcceptsOnlyAHoldersOwnProof(t *testing.T) {
 	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
-	entry := n.nodes[quorum.GroupSize]
-	view := entry.Membership.GetStanding().View
-	r := entry.newRound(newSurvey(view, view.Ring.FindGroup(record.Key{})), proof.Nonce{}, []record.Key{{}}, 1, checkRoundTimeout)
-	for index, expected := range []bool{false, true} {
-		target := r.provers[index]
-		r.recordRefusal(target, rpc.Reply{Peer: target.member, Message: wire.StatusNoReply.NewReply()}, wire.StatusNoReply)
-		if target.isUnfinished != expected {
-			t.Errorf("isUnfinished = %t for a failure after %v, expected %t", target.isUnfinished, time.Duration(index)*checkRoundTimeout, expected)
+	n.addCellSurplus(2)
+	liar, honest := n.nodes[0], n.nodes[1]
+	liar.intercept = func(request transport.Message) (transport.Message, bool) {
+		if wire.Method(request.Kind) != wire.MethodProveCopies {
+			return transport.Message{}, false
 		}
-		n.scheduler.RunFor(checkRoundTimeout)
+		return liar.Client.Call(honest.Membership.GetStanding().Self, transport.ClassAudit, request, time.Second).Message, true
 	}
+	n.expectCheckCounts("with a relayed proof", quorum.GroupSize-1, 0)
 }
 
 func (n *testNetwork) expectCheckCounts(phase string, proverCount, unfinishedCount int) {

@@ -124,6 +124,8 @@ func (n *testNode) handleRequest(senderKey identity.PublicKey, _ transport.Class
 			}
 			return replies
 		})
+	case wire.MethodProveCopies:
+		return wire.Handle(request, func(header *wire.ProveCopies) transport.Message { return n.HandleProveCopies(sender, header) })
 	case wire.MethodAwaitProver:
 		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message { return n.HandleAwaitProver(sender, header) })
 	case wire.MethodPush:

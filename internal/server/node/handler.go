@@ -45,6 +45,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		})
 	case wire.MethodReadBatch:
 		return wire.Handle(request, n.replication.HandleReadBatch)
+	case wire.MethodProveCopies:
+		return wire.Handle(request, func(header *wire.ProveCopies) transport.Message { return n.prune.HandleProveCopies(sender, header) })
 	case wire.MethodWritePart:
 		return wire.Handle(request, func(header *wire.WritePart) transport.Message {
 			return n.replication.HandleWritePart(header, request)
