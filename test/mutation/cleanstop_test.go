@@ -17,7 +17,7 @@ func init() {
 		{"one witness counts twice", byModel("subject"), []edit{{rules, " && !slices.Contains(t.confirmers, from.Position)", ""}}},
 		{"a process in between is ignored", byModel("subject"), []edit{{witness, "predecessorIndex == len(", "predecessorIndex <= len("}}},
 		{"a witness confirms an unknown predecessor", byModel("witness"), []edit{{witness, "return TestimonyNone", "return TestimonyConfirms"}}},
-		{"a witness has not heard its own panel", byModel("witness"), []edit{{rules, " || !t.hasHeardPanel", ""}}},
+		{"a witness has not heard its own panel", byModel("witness"), []edit{{rules, " || t.leasedRoundCount == 0", ""}}},
 		{"a refuted witness keeps its knowledge", byModel("witness"), []edit{{rules, "nil, false, t.witness.selectOwn()", "nil, false, t.witness"}}},
 		{"a seal passes on unconfirmed knowledge", byModel("witness"), []edit{{rules, "\tif t.IsPending() {", "\tif false {"}}},
 		{"a displaced witness remembers", byModel("panel"), []edit{{rules, " || !isOnPanel(known.Position)", ""}}},

@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
@@ -37,6 +38,8 @@ type Sealer struct {
 
 	// loaded is the seal of the previous process until OpenSeal, or nil.
 	loaded *cleanstop.Seal
+	// isFirstStart reports that loaded is a founder's first seal.
+	isFirstStart bool
 	// isStopped ends leases and grants. finalStore is nil until Seal.
 	isStopped  bool
 	finalStore *StoreSummary
@@ -45,8 +48,13 @@ type Sealer struct {
 // GetSealer returns the node's only Sealer.
 func (s *Service) GetSealer() *Sealer { return s.sealer }
 
-// load durably invalidates saved, which may be nil, and applies it to ledger if it was valid.
-func (s *Sealer) load(saved *savedSeal, ledger *voting.Ledger) error {
+// load durably invalidates the seal of state, and applies it to ledger if it was valid. view is that of state.
+func (s *Sealer) load(state *savedState, view *View, ledger *voting.Ledger) error {
+	saved := state.Seal
+	if state.Authority == nil && s.service.tableState == lifecycle.TableInitial && s.service.isFounder[view.Self.Position()] {
+		s.loaded, s.isFirstStart = new(buildFirstSeal(view)), true
+		ledger.RestoreSealed(voting.Sealed{}, 0)
+	}
 	content, err := s.marker.read()
 	if err != nil || len(content) == 0 {
 		return err
@@ -61,18 +69,36 @@ func (s *Sealer) load(saved *savedSeal, ledger *voting.Ledger) error {
 	return nil
 }
 
-// OpenSeal reports whether the previous process has stopped cleanly with the store's present keys. The node then asks its panel
-// to confirm that. It must precede the node's first message, and calls digestKeys only if there is a seal.
+func buildFirstSeal(view *View) cleanstop.Seal {
+	var panel []lease.MemberID
+	for _, member := range view.findPanel(view.Self.Position(), 1) {
+		panel = append(panel, getMemberID(member))
+	}
+	var subjects []placement.Position
+	for _, member := range view.listAffected(nil) {
+		if view.isOnPanel(member.Position()) {
+			subjects = append(subjects, member.Position())
+		}
+	}
+	return cleanstop.NewFirstSeal(panel, subjects)
+}
+
+// OpenSeal reports whether the previous process has stopped cleanly with the store's present keys, or the node is a new founder.
+// The node then asks its panel to confirm that. It must precede the node's first message, and calls digestKeys only if there is a seal.
 func (s *Sealer) OpenSeal(digestKeys func() cleanstop.KeyDigest) bool {
 	if s.loaded == nil {
+		return false
+	}
+	if s.isFirstStart && s.service.SaveTable() != nil { // Only a saved table invalidates a first seal.
 		return false
 	}
 	keys := digestKeys()
 	s.service.mutex.Lock()
 	defer s.service.mutex.Unlock()
-	seal := s.loaded
+	isOpened := s.service.leases.restarts.OpenSeal(*s.loaded, keys)
 	s.loaded = nil
-	return seal != nil && s.service.leases.restarts.OpenSeal(*seal, keys)
+	s.publishAwaited()
+	return isOpened
 }
 
 // EndVotes ends the node's lease and its grants for the rest of the process.
@@ -110,6 +136,7 @@ func (s *Sealer) buildSeal(standing *Standing) *savedSeal {
 func (s *Sealer) dropClaim() {
 	s.loaded = nil
 	s.service.leases.restarts.DropClaim()
+	s.publishAwaited()
 }
 
 // updatePanels must follow the view with a newcomer, and precede its confirmation.
@@ -138,9 +165,10 @@ func (s *Sealer) addTestimony(from lease.MemberID, testimony cleanstop.Testimony
 // finishRound follows a round of heartbeats. The caller holds the mutex of service.
 func (s *Sealer) finishRound() {
 	if s.service.leases.restarts.FinishRound(s.service.hasLease()) {
-		s.service.logger.Info("the panel has confirmed a clean restart")
+		s.service.logger.Info("the panel has confirmed a clean start")
 		s.service.updateStanding(func(standing *Standing) { standing.Ledger.ConfirmSeal() })
 	}
+	s.publishAwaited()
 }
 
 // getPredecessorID returns wire.Heartbeat.PredecessorID.
@@ -150,10 +178,9 @@ func (s *Sealer) getPredecessorID() uint64 {
 	return s.service.leases.restarts.GetPredecessorID()
 }
 
-// isAwaitingTestimony reports whether the node asks its whole panel at short intervals. It does so during its first lease duration.
-func (s *Sealer) isAwaitingTestimony() bool {
-	s.service.mutex.RLock()
-	defer s.service.mutex.RUnlock()
-	leasedFor := s.service.runtime.Now().Sub(s.service.GetStanding().LeasedAt)
-	return s.service.leases.restarts.IsPending() && leasedFor < s.service.network.LeaseDuration()
+// publishAwaited updates Standing.IsAwaitingTestimony. The caller holds the mutex of service.
+func (s *Sealer) publishAwaited() {
+	if isAwaited := s.service.leases.restarts.IsAwaited(); isAwaited != s.service.GetStanding().IsAwaitingTestimony {
+		s.service.updateStanding(func(standing *Standing) { standing.IsAwaitingTestimony = isAwaited })
+	}
 }

@@ -87,7 +87,7 @@ func (h *heartbeater) run() {
 		monitor.update(h.lateReplies.removeFrom(silent))
 		s.expireLedger()
 		if standing, now := s.GetStanding(), s.runtime.Now(); standing.HasLease(now) {
-			if backoff.Reset(); !standing.HasSupport(now) || s.sealer.isAwaitingTestimony() { // The delay doubles with each round.
+			if backoff.Reset(); !standing.HasSupport(now) || standing.IsAwaitingTestimony { // The delay doubles with each round.
 				interval = min(interval, now.Sub(standing.LeasedAt)+firstRetryInterval+s.client.GetRetryDelay())
 			}
 		} else {
@@ -146,7 +146,7 @@ func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (sil
 	responsive := slices.DeleteFunc(slices.Clone(panel), isSilent)
 	// During a congestion the replies that extend the support are on their way, and a full round would only delay them.
 	isSupportEnding := standing.SupportExpiry < sentAt.Add(s.network.LeaseDuration()/4) && s.client.GetCongestion() == 0
-	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !standing.HasSupport(sentAt) || isSupportEnding || s.sealer.isAwaitingTestimony() {
+	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !standing.HasSupport(sentAt) || isSupportEnding || standing.IsAwaitingTestimony {
 		return nil, false
 	}
 	h.partialIndex++
@@ -209,7 +209,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	var tombstoneSources []*identity.Member
 	for isTableCompared := s.hasLease() && round.SentAt < h.nextExchangeAt; s.GetStanding().Self.Incarnation == self.Incarnation; {
 		receive := fanout.Receive
-		if !s.hasLease() {
+		if !s.hasLease() || s.GetStanding().IsAwaitingTestimony {
 			receive = fanout.ReceiveUnlessStalled // The next round may find members that have a lease by now.
 		}
 		message, ok := receive(min(timeout, missingTimeout) - s.runtime.Now().Sub(round.SentAt))

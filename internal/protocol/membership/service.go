@@ -164,7 +164,7 @@ func New(config Config) (*Service, error) {
 	s.repairSelf()
 	view := s.beginViewChange().buildView(placement.NewRings(s.network.GetRingCount(), nil))
 	ledger := s.restoreLedger(saved, view, own != nil)
-	if err := s.sealer.load(saved.Seal, &ledger); err != nil {
+	if err := s.sealer.load(&saved, view, &ledger); err != nil {
 		return nil, err
 	}
 	s.standing.Store(&Standing{
@@ -176,7 +176,7 @@ func New(config Config) (*Service, error) {
 		s.enterGeneration(snapshot)
 	}
 	s.sealer.updatePanels()
-	if saved.Authority == nil {
+	if saved.Authority == nil && !s.sealer.isFirstStart {
 		s.state.requestSave() // The saved table is what ties the directory to this network.
 	}
 	return s, nil

@@ -20,6 +20,9 @@ type Standing struct {
 	Unconfirmed record.RangeSet
 	// IsActivationUnconfirmed is true while the node is active and its panel may not know that yet. Both survive restarts.
 	IsActivationUnconfirmed bool
+	// IsAwaitingTestimony is true for the first rounds of heartbeats after a clean start. Comparisons wait for those,
+	// because suspect members would have to ask every nearby one.
+	IsAwaitingTestimony bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
 }

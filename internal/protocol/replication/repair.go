@@ -118,7 +118,7 @@ func (s *Service) runRepair() {
 	for {
 		timeout := sched.Forever
 		r.collectResults()
-		if standing, now := s.Membership.GetStanding(), s.Runtime.Now(); standing.HasLease(now) {
+		if standing, now := s.Membership.GetStanding(), s.Runtime.Now(); standing.HasLease(now) && !standing.IsAwaitingTestimony {
 			r.runPass(standing, now)
 			timeout = r.findNextPassTime(now).Sub(now)
 		}

@@ -11,6 +11,8 @@
 package cleanstop
 
 import (
+	"crypto/sha256"
+	"math"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -30,15 +32,30 @@ type Seal struct {
 	Witness Witness          `cbor:"4,keyasint"`
 }
 
+// firstStartID stands for the predecessor of a founder's first process. No process has it.
+const firstStartID = math.MaxUint64
+
+// NewFirstSeal returns the seal of a founder that has never run. subjects has the founders on whose panels it is.
+func NewFirstSeal(panel []lease.MemberID, subjects []placement.Position) Seal {
+	seal := Seal{ProcessID: firstStartID, Keys: sha256.Sum256(nil), Panel: panel, Witness: Witness{PanelSize: len(panel)}}
+	for _, position := range subjects {
+		seal.Witness.Subjects = append(seal.Witness.Subjects, Subject{Position: position, ProcessIDs: []uint64{firstStartID}})
+	}
+	return seal
+}
+
+// maxAwaitedRoundCount rounds with a lease are enough for the panel to get its own leases when a whole network starts.
+const maxAwaitedRoundCount = 5
+
 // Tracker is a process's claim of a clean start, and its state as a witness for other members. The zero value makes no claim.
 type Tracker struct {
 	// claim is the seal of the predecessor. It is nil without one, and once the claim is refuted.
 	claim       *Seal
 	confirmers  []placement.Position
 	isConfirmed bool
-	// hasHeardPanel is set once the panel has had the time of one round to refute the claim, and has granted a lease.
-	hasHeardPanel bool
-	witness       Witness
+	// leasedRoundCount counts the rounds that have ended with a lease. In each, the panel has had the time to refute the claim.
+	leasedRoundCount int
+	witness          Witness
 }
 
 // OpenSeal claims the succession of seal, and reports whether it has: keys must be those of the seal.
@@ -61,6 +78,9 @@ func (t *Tracker) GetPredecessorID() uint64 {
 // IsPending reports whether the claim is neither confirmed nor refuted.
 func (t *Tracker) IsPending() bool { return t.claim != nil && !t.isConfirmed }
 
+// IsAwaited reports whether the claim is pending, and likely to be decided by the next rounds.
+func (t *Tracker) IsAwaited() bool { return t.IsPending() && t.leasedRoundCount < maxAwaitedRoundCount }
+
 // AddTestimony counts the reply of a member of the panel, and reports whether that has refuted a confirmed claim.
 func (t *Tracker) AddTestimony(from lease.MemberID, testimony Testimony) (isRetracted bool) {
 	switch {
@@ -77,7 +97,9 @@ func (t *Tracker) AddTestimony(from lease.MemberID, testimony Testimony) (isRetr
 // FinishRound follows each round of heartbeats, and reports whether that has confirmed the claim.
 // The confirmers intersect the grantors of every lease of another process.
 func (t *Tracker) FinishRound(hasLease bool) (isConfirmed bool) {
-	t.hasHeardPanel = t.hasHeardPanel || hasLease
+	if hasLease {
+		t.leasedRoundCount++
+	}
 	if !t.IsPending() || len(t.confirmers) < max(quorum.TwoThirds(len(t.claim.Panel)), 1) {
 		return false
 	}
@@ -94,7 +116,7 @@ func (t *Tracker) DropClaim() {
 // A node without a lease may have been replaced on that panel, and one that has not heard its own may have an old disk.
 func (t *Tracker) AddHeartbeat(subject placement.Position, processID, predecessorID uint64, hasLease bool) Testimony {
 	testimony := t.witness.addHeartbeat(subject, processID, predecessorID)
-	if testimony == TestimonyConfirms && (!hasLease || !t.hasHeardPanel) {
+	if testimony == TestimonyConfirms && (!hasLease || t.leasedRoundCount == 0) {
 		return TestimonyNone
 	}
 	return testimony

@@ -1,6 +1,7 @@
 package cleanstop
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"slices"
@@ -58,20 +59,31 @@ func (m *model) getMemberID(index int) lease.MemberID {
 	return lease.MemberID{Position: getPosition(index), Incarnation: m.members[index].incarnation}
 }
 
-func digestRecords(records uint64) (digest KeyDigest) {
-	copy(digest[:], fmt.Sprint(records))
-	return digest
+func digestRecords(records uint64) KeyDigest {
+	if records == 0 {
+		return sha256.Sum256(nil)
+	}
+	return sha256.Sum256(fmt.Append(nil, records))
 }
 
+// getSequence returns processID, or zero for that of a first seal.
+func getSequence(processID uint64) uint64 { return processID % firstStartID }
+
+// newModel returns a network after its first start. The founders' backups are from before it.
 func newModel() *model {
 	m := &model{panel: firstPanel}
+	panel := []lease.MemberID{m.getMemberID(1), m.getMemberID(2), m.getMemberID(3)}
 	for index := range m.members {
+		if index < firstNewcomerIndex {
+			m.members[index].disk.seal = new(NewFirstSeal(panel, []placement.Position{getPosition(subjectIndex)}))
+			m.members[index].backup = m.members[index].disk
+		}
 		m.start(index)
-		m.members[index].tracker.FinishRound(true)
-		m.members[index].hasLease = true
+	}
+	for index := faultyIndex; index < memberCount; index++ {
+		m.acquireLease(index)
 	}
 	m.sendHeartbeats(firstPanel...)
-	m.acquireWitnessLease()
 	return m
 }
 
@@ -88,12 +100,13 @@ func (m *model) clone() *model {
 	return &cloned
 }
 
-// describeState is equal for two models exactly if they behave alike.
+// describeState is equal only for models that give the same testimonies and confirmations.
 func (m *model) describeState() string {
 	description := fmt.Sprint(m.panel, m.votes)
 	for _, member := range m.members {
 		description += fmt.Sprint(member.disk.seal, member.backup.seal, member.tracker.claim)
 		member.disk.seal, member.backup.seal, member.tracker.claim = nil, nil, nil
+		member.tracker.leasedRoundCount = min(member.tracker.leasedRoundCount, 1)
 		description += fmt.Sprint(member)
 	}
 	return description
@@ -149,7 +162,7 @@ func (m *model) sendHeartbeats(indexes ...int) {
 	subject.hasLease = subject.hasLease || grantCount >= quorum.OverOneThird(len(m.panel))
 	// A process that was not confirmed has sealed its suspicion, so only the records since the claimed process matter.
 	isConfirmed := subject.tracker.FinishRound(subject.hasLease)
-	if isConfirmed && m.votes>>subject.tracker.GetPredecessorID()&^(subject.disk.records>>subject.tracker.GetPredecessorID()) != 0 {
+	if isConfirmed && (m.votes&^subject.disk.records)>>getSequence(subject.tracker.GetPredecessorID()) != 0 {
 		m.violation = fmt.Sprintf("process %d is confirmed with the records %b, expected %b", subject.processID, subject.disk.records, m.votes)
 	}
 	if subject.hasLease {
@@ -157,15 +170,15 @@ func (m *model) sendHeartbeats(indexes ...int) {
 	}
 }
 
-// acquireWitnessLease runs a round of the faulty member. Its own panel is correct, and so refutes a claim that skips a process.
-func (m *model) acquireWitnessLease() {
-	member := &m.members[faultyIndex]
+// acquireLease runs a round of a witness. Its own panel is correct, and so refutes a claim that skips a process.
+func (m *model) acquireLease(index int) {
+	member := &m.members[index]
 	if member.isUnawareOfEviction {
 		return
 	}
 	if predecessorID := member.tracker.GetPredecessorID(); member.tracker.IsPending() {
 		testimony := TestimonyConfirms
-		if predecessorID < member.lastLeasedID && member.lastLeasedID != member.processID {
+		if getSequence(predecessorID) < member.lastLeasedID && member.lastLeasedID != member.processID {
 			testimony = TestimonyRefutes
 		}
 		for _, id := range member.tracker.claim.Panel {
@@ -221,7 +234,7 @@ var faultActions = map[string][]modelAction{
 		{"stop 1, back it up and start it", restartCleanly(faultyIndex)},
 		{"restore 1", restoreBackup(faultyIndex)},
 		{"crash 1", func(m *model) { m.start(faultyIndex) }},
-		{"1 gets a lease", (*model).acquireWitnessLease},
+		{"1 gets a lease", func(m *model) { m.acquireLease(faultyIndex) }},
 		{"1 gets a lease before its round has ended", func(m *model) { m.members[faultyIndex].hasLease = true }},
 	},
 	"panel": {
@@ -297,12 +310,7 @@ func TestRestartOfEveryMemberIsConfirmed(t *testing.T) {
 			t.Fatal("IsPending() = false before any witness has a lease, expected true")
 		}
 		for _, index := range firstPanel {
-			witness := &m.members[index]
-			for _, id := range witness.tracker.claim.Panel {
-				witness.tracker.AddTestimony(id, TestimonyConfirms)
-			}
-			witness.hasLease = true
-			witness.tracker.FinishRound(true)
+			m.acquireLease(index)
 		}
 		if m.sendHeartbeats(1, 2); !subject.isConfirmed || m.violation != "" {
 			t.Fatalf("isConfirmed = %t with the violation %q, expected true and none", subject.isConfirmed, m.violation)
@@ -339,5 +347,15 @@ func TestProcessThatOutlivesTheSealedOneRefutes(t *testing.T) {
 	}
 	if actual := witness.addHeartbeat(getPosition(subjectIndex), 3, 2); actual != TestimonyRefutes {
 		t.Errorf("the testimony is %d, expected %d", actual, TestimonyRefutes)
+	}
+}
+
+// The witness has crashed since the first start of the network, and so has no first seal.
+func TestAnyEarlierProcessRefutesAFirstStart(t *testing.T) {
+	var witness Witness
+	for index, expected := range []Testimony{TestimonyNone, TestimonyRefutes} {
+		if actual := witness.addHeartbeat(getPosition(subjectIndex), uint64(index+1), firstStartID); actual != expected {
+			t.Errorf("the testimony about process %d is %d, expected %d", index+1, actual, expected)
+		}
 	}
 }

@@ -45,6 +45,7 @@ func (w *Witness) addHeartbeat(position placement.Position, processID, predecess
 	subject.moveToEnd(processID)
 	predecessorIndex := slices.Index(subject.ProcessIDs, predecessorID)
 	switch {
+	case predecessorIndex < 0 && predecessorID == firstStartID && len(subject.ProcessIDs) > 1:
 	case predecessorIndex < 0:
 		return TestimonyNone
 	case predecessorIndex == len(subject.ProcessIDs)-2:

@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -46,6 +49,24 @@ func TestSlowCleanRestartWithOneMemberMissingRaisesNoAlarm(t *testing.T) {
 			f.restartAfter(f.networkFile.DepartureTimeout()/5, m)
 		}
 		f.requireDecidedRead(missing)
+	})
+}
+
+func TestFounderThatNeverStartsRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	runSimpleScript(t, func(s *simulation) {
+		s.startRound()
+		s.drawSettings()
+		s.networkFile.Hour = identity.Duration(time.Minute)
+		for _, position := range placement.SpreadPositions(guardMemberCount) {
+			s.impair(s.admitMember(position))
+		}
+		s.members[0].isRetired = true
+		s.startFounders()
+		f := &guardFixture{simulation: s}
+		f.sleep(3 * s.networkFile.DepartureTimeout())
+		err := f.readThrough(s.members[1], record.Key(s.members[0].certificate.Position))
+		f.require(errors.Is(err, api.ErrNotFound) && !f.hasLossAlarm(), "the read returned %v, expected %v without an alarm", err, api.ErrNotFound)
 	})
 }
 
@@ -93,6 +114,11 @@ func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
 			f.restartAfter(0, m)
 			runAndWrite(f)
 			f.restoreSnapshot(m, sealed)
+		}, voting.DiskSuspect},
+		"disk from before the first start": {func(f *guardFixture, m *member) {
+			unused := memfs.New(1)
+			requireSuccess(membership.CreateFirstStartFile(unused, m.key))
+			f.restoreSnapshot(m, unused)
 		}, voting.DiskSuspect},
 		"older store": {func(f *guardFixture, m *member) {
 			f.sleep(time.Minute) // The ledger's generation is that of this store.
