@@ -69,11 +69,11 @@ type join struct {
 	// measured has the keys that have entered the plan, and measuredBytes their size when they first did.
 	measured      record.RangeSet
 	measuredBytes int64
-	// restartAt, unless zero, is when a node that is too small for its share measures that again.
+	// restartAt, unless zero, is when the node measures its share again, because that is unknown or too large.
 	restartAt     sched.Instant
 	hasCheckedFit bool
-	// hasUnansweredPiece makes the measured share a lower bound.
-	hasUnansweredPiece bool
+	// unansweredCount is the number of pieces whose size no member has reported.
+	unansweredCount int
 }
 
 // runJoin takes over the node's range step by step whenever the node is joining.
@@ -226,7 +226,9 @@ func (j *join) collectResults(now sched.Instant) {
 		}
 		switch keys := result.piece.keys; result.event {
 		case pieceMeasured, pieceUnanswered:
-			j.hasUnansweredPiece = j.hasUnansweredPiece || result.event == pieceUnanswered
+			if result.event == pieceUnanswered {
+				j.unansweredCount++
+			}
 			if !j.measured.Covers(keys) {
 				j.measured, j.measuredBytes = j.measured.Add(keys), j.measuredBytes+result.piece.bytes
 			}
@@ -269,7 +271,7 @@ func (j *join) publishStep(self *identity.Member) {
 	j.stale = j.stale.Intersect(reach)
 }
 
-// measureCell returns the count and size of the records in cell on the first member to answer, or zero and pieceUnanswered.
+// measureCell returns the count and size of the records in cell according to up to 3 members, or zero and pieceUnanswered.
 func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.Summary, pieceEvent) {
 	members, _ := s.rankMembers(view.GetMembers(cell.Group))
 	members = members[:min(len(members), quorum.Intersecting)]
@@ -277,10 +279,20 @@ func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.
 	for _, member := range members {
 		s.summaries.request(member, query, results.Push)
 	}
-	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount; receivedCount++ {
-		result, _ := results.Pop(sched.Forever)
+	var answers []wire.Summary
+	size, isDecided, event, timeout := wire.Summary{}, false, pieceUnanswered, sched.Forever
+	if len(members) < quorum.Intersecting { // So short a group may never answer, and the copy then relies on the nearby members.
+		event = pieceMeasured
+	}
+	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount && !isDecided; receivedCount++ {
+		result, ok := results.Pop(timeout)
+		if !ok {
+			break
+		}
 		if result.answer != nil && !result.answer.IsDeferred {
-			return wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)}, pieceMeasured
+			answers = append(answers, wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)})
+			size, isDecided = selectSize(answers)
+			event, timeout = pieceMeasured, stragglerDelay
 		}
 		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.
 		if result.reply.GetStatus() == wire.StatusUnknownPeer && resendCount < 2*quorum.Intersecting {
@@ -292,5 +304,5 @@ func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.
 			})
 		}
 	}
-	return wire.Summary{}, pieceUnanswered
+	return size, event
 }

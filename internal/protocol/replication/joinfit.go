@@ -9,20 +9,29 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
-// estimateShareBytes returns the size of the uncopied pieces, but no more than the median piece implies,
-// so that one member's false sizes cannot keep a newcomer out.
-func (p *joinPlan) estimateShareBytes() int64 {
+// selectSize returns the size of a cell that one false answer cannot inflate: the median of 3, or the smaller of 2.
+// isDecided reports that a further answer could not change it by more than a factor of 2. answers is not empty.
+func selectSize(answers []wire.Summary) (size wire.Summary, isDecided bool) {
+	answers = slices.SortedFunc(slices.Values(answers), func(a, b wire.Summary) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	return answers[(len(answers)-1)/2], len(answers) > 2 || len(answers) == 2 && answers[0].Bytes >= answers[1].Bytes/2
+}
+
+// estimateShareBytes returns the size of the uncopied pieces, of which unansweredCount have no size and count as average ones.
+// It returns false if those are the majority.
+func (p *joinPlan) estimateShareBytes(unansweredCount int) (shareBytes float64, isKnown bool) {
 	pieces := slices.Concat(p.queued, p.running)
-	if len(pieces) == 0 {
-		return 0
+	if 2*unansweredCount > len(pieces) {
+		return 0, false
 	}
-	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.bytes, b.bytes) })
-	totalBytes, _ := sumPieces(pieces)
-	return min(totalBytes, pieces[(len(pieces)-1)/2].bytes*int64(len(pieces)))
+	for _, planned := range pieces {
+		shareBytes += float64(planned.bytes) * float64(len(pieces)) / float64(len(pieces)-unansweredCount)
+	}
+	return shareBytes, true
 }
 
 // checkFit reports whether the join may go on. In a network that states no standard capacity, a node whose measured share exceeds
@@ -36,19 +45,19 @@ func (j *join) checkFit(self *identity.Member, now sched.Instant) bool {
 	if len(j.measuring) > 0 { // A finished piece would be missing from the estimate, and a step would skip the check.
 		return false
 	}
-	text := ""
-	if j.hasUnansweredPiece { // A lower bound cannot show that the share has become small enough.
-		text = s.getAlarm(alarmTooSmall)
+	j.hasCheckedFit = true
+	shareBytes, isKnown := j.plan.estimateShareBytes(j.unansweredCount)
+	if !isKnown {
+		j.restartAt = now.Add(s.getMaxRetryDelay())
+		return false
 	}
-	if shareBytes := j.plan.estimateShareBytes(); shareBytes > s.CapacityBytes && !j.mayJoinFull() {
+	text := ""
+	if shareBytes > float64(s.CapacityBytes) && !j.mayJoinFull() {
 		text = fmt.Sprintf(`capacity of %s is too small for the node's certificate, whose share of the archive is %s: raise the capacity, or have a new key admitted with "fenwick admit --capacity"`,
 			humanize.Bytes(uint64(s.CapacityBytes)), humanize.Bytes(uint64(shareBytes)))
-	}
-	if text != "" {
 		j.restartAt = now.Add(s.Network.LeaseDuration()) // Further newcomers make the share smaller.
 	}
 	s.setAlarm(alarmTooSmall, text)
-	j.hasCheckedFit = true
 	return text == ""
 }
 

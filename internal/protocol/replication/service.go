@@ -190,12 +190,6 @@ func (s *Service) setAlarm(kind alarmKind, text string) {
 	s.setAlarmLocked(kind, text)
 }
 
-func (s *Service) getAlarm(kind alarmKind) string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.alarms[kind]
-}
-
 // raiseCellAlarm raises an alarm that lasts until clearCellAlarm has been called for keys and for those of every other call.
 func (s *Service) raiseCellAlarm(kind alarmKind, keys record.Range, text string) {
 	s.mutex.Lock()

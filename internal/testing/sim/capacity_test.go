@@ -134,10 +134,9 @@ func TestUnansweredMeasurementAdmitsNoSmallNewcomer(t *testing.T) {
 	})
 }
 
-// See journal/bugs/small-newcomer-enters-groups.md.
-func TestKnownBugUnansweredFirstMeasurementAdmitsASmallNewcomer(t *testing.T) {
+func TestUnansweredFirstMeasurementAdmitsNoSmallNewcomer(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "small-newcomer-enters-groups", groupSize+1, func(f *guardFixture) error {
+	runGuardTest(t, "no standard capacity", groupSize+1, func(f *guardFixture) {
 		f.writeRandomRecords(200, 5000)
 		newcomer := f.admitSmallNewcomer()
 		f.limitResponders(wire.MethodSummarize, newcomer)
@@ -145,24 +144,31 @@ func TestKnownBugUnansweredFirstMeasurementAdmitsASmallNewcomer(t *testing.T) {
 		f.sleep(time.Minute)
 		f.removeFilters()
 		f.sleep(time.Minute)
-		return describeEnteredGroups(newcomer)
+		err := newcomer.checkTooSmall()
+		f.require(err == nil, "%v", err)
 	})
 }
 
-// See journal/bugs/small-newcomer-enters-groups.md.
-func TestKnownBugEmptyMedianPieceAdmitsASmallNewcomer(t *testing.T) {
+func TestFewLargeRecordsAdmitNoSmallNewcomer(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "small-newcomer-enters-groups", groupSize, func(f *guardFixture) error {
+	runGuardTest(t, "no standard capacity", groupSize, func(f *guardFixture) {
 		f.writeRandomRecords(2, 400<<10)
-		return describeEnteredGroups(f.startSmallNewcomer())
+		err := f.startSmallNewcomer().checkTooSmall()
+		f.require(err == nil, "%v", err)
 	})
 }
 
-// describeEnteredGroups returns an error if m is in some groups and has run out of space.
-func describeEnteredGroups(m *member) error {
-	status := m.run.node.GetStatus()
-	if len(status.Responsibility) > 0 && slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "full") }) {
-		return m.checkTooSmall()
-	}
-	return nil
+func TestMembersJoinAgainAfterAllHaveBegunToLeave(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "no standard capacity", groupSize+1, func(f *guardFixture) {
+		f.writeRandomRecords(20, 100) // An empty leaver would depart at once.
+		f.network.Conditions.Delay, f.network.Conditions.Jitter = 20*time.Millisecond, 0
+		for _, m := range f.members {
+			m.run.process.Go(func() { _ = m.run.node.StartLeave() }) // The next check fails after a refusal.
+		}
+		isJoining := func(m *member) bool { return m.run.node.GetStatus().State == identity.StateJoining }
+		areJoining := func() bool { return len(f.selectMembers(isJoining)) == len(f.members) }
+		f.require(f.waitUntil(settleDuration, time.Millisecond, areJoining), "not all leaves were canceled")
+		f.checkConvergence()
+	})
 }
