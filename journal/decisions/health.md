@@ -66,7 +66,7 @@ A full member counts for no key of a cell in which it has no room for a record t
 In its own status, a node without a lease counts the ranges that it had fetched before.
 
 A node asks 4 of its neighbours every 5 s, and follows up on every group that has a new failure or under 6 copies, unless it is catching up and has over 64 neighbours.
-Follow-ups draw on the [retry budget](../../docs/protocol.md#congestion), so the times below grow while many neighbours stay down, and under congestion.
+Follow-ups draw on the [retry budget](../../docs/timing.md#congestion), so the times below grow while many neighbours stay down, and under congestion.
 Two unanswered probes make a neighbour unreachable. A synchronized neighbour's answer can be 5 s old.
 A widespread failure therefore shows within a minute. If just 3 of 450 neighbours fail and no request meets them, the first survivor of their group typically
 reports that after 35 s, and the last within 10 minutes. A finished repair can take as long to show as a seventh copy.

@@ -107,7 +107,7 @@ A transfer is retried after 10 s without progress. A whole request has 25 s, so 
 ### Reads
 
 The first reply gives the record's size. The entry node reserves the memory, and reads from up to one holder per 96 KiB.
-If the whole group is distant and connected, and the node measures no [congestion](../../docs/protocol.md#congestion), up to 16 reads at a time ask 6 holders for a first part together with the size. Those send one for a record of over 576 KiB.
+If the whole group is distant and connected, and the node measures no [congestion](../../docs/timing.md#congestion), up to 16 reads at a time ask 6 holders for a first part together with the size. Those send one for a record of over 576 KiB.
 
 ### Uploads
 
@@ -119,7 +119,7 @@ Parts stay in memory, at most 256 MiB on a node, and are dropped 10 to 20 s afte
 
 Uploads of all sizes take turns on the entry node's uplink, and large reads on its downlink. The first request of every read, whose reply may be a small record, has a third queue.
 A request starts while less is in progress than the link carries in a second, or than 6 MiB of large reads, 32 first requests and 2 MiB of uploads, counting all 7 copies.
-Above a [congestion](../../docs/protocol.md#congestion) of 150 ms, those three amounts shrink in inverse proportion to it. A hedge then waits 8 times the excess, up to 12.5 s, a late upload is not repeated, and a request that too few members answer gets 429 instead of 503.
+Above a [congestion](../../docs/timing.md#congestion) of 150 ms, those three amounts shrink in inverse proportion to it. A hedge then waits 8 times the excess, up to 12.5 s, a late upload is not repeated, and a request that too few members answer gets 429 instead of 503.
 For 30 s after the downlink has been measured, the 6 MiB shrink to what it carries in 3 s.
 A rate counts only as far as the last two seconds confirm it. The node measures the link while requests wait, which takes one to two seconds of a burst.
 It answers 429 to those that would not end within 18 s, and to those that are still queued on a full link after 25 s, or have by then received only some parts of a large record. So it does if a download fails while others fill the link.

@@ -146,7 +146,7 @@ After 6d52067 the daemon changed only in an alarm about IPv6. The runs of 1c66dc
 **An overload of 1,000 nodes on 32 rings can sustain itself.** On 96 cores with `hour` = 2m, 6,000 uploads/s and churn made leases lapse, and running members were evicted.
 Four minutes after the load, 72% of the sampled nodes voted. That run's records were not read back. [The journal](wide-overload.md) has the profile.
 
-**A small network that is far short of CPU misses the deadlines of P6 and P7 under heavy churn.** Its background work [slows down](../../docs/protocol.md#congestion), and its members vote again by themselves.
+**A small network that is far short of CPU misses the deadlines of P6 and P7 under heavy churn.** Its background work [slows down](../../docs/timing.md#congestion), and its members vote again by themselves.
 `stale-founder` replaces half of 40 nodes in 17 s, and P6 allows 30 s after its last fault:
 
 | `stale-founder` on 32 rings | Time until it has converged |
