@@ -51,6 +51,9 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Voting rules per cell](decisions/voting-rules.md)
 - [Evictions that no ledger remembers](decisions/forgotten-evictions.md)
 - [Range checkpoints](decisions/range-checkpoints.md)
+- [Clean stops](decisions/clean-stops.md)
+- [Rejected: membership as one ordered log](decisions/ordered-membership-log.md)
+- [The exact rules of leases, evictions and confirmations, and why they suffice](decisions/eviction-argument.md)
 - [A leave or eviction that a power loss undoes](decisions/durable-exits.md)
 - [Which faulty holders can have been one write quorum](decisions/faulty-holders.md)
 - [A partition during a take-over](decisions/take-over-cut.md)

@@ -27,3 +27,28 @@ A leaver or returner knows itself whether it has restarted, so a further stateme
 **Attempt for returners.** With returners trusted, the third test gets its 404. To check the argument against that, a script cut off a group, let its successors save a record, evicted those, wiped the next 7 and let the first group return.
 None of the 10 seeds that completed the set-up gave a wrong 404, so the argument is not confirmed. But the script has one order in which the returners learn of the evictions, and the safety argument would need every order.
 Without that proof the node cannot tell, and the 503 stays.
+
+## After clean stops
+
+[Clean stops](../decisions/clean-stops.md) decide the first pair if B to E got SIGTERM. The others stay open, for these reasons.
+
+**Crashes.** The disk of a killed process is the same as a snapshot of a running one, and `TestRestoredSnapshotsDoNotHideStoppedHolders` restores such snapshots from just before a write.
+A witness cannot tell them apart: to know of that write it would have to be a sixth node on the path of every acknowledgement, and a power loss of all restarts it too. A mark that heartbeats carry leaves a window, which gave wrong answers [before](../decisions/voting-rules.md).
+Only state that outlives the process but is not restored with the disk would do. A journal of receipts in shared memory would decide SIGKILL without a reboot. It was not built, because it does not survive the power loss that matters.
+
+**Returners.** A returner with an intact disk is suspect in place of successors that nobody names. A node names an evicted member for the keys that it would hold in the node's view at that moment.
+So a node that learns of the successor's eviction before the returner's names only the returner. Three ways to trust the returner were examined, and each still has a wrong 404:
+
+| Option | Gap |
+| --- | --- |
+| Trust it if a member with an unbroken lease saw its eviction | The smaller side of a partition can keep leases, and learn the evictions in either order. |
+| Once every nearby member is a source, count all nearby evictions in its place | The unnamed successor may have lost its disk and left, or have been declared lost. Reports and checkpoints list only evictions. |
+| Have the returner name every departure that it has missed | It learns of members that came and went only from tombstones, which it pulls after its catch-up. |
+
+The second option would be sound if reports and checkpoints covered leaves and accepted losses too. That is the next thing to try.
+
+**Leavers.** A leaver could stay until its groups have resolved it. But a real leave takes hours, and the group compares within 2 s, so the case needs every comparison to fail for that long.
+
+**Empty disks after two evictions, and five replaced members.** The 2 survivors, or the 2 successors, send what 2 liars do. Only signatures of the lost members would differ, at about 2,200 calls per eviction.
+
+**Full members.** A full member that knew the keys of the records that it lacks could complete a cell. It would need that set on disk and in its summaries, and a rule for dropping the keys of refused uploads and of accepted losses. That was not built.

@@ -12,7 +12,9 @@
 **After an outage.** Two more testers found at 0b208eb that a short restart of the members, or a failed link, let such newcomers become active with a fifth of their shares (8 of 8 runs).
 A blocked newcomer measures again once per lease, and an unanswered measurement counted as zero. Now only a measurement with an answer for every piece ends the alarm: `TestUnansweredMeasurementAdmitsNoSmallNewcomer`, and a mutation.
 
-**Open.** Neither of these had an attempt, because each fix would affect the joins of nodes that fit.
+**Sparse archives and unanswered first measurements.** The share was limited to the median piece times the number of pieces, so that one member's false sizes kept nobody out. That median is zero with under one record per piece. An unanswered piece also counted as zero.
 
-- The first measurement after a start still counts unanswered pieces as zero: `TestKnownBugUnansweredFirstMeasurementAdmitsASmallNewcomer`. Repeating it would make every join wait for any silent group.
-- With under about one record per piece, the median that limits false sizes is zero (2 of 2 runs of a tester): `TestKnownBugEmptyMedianPieceAdmitsASmallNewcomer`. Without that limit, one member could keep newcomers out.
+Now each piece has the median size of 3 members, and the share is their sum. A measurement ends with 2 answers within a factor of 2, and waits at most 0.5 s after the first. Unanswered pieces count as average ones, and if they are the majority the node measures again.
+That also replaces the rule of the previous paragraph. The tests are `TestUnansweredFirstMeasurementAdmitsNoSmallNewcomer` and `TestFewLargeRecordsAdmitNoSmallNewcomer`.
+
+The first version measured for ever after all members had begun to leave and canceled, because the groups were empty. One of 300 seeds found that. A group of under 3 now counts as answered: `TestMembersJoinAgainAfterAllHaveBegunToLeave`.

@@ -1,0 +1,70 @@
+# Clean stops
+
+## Problem
+
+Every restart counted as a possible restore of a snapshot. So 4 restarts beside one missing member left `possible_loss` until a revocation. After SIGTERM to 20 processes and a start of 19, 40% of missing keys got 503 (K99).
+A founder's first start was suspect too, so a founder that never started had the same effect, and every cell of a new network asked all 14 nearby members.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A local "clean" flag | Wrong: a backup is usually taken while the node is stopped, and has the flag. |
+| A counter of starts on the panel | Wrong: two starts from one backup have the same count, and their leases can have disjoint grantors. |
+| Each grantor saves the nonce that followed a seal, before it grants | Not built. It needs an fsync on 16 nodes per start, and misses a process in between that ran on an empty disk and so named no seal. |
+| **Each grantor remembers the last processes that it has heard, in memory and in its own seal** | Chosen. A grantor that has crashed may have been restored, and so cannot confirm whatever it has saved. |
+
+A stop rewrites the table, as before, and adds one small file, which the next start removes. Heartbeats grow by at most 10 bytes.
+The seal has a digest of the keys and not the store's generation, so it does not rely on the store's own detection of losses. A stop in the middle of a deletion is therefore not clean.
+
+## The model
+
+`TestEveryHistory` in `rules/cleanstop` runs the real trackers of a subject and its panel of 3, through every sequence of 6 actions from 2 initial states, for 4 kinds of fault. Quorums of 2 share one member, which has the faults.
+It was written with the rules, and before any of their callers. `test/mutation` removes each guard:
+
+| Guard removed | Shortest counterexample, after a clean stop with a backup |
+| --- | --- |
+| The store has the sealed keys | Only the store is restored. |
+| 2/3 confirm, each once | The subject votes with 1 and 2, is restored, and hears only 3. |
+| No process came in between | It votes with 1 and 2, is restored, and hears 1 and 2. |
+| A witness has heard the predecessor | The predecessor reached nobody. |
+| A witness has heard its own panel | 1 is restored too, and testifies before its own refutation arrives. |
+| A refuted witness forgets what it has inherited | The same, after that refutation. |
+| A seal has no unconfirmed knowledge | The restored 1 stops cleanly at once, and its next start is confirmed. |
+| A witness forgets a subject whose panel it leaves | 4 displaces 1, grants with 2, and leaves. |
+| It forgets all if panels grow | 3 newcomers grant with 2. |
+| A witness has a lease | 1 is evicted and does not know it, and 4 grants. |
+| It has the incarnation of the sealed panel | The same, and 1 returns. |
+
+`TestConfirmedRestartReportsWhatALapseDoes` checks the other half: a sealed ledger gives the report of a node whose lease has lapsed. That needed the entrants and the former holders of keys outside the range, which a suspect node could forget.
+
+The model assumes what evictions assume: a lease rests on the member's present panel. It also assumes that the panel of a restored witness exposes it.
+
+## What gets weaker
+
+If all running members are restored from backups of one clean stop, every disk and message is as after a clean restart. A record whose last copy is on a stopped member then gets 404, where it got 503.
+No rule can answer 404 in one case and 503 in the other. `TestKnownBugBackupsOfOneCleanStopHideAStoppedHolder` shows it. It takes the record's other 4 holders, and 2/3 of their panels.
+Any other member of those panels that has run or stopped cleanly since refutes the claim, which is why one refutation outweighs a quorum. A liar gains nothing by that: it makes a member suspect once, as a crash does.
+
+## Results
+
+| | Before | After |
+| --- | --- | --- |
+| 20 processes, SIGTERM to all, 19 start (one run) | 503 for 40% of missing keys, and an alarm | No 503 in 200 reads, no alarm, 0.16 cores while idle against 0.24 before the stop |
+
+Summary requests until 100 simulated members on 32 rings have converged, with 5 to 10 ms per hop (one seed):
+
+| | At one instant | Spread over 3 s |
+| --- | --- | --- |
+| First start, suspect | 52,187 | 109,789 |
+| First start with a seal, and comparisons that wait for up to 5 rounds of heartbeats | 21,722 | 24,264 |
+| Clean restart, without that wait | 28,939 | 34,369 |
+| Clean restart, with it | 24,839 | 22,262 |
+
+Heartbeats rose from 2,977 to 4,535 and from 7,467 to 9,142 for the first start.
+
+## Not solved
+
+- **SIGKILL and power losses** stay suspect: see [K74](../bugs/k74-undecided-cells.md#after-clean-stops).
+- **A stop that outlasts the departure timeout** ends in an eviction, and a returner is suspect for another reason, which is in that entry too.
+- After a clean restart of a full group, 1 or 2 of its 6 full members still fetched a refused upload (3 seeds). They compared before the others were confirmed.
