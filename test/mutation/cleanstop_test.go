@@ -36,5 +36,11 @@ func init() {
 		{"the seal omits incomplete exits", byLedger, []edit{{"rules/voting/seal.go", "l.incompleteExits = sealed.IncompleteExits", ""}}},
 		{"a confirmation undoes an expiry", byLedger, []edit{{"rules/voting/seal.go", "l.sealed != nil && len(keys) > 0", "false"}}},
 		{"a confirmation undoes a later loss", byLedger, []edit{{"rules/voting/ledger.go", "\tl.sealed = nil\n", ""}}},
+		{"an earlier process does not refute a first start", detectByTest("rules/cleanstop", "TestAnyEarlierProcessRefutesAFirstStart"), []edit{
+			{"rules/cleanstop/witness.go", "len(subject.ProcessIDs) > 1", "false"},
+		}},
+		{"a founder has no first seal", detectByTest("testing/sim", "TestFounderThatNeverStartsRaisesNoAlarm"), []edit{
+			{"protocol/membership/cleanstop.go", "state.Authority == nil && ", "false && "},
+		}},
 	})
 }
