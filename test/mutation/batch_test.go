@@ -5,7 +5,7 @@ func init() {
 	registerMutations("batch", []mutation{
 		{"4 receipts save a batch", detectByTest("testing/sim", "TestBatchNeedsWriteQuorum/4 receipts"), []edit{
 			{writes, "len(w.replicas) >= w.requiredCount", "len(w.replicas) >= w.requiredCount-1"},
-			{writes, "len(w.group)-w.refusalCount >= w.requiredCount", "true"},
+			{writes, "len(w.replicas)+w.pendingCount+len(w.unasked) >= w.requiredCount", "true"},
 		}},
 		{"no standing check in a batch", detectByTest("testing/sim", "TestVotePreconditions/lease"), []edit{
 			{writes, "statuses[index] = s.decideReceipt(entry.Key, header.Groups[index])", "_ = entry"},

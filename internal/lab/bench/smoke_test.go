@@ -65,6 +65,8 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"prune", Prune{NodeCount: 7, NewcomerCount: 1, RecordCount: 500, RecordSize: 4 << 10, IsCacheCold: true}, []string{"deletions_per_second"}},
 		{"upload", Upload{throughput, 50}, []string{"upload_4kib_client_per_second", "upload_4kib_cli_per_second", "kill_upload_per_second"}},
 		{"read", Read{throughput, wave.Rates}, []string{"read_4kib_cli_per_second", "pause_read_per_second", "hot_read_per_second", "large_read_per_second"}},
+		{"deposit", Deposit{NodeCount: 8, FileCount: 300, FilesPerDirectory: 100, FileSize: 1000, LargeFileSize: 1 << 20, ChangedFraction: 0.01, Steps: DepositSteps},
+			[]string{"import_seconds", "export_seconds", "restore_seconds", "check_seconds", "parent_import_ratio", "rerun_import_ratio"}},
 		{"deep", Deep{RecordCount: 1000, SurplusCount: 200, RecordSize: 1 << 10, ScaleFactor: 2}, []string{"deletion_count", "peak_resident_mib_growth"}},
 		{"members", Members{MemberCount: 500, DepartureCount: 500, ChurnFraction: 20, Duration: time.Second}, []string{"first_table_seconds", "start_seconds", "download_mb"}},
 		{"events", Events{NodeCount: 8, RecordCount: 100, RoundCount: 1, Hour: 12 * time.Second, IdleDuration: 200 * time.Millisecond},

@@ -23,8 +23,8 @@ const (
 	// batchAdmissionTimeout and batchTimeout fit into the 30 s of an api.Node beside requestTimeout.
 	batchAdmissionTimeout = time.Second
 	batchTimeout          = 3500 * time.Millisecond
-	// A member reads its copies for a confirmation until confirmationReadTimeout.
-	confirmationReadTimeout = 10 * time.Second
+	// A member reads its copies for a confirmation until confirmationReadTimeout. A confirmation has up to two rounds.
+	confirmationReadTimeout = 7 * time.Second
 	confirmationTimeout     = 2 * confirmationReadTimeout
 )
 
@@ -35,12 +35,16 @@ type batchedWrite struct {
 	// requiredCount is zero for a record that takes no part in the attempt.
 	requiredCount int
 	replicas      []placement.Position
-	refusalCount  int
+	// unasked are the members of group that have had no request, and pendingCount is the number of those in the round that have not replied.
+	unasked      []placement.Position
+	pendingCount int
 }
 
-func (w *batchedWrite) isUndecided() bool {
-	return !w.isSaved() && len(w.group)-w.refusalCount >= w.requiredCount
+func (w *batchedWrite) canBeSaved() bool {
+	return !w.isSaved() && len(w.replicas)+w.pendingCount+len(w.unasked) >= w.requiredCount
 }
+
+func (w *batchedWrite) isUndecided() bool { return w.pendingCount > 0 && w.canBeSaved() }
 
 func (w *batchedWrite) isSaved() bool {
 	return w.requiredCount > 0 && len(w.replicas) >= w.requiredCount
@@ -114,7 +118,10 @@ func (s *Service) ConfirmRecords(keys []record.Key) []bool {
 		items[index].Key = key
 	}
 	writes := newBatchedWrites(items)
-	s.collectBatchReceipts(s.Membership.GetStanding().View, writes, true, confirmationTimeout)
+	view := s.Membership.GetStanding().View
+	for range 2 {
+		s.collectBatchReceipts(view, writes, true, confirmationTimeout)
+	}
 	isSaved := make([]bool, len(keys))
 	for index, key := range keys {
 		isSaved[index] = writes[writes.findIndex(key)].isSaved()
@@ -126,12 +133,7 @@ func (s *Service) ConfirmRecords(keys []record.Key) []bool {
 func (s *Service) collectBatchReceipts(view *membership.View, writes batchedWrites, isConfirmation bool, timeout time.Duration) bool {
 	writesByMember := map[placement.Position]batchedWrites{}
 	for _, write := range writes {
-		write.group, write.requiredCount = view.Ring.FindGroup(write.Key), view.Revocations.FindHolders(write.Key).GetWriteQuorum()
-		receivers := []placement.Position(write.group)
-		if !isConfirmation {
-			receivers = append(listJoiners(view, write.group, write.Key), receivers...)
-		}
-		for _, position := range receivers {
+		for _, position := range s.chooseBatchReceivers(view, write, isConfirmation) {
 			writesByMember[position] = append(writesByMember[position], write)
 		}
 	}
@@ -152,16 +154,38 @@ func (s *Service) collectBatchReceipts(view *membership.View, writes batchedWrit
 		position := reply.Peer.Position()
 		requested := writesByMember[position]
 		for index, status := range wire.DecodeStatuses(reply.GetStatus(), reply.Body, len(requested)) {
-			switch write := requested[index]; {
-			case !write.group.Contains(position):
-			case status == wire.StatusOK:
-				write.replicas = append(write.replicas, position)
-			default:
-				write.refusalCount++
+			if write := requested[index]; write.group.Contains(position) {
+				if write.pendingCount--; status == wire.StatusOK {
+					write.replicas = append(write.replicas, position)
+				}
 			}
 		}
 	}
 	return true
+}
+
+// chooseBatchReceivers returns the members that a round asks for write, none of which it has asked before.
+// A confirmation costs each a seek, so its first round asks only a quorum.
+func (s *Service) chooseBatchReceivers(view *membership.View, write *batchedWrite, isConfirmation bool) (receivers []placement.Position) {
+	askedCount := quorum.GroupSize
+	if write.pendingCount = 0; write.group == nil {
+		write.group, write.requiredCount = view.Ring.FindGroup(write.Key), view.Revocations.FindHolders(write.Key).GetWriteQuorum()
+		if write.unasked = write.group; isConfirmation {
+			ranked, _ := s.rankMembers(view.GetMembers(write.group))
+			write.unasked, askedCount = nil, write.requiredCount
+			for _, member := range ranked {
+				write.unasked = append(write.unasked, member.Position())
+			}
+		}
+	} else if !write.canBeSaved() {
+		return nil
+	}
+	write.pendingCount = min(askedCount, len(write.unasked))
+	receivers, write.unasked = write.unasked[:write.pendingCount], write.unasked[write.pendingCount:]
+	if !isConfirmation {
+		return append(listJoiners(view, write.group, write.Key), receivers...)
+	}
+	return receivers
 }
 
 // listKeys returns the keys of the writes whose group has the member at position.

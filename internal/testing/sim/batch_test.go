@@ -68,7 +68,7 @@ func TestBatchSendsOneRequestToEachMember(t *testing.T) {
 			f.readBatch(entry, batch)
 		})
 		f.require(f.counts["successful reads"] >= len(batch), "%d reads succeeded, expected %d", f.counts["successful reads"], len(batch))
-		f.require(requestCounts[wire.MethodWrite] == 0 && requestCounts[wire.MethodWriteBatch] <= 3*guardMemberCount &&
+		f.require(requestCounts[wire.MethodWrite] == 0 && requestCounts[wire.MethodWriteBatch] <= 4*guardMemberCount &&
 			requestCounts[wire.MethodRead]+requestCounts[wire.MethodReadBatch] <= guardMemberCount, "requests are %v", requestCounts)
 	})
 }
