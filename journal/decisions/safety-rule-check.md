@@ -16,7 +16,7 @@ Each came from reading where two features meet, and was shown on 8 to 27 process
 | A plain revocation of 5 members that had left | `possible_loss`, and 503 for 21 of 32 unwritten keys | The first fix caused the next row. |
 | The same for one that has rejoined, through a cut-off gateway | Its loss was accepted without a message | Refused, and names `--accept-loss` |
 
-**Not explained.** After a recovery of 7 of 9 members on 32 rings with `hour` = 10m, all voted only 19 s after the command had returned. In similar runs a third to half of the uploads got 503 meanwhile. One node's stacks at 4 s showed no running comparison.
+**[Explained later](../bugs/uploads-fail-after-a-recovery.md).** After a recovery of 7 of 9 members on 32 rings with `hour` = 10m, all voted only 19 s after the command had returned. In similar runs a third to half of the uploads got 503 meanwhile. One node's stacks at 4 s showed no running comparison.
 
 ## Without a find
 

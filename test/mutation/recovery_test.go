@@ -42,6 +42,12 @@ func init() {
 		{"a history outlasts its generation", inMembership("TestSnapshotEndsTheLeaseAndTheHistoryAtOnce"), []edit{
 			{"protocol/membership/generation.go", "record.RangeSet{record.FullRange}", "record.RangeSet{}"},
 		}},
+		{"incomplete cells delay the catch-up of other rings", detectByTest("testing/sim", "TestRecoveredMembersVoteOnAllRingsBesideSilentOnes"), []edit{
+			{"protocol/replication/repair.go", "waiting.Subtract(incomplete)", "waiting"},
+		}},
+		{"the backoff of heartbeats outlasts its generation", detectByTest("testing/sim", "TestRecoveredMembersVoteOnAllRingsBesideSilentOnes"), []edit{
+			{"protocol/membership/heartbeat.go", "current != generation {", "current < generation {"},
+		}},
 		{"a generation is reused", inMembership("TestOnlyALaterGenerationIsAccepted"), []edit{
 			{"protocol/membership/generation.go", "snapshot.Generation <= current", "snapshot.Generation < current"},
 		}},

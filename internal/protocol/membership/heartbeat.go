@@ -73,9 +73,13 @@ type heartbeater struct {
 
 func (h *heartbeater) run() {
 	s := h.service
-	monitor, backoff := evictionMonitor{service: s}, newRetryBackoff(s.network)
+	monitor, backoff, generation := evictionMonitor{service: s}, newRetryBackoff(s.network), s.getGeneration()
 	// A saved table usually names a live panel, and so does one that has just changed this node's record.
 	for isPanelKnown := s.hasLeaseBasis(); ; {
+		if current := s.getGeneration(); current != generation { // The panel is about to enter it too.
+			generation = current
+			backoff.Reset()
+		}
 		if s.retryReturn(); !s.hasLease() && !isPanelKnown {
 			h.syncWithAnyMember()
 		}

@@ -228,7 +228,10 @@ func (r *repairScheduler) limitRings(standing *membership.Standing, due, waiting
 	if !standing.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
 	} else if !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
-		due = r.window.selectKeys(now, ringCount, due.Subtract(r.running), r.running, waiting)
+		// Incomplete keys vote already, so their retries keep no slot from a ring that does not.
+		catchingUp := due.Subtract(incomplete).Subtract(r.running)
+		selected := r.window.selectKeys(now, ringCount, catchingUp, r.running.Subtract(incomplete), waiting.Subtract(incomplete))
+		due = due.Intersect(incomplete).Add(selected...)
 	}
 	retried := r.incompleteWindow.selectKeys(now, ringCount, due.Intersect(incomplete).Subtract(r.running), r.running.Intersect(incomplete), waiting)
 	return due.Subtract(incomplete).Add(retried...)
