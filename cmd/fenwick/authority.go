@@ -195,7 +195,7 @@ func newRevokeCommand() *cobra.Command {
 	isLost := command.Flags().Bool("accept-loss", false, "declare the members' disks lost: records that only they have become \"not found\"")
 	isStolen := command.Flags().Bool("stolen", false, "declare the keys stolen: no member accepts records from them, and they never count as handed over")
 	admittedBy := addAdmittedByFlags(command)
-	isForced := command.Flags().Bool("force", false, "revoke running members before their replacements are active, revoke those that have left without --accept-loss, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
+	isForced := command.Flags().Bool("force", false, "count members that do not answer, revoke running members before their replacements are active, revoke those that have left without --accept-loss, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
 		if err != nil && (admittedBy.registrar == "" || !errors.Is(err, errNoArgument)) {
@@ -221,6 +221,9 @@ func newRevokeCommand() *cobra.Command {
 		}
 		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
+		issuer.SetProbe(func(positions []placement.Position) ([]api.ProcessReport, error) {
+			return gateway.probeMembers(command.Context(), positions)
+		})
 		statement, admitted, err := admittedBy.planRevocation(issuer)
 		if err != nil {
 			return err
@@ -299,6 +302,15 @@ func (f *gatewayFlags) fetchMembers(ctx context.Context) ([]api.Member, error) {
 	}
 	defer connection.Close()
 	return connection.ListMembers(ctx)
+}
+
+func (f *gatewayFlags) probeMembers(ctx context.Context, positions []placement.Position) ([]api.ProcessReport, error) {
+	connection, err := f.newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return connection.ProbeMembers(ctx, positions)
 }
 
 func (f *gatewayFlags) fetchSurvey(ctx context.Context) (api.NetworkStatus, error) {

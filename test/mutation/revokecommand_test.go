@@ -5,6 +5,15 @@ func init() {
 		{"blocked joiners count", detectByTest("cli/authority", "TestRevokeCountsOnlyJoinersWithoutProblems"), []edit{
 			{"cli/authority/revoke.go", `problem != ""`, "false"},
 		}},
+		{"silent members count", detectByTest("cli/authority", "TestRevokeCountsOnlyMembersThatAnswer"), []edit{
+			{"cli/authority/revoke.go", "if !a.isForced {", "if false {"},
+		}},
+		{"a finished leave gets a pending revocation", detectByTest("cli/authority", "TestRevocationAfterAFinishedLeaveImpliesNoLoss/plain"), []edit{
+			{"cli/authority/revoke.go", ", a.checkFinishedLeaves(revocations)", ""},
+		}},
+		{"an eviction counts as a finished leave", detectByTest("cli/authority", "TestRevocationAfterAFinishedLeaveImpliesNoLoss/evicted"), []edit{
+			{"cli/authority/revoke.go", " && member.EvictedSecondsAgo == nil", ""},
+		}},
 		{"joiners replace working members", detectByTest("cli/authority", "TestJoinersReplaceNoWorkingMember"), []edit{
 			{"cli/authority/revoke.go", "!a.isForced && mayBeWorking(&survey, position)", "false"},
 		}},

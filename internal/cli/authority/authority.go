@@ -47,7 +47,8 @@ type Authority struct {
 	members []api.Member
 	// importedIssuers has the issuers of the arguments of ImportCertificates.
 	importedIssuers []identity.PublicKey
-	// survey is from SetSurvey, or nil.
+	// probe and survey are from SetProbe and SetSurvey, or nil.
+	probe  ProbeFunc
 	survey func() (api.NetworkStatus, error)
 	// isForced is from SetForced.
 	isForced bool

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,6 +18,18 @@ func buildSurvey(position placement.Position, problems ...api.ProblemCode) func(
 	}
 }
 
+// buildProbe returns a probe that all members but silent answer.
+func buildProbe(silent ...placement.Position) ProbeFunc {
+	return func(positions []placement.Position) (reports []api.ProcessReport, _ error) {
+		for _, position := range positions {
+			if !slices.Contains(silent, position) {
+				reports = append(reports, api.ProcessReport{Position: position})
+			}
+		}
+		return reports, nil
+	}
+}
+
 // openWithActiveFounders returns an authority whose imported table has its 8 founders.
 func openWithActiveFounders(t *testing.T) *Authority {
 	directory, network := createNetwork(t)
@@ -25,6 +38,7 @@ func openWithActiveFounders(t *testing.T) *Authority {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { authority.Close() })
+	authority.SetProbe(buildProbe())
 	for _, founder := range network.Founders {
 		authority.members = append(authority.members, api.Member{Position: founder.Position(), Certificate: founder.Certificate, State: identity.StateActive})
 	}

@@ -72,29 +72,27 @@ func (a *Authority) checkRemainingCertificates(isRevoked map[placement.Position]
 }
 
 // checkRemainingMembers returns an error if revocations, with the undelivered ones, take an active or joining member of the imported table off
-// a ring that then has fewer of those than a close group. Joining members count, because after a large loss they become active only once
+// a ring on which fewer of those than a close group answer the gateway. Joining members count, because after a large loss they become active only once
 // the lost ones are revoked. No report shows that a join will finish, so they replace no working member unless SetForced allows it.
 func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
 	isRevoked := a.findRevoked()
 	for index := range revocations {
 		isRevoked[revocations[index].Position()] = true
 	}
-	getSurvey := sync.OnceValues(a.surveyNetwork)
+	getSurvey, counter := sync.OnceValues(a.surveyNetwork), RemainingCounter{Probe: a.probe}
 	for ringIndex := range a.network.GetRingCount() {
-		remainingCount := 0
-		var joiners, targets []placement.Position
-		for _, member := range a.members {
-			switch {
-			case member.State != identity.StateActive && member.State != identity.StateJoining || !member.Certificate.RingPrefixes.HasRing(ringIndex):
-			case isRevoked[member.Position]:
-				targets = append(targets, member.Position)
-			case member.State == identity.StateActive:
-				remainingCount++
-			default:
-				joiners = append(joiners, member.Position)
+		active, joiners, targets := a.listRingMembers(ringIndex, isRevoked)
+		if len(targets) == 0 {
+			continue
+		}
+		remainingCount := len(active)
+		if !a.isForced {
+			var err error
+			if remainingCount, err = counter.CountAnswering(active); err != nil {
+				return fmt.Errorf("probe the members that would remain on ring %d: %w", ringIndex, err)
 			}
 		}
-		if len(targets) == 0 || remainingCount >= quorum.GroupSize {
+		if remainingCount >= quorum.GroupSize {
 			continue
 		}
 		var survey api.NetworkStatus
@@ -106,6 +104,9 @@ func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
 		}
 		activeCount := remainingCount
 		var excluded strings.Builder
+		if silentCount := len(active) - activeCount; silentCount > 0 {
+			fmt.Fprintf(&excluded, "; %d active members do not answer the gateway and may have left, so they count only with --force", silentCount)
+		}
 		for _, position := range joiners {
 			if problem := findJoinProblem(&survey, position); problem != "" {
 				fmt.Fprintf(&excluded, "; the joining member %s does not count (%s)", position, problem)
@@ -120,7 +121,8 @@ func (a *Authority) checkRemainingMembers(revocations []identity.Member) error {
 		for _, position := range targets {
 			if !a.isForced && mayBeWorking(&survey, position) {
 				return fmt.Errorf("revocation would leave %d active members on ring %d, a close group needs %d, and member %s is not known to be lost; "+
-					"wait until the joining members are active, revoke only lost members, or pass --force if its key is stolen", activeCount, ringIndex, quorum.GroupSize, position)
+					"wait until the joining members are active, revoke only lost members, or pass --force if its key is stolen%s",
+					activeCount, ringIndex, quorum.GroupSize, position, excluded.String())
 			}
 		}
 	}
@@ -135,7 +137,7 @@ func mayBeWorking(survey *api.NetworkStatus, position placement.Position) bool {
 }
 
 // SetForced sets whether joining members may replace working ones in Revoke. Stolen keys could otherwise answer the survey, block every join, and never be revoked.
-// It also allows pending revocations of members that have left.
+// It also counts silent members, and allows pending revocations of members that have left.
 func (a *Authority) SetForced(isForced bool) { a.isForced = isForced }
 
 // SetSurvey sets the function with which Revoke gets the health of the members, if its result depends on joining ones.

@@ -59,6 +59,7 @@ func TestUndeliveredRevocationsCount(t *testing.T) {
 	for _, founder := range network.Founders {
 		authority.members = append(authority.members, api.Member{Position: founder.Position(), Certificate: founder.Certificate, State: identity.StateActive})
 	}
+	authority.SetProbe(buildProbe())
 	_, err = authority.Revoke([]string{derivePublicKey(1).String()}, identity.RevocationPlain)
 	requireError(t, err, "would leave 6 active or joining members")
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -108,9 +109,9 @@ func TestLastSurvivorSyncsWithAJoiner(t *testing.T) {
 }
 
 // The two members get the same messages as the survivors of a loss. See journal/bugs/revoke-through-an-outdated-gateway.md.
-func TestKnownBugPartitionedMembersConfirmAnOutdatedTable(t *testing.T) {
+func TestPartitionedMembersCountOnlyEachOther(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "partitioned-members-confirm-an-outdated-table", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		leaver, side := f.nearest[0], f.nearest[1:3]
 		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
 			return slices.Contains(side, sender) != slices.Contains(side, receiver)
@@ -121,11 +122,18 @@ func TestKnownBugPartitionedMembersConfirmAnOutdatedTable(t *testing.T) {
 		err := errors.New("no result")
 		f.callThrough(side[0], func(entry *member, _ *trackedRecord) { err = entry.run.node.SyncMembers() }, nil)
 		f.require(f.getKnownState(side[0], leaver) == identity.StateActive, "%v knows of the leave, expected an outdated table", side[0])
-		if f.removeFilters(); errors.Is(err, api.ErrRefused) {
-			return nil
+		f.require(err == nil, "SyncMembers returned %v, so the survivors of a loss could revoke nobody", err)
+		gateway, count := side[0].run.node, 0
+		counter := authority.RemainingCounter{Probe: func(positions []placement.Position) ([]api.ProcessReport, error) {
+			return gateway.ProbeMembers(positions), nil
+		}}
+		var active []placement.Position
+		for _, m := range f.members {
+			active = append(active, m.certificate.Position)
 		}
-		f.require(err == nil, "SyncMembers returned %v, expected nil or %v", err, api.ErrRefused)
-		return fmt.Errorf("SyncMembers succeeds on %v, which lists the leaver %v as active", side[0], leaver)
+		f.callThrough(side[0], func(*member, *trackedRecord) { count, err = counter.CountAnswering(active) }, nil)
+		f.require(err == nil && count == len(side), "CountAnswering returned %d and %v, expected %d", count, err, len(side))
+		f.removeFilters()
 	})
 }
 
