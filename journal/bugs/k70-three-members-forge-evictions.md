@@ -11,7 +11,7 @@
 - **What remained, and the argument at the time.** Colluders that outnumber the honest members which a node reaches on its panel can deceive it: 9, or 3 if it is cut off from nearly all.
   With 5 or more, no rule avoids that. The others may really have been evicted one by one, until 5 signers were enough, and a node that returns then gets exactly these messages. If it refused, its panel would stay one of departed members, and it would never get a lease.
   Requiring 5 signers would stop 3 or 4 colluders. It was rejected because earlier releases dropped the signers' certificates with their tombstones, so honest old evictions would fail.
-- **Tests.** `TestThreeMembersCannotForgeAnEviction`, `TestSixMembersCannotForgeAnEviction`, `TestReturnersDoNotOutvoteTheirEvictions`, `TestDisputeTally`. `TestKnownBugColludersDeceiveACutOffMember` is expected to fail.
+- **Tests.** `TestThreeMembersCannotForgeAnEviction`, `TestSixMembersCannotForgeAnEviction`, `TestReturnersDoNotOutvoteTheirEvictions`, `TestDisputeTally`.
 - **Cost.** One request to at most 19 members per 64 such evictions. One member can make any other raise its incarnation once per lease; before, only the 16 whose panels it is on. Three on its panel can make it catch up as often. Returners that outnumber the members cannot adopt an eviction whose signers every node forgot before the upgrade.
 
 ## Independent check: refuted
@@ -20,6 +20,20 @@ A model that did not write the argument checked it. The messages are not the sam
 
 - **Fix.** A node that hears from less than half of the members that it asks also needs valid signers that are 2/3 of the other silent ones. Each adoption leaves fewer of those, so a returner adopts a real history in order.
   A node that reaches half of them needs no signers, which keeps most evictions with forgotten signers adoptable.
-- **Gain.** Deceiving a cut-off node takes 6 admitted keys in place of 3: `TestFiveMembersCannotDeceiveACutOffMember`. `TestKnownBugColludersDeceiveACutOffMember` now has 6 colluders.
+- **Gain.** Deceiving a cut-off node takes 6 admitted keys in place of 3.
 - **Cost, by reading.** A node whose panel consists mostly of members that were evicted by forgotten signers, under 42cce5c or earlier, cannot adopt those evictions until the members are revoked.
-- **Open.** Six can still sign 2/3 of the 9 other silent members, 5 outvote 3 where a node reaches just half of its panel, and 9 outvote all of it. Evictions that the authority countersigns would end each, so this is no limit of the fault model.
+- **What remained.** Six could still sign 2/3 of the 9 other silent members, 5 outvote 3 where a node reaches just half of its panel, and 9 outvote all of it. Evictions that the authority countersigns would end each, so this is no limit of the fault model.
+
+## Second check: the signers are on the panel too
+
+A third model read the rule. It required 2/3 of the silent members, but the panel of a real first eviction had those **and its own signers**. Six colluders and 9 silent members are a panel of 15, which needs 10.
+
+- **Fix.** Without a majority of all members that were asked, an eviction needs twice as many signers as there are panel members that have not signed, do not agree, and were active before it. The cap is 11.
+  That replaces the separate cases for a cut-off node and for a large minority. Keys that are revoked as stolen, and void certificates, no longer count as signers: the count took them "in any state".
+- **Which members were active before it.** Those on the panel of the node's last lease, and founders that have never changed state. Counting every silent member was rejected by reading:
+  a newcomer to a small network whose founders were evicted could then adopt neither those evictions nor that of a later member that had just died, because each would count against the other.
+- **Gain.** Against a member that has held a lease, 6 or 8 colluders behind a partition, and 5 beside 3 honest members, now fail: `TestHalfOfAPanelCannotDeceiveACutOffMember`.
+- **Changed test.** `TestReturnersDoNotOutvoteTheirEvictions` gave its evictions 5 to 11 signers that had joined for the purpose, but sized each panel without them, which no network can do. It now has both real histories: 11 such signers, or the fewest founders.
+- **Cost.** An eviction whose signers were forgotten under 42cce5c needs a majority of the members asked, where a majority of half of them sufficed.
+- **Open.** A majority of the panel needs no signers: `TestKnownBugMajorityOfAPanelForgesAnEviction`. For a new node that is a limit, because forgotten signers give the same messages.
+  For a node with a lease it is none, but requiring signers there would leave it for good with a member that the others have evicted. Votes carry no time, so any 11 admitted keys, also of departed members, look like a past panel.

@@ -3,16 +3,22 @@ package mutation
 func init() {
 	registerMutations("eviction", []mutation{
 		{"three reporters outweigh the panel", detectByTest("protocol/membership", "TestThreeMembersCannotForgeAnEviction"), []edit{
-			{"rules/lease/dispute.go", " && t.AgreeingCount > t.ObjectingCount", ""},
+			{"rules/lease/dispute.go", " && t.AgreeingCount > t.ObjectingCount+t.SilentCount", ""},
 		}},
 		{"returners outvote their evictions", detectByTest("protocol/membership", "TestReturnersDoNotOutvoteTheirEvictions"), []edit{
-			{"rules/lease/dispute.go", "t.isLargeMinority() && isOutsigned", "false && isOutsigned"},
+			{"rules/lease/dispute.go", " || t.AgreeingCount >= quorum.OverOneThird(quorum.PanelSize)", ""},
 		}},
-		{"cut-off member counts no signers", detectByTest("protocol/membership", "TestFiveMembersCannotDeceiveACutOffMember"), []edit{
-			{"rules/lease/dispute.go", " && (!t.isCutOff() || t.explainsSilence())", ""},
+		{"cut-off member counts no signers", detectByTest("protocol/membership", "TestHalfOfAPanelCannotDeceiveACutOffMember"), []edit{
+			{"rules/lease/dispute.go", "t.ObjectingCount+t.SilentCount", "t.ObjectingCount"},
+		}},
+		{"signers are not on the panel that they sign for", detectByTest("protocol/membership", "TestHalfOfAPanelCannotDeceiveACutOffMember"), []edit{
+			{"rules/lease/dispute.go", "2*t.NonSignerCount, ", ""},
+		}},
+		{"stolen key signs a disputed eviction", detectByTest("protocol/membership", "TestStolenKeySignsNoDisputedEviction"), []edit{
+			{"protocol/membership/signers.go", " && !s.IsKeyStolen(key)", ""},
 		}},
 		{"six members outweigh the panel without signatures", detectByTest("protocol/membership", "TestSixMembersCannotForgeAnEviction"), []edit{
-			{"rules/lease/dispute.go", "t.SignerCount >= min(", "quorum.PanelSize >= min("},
+			{"rules/lease/dispute.go", "t.SignerCount >= t.countRequiredSigners()", "true"},
 		}},
 		{"one signer counts twice", detectByTest("protocol/membership", "TestSixMembersCannotForgeAnEviction"), []edit{
 			{"protocol/membership/signers.go", " && !isCounted[key]", ""},

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,22 +53,39 @@ func TestSixMembersCannotForgeAnEviction(t *testing.T) {
 	}
 }
 
-// deceiveCutOffMember is reportForgedEviction for a victim that reaches only the colluders.
-func deceiveCutOffMember(t *testing.T, colluderCount int) error {
+// deceiveCutOffMember is reportForgedEviction for a victim that reaches only the colluders and honestCount others.
+func deceiveCutOffMember(t *testing.T, colluderCount, honestCount int) error {
 	n := startTestNetwork(t, collusionMemberCount)
-	n.links.Partition(n.keys[collusionVictim:], n.keys[colluderCount:collusionVictim])
+	n.links.Partition(n.keys[collusionVictim:], n.keys[colluderCount+honestCount:collusionVictim])
 	return n.reportForgedEviction(colluderCount)
 }
 
-func TestFiveMembersCannotDeceiveACutOffMember(t *testing.T) {
-	for _, colluderCount := range []int{3, 5} {
-		if err := deceiveCutOffMember(t, colluderCount); err != nil {
-			t.Error(err)
+func TestHalfOfAPanelCannotDeceiveACutOffMember(t *testing.T) {
+	for _, counts := range [][2]int{{3, 0}, {5, 0}, {6, 0}, {8, 0}, {5, 3}, {8, 7}} {
+		if err := deceiveCutOffMember(t, counts[0], counts[1]); err != nil {
+			t.Errorf("beside %d honest members: %v", counts[1], err)
 		}
 	}
 }
 
+func TestStolenKeySignsNoDisputedEviction(t *testing.T) {
+	n := startTestNetwork(t, collusionMemberCount)
+	evicted, service := n.file.Founders[collusionSubject], n.services[collusionVictim]
+	var revocations []identity.Member
+	for index, kind := range []identity.RevocationKind{identity.RevocationLost, identity.RevocationStolen} {
+		evicted = n.addVote(evicted, index, n.certificates[index].Position)
+		revocations = append(revocations, identity.NewRevocation(n.authority, n.certificates[index], kind))
+	}
+	if err := service.ApplyRevocations(revocations); err != nil {
+		t.Fatal(err)
+	}
+	expected := []placement.Position{n.certificates[0].Position}
+	if actual := service.listSigners(&evicted, signerKeys{}, nil); !slices.Equal(actual, expected) {
+		t.Errorf("listSigners returned %v, expected %v", actual, expected)
+	}
+}
+
 // See journal/bugs/k70-three-members-forge-evictions.md.
-func TestKnownBugColludersDeceiveACutOffMember(t *testing.T) {
-	knownbug.Expect(t, "K70", deceiveCutOffMember(t, 6))
+func TestKnownBugMajorityOfAPanelForgesAnEviction(t *testing.T) {
+	knownbug.Expect(t, "K70", startTestNetwork(t, collusionMemberCount).reportForgedEviction(9))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -60,12 +61,13 @@ func (s *Service) takeDisputes() (evicted, reporters, peers []*identity.Member) 
 func (s *Service) pollDisputes() {
 	for evicted, reporters, peers := s.takeDisputes(); len(evicted) > 0; evicted, reporters, peers = s.takeDisputes() {
 		var confirmed []*identity.Member
-		tallies, replyCount := s.pollEvictions(peers, evicted)
+		tallies, agreeing := s.pollAgreement(peers, evicted)
 		keys := signerKeys{}
 		for index, member := range evicted {
-			tallies[index].SilentCount = len(peers) - replyCount
 			if tallies[index].NeedsSigners() {
-				tallies[index].SignerCount = s.countSigners(member, keys, reporters)
+				signers := s.listSigners(member, keys, reporters)
+				tallies[index].SignerCount = len(signers)
+				tallies[index].NonSignerCount = s.countNonSigners(evicted, slices.Concat(signers, agreeing[index], []placement.Position{member.Position()}))
 			}
 			if member.Position() == s.position && tallies[index].AgreeingCount > 0 && !tallies[index].IsConfirmed() {
 				s.noteUndecidedDispute(member.Incarnation)
@@ -112,27 +114,37 @@ func (s *Service) supersedeEviction(incarnation uint64) {
 	s.raiseIncarnation()
 }
 
-// pollEvictions asks peers for their records of the subjects of evicted, and returns a tally for each.
+// pollEvictions returns the tallies of pollAgreement for evicted, which is not empty, and the number of replies.
 func (s *Service) pollEvictions(peers, evicted []*identity.Member) (tallies []lease.DisputeTally, replyCount int) {
+	tallies, _ = s.pollAgreement(peers, evicted)
+	return tallies, len(peers) - tallies[0].SilentCount
+}
+
+// pollAgreement asks peers for their records of the subjects of evicted, and returns for each a tally and the peers that agree.
+func (s *Service) pollAgreement(peers, evicted []*identity.Member) (tallies []lease.DisputeTally, agreeing [][]placement.Position) {
 	var request wire.CompareTombstones
 	for _, member := range evicted {
 		request.Positions = append(request.Positions, member.Position())
 	}
 	tallies, fanout := make([]lease.DisputeTally, len(evicted)), s.client.NewFanout(transport.ClassControl, controlTimeout)
+	agreeing, silentCount := make([][]placement.Position, len(evicted)), len(peers)
 	s.sendToAll(fanout, peers, wire.Encode(wire.MethodCompareTombstones, &request))
 	for message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		reply, _ := rpc.Decode[wire.CompareTombstonesReply](message)
 		if reply == nil || len(reply.Versions) != len(evicted) {
 			continue
 		}
-		replyCount++
+		silentCount--
 		for index, version := range reply.Versions {
 			if version == computeTombstoneVersion(evicted[index]) {
-				tallies[index].AgreeingCount++
+				agreeing[index] = append(agreeing[index], message.Peer.Position())
 			} else if version != 0 {
 				tallies[index].ObjectingCount++
 			}
 		}
 	}
-	return tallies, replyCount
+	for index := range tallies {
+		tallies[index].AgreeingCount, tallies[index].SilentCount = len(agreeing[index]), silentCount
+	}
+	return tallies, agreeing
 }

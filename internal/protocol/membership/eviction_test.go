@@ -112,33 +112,44 @@ func (n *testNetwork) evictFirstMembers(count int) {
 	}
 }
 
+// Each eviction has the fewest votes that its panel allowed.
 func TestReturnersDoNotOutvoteTheirEvictions(t *testing.T) {
 	const memberCount, returnerCount = 17, 10
-	n := startTestNetwork(t, memberCount)
-	n.scheduler.RunFor(10 * time.Second)
-	// Each eviction has the fewest votes that the shrinking network allowed. The signers have joined and left without the returners' knowledge.
-	var records []*identity.Member
-	for index := range quorum.TwoThirds(quorum.PanelSize) {
-		certificate := identity.IssueCertificate(n.authority, deriveTestKey(100+index).Public(), placement.Position{1, byte(index)})
-		records = append(records, new(identity.Member{Certificate: certificate, Incarnation: 1, State: identity.StateDeparted}.Sign(n.file.Authority, deriveTestKey(100+index))))
-	}
-	for index, evicted := range n.file.Founders[:returnerCount] {
-		for signerIndex := range quorum.TwoThirds(memberCount - 1 - index) {
-			evicted = n.addVote(evicted, 100+signerIndex, records[signerIndex].Position())
-		}
-		records = append(records, &evicted)
-	}
-	for _, service := range n.services[returnerCount:] {
-		service.storeMembers(records, originHistory)
-	}
-	for index := range returnerCount {
-		n.restartAfterPowerLoss(index)
-	}
-	n.scheduler.RunFor(20 * time.Second)
-	for index := range returnerCount {
-		if actual := n.getState(memberCount-1, index); actual != identity.StateJoining {
-			t.Errorf("member %d is %s, expected joining", index, actual)
-		}
+	for name, areSignersUnknown := range map[string]bool{"founders sign": false, "the signers have joined and left": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, memberCount)
+			n.scheduler.RunFor(10 * time.Second)
+			var records []*identity.Member
+			for index := 0; areSignersUnknown && index < quorum.TwoThirds(quorum.PanelSize); index++ {
+				key := deriveTestKey(100 + index)
+				certificate := identity.IssueCertificate(n.authority, key.Public(), placement.Position{1, byte(index)})
+				signer := identity.Member{Certificate: certificate, Incarnation: 1, State: identity.StateDeparted}
+				records = append(records, new(signer.Sign(n.file.Authority, key)))
+			}
+			unknownCount := len(records)
+			for index, evicted := range n.file.Founders[:returnerCount] {
+				for rank := range quorum.TwoThirds(min(unknownCount+memberCount-1-index, quorum.PanelSize)) {
+					if areSignersUnknown {
+						evicted = n.addVote(evicted, 100+rank, records[rank].Position())
+					} else {
+						evicted = n.addVote(evicted, memberCount-1-rank, n.certificates[memberCount-1-rank].Position)
+					}
+				}
+				records = append(records, &evicted)
+			}
+			for _, service := range n.services[returnerCount:] {
+				service.storeMembers(records, originHistory)
+			}
+			for index := range returnerCount {
+				n.restartAfterPowerLoss(index)
+			}
+			n.scheduler.RunFor(20 * time.Second)
+			for index := range returnerCount {
+				if actual := n.getState(memberCount-1, index); actual != identity.StateJoining {
+					t.Errorf("member %d is %s, expected joining", index, actual)
+				}
+			}
+		})
 	}
 }
 

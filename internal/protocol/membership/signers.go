@@ -13,12 +13,12 @@ import (
 // signerKeys has the public keys that the authority has bound to the positions of signers.
 type signerKeys map[placement.Position]identity.PublicKey
 
-// countSigners counts the other admitted members, in any state, that have validly signed evicted. It adds their keys to keys,
+// listSigners returns the other admitted members, in any state but stolen, that have validly signed evicted. It adds their keys to keys,
 // and asks reporters for those that the node lacks, because they may have joined and left during its absence.
-func (s *Service) countSigners(evicted *identity.Member, keys signerKeys, reporters []*identity.Member) (count int) {
+func (s *Service) listSigners(evicted *identity.Member, keys signerKeys, reporters []*identity.Member) (valid []placement.Position) {
 	var signers []placement.Position
 	for _, vote := range evicted.Evictions {
-		if known := s.findRecord(vote.Signer); known != nil {
+		if known := s.findRecord(vote.Signer); known != nil && !s.features.GetSet().IsCertificateVoid(known.Certificate) {
 			keys[vote.Signer] = known.Certificate.PublicKey
 		}
 		signers = append(signers, vote.Signer)
@@ -30,8 +30,26 @@ func (s *Service) countSigners(evicted *identity.Member, keys signerKeys, report
 	}
 	message, isCounted := evicted.BuildEvictionMessage(s.network.Authority), map[identity.PublicKey]bool{evicted.Certificate.PublicKey: true}
 	for _, vote := range evicted.Evictions {
-		if key, found := keys[vote.Signer]; found && !isCounted[key] && key.Verify(message, vote.Signature) {
+		if key, found := keys[vote.Signer]; found && !isCounted[key] && !s.IsKeyStolen(key) && key.Verify(message, vote.Signature) {
 			isCounted[key] = true
+			valid = append(valid, vote.Signer)
+		}
+	}
+	return valid
+}
+
+// countNonSigners returns lease.DisputeTally.NonSignerCount. excluded has the subject, its signers and the members that agree.
+// A member was active at the node's last lease if it was on that panel, and a founder until its first change of state.
+// It may have been out since if disputed, the evictions of this poll, shows a later record of it.
+func (s *Service) countNonSigners(disputed []*identity.Member, excluded []placement.Position) (count int) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, member := range s.GetStanding().findPanel(s.position, 1) {
+		wasActive := slices.Contains(s.leases.holder.Basis.Panel, getMemberID(member)) || member.GetRelativeIncarnation() == 0 && member.GetStateSequence() == 0
+		hasChanged := slices.ContainsFunc(disputed, func(later *identity.Member) bool {
+			return later.Position() == member.Position() && (later.Incarnation != member.Incarnation || later.GetStateSequence() != member.GetStateSequence())
+		})
+		if member.State == identity.StateActive && wasActive && !hasChanged && !slices.Contains(excluded, member.Position()) {
 			count++
 		}
 	}

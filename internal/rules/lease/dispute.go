@@ -9,38 +9,41 @@ type DisputeTally struct {
 	AgreeingCount, ObjectingCount int
 	// SilentCount members were asked and have not answered.
 	SilentCount int
-	// SignerCount admitted members, on any panel and in any state, have validly signed it. It matters only if NeedsSigners.
+
+	// The remaining fields matter only if NeedsSigners.
+
+	// SignerCount admitted members, on any panel and in any state, have validly signed the eviction.
 	SignerCount int
+	// NonSignerCount other members of the panel, apart from the subject, neither agree nor have signed,
+	// and have been active since before any eviction that the asker lacks.
+	NonSignerCount int
 }
 
 // IsCredible reports whether more members have the eviction than may be dishonest in a group.
 func (t DisputeTally) IsCredible() bool { return t.AgreeingCount >= quorum.Intersecting }
 
-// IsConfirmed reports whether the asker adopts the eviction. Silent members do not object, because most members of an old table may be gone.
-// Members that return together may all lack each other's evictions. The first of those has more signers than they are, or 2/3 of a full panel.
+// IsConfirmed reports whether the asker adopts the eviction.
 func (t DisputeTally) IsConfirmed() bool {
-	isOutsigned := t.SignerCount >= min(t.ObjectingCount+1, quorum.TwoThirds(quorum.PanelSize))
-	isAgreed := t.IsCredible() && t.AgreeingCount > t.ObjectingCount || t.isLargeMinority() && isOutsigned
-	return isAgreed && (!t.isCutOff() || t.explainsSilence())
+	return t.hasMajority() || t.NeedsSigners() && t.SignerCount >= t.countRequiredSigners()
 }
 
-// NeedsSigners reports whether IsConfirmed can depend on SignerCount.
+func (t DisputeTally) hasMajority() bool {
+	return t.IsCredible() && t.AgreeingCount > t.ObjectingCount+t.SilentCount
+}
+
+// NeedsSigners reports whether IsConfirmed depends on the signers. Most members of an old table may be gone,
+// and members that return together may all lack each other's evictions.
 func (t DisputeTally) NeedsSigners() bool {
-	return t.isLargeMinority() || t.IsCredible() && t.isCutOff()
+	isSupported := t.AgreeingCount > t.ObjectingCount || t.AgreeingCount >= quorum.OverOneThird(quorum.PanelSize)
+	return t.IsCredible() && isSupported && !t.hasMajority()
 }
 
-// isLargeMinority reports whether more than a third of a full panel have the eviction, but no majority.
-func (t DisputeTally) isLargeMinority() bool {
-	return quorum.OverOneThird(quorum.PanelSize) <= t.AgreeingCount && t.AgreeingCount <= t.ObjectingCount
-}
-
-// isCutOff reports whether most members were silent, so that a few colluders can be a majority of the others.
-func (t DisputeTally) isCutOff() bool { return t.SilentCount > t.AgreeingCount+t.ObjectingCount }
-
-// explainsSilence reports whether the eviction can be the first of those of the silent members. The rest of them were then active,
-// so its panel was at least as large. Its adoption leaves fewer silent members, and the next one follows.
-func (t DisputeTally) explainsSilence() bool {
-	return t.SignerCount >= quorum.TwoThirds(min(t.SilentCount-1, quorum.PanelSize))
+// countRequiredSigners returns the fewest signers that the first of the evictions which the asker lacks can have.
+// Its panel had its own signers and those that were evicted later, and 2/3 of it have signed. Its adoption leaves fewer of the latter,
+// and the next one follows. Objecting and silent members may instead have joined since, so they weigh less than NonSignerCount.
+func (t DisputeTally) countRequiredSigners() int {
+	required := max(2*t.NonSignerCount, t.ObjectingCount+1, quorum.TwoThirds(t.SilentCount-1))
+	return min(required, quorum.TwoThirds(quorum.PanelSize))
 }
 
 // IsContested reports whether some tables keep the eviction although the others do not adopt it. Only a later incarnation supersedes it there.
