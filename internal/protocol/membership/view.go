@@ -18,7 +18,7 @@ const (
 	panelSlack = 3
 	// nearbyActiveCount is the number of active members around a key that may hold copies of it.
 	nearbyActiveCount = 2 * quorum.GroupSize
-	// distantActiveCount bounds the active members that a group without a history asks for surplus.
+	// distantActiveCount bounds the active members that a group of suspect members asks for surplus.
 	distantActiveCount = 64
 )
 

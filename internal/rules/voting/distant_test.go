@@ -8,7 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-func TestGroupWithoutHistoryNeedsDistantSources(t *testing.T) {
+func TestSuspectGroupNeedsDistantSources(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		// report is that of the first reportCount members. The others have emptied disks.
 		report            Report
@@ -19,7 +19,7 @@ func TestGroupWithoutHistoryNeedsDistantSources(t *testing.T) {
 		"emptied disks":          {Report{}, 0, true, OutcomeIncomplete},
 		"no distant member":      {Report{}, 0, false, OutcomeComplete},
 		"2 members that may lie": {Report{HasHistory: true}, 2, true, OutcomeIncomplete},
-		"3 restarted members":    {Report{HasHistory: true}, 3, true, OutcomeComplete},
+		"3 restored members":     {Report{HasHistory: true}, 3, true, OutcomeIncomplete},
 		"3 intact disks":         {Report{Disk: DiskIntact}, 3, true, OutcomeComplete},
 	} {
 		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, HasUnaskedDistant: testCase.hasUnaskedDistant}

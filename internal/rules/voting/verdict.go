@@ -150,7 +150,8 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		verdict.Unreadable = s.listUnreadableSources()
 		counts.isEveryDiskListed = !s.hasOmittedEvictions() && len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0
 		// A displaced member keeps its surplus while the group is full, however far from the cell further joins put it.
-		if counts.isEveryDiskListed && s.HasUnaskedDistant && !s.hasCredibleHistory() {
+		// No history rules that out, because it may be from a snapshot that was taken before that member joined.
+		if counts.isEveryDiskListed && s.HasUnaskedDistant {
 			counts.isEveryDiskListed, verdict.NeedsDistantSources = false, true
 		}
 	}

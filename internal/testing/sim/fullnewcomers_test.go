@@ -25,14 +25,19 @@ const (
 // joinAtOffsets returns count active newcomers. They are firstOffset and more 1/1024 of the ring above the keys with denseKeyPrefix.
 func (f *guardFixture) joinAtOffsets(firstOffset, count int, capacityBytes int64) (newcomers []*member) {
 	for offset := firstOffset; offset < firstOffset+count; offset++ {
-		m := f.impair(f.admitMember(placement.Position{denseKeyPrefix + 1 + byte(offset/4), byte(offset % 4 << 6)}))[0]
-		m.capacityBytes, m.disk.syncLatency = capacityBytes, time.Millisecond
-		f.startNode(m)
-		f.require(f.waitUntil(time.Minute, 10*time.Millisecond, m.isVoting), "newcomer %v does not vote after a minute", m)
-		newcomers = append(newcomers, m)
+		newcomers = append(newcomers, f.joinAtOffset(offset, capacityBytes))
 	}
 	f.sleep(settleDuration)
 	return newcomers
+}
+
+// joinAtOffset starts one newcomer of joinAtOffsets, and returns it once it votes.
+func (f *guardFixture) joinAtOffset(offset int, capacityBytes int64) *member {
+	m := f.impair(f.admitMember(placement.Position{denseKeyPrefix + 1 + byte(offset/4), byte(offset % 4 << 6)}))[0]
+	m.capacityBytes, m.disk.syncLatency = capacityBytes, time.Millisecond
+	f.startNode(m)
+	f.require(f.waitUntil(time.Minute, 10*time.Millisecond, m.isVoting), "newcomer %v does not vote after a minute", m)
+	return m
 }
 
 func (f *guardFixture) saveDenseRecords() (records []*trackedRecord) {

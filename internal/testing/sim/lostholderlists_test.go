@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
@@ -67,7 +68,8 @@ func TestEmptiedGroupFindsDistantHolders(t *testing.T) {
 }
 
 // restoreGroupWithoutHolders restores 3 of a group from old snapshots and empties the others, while the distant holders of lacking are isolated.
-func (f *guardFixture) restoreGroupWithoutHolders() (holders []*member, lacking *trackedRecord) {
+// extraCount further members are between the group and those holders.
+func (f *guardFixture) restoreGroupWithoutHolders(extraCount int) (holders []*member, lacking *trackedRecord) {
 	restored := slices.Concat(f.joinAtOffsets(-4, 1, defaultCapacityBytes), f.joinAtOffsets(0, 2, defaultCapacityBytes))
 	var snapshots []*memfs.FS
 	f.sleep(f.networkFile.DepartureTimeout())
@@ -75,13 +77,21 @@ func (f *guardFixture) restoreGroupWithoutHolders() (holders []*member, lacking 
 		snapshots = append(snapshots, m.disk.fs.CloneDurable())
 	}
 	holders = f.joinAtOffsets(24, 4, defaultCapacityBytes)
-	wiped, lacking := f.wipeFullNewcomers(holders, 4)
+	newcomers, lacking := f.joinFullWaves(f.saveDenseRecords(), 4, len(holders))
+	displaced, wiped := newcomers[:len(newcomers)-len(holders)], newcomers[len(newcomers)-len(holders):]
+	for range extraCount {
+		f.joinAtOffset(20, defaultCapacityBytes)
+	}
+	f.require(f.readThrough(f.members[0], lacking.Key) == nil, "%.8s is unreadable before the loss of the disks", lacking.Key)
+	for _, m := range wiped {
+		f.wipeDisk(m)
+	}
 	for index, m := range restored {
 		f.restoreSnapshot(m, snapshots[index])
 	}
 	f.isolateMembers(holders)
-	for _, displaced := range f.members[holders[len(holders)-1].index+1 : wiped[0].index] { // They have listed the holders' keys.
-		f.restartMembers([]*member{displaced})
+	for _, m := range displaced { // They have listed the holders' keys.
+		f.restartMembers([]*member{m})
 	}
 	f.startAndWaitForVotes(slices.Concat(restored, wiped))
 	f.inspectSyncedDisks()
@@ -90,37 +100,44 @@ func (f *guardFixture) restoreGroupWithoutHolders() (holders []*member, lacking 
 	return copies, lacking
 }
 
-// runWithForgottenHolders runs script after restoreGroupWithoutHolders, with the first seed for which the group completes the cell.
-// With the others, the order of gossip shows it the holders' exits.
-func runWithForgottenHolders(t *testing.T, script func(f *guardFixture, holders []*member, lacking *trackedRecord)) {
+// isGroupComplete reports whether every member of the group of key has completed its cell.
+func (f *guardFixture) isGroupComplete(key record.Key) bool {
+	return !slices.ContainsFunc(f.listNearest(key, f.members)[:groupSize], func(m *member) bool {
+		return f.requestSummary(m, key).Report.Disk != voting.DiskComplete
+	})
+}
+
+// runUntilForgotten runs script with one seed after another, until it reports that the group has forgotten its holders.
+// With the other seeds, the order of gossip shows it the holders' exits.
+func runUntilForgotten(t *testing.T, script func(f *guardFixture) (isForgotten bool)) {
 	const seedCount = 16
 	for seed := range uint64(seedCount) {
 		isForgotten := false
-		result := runScript(1+seed, Options{}, func(s *simulation) {
-			f := newGuardFixture(s, groupSize)
-			holders, lacking := f.restoreGroupWithoutHolders()
-			isForgotten = !slices.ContainsFunc(f.listNearest(lacking.Key, f.members)[:groupSize], func(m *member) bool {
-				return f.requestSummary(m, lacking.Key).Report.Disk != voting.DiskComplete
-			})
-			if isForgotten {
-				script(f, holders, lacking)
-			}
-		})
+		result := runScript(1+seed, Options{}, func(s *simulation) { isForgotten = script(newGuardFixture(s, groupSize)) })
 		if result.Violation != nil {
 			t.Fatal(result.Violation)
 		} else if isForgotten {
+			t.Logf("the group has forgotten its holders with seed %d", 1+seed)
 			return
 		}
 	}
 	t.Fatalf("the group has forgotten its holders with none of %d seeds", seedCount)
 }
 
+// The group waits for the holders while they are members. Their disks stop counting with their evictions, and count again at their return.
 func TestRestoredGroupLearnsOfDistantHolders(t *testing.T) {
 	t.Parallel()
-	runWithForgottenHolders(t, func(f *guardFixture, holders []*member, lacking *trackedRecord) {
+	runUntilForgotten(t, func(f *guardFixture) bool {
+		holders, lacking := f.restoreGroupWithoutHolders(0)
+		f.requireRead("with isolated holders", f.members[1], lacking.Key, api.ErrUnavailable)
+		delete(f.recordsByKey, lacking.Key) // checkAbsentVote counts evicted holders at any distance.
+		f.waitForEvictions(f.members[1], holders)
+		if !f.waitUntil(f.networkFile.DepartureTimeout(), time.Second, func() bool { return f.isGroupComplete(lacking.Key) }) {
+			return false
+		}
 		f.removeFilters()
 		f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
-		f.sleep(settleDuration)
+		f.startAndWaitForVotes(holders)
 		unwritten := lacking.Key
 		unwritten[len(unwritten)-1]++
 		f.requireRead("with running holders", f.members[1], lacking.Key, nil)
@@ -129,20 +146,26 @@ func TestRestoredGroupLearnsOfDistantHolders(t *testing.T) {
 			f.stopNode(m, false)
 		}
 		f.requireRead("with stopped holders", f.members[0], lacking.Key, api.ErrUnavailable)
+		return true
 	})
 }
 
 // See journal/bugs/emptied-group-forgets-distant-holders.md.
-func TestKnownBugRestoredGroupForgetsUnreachableHolders(t *testing.T) {
+func TestKnownBugRestoredGroupForgetsHoldersBehindTheDistantMembers(t *testing.T) {
 	t.Parallel()
 	var symptom error
-	runWithForgottenHolders(t, func(f *guardFixture, holders []*member, lacking *trackedRecord) {
+	runUntilForgotten(t, func(f *guardFixture) bool {
+		holders, lacking := f.restoreGroupWithoutHolders(46)
+		if !f.isGroupComplete(lacking.Key) {
+			return false
+		}
 		delete(f.recordsByKey, lacking.Key) // checkAbsentVote would end the run before the read returns.
 		err := f.readThrough(f.members[1], lacking.Key)
 		if errors.Is(err, api.ErrNotFound) {
 			symptom = fmt.Errorf("a saved record is on %v, and its read returned: %w", holders, err)
 		}
 		f.require(symptom != nil || errors.Is(err, api.ErrUnavailable), "the read returned %v", err)
+		return true
 	})
 	knownbug.Expect(t, "emptied-group-forgets-distant-holders", symptom)
 }
