@@ -35,8 +35,7 @@ Each row is one mutation, which its test detects.
 ## Costs and limits
 
 - Outside the founders, the table cannot show who was in a group at the time of a partition. So 3 pending revocations nearer than the 14th active member count, even if they never shared a group.
-- A revoked disk stops counting once 14 active members are nearer, as P3 says of an evicted one. That takes at least 8 joins nearer to the key, all while the alarm is raised. `TestKnownBugGrowthOutlastsPendingRevocations` has that case.
-  An admission time in each certificate and revocation would let the rule skip later members.
+- A revoked disk stops counting once 14 active members are nearer, as P3 says of an evicted one. [Newcomers beside a revoked quorum](../bugs/growth-outlasts-pending-revocations.md) are not among those.
 - `--accept-loss` for members that are only cut off brings the old behaviour back, by the authority's decision. They still hand over after the heal.
 - A node looks the holders up only for a miss or a write, and only if the table has a pending revocation: 19 µs with 1,000 of them among 40,000 members (`BenchmarkFindHolders`).
 

@@ -21,6 +21,18 @@ func init() {
 		{"newcomers bound the revoked holders", detectByTest("rules/revocation", "TestHoldersIncludeTheRevokedMembersOfTheOldGroup"), []edit{
 			{rules, " && isPermanentFounder(nearby[nearerCount])", ""},
 		}},
+		{"hidden newcomers displace revoked holders", detectByTest("testing/sim", "TestGrowthDoesNotOutlastPendingRevocations/5 revoked"), []edit{
+			{rules, " && !member.IsHiddenFromRevoked()", ""},
+		}},
+		{"silent members are no part of an unaware quorum", detectByTest("testing/sim", "TestGrowthDoesNotOutlastPendingRevocations/2 revoked and 3 silent"), []edit{
+			{"rules/revocation/oldgroup.go", "len(g.Holders)+silentCount", "len(g.Holders)"},
+		}},
+		{"any revocation hides a newcomer", detectByTest("testing/sim", "TestGrowthOutlastsFourPendingRevocations"), []edit{
+			{"rules/revocation/oldgroup.go", ">= min(quorum.Write, quorum.Absent)", "> 0"},
+		}},
+		{"an evicted minority bounds the revoked holders", detectByTest("rules/revocation", "TestRevokedMajorityHoldsEveryKey"), []edit{
+			{rules, "x.hasActiveMajority && ", ""},
+		}},
 		{"comparison disregards a revoked disk", detectByTest("testing/sim", "TestOneRevokedMemberWithTheLastCopyKeepsItUnavailable"), []edit{
 			{"protocol/membership/ledger.go", " && !known.member.IsPendingRevocation()", ""},
 		}},

@@ -60,7 +60,7 @@ type Member struct {
 	Signature Signature       `json:"signature"`
 	// Evictions, which Signature does not cover, mark this incarnation as departed.
 	Evictions []EvictionVote `json:"evictions,omitempty"`
-	// Extension has the signed fields that later releases add. This build verifies, saves and relays it unread.
+	// Extension is signed, saved and relayed verbatim. Its first byte has flags, and the rest is for the fields that later releases add.
 	Extension []byte `json:"extension,omitempty"`
 	// Acknowledgement, which Signature does not cover, is nil unless the member has acknowledged its revocation.
 	Acknowledgement *Acknowledgement `json:"acknowledgement,omitempty"`

@@ -28,20 +28,20 @@ var ErrStaleEvent = errors.New("the event does not apply to the node's record")
 
 // ApplyEvent publishes the node's record after event, if that record is still expected and allows event.
 func (s *Service) ApplyEvent(expected *identity.Member, event lifecycle.Event) error {
-	return s.changeSelf(expected, event, nil, nil)
+	return s.changeSelf(expected, event, nil, func(*identity.Member) {})
 }
 
 // TakeOver reports whether it has applied lifecycle.EventTakeOver. The node has not copied the keys in stale, and votes there only after a comparison.
 func (s *Service) TakeOver(expected *identity.Member, reach, stale record.RangeSet) bool {
-	return s.changeSelf(expected, lifecycle.EventTakeOver, reach, stale) == nil
+	return s.changeSelf(expected, lifecycle.EventTakeOver, stale, func(next *identity.Member) { next.Reach = reach }) == nil
 }
 
-func (s *Service) changeSelf(expected *identity.Member, event lifecycle.Event, reach, stale record.RangeSet) error {
+func (s *Service) changeSelf(expected *identity.Member, event lifecycle.Event, stale record.RangeSet, complete func(next *identity.Member)) error {
 	next, isAllowed := lifecycle.ApplyEvent(*expected, event)
 	if !isAllowed || s.FindMember(s.position) != expected {
 		return ErrStaleEvent
 	}
-	next.Reach = reach
+	complete(&next)
 	signed := s.signSuccessor(next)
 	publish := func() error {
 		s.mutex.Lock()

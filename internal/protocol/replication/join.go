@@ -11,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
-	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -132,7 +131,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	}
 	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(standing.Ledger.ListKeys(voting.StateCatchingUp)))
 	if j.copied = j.copied.Add(self.Reach.Subtract(j.stale)...); len(view.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
-		_ = s.Membership.ApplyEvent(self, lifecycle.EventActivate) // If the record has changed, the join is planned again.
+		_ = s.Membership.Activate(self) // If the record has changed, the join is planned again.
 		return
 	}
 	missing := j.listMissingKeys(view, now).Subtract(j.stale)

@@ -7,6 +7,7 @@
 //   - Nobody votes the key absent while quorum.Intersecting of them have not handed over. They may have saved its record.
 //   - A write leaves fewer than quorum.Absent members without the record, counting those that may be unaware of their revocations.
 //     They would answer "not found".
+//   - Both hold however many newcomers join, for as long as they and the members that the newcomers cannot reach are a quorum.
 package revocation
 
 import (
@@ -46,9 +47,14 @@ func (h Holders) GetWriteQuorum() int { return quorum.GroupSize - h.getMaxMissin
 type Index struct {
 	pending, present         []*identity.Member // ascending by position
 	pendingRing, presentRing *placement.Ring
-	// hasFounderMajority reports that the permanent founders outnumber the pending revocations. Otherwise the revoked members may have evicted
-	// them: that takes 2/3 of a panel, and the evicted ones regain their leases only once half of the network is revoked.
-	hasFounderMajority bool
+	// These report that the displacing members, and the permanent founders, outnumber the pending revocations. Otherwise the revoked members
+	// may have evicted them: that takes 2/3 of a panel, and the evicted ones regain their leases only once half of the network is revoked.
+	hasActiveMajority, hasFounderMajority bool
+}
+
+// isDisplacing reports whether member, which is present, counts towards nearbyActiveCount.
+func isDisplacing(member *identity.Member) bool {
+	return member.State == identity.StateActive && !member.IsHiddenFromRevoked()
 }
 
 // isPermanentFounder reports whether member, which is present, is a founder that has always been active.
@@ -62,8 +68,11 @@ func (x Index) Derive(pending, present []*identity.Member, presentRing *placemen
 	if len(pending) == 0 {
 		return Index{}
 	}
-	founderCount := 0
+	activeCount, founderCount := 0, 0
 	for _, member := range present {
+		if isDisplacing(member) {
+			activeCount++
+		}
 		if isPermanentFounder(member) {
 			founderCount++
 		}
@@ -78,12 +87,12 @@ func (x Index) Derive(pending, present []*identity.Member, presentRing *placemen
 	}
 	return Index{
 		pending: pending, present: present, pendingRing: base.Derive(holders), presentRing: presentRing,
-		hasFounderMajority: founderCount > len(pending),
+		hasActiveMajority: activeCount > len(pending), hasFounderMajority: founderCount > len(pending),
 	}
 }
 
 // FindHolders returns the holders of key, nearest first. Its cost is logarithmic in the size of the table.
-// The revoked members may be unaware of any newcomer, so only permanent founders displace one. So do nearer unaware holders,
+// The revoked members may be unaware of any newcomer, so only permanent founders displace one from its group. So do nearer unaware holders,
 // which count in every rule in its place.
 func (x Index) FindHolders(key record.Key) (holders Holders) {
 	if len(x.pending) == 0 {
@@ -99,7 +108,7 @@ func (x Index) FindHolders(key record.Key) (holders Holders) {
 			}
 			nearerCount++
 		}
-		if nearerCount == nearbyActiveCount || founderCount+unawareCount >= quorum.GroupSize {
+		if x.hasActiveMajority && nearerCount == nearbyActiveCount || founderCount+unawareCount >= quorum.GroupSize {
 			break
 		}
 		holders = append(holders, member)
@@ -118,10 +127,10 @@ func getMember(members []*identity.Member, position placement.Position) *identit
 	return members[index]
 }
 
-// appendNearbyActive appends up to nearbyActiveCount active members to the empty nearby, nearest to key first.
+// appendNearbyActive appends up to nearbyActiveCount displacing members to the empty nearby, nearest to key first.
 func (x Index) appendNearbyActive(nearby []*identity.Member, key record.Key) []*identity.Member {
 	for position := range x.presentRing.WalkNearest(key) {
-		if member := getMember(x.present, position); member.State == identity.StateActive {
+		if member := getMember(x.present, position); isDisplacing(member) {
 			nearby = append(nearby, member)
 		}
 		if len(nearby) == nearbyActiveCount {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
@@ -100,5 +101,56 @@ func BenchmarkFindHolders(b *testing.B) {
 	index := buildIndex(32, drawMembers(random, 32, 1000, pendingTemplate), drawMembers(random, 32, 40_000, newcomerTemplate))
 	for b.Loop() {
 		index.FindHolders(drawKey(random))
+	}
+}
+
+// The revoked members may have evicted all others, and so be the group of any key.
+func TestRevokedMajorityHoldsEveryKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	active := drawMembers(random, 1, 2*nearbyActiveCount, newcomerTemplate)
+	for _, member := range active {
+		member.Certificate.Position[0], member.Certificate.Position[1] = 0x80, 0
+	}
+	key := record.Key{0x80, 0, 0x80}
+	for pendingCount, expected := range map[int]bool{len(active) - 1: true, len(active): false} {
+		index := buildIndex(1, drawMembers(random, 1, pendingCount, pendingTemplate), active)
+		if actual := index.FindHolders(key).AllowsAbsentVote(); actual != expected {
+			t.Errorf("with %d pending revocations, AllowsAbsentVote() = %v, expected %v", pendingCount, actual, expected)
+		}
+	}
+}
+
+// A quorum of an old group is revoked or silent. Every newcomer that would displace one of its members must find that.
+func TestNewcomerInAnOldGroupFindsItsQuorum(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for iteration := range 200 {
+		ringCount, template := 1<<(2*random.IntN(2)), []identity.Member{founderTemplate, newcomerTemplate}[random.IntN(2)]
+		members, key := drawMembers(random, ringCount, 12+random.IntN(30), template), drawKey(random)
+		side := buildRing(ringCount, members).FindGroup(key)
+		random.Shuffle(len(side), func(a, b int) { side[a], side[b] = side[b], side[a] })
+		side = side[:quorum.Write]
+		revoked := side[:1+random.IntN(len(side))]
+		var pending, present []*identity.Member
+		for _, member := range members {
+			if !revoked.Contains(member.Position()) {
+				present = append(present, member)
+				continue
+			}
+			revocation := pendingTemplate
+			revocation.Certificate = member.Certificate
+			pending = append(pending, &revocation)
+		}
+		for _, newcomer := range drawMembers(random, ringCount, 20, newcomerTemplate) {
+			keys := buildRing(ringCount, append(slices.Clone(present), newcomer)).FindResponsibility(newcomer.Position())
+			newcomer.State = identity.StateJoining
+			index := buildIndex(ringCount, pending, append(slices.Clone(present), newcomer))
+			isHidden := slices.ContainsFunc(index.ListOldGroups(newcomer), func(group OldGroup) bool {
+				silent := slices.DeleteFunc(slices.Clone(group.Active), func(member *identity.Member) bool { return !side.Contains(member.Position()) })
+				return group.HasUnawareQuorum(len(silent))
+			})
+			if keys.Contains(key) && !isHidden {
+				t.Fatalf("iteration %d: %s finds no unaware quorum at %s, beside %d revoked members", iteration, newcomer.Position(), key, len(revoked))
+			}
+		}
 	}
 }

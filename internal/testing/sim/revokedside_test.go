@@ -2,7 +2,7 @@ package sim
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // See journal/decisions/pending-revocations.md.
@@ -182,24 +181,56 @@ func TestOneRevokedMemberWithTheLastCopyKeepsItUnavailable(t *testing.T) {
 	})
 }
 
-func TestKnownBugGrowthOutlastsPendingRevocations(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	result := runScript(1, Options{}, func(s *simulation) {
-		f, side, others := s.revokeSide(12, writeQuorum, writeQuorum)
-		tracked := s.createRecordWith(side)
-		for range 2 * groupSize {
-			s.startNode(s.impair(s.admitMember(placement.Position(tracked.Key)))[0])
-		}
-		s.sleep(3 * s.networkFile.DepartureTimeout())
-		s.callThrough(others[0], s.writeRecord, tracked)
-		delete(s.recordsByKey, tracked.Key) // checkAbsentVote would end the run before the read returns.
-		if err := f.readThrough(side[0], tracked.Key); tracked.savedAt != 0 && errors.Is(err, api.ErrNotFound) {
-			symptom = fmt.Errorf("the unaware side has denied a saved record: %w", err)
-		}
-	})
-	if result.Violation != nil {
-		t.Fatal(result.Violation)
+// startNewcomersAt starts enough newcomers at key to put any other member behind the 14 nearest, and gives them the time to join.
+func (s *simulation) startNewcomersAt(key record.Key) (newcomers []*member) {
+	for range 2 * groupSize {
+		newcomer := s.impair(s.admitMember(placement.Position(key)))[0]
+		s.startNode(newcomer)
+		newcomers = append(newcomers, newcomer)
 	}
-	knownbug.Expect(t, "pending-revocations", symptom)
+	s.sleep(3 * s.networkFile.DepartureTimeout())
+	return newcomers
+}
+
+// The authority revokes earlyCount of the 5 members that are cut off before the joins, and the others after them.
+func TestGrowthDoesNotOutlastPendingRevocations(t *testing.T) {
+	t.Parallel()
+	script := func(s *simulation, earlyCount int) {
+		f, side, others := s.revokeSide(12, writeQuorum, earlyCount)
+		saved := s.saveRecordOn(side)
+		newcomers := s.startNewcomersAt(saved.Key)
+		s.revokeThrough(others[0], side)
+		s.sleep(s.networkFile.DepartureTimeout())
+		f.requireRead("before the heal", others[0], saved.Key, api.ErrUnavailable)
+		tracked := s.createRecordWith(side)
+		for !slices.Contains(newcomers, s.listNearest(tracked.Key, s.members)[2*groupSize-1]) {
+			tracked = s.createRecordWith(side)
+		}
+		s.callThrough(others[0], s.writeRecord, tracked)
+		f.require(tracked.savedAt == 0, "%v has acknowledged a write that the unaware side denies", others[0])
+		state := f.getKnownState(others[0], newcomers[len(newcomers)-1])
+		f.require(state == identity.StateActive, "the last newcomer is %s, expected active", state)
+
+		f.removeFilters()
+		f.requireReads(others[0], saved.Key, s.networkFile.LeaseDuration(), nil, api.ErrUnavailable)
+		s.destroyAfterHandOver(side)
+		s.checkConvergence()
+		f.requireRead("after the hand-over", others[0], saved.Key, nil)
+	}
+	runPlan(t, "5 revoked", 1, script, writeQuorum)
+	runPlan(t, "2 revoked and 3 silent", 1, script, 2)
+}
+
+// The revoked members are no quorum, so 14 newcomers end their effect.
+func TestGrowthOutlastsFourPendingRevocations(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		entry, unwritten := f.getFarthest(), f.saved.Key
+		unwritten[len(unwritten)-1]++
+		f.revokeWithKind(entry, f.nearest[:writeQuorum-1], identity.RevocationStolen)
+		f.sleep(settleDuration)
+		f.requireRead("before the joins", entry, unwritten, api.ErrUnavailable)
+		f.startNewcomersAt(unwritten)
+		f.requireRead("after the joins", entry, unwritten, api.ErrNotFound)
+	})
 }
