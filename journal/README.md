@@ -310,6 +310,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Full newcomers forgot the holders that they had displaced](bugs/full-newcomers-forget-holders.md)
 - [A gateway waited for its own hung disk](bugs/gateway-with-hung-disk.md)
 - [A backup from before a rollback passed the generation check](bugs/generation-reused-after-a-rollback.md)
+- [Newcomers ended the effect of pending revocations](bugs/growth-outlasts-pending-revocations.md)
 - [A revoked node cleared its alarm beside a lost or restored store file](bugs/hand-over-ignores-lost-and-restored-files.md)
 - [A revoked node's alarm cleared while it had unreadable data](bugs/hand-over-with-unreadable-data.md)
 - [A hole punch at a forwarded port blocked all direct dials to that member](bugs/hole-punch-at-a-forwarded-port.md)
@@ -449,5 +450,6 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The upgrade on a full btrfs never started](bugs/upgrade-on-full-btrfs.md)
 - [An upgrade from the first release raises an alarm for a recent, repaired eviction](bugs/upgrade-soon-after-an-eviction.md)
 - [An upgrade raises an alarm for an eviction from before the newcomers' joins](bugs/upgraded-newcomers-lack-a-tombstone.md)
+- [Uploads failed for 19 s after `network recover`](bugs/uploads-fail-after-a-recovery.md)
 - [`voting` was true on a node that gave no absent vote](bugs/voting-without-support.md)
 - [A large write was not retried after a member had needed the whole record](bugs/whole-copy-prevented-a-retry.md)

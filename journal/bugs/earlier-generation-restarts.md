@@ -7,3 +7,16 @@
 - **Why no rule ends it.** Until a message arrives, those members see an ordinary start of the whole network. The new generation could only wait for them, which is what it does without `--assume-stopped`.
 - **Workaround.** They delete `membership/` before they start, and so take no lease by themselves.
 - **Tests.** `TestRecoveryReachesMembersThatStartWithOldTables`. `TestKnownBugEarlierGenerationRestarts` is expected to fail.
+
+## Independent check: a limit only behind a partition
+
+A model that did not write the argument checked it. Take 8 old members, 7 that have left, and an authority that is offline.
+
+| Side | Run in which it must go on | Run with the same messages |
+| --- | --- | --- |
+| The 8 | The 7 are gone for good, and the whole network restarts. | The 7 are a new generation behind a partition. |
+| The 7 | The 8 are destroyed, as the authority has declared. | The 8 start later behind that partition. |
+
+The last column is one run, so no rule avoids the 404 there without making every start of a whole network need the authority.
+But the row also covers sides that could connect and have not tried. The old side first dials evicted members and bootstrap peers after a lease duration, and never those that have left.
+Dialing them all before its first absent vote would narrow that, at up to 8,191 dials for each such start. So the row stays an open bug.

@@ -31,3 +31,10 @@ A model that did not write the argument checked it. The two histories are indist
 
 The second passed the 8 short seeds. In a partial run of the scripts it failed 5 that require an answer without an operator, among them `TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts` and `TestCatchUpNeedsThreeCompleteSources`.
 One destroyed member beside 3 restarts would need the authority, and a returner with 3 sources would give no receipts. It was not adopted, and the row stays an open bug.
+
+### Second check: still no limit
+
+A third model repeated the argument. A rule that answers 404 with *u* members of a group lost, and no authority, is deceived by 5 - *u* liars. Today *u* is 4, so with these writes the choice is between one liar and healing 4 losses.
+
+But the two histories are the same only because a write tells nobody else. Suppose that an acknowledgement also needed a sixth member, in the group or just behind it, to save the **key**, and that a comparison with 4 faulty holders asked those members.
+One honest member would then know the key in the second history, and none in the first. Every upload would wait for its sixth reply, and a store would need keys without bytes. That was not built, and the row stays an open bug.

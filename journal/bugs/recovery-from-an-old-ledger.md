@@ -5,3 +5,8 @@
 - **Why no rule can tell.** The ledger, the running disks and the messages are those of a network that never admitted those members, where 404 is right.
 - **What narrows it.** `network recover` refuses a ledger that lacks any member of the gateway's table or whose registrars are silent, and a table that survives names the omitted members as former holders.
 - **Test.** `TestKnownBugRecoveryFromAnOldLedgerForgetsHolders` is expected to fail.
+
+## Independent check: a limit only if the disks are lost
+
+A model that did not write the argument checked it. If the running members have empty disks, and the authority's machine is restored whole, every byte and message equals those of a network that never admitted the holders. No rule can tell.
+But the test removes only `membership/`. A notary's network log still names every member, and a prune log names its provers, so a rule that read those would narrow the trigger. It was not built, and the row stays an open bug.
