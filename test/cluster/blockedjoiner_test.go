@@ -68,20 +68,20 @@ func TestRevokeAfterALossCountsRunningJoiners(t *testing.T) {
 	requireNoError(t, cluster.WaitUntilVoting(createContext(t), joiners))
 }
 
-// The joiner reports no problem of its own, and cannot become active, because 3 of 7 members are lost.
+// The joiners report no problem of their own, and cannot become active, because 3 of 7 members are lost.
 func TestRevokeOfAWorkingMemberNeedsActiveReplacements(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, groupSize, "1h")
 	founders := cluster.listNodes()
 	cluster.runDevnet(append([]string{"kill"}, listNames(founders[4:])...)...)
-	cluster.runDevnet("add")
-	arguments := cluster.buildRevokeArguments(founders[0].Gateway, founders[1])
+	cluster.runDevnet("add", "--count", "4")
+	arguments := cluster.buildRevokeArguments(founders[0].Gateway, founders[3:]...)
 	waitUntil(t, func() error {
 		_, stderr, err := executeCommand(t, arguments...)
 		if err == nil {
-			t.Fatalf("revoke of %s succeeded, expected a refusal", founders[1].Name)
+			t.Fatalf("revoke of %s succeeded, expected a refusal", founders[3].Name)
 		}
-		return checkContains(stderr, "is not known to be lost")
+		return checkContains(stderr, founders[3].Position.String()+" is not known to be lost")
 	})
 	waitUntil(t, func() error {
 		_, _, err := executeCommand(t, append(arguments, "--force")...)

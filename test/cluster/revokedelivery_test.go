@@ -48,7 +48,9 @@ func TestRevokedMemberConfirmsNoRevocation(t *testing.T) {
 	runCommand(t, cluster.buildRevokeArguments(others[0].Gateway, isolated...)...)
 	cluster.runDevnet(append([]string{"kill"}, listNames(others)...)...)
 	cluster.runDevnet(append([]string{"restart"}, listNames(isolated)...)...)
-	requireFailure(t, "no other member has confirmed", cluster.buildRevokeArguments(isolated[0].Gateway, others[1])...)
+	arguments := cluster.buildRevokeArguments(isolated[0].Gateway, others[1])
+	requireFailure(t, "7 active members do not answer the gateway", arguments...)
+	requireFailure(t, "no other member has confirmed", append(arguments, "--force")...)
 }
 
 func TestRevokeFailsAfterAFailedImport(t *testing.T) {

@@ -24,7 +24,7 @@ func init() {
 		{"hidden newcomers displace revoked holders", detectByTest("testing/sim", "TestGrowthDoesNotOutlastPendingRevocations/5 revoked"), []edit{
 			{rules, " && !member.IsHiddenFromRevoked()", ""},
 		}},
-		{"silent members are no part of an unaware quorum", detectByTest("testing/sim", "TestGrowthDoesNotOutlastPendingRevocations/2 revoked and 3 silent"), []edit{
+		{"silent members are no part of an unaware quorum", detectByTest("testing/sim", "TestGrowthDoesNotOutlastPendingRevocations/3 revoked and 2 silent"), []edit{
 			{"rules/revocation/oldgroup.go", "len(g.Holders)+silentCount", "len(g.Holders)"},
 		}},
 		{"any revocation hides a newcomer", detectByTest("testing/sim", "TestGrowthOutlastsFourPendingRevocations"), []edit{

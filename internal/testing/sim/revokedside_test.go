@@ -218,7 +218,7 @@ func TestGrowthDoesNotOutlastPendingRevocations(t *testing.T) {
 		f.requireRead("after the hand-over", others[0], saved.Key, nil)
 	}
 	runPlan(t, "5 revoked", 1, script, writeQuorum)
-	runPlan(t, "2 revoked and 3 silent", 1, script, 2)
+	runPlan(t, "3 revoked and 2 silent", 1, script, 3)
 }
 
 // The revoked members are no quorum, so 14 newcomers end their effect.
