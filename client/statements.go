@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
@@ -30,4 +31,12 @@ func (c *Client) PublishStatements(ctx context.Context, statements []Statement) 
 		}
 	}
 	return nil
+}
+
+// SnapshotDraft is an unsigned membership snapshot.
+type SnapshotDraft = api.SnapshotDraft
+
+// PrepareSnapshot has the node plan the next membership snapshot. A large network needs several calls, until IsFinished is set.
+func (c *Client) PrepareSnapshot(ctx context.Context) (SnapshotDraft, error) {
+	return sendForJSON[SnapshotDraft](ctx, c, http.MethodPost, "/v1/snapshots/draft", nil)
 }

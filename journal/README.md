@@ -40,7 +40,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [A log in place of rewrites of the member table](decisions/member-log.md)
 - [Activating beside a silent member](decisions/silent-subjects.md)
 - [The member table of an old network](decisions/old-member-table.md)
-- [Retiring old departures: a design that is not built](decisions/retirement.md)
+- [Retiring old departures](decisions/retirement.md)
 - [Leases while half of a network is unreachable](decisions/lease-quorum.md)
 - [An eviction needs witnesses](decisions/eviction-witnesses.md)
 - [Recovering the authority's ledger](decisions/authority-recovery.md)

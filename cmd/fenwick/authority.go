@@ -117,7 +117,7 @@ func newNetworkCommand() *cobra.Command {
 		return err
 	}
 	group := newGroupCommand("network", "Create or recover a network, or show its health")
-	group.AddCommand(command, newNetworkStatusCommand(), newUpgradeCommand(), newDelegateCommand(), newNetworkRecoverCommand())
+	group.AddCommand(command, newNetworkStatusCommand(), newUpgradeCommand(), newSnapshotCommand(), newAcceptLossCommand(), newDelegateCommand(), newNetworkRecoverCommand())
 	return group
 }
 

@@ -45,3 +45,4 @@ Earlier releases dropped tombstones after 30 days. A table from before then has 
 `TestKnownBugOldTableRevivesAForgottenMember` is expected to fail. Departures after the upgrade are never forgotten.
 
 The authority's signature supplies what the nodes lack: after one [`network recover`](../decisions/network-recovery.md), no older record is accepted (`TestOldTableRevivesNobodyAfterARecovery`).
+Two [membership snapshots](../decisions/retirement.md) do the same while the network runs (`TestOldTableRevivesNobodyAfterTwoSnapshots`).

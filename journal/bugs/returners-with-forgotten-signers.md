@@ -8,3 +8,4 @@
 - **Rejected.** Adopting only the node's own eviction, and only after a lease duration without a lease: the 7 can deny the lease for as long as they like after such a restart.
 - **Tests.** `TestReturnersAssumeEvictionsWithForgottenSigners` checks that the returners get no lease with the evicted incarnation, keep no complete cell or history, and return. `TestKnownBugReturnersWithForgottenSignersSkipTheJoin` has the earlier assertion, and is expected to fail. `TestDisputeTally` has the tally without signers.
 - **Remedy.** After one [`network recover`](../decisions/network-recovery.md), they join: `TestReturnersWithForgottenSignersJoinAfterARecovery`.
+  So they do after two [membership snapshots](../decisions/retirement.md): `TestReturnersWithForgottenSignersJoinAfterTwoSnapshots`.

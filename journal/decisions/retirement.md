@@ -1,34 +1,47 @@
-# Retiring old departures: a design that is not built
+# Retiring old departures
 
 ## Problem
 
-A year's tombstones take 544 MB on each node, and a newcomer downloads 669 MB ([measurements](old-member-table.md)). A tombstone has four jobs:
-it refuses its member's old records, names a possible holder for rule 3, supplies an old signer's key, and tells an audit whose log to expect.
+A year's tombstones took 544 MB on each node, and a newcomer downloaded 669 MB ([measurements](old-member-table.md)). A tombstone has four jobs:
+it refuses its member's old records, names a possible holder for rule 3, tells a returner of its eviction, and corrects an old table. [The manual](../../docs/retirement.md) has the rules that replace it.
 
-## What exists
+## Decisions
 
-The [recovery's](network-recovery.md) snapshot has a signed header with a generation and a sequence, a body that readers extend by key, a paged download and a durable file. Only sequence 0 is in use.
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What does a snapshot cover? | Incarnations below a floor. The floor is the snapshot's number in bits 16 to 31 of the incarnation, as the generation is in the high half, so no record gained a field. | The highest serial of each issuer, which was the starting design. It protects only new certificates, and not a returner or an early certificate that starts late. Version 1 has no serial, and a registrar can repeat one. A returner with an old disk also needs an incarnation above all of its forgotten ones, which a floor gives. |
+| When is a departure retired? | When two consecutive snapshots omit it. Checkpoints cover the first in between. | At the first: each cell would lack evidence until its next checkpoint. |
+| How does rule 3 learn of it? | As one more evicted tenure, the marker. Reports, checkpoints and alarms needed no new field. | A new rule and a report field. |
+| What names the marker? | A digest that each node computes from the previous listing, which the snapshot repeats in one bit per entry. | The number: two signers can use one number for different lists. The signer's claim: a gateway that plans the snapshot could then retire a member that the checkpoints never covered. |
+| Who checks the checkpoints? | The planning node, by unsigned answers, for all cells. Rule 3 does not rely on that check, so it protects only availability. | Signed reports from 3 members per cell. An older marker for each lagging range: safety would then depend on the signer's judgement of which evictions are near it. |
+| What corrects an old table? | A poll. A confirmed retirement is stored as an eviction, so the ledger, the lease and the node's own return need no new case. | The snapshot alone: an empty list would end the network. |
+| How does it spread? | As a statement: 8 bytes per tenure, 0.4 to 0.7 MB for 40,000 members. | The paged download of a recovery's snapshot, with 32 bytes per member. |
+| A revoked registrar's snapshot | Counts until another signer follows. | Void at once: newcomers would lack the marker, although the tombstones are gone. |
 
-## Design
+Other options: retiring only leaves misses most volunteers, who are evicted. Expiry by age ignores that a last copy may return after any time.
+If every member signed its record again in each era, a snapshot would be one number, but a silent member that cannot be evicted would need a list after all.
 
-1. **An ordinary snapshot** has a higher sequence. It ends no lease and replaces no table. Its body has the highest covered serial of each issuer, and the positions of the covered members that are *not* retired: 1.3 MB for 40,000.
-   Certificates without a serial count as serial 0. A registrar can repeat a serial after losing its ledger, so coverage also needs an issue time before the snapshot's.
-2. **Its header travels as a statement**, which a registrar may sign. Each body names the digest of its predecessor, and retires a superset, so two signers' snapshots cannot undo each other.
-3. **A covered member that is not listed is retired.** A node deletes its tombstone, and refuses its records. An omission never removes a member that is present in the node's table.
-4. **A retired member returns** by a `joining` record that names that snapshot or a later one. That needs one signed field, behind a feature level. A present member that finds itself omitted signs the field too, so tables converge.
-5. **A leave is retired** after the retention of its kept log.
-6. **An eviction is retired** once 3 members of the present group of each cell near it report a [checkpoint](range-checkpoints.md) that covers it. The signer collects signed reports, so that one gateway cannot make them up.
-7. **P3 must not get weaker.** Rule 3 no longer names a retired member. So once any eviction is retired, rule 3 needs a checkpoint or a history from after that snapshot. A range with neither answers 503 until the authority accepts its loss.
-8. **Archive files** are rewritten once half of their tombstones are retired. Tombstone digests are compared only between nodes with one sequence.
-9. **A recovery** lists only the members of the last snapshot and later certificates. A later snapshot lists only the members that are still unanswered.
+## The model
 
-The first such snapshot also ends [the revival of forgotten members](../bugs/outdated-view.md) without a recovery.
+`TestEveryRetirementHistory` visits every state of one cell with a holder that enters twice, a late and forgetful creator of checkpoints, and 3 snapshots: 1.2 million states with an honest signer, and 0.8 million with one that may list nobody.
 
-## Options
-
-| Option | Why not |
+| Guard removed | Counterexample |
 | --- | --- |
-| Retire only leaves, which need no checkpoints | It needs all of the above but 6 and 7, and volunteers that go for good are mostly evicted. |
-| List every eviction in the snapshot, as a certificate | Still about 300 MB a year. |
-| Expire by age | A member with a last copy may return after any time. |
-| Keep only 8 bytes of a distant tombstone, and fetch the record from its neighbours on demand | No authority is needed, and by arithmetic a year takes 25 MB. It still grows, and an eviction is forgotten once its neighbours lose their tables. |
+| A comparison after the snapshot | The holder enters and is evicted unseen by the creator, which then covers the marker without its record. |
+| No omitted member in the group or among the former holders | The omitted holder saves another record after the comparison. |
+| Two omissions | The tombstone is dropped, and there is no marker. |
+| The previous listing keeps its members | The checkpoint is from when the holder was present. |
+| A late tombstone is kept | The creator has the snapshot before the group, which confirms the holder after the checkpoint. |
+| No confirmation of an omitted tenure | The holder enters after the checkpoint, and the signer does not know it. |
+
+A wrong guess: the first design had no comparison, because a complete member seemed to know every holder. The model's first run gave the first row, in 8 steps.
+The model assumes that a snapshot reaches the group before the next is planned. A lying signer together with the race of the fifth row is not excluded.
+
+## Costs and limits
+
+- One cell that stays incomplete delays retirement everywhere. It already has a critical alarm, and `--force` passes it.
+- Each snapshot makes every node compare its cells once, and write their checkpoints.
+- A newcomer's first record is refused as retired. It fetches the snapshot, polls its panel and returns at the floor, so it is suspect like any returner.
+- The tombstone archive is gone, so a network whose snapshots are overdue grows by 2 kB of memory per departure, and no longer by 24 bytes.
+- A recovery still lists every certificate. A retired member may have returned since the last snapshot, and only the lost tables knew.
+- [The revival of forgotten members](../bugs/outdated-view.md) and [returners that skip the join](../bugs/returners-with-forgotten-signers.md) end with the second snapshot. Before it, no node has the evidence.

@@ -11,7 +11,7 @@ func init() {
 		{"claims from outside the group count", byModel, []edit{{rules, "!s.Group.Contains(source.Position)", "false"}}},
 		{"two claims suffice", byModel, []edit{{rules, "return keysByCount[quorum.Intersecting]", "return keysByCount[quorum.MaxMissing]"}}},
 		{"it covers a later incarnation", byModel, []edit{{"core/cellreport/coverage.go", " && covered.Incarnation >= tenure.Incarnation", ""}}},
-		{"the incarnation in the table is ignored", byTable, []edit{{rules, "s.Checkpoints.GetIncarnation(evicted.Position)", "0"}}},
+		{"the incarnation in the table is ignored", byTable, []edit{{rules, "evicted = s.Checkpoints.ResolveTenure(evicted)", ""}}},
 		{"a part covers the cell", byTable, []edit{{rules, ".Covers(s.Keys)", ".Overlaps(s.Keys)"}}},
 		{"a node does not check its store", bySim("TestOlderStoreAccountsForNoEviction"), []edit{
 			{"protocol/checkpoint/service.go", "s.listIntactKeys(saved.Coverage.Keys), saved.Keys", "nil, nil"},

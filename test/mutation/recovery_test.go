@@ -10,7 +10,7 @@ func init() {
 			{"rules/voting/unanswered.go", "min(v.Outcome, OutcomeIncomplete)", "v.Outcome"},
 		}},
 		{"a restart forgets the unanswered members", detectByTest("testing/sim", "TestRecoveryWaitsForStoppedHolders"), []edit{
-			{"protocol/membership/persist.go", "s.setSnapshot(snapshot, s.findRecord)", ""},
+			{"protocol/membership/persist.go", "s.setSnapshot(snapshot)", ""},
 		}},
 		{"a generation starts beside a leased side", detectByTest("testing/sim", "TestRecoveryWaitsForALeasedSide"), []edit{
 			{"rules/lease/generation.go", "return s.HasStarted ||", "return true ||"},

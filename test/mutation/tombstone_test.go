@@ -26,12 +26,6 @@ func init() {
 		{"one peer's word is enough for an old eviction", detectByTest("protocol/membership", "TestOldEvictionNeedsThePanel"), []edit{
 			{"protocol/membership/tombstonepull.go", "s.selectConfirmedEvictions(unverified)", "unverified"},
 		}},
-		{"the digest leaves the archive out", detectByTest("protocol/membership", "TestArchivedTombstonesLastAndAreServed"), []edit{
-			{"protocol/membership/persist.go", "s.table.tombstones.setVersion", "new(tombstoneIndex).setVersion"},
-		}},
-		{"a nearby eviction is archived", detectByTest("protocol/membership", "TestNearbyEvictionsAreNotArchived"), []edit{
-			{"protocol/membership/tombstones.go", "return !known.hasLeft &&", "return false &&"},
-		}},
 		{"anyone can push the records of others", detectByTest("protocol/membership", "TestNonMemberAddsOnlyItsOwnRecord"), []edit{
 			{"protocol/membership/merge.go", "\tif !isPresent() {", "if false {"},
 		}},

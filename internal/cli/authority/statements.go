@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -22,14 +23,15 @@ func (a *Authority) GetStatements() *identity.StatementSet {
 	return identity.NewStatementSet(a.network.Statements)
 }
 
-// SaveStatements verifies statements, and adds them to the network file.
+// SaveStatements verifies statements, and adds them to the network file, except membership snapshots, which are large and soon outdated.
 func (a *Authority) SaveStatements(statements ...identity.Statement) error {
 	for index := range statements {
 		if err := statements[index].Verify(a.network.Authority); err != nil {
 			return err
 		}
 	}
-	merged := a.GetStatements().Merge(statements)
+	isSnapshot := func(statement identity.Statement) bool { return statement.Kind == identity.KindSnapshot }
+	merged := a.GetStatements().Merge(slices.DeleteFunc(slices.Clone(statements), isSnapshot))
 	if merged.GetDigest() == a.GetStatements().GetDigest() {
 		return nil
 	}

@@ -22,6 +22,8 @@ type Network interface {
 	ListStatements() []identity.Statement
 	// PublishStatements verifies and spreads statements, and returns nil once this node and another member have saved them.
 	PublishStatements(statements []identity.Statement) error
+	// PrepareSnapshot continues the check for the next membership snapshot, or returns ErrRefused.
+	PrepareSnapshot() (SnapshotDraft, error)
 	// CreateInvitation returns ErrRefused unless the node is a registrar that may admit another node.
 	CreateInvitation(lifetime time.Duration) (Invitation, error)
 	ListPruneLog(address PruneLogAddress) (PruneLogListing, error)

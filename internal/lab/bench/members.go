@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -19,7 +20,6 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/lab/bench/population"
 	"github.com/fenwick-commons/fenwick/internal/lab/emulation"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
@@ -34,7 +34,8 @@ const (
 
 // Members measures what the member table of a large, old network costs one node.
 type Members struct {
-	MemberCount, DepartureCount int
+	// DepartureCount members have departed and are not yet retired. DayCount is the age of the network.
+	MemberCount, DepartureCount, DayCount int
 	// ChurnFraction of the members joins or leaves per hour, during Duration.
 	ChurnFraction float64
 	Duration      time.Duration
@@ -43,14 +44,14 @@ type Members struct {
 // Validate implements Benchmark.
 func (m Members) Validate() error {
 	return errors.Join(checkAtLeast("members", m.MemberCount, 100), checkAtLeast("departures", m.DepartureCount, 0),
-		checkAtLeast("churn", m.ChurnFraction, 0.001), checkAtLeast("duration", m.Duration, time.Millisecond))
+		checkAtLeast("days", m.DayCount, 2), checkAtLeast("churn", m.ChurnFraction, 0.001), checkAtLeast("duration", m.Duration, time.Millisecond))
 }
 
 func (m Members) run(ctx context.Context, s *session) error {
 	s.printProgress("signing the records of %d members and %d departures", m.MemberCount, m.DepartureCount)
 	others, err := population.Start(population.Config{
 		Seed: s.options.Seed, RingCount: cmp.Or(s.options.RingCount, placement.DefaultRingCount),
-		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount,
+		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount, SnapshotCount: m.DayCount,
 	})
 	if err != nil {
 		return err
@@ -62,7 +63,7 @@ func (m Members) run(ctx context.Context, s *session) error {
 	}
 	defer r.gateway.Close()
 	defer r.stopNode(syscall.SIGKILL)
-	for _, measure := range []func(context.Context) error{r.measureFirstStart, r.measureRestart, r.measureChurn} {
+	for _, measure := range []func(context.Context) error{r.measureFirstStart, r.measureRestart, r.measureChurn, r.measureSnapshot} {
 		if err := measure(ctx); err != nil {
 			return err
 		}
@@ -197,12 +198,10 @@ func (r *membersRun) measureRestart(ctx context.Context) error {
 }
 
 // saveProfiles saves a profile of the node's CPU for Duration, and then one of its heap.
-func (r *membersRun) saveProfiles() error {
-	var connections load.ConnectionPool
-	defer connections.CloseIdle()
+func (r *membersRun) saveProfiles(ctx context.Context) error {
 	directory := r.session.options.ProfileDirectory
 	for _, kind := range []string{fmt.Sprintf("profile?seconds=%.0f", max(r.Duration.Seconds(), 1)), "heap"} {
-		profile, err := connections.Send(load.Request{Method: http.MethodGet, BaseURL: "http://" + r.profilerAddress, Path: "/debug/pprof/" + kind}, nil)
+		profile, err := fetchProfile(ctx, "http://"+r.profilerAddress+"/debug/pprof/"+kind)
 		if err != nil {
 			return err
 		}
@@ -214,10 +213,23 @@ func (r *membersRun) saveProfiles() error {
 	return nil
 }
 
+func fetchProfile(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
 func (r *membersRun) measureChurn(ctx context.Context) error {
 	var profiler errgroup.Group
 	if r.profilerAddress != "" {
-		profiler.Go(r.saveProfiles)
+		profiler.Go(func() error { return r.saveProfiles(ctx) })
 	}
 	r.session.printProgress("replacing members for %v", r.Duration)
 	replacementsPerHour := r.ChurnFraction * float64(r.MemberCount) / 2
@@ -237,4 +249,21 @@ func (r *membersRun) measureChurn(ctx context.Context) error {
 	r.session.report.AddHeadline("churn_cpu_percent", 100*(after.CPUSeconds-before.CPUSeconds)/time.Since(startedAt).Seconds())
 	r.session.report.AddHeadline("resident_mib", memory.resident)
 	return r.waitUntil(ctx, "every change", r.others.IsNodeCurrent)
+}
+
+// measureSnapshot retires the departures, and measures what that costs the node and what it leaves on its disk.
+func (r *membersRun) measureSnapshot(ctx context.Context) error {
+	before, _, err := r.readUsage()
+	if err := errors.Join(err, r.others.PublishSnapshot()); err != nil {
+		return err
+	}
+	if err := r.waitUntil(ctx, "the next snapshot", r.others.IsNodeCurrent); err != nil {
+		return err
+	}
+	after, _, err := r.readUsage()
+	r.session.report.Add("snapshot_cpu_seconds", after.CPUSeconds-before.CPUSeconds)
+	r.stopNode(syscall.SIGTERM)
+	diskBytes, diskErr := measureAllocatedBytes(filepath.Join(r.directory, "membership"))
+	r.session.report.Add("disk_after_snapshot_mb", float64(diskBytes)/1e6)
+	return errors.Join(err, diskErr)
 }

@@ -15,26 +15,55 @@ import (
 // coverageMargin is how many active members a checkpoint reaches beyond the nearby ones. Departures bring those evictions nearer.
 const coverageMargin = quorum.GroupSize
 
+// Replicator is the subset of replication.Service that the creation of checkpoints calls.
+type Replicator interface {
+	// HasUnfetchableKey reports whether the node knows of a record in a range that it lacks.
+	HasUnfetchableKey(record.Range) bool
+	CompareCompleteCells(record.RangeSet)
+}
+
 // creator is the task that creates checkpoints.
 type creator struct {
 	*Service
-	hasUnfetchableKey func(record.Range) bool
+	replicator Replicator
 	// verified has the keys whose checkpoints were found valid since distrustEpoch, and stay so until the node loses records.
 	verified      record.RangeSet
 	distrustEpoch voting.Epoch
 }
 
-// Start starts the creation of checkpoints. hasUnfetchableKey reports whether the node knows of a record in a range that it lacks.
-func (s *Service) Start(hasUnfetchableKey func(record.Range) bool) {
-	c := &creator{Service: s, hasUnfetchableKey: hasUnfetchableKey}
+// Start starts the creation of checkpoints.
+func (s *Service) Start(replicator Replicator) {
+	c := &creator{Service: s, replicator: replicator}
 	s.Runtime.Go(func() {
 		// All cells that become due between two passes share one write. The first passes are early, because an upgraded node has no checkpoint.
 		interval := sched.Backoff{First: s.Network.DepartureTimeout() / 8, Max: s.Network.DepartureTimeout()}
-		for {
+		for marker := (voting.Tenure{}); ; {
 			sched.Sleep(s.Runtime, interval.NextDelay())
 			c.runPass()
+			standing := s.Membership.GetStanding()
+			c.requestComparisons(standing)
+			if latest := standing.GetSnapshot().Marker; latest != marker {
+				marker = latest
+				interval.Reset()
+			}
 		}
 	})
+}
+
+// requestComparisons starts the comparisons that a checkpoint of the latest marker needs.
+func (c *creator) requestComparisons(standing *membership.Standing) {
+	if standing.GetSnapshot().Floor == 0 {
+		return
+	}
+	var due record.RangeSet
+	for cell := range standing.Ring.SplitCells(standing.Responsibility) {
+		if standing.NeedsComparison(cell.Range) {
+			due = record.AppendRange(due, cell.Range)
+		}
+	}
+	if len(due) > 0 {
+		c.replicator.CompareCompleteCells(due)
+	}
 }
 
 func (c *creator) runPass() {
@@ -64,12 +93,12 @@ func (c *creator) runPass() {
 func (c *creator) listDueCoverage(standing *membership.Standing) (due cellreport.CoverageList) {
 	for _, keys := range listRingRanges(standing.View) {
 		nearby := standing.ListEvictedTenures(keys, 0)
-		if len(nearby) == 0 {
+		if len(nearby) == 0 && standing.GetSnapshot().Floor == 0 {
 			continue
 		}
 		var evicted []voting.Tenure
 		for cell := range standing.Ring.SplitCells(record.RangeSet{keys}) {
-			if !standing.MayVoteAbsent(c.Runtime.Now(), cell.Range) || c.hasCheckpoint(cell.Range, standing.Ledger.SelectCoverable(cell.Range, nearby)) {
+			if !standing.MayVoteAbsent(c.Runtime.Now(), cell.Range) || c.hasCheckpoint(cell.Range, selectCoverable(standing, cell.Range, nearby)) {
 				continue
 			}
 			if evicted == nil {
@@ -79,6 +108,11 @@ func (c *creator) listDueCoverage(standing *membership.Standing) (due cellreport
 		}
 	}
 	return due
+}
+
+// selectCoverable returns those of evicted, and the markers of the membership snapshot, that a checkpoint of cell may cover.
+func selectCoverable(standing *membership.Standing, cell record.Range, evicted []voting.Tenure) []voting.Tenure {
+	return standing.Ledger.SelectCoverable(cell, slices.Concat(evicted, standing.ListCoverableMarkers(cell)))
 }
 
 // hasCheckpoint reports whether valid checkpoints cover each of evicted in all of cell.
@@ -99,8 +133,8 @@ func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool
 // createCheckpoint lists the keys of candidate, and keeps those of its evictions that the list covers.
 func (c *creator) createCheckpoint(candidate cellreport.Coverage) (created checkpointlog.Checkpoint, isCreated bool) {
 	before, cell := c.Membership.GetStanding(), candidate.Keys
-	candidate.Evicted = before.Ledger.SelectCoverable(cell, candidate.Evicted)
-	if len(candidate.Evicted) == 0 || !before.MayVoteAbsent(c.Runtime.Now(), cell) || c.hasUnfetchableKey(cell) {
+	candidate.Evicted = selectCoverable(before, cell, candidate.Evicted)
+	if len(candidate.Evicted) == 0 || !before.MayVoteAbsent(c.Runtime.Now(), cell) || c.replicator.HasUnfetchableKey(cell) {
 		return created, false
 	}
 	keys, hasDamaged := c.scanKeys(cell)

@@ -1,4 +1,4 @@
-// Package checkpoint keeps a range checkpoint for each complete cell that is near an eviction, and checks checkpoints against the store.
+// Package checkpoint keeps a range checkpoint for each complete cell that is near an eviction or needs a marker, and checks checkpoints against the store.
 // Creating one needs no message. Package voting has the rules, and journal/decisions/range-checkpoints.md the reasons.
 //
 // Invariants:
@@ -100,6 +100,12 @@ func (s *Service) VerifyCoverage(keys record.Range) (verified cellreport.Coverag
 		}
 	}
 	return verified
+}
+
+// ListCoveredKeys returns the keys in which the node has saved a checkpoint of tenure, without checking them against the store.
+func (s *Service) ListCoveredKeys(tenure voting.Tenure) record.RangeSet {
+	defer s.lockLog()()
+	return s.Log.ListCoverage(record.FullRange).ListKeys(tenure)
 }
 
 // listRingRanges divides the node's range at the bounds of the rings.

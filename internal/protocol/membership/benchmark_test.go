@@ -22,8 +22,8 @@ import (
 
 const (
 	benchmarkMemberCount = 40_000
-	// benchmarkTombstoneCount is 4 days of 5% departures per hour, of which half return.
-	benchmarkTombstoneCount = 100_000
+	// benchmarkTombstoneCount is the members that are about to return, and 2 days of those that are not.
+	benchmarkTombstoneCount = 9_000
 	// benchmarkEventInterval is the time between member records at that churn.
 	benchmarkEventInterval = 100 * time.Millisecond
 )

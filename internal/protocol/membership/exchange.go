@@ -154,7 +154,6 @@ func (s *Service) runEvictedProbes() {
 		}
 		s.probeRevoked()
 		s.probeBootstrapPeers()
-		s.scrubArchive()
 	}
 }
 

@@ -48,8 +48,9 @@ func (g featureGate) isOutdated() bool { return !g.allowsBuild(g.maxLevel) }
 // isUnfit reports whether the node cannot vote until it restarts, and so should be replaced in its groups.
 func (s *Service) isUnfit() bool { return s.isDiskFailed() || s.features.isOutdated() }
 
-// ApplyFeatureLevel follows each change of the statements, and ends the lease of a node that is now too old.
-func (s *Service) ApplyFeatureLevel() {
+// ApplyStatements follows each change of the statements. It ends the lease of a node that is now too old, and never blocks.
+func (s *Service) ApplyStatements() {
+	s.retirer.requestPass()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.features.isOutdated() {

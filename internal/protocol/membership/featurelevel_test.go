@@ -19,7 +19,7 @@ func (f fixedStatements) GetSet() *identity.StatementSet { return f.set }
 func (n *testNetwork) setFeatureLevels(index int, maxLevel, level identity.FeatureLevel) {
 	statement := identity.NewRootIssuer(n.authority).SignStatement(identity.KindFeatureLevel, identity.PublicKey{}, uint64(level), nil)
 	n.services[index].features = featureGate{fixedStatements{set: identity.NewStatementSet([]identity.Statement{statement})}, maxLevel}
-	n.services[index].ApplyFeatureLevel()
+	n.services[index].ApplyStatements()
 }
 
 func TestOutdatedNodeGivesUpItsLease(t *testing.T) {

@@ -45,6 +45,16 @@ func TestOldTableRevivesNobodyAfterARecovery(t *testing.T) {
 	}
 }
 
+func TestOldTableRevivesNobodyAfterTwoSnapshots(t *testing.T) {
+	err := returnWithForgottenMember(t, func(n *testNetwork) {
+		n.publishSnapshot(1, n.listAllIndexes()[1:]...)
+		n.publishSnapshot(1, n.listAllIndexes()[1:]...)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 // See journal/bugs/outdated-view.md.
 func TestKnownBugOldTableRevivesAForgottenMember(t *testing.T) {
 	knownbug.Expect(t, "outdated-view", returnWithForgottenMember(t, func(*testNetwork) {}))

@@ -63,6 +63,19 @@ func TestReturnersWithForgottenSignersJoinAfterARecovery(t *testing.T) {
 	}
 }
 
+func TestReturnersWithForgottenSignersJoinAfterTwoSnapshots(t *testing.T) {
+	n := returnWithForgottenSigners(t, func(n *testNetwork) {
+		for _, process := range n.processes[:forgottenReturnerCount] {
+			process.Crash()
+		}
+		n.publishSnapshot(forgottenReturnerCount, n.listAllIndexes()[forgottenReturnerCount:]...)
+		n.publishSnapshot(forgottenReturnerCount, n.listAllIndexes()[forgottenReturnerCount:]...)
+	})
+	for index := range forgottenReturnerCount {
+		n.expectState("after the return", index, identity.StateJoining)
+	}
+}
+
 // The returners get the same messages from 7 colluders. See journal/bugs/returners-with-forgotten-signers.md.
 func TestKnownBugReturnersWithForgottenSignersSkipTheJoin(t *testing.T) {
 	n := returnWithForgottenSigners(t, func(*testNetwork) {})

@@ -44,6 +44,7 @@ func (s *Service) ApplySnapshot(content []byte) error {
 	}
 	s.enterGeneration(snapshot)
 	s.startAnswerPoll()
+	s.retirer.requestPass()
 	return nil
 }
 
@@ -51,9 +52,6 @@ func (s *Service) ApplySnapshot(content []byte) error {
 func (s *Service) enterGeneration(snapshot *identity.Snapshot) {
 	s.replaceTable(snapshot)
 	s.state.requestRewrite()
-	if err := s.archive.removeFiles(); err != nil {
-		s.logger.Warn("cannot remove the tombstones of an earlier generation", "error", err)
-	}
 	s.logger.Info("entered a new generation of the network", "generation", snapshot.Generation)
 }
 
@@ -85,7 +83,7 @@ func (s *Service) replaceTable(snapshot *identity.Snapshot) {
 	for _, member := range previous.members {
 		store(member) // The table accepts only the revocations, which a restored authority may lack.
 	}
-	s.setSnapshot(snapshot, s.table.findMember)
+	s.setSnapshot(snapshot)
 	s.tableState = lifecycle.ClassifySnapshotTable(isNamed)
 	if answer, isNeeded := lifecycle.AnswerSnapshot(snapshot.Generation, *previousSelf, s.getSelf(), s.intent); isNeeded {
 		s.storeSelf(new(answer.WithAddresses(s.selectAddresses(previousSelf)).Sign(s.network.Authority, s.key)))
@@ -103,9 +101,9 @@ func (s *Service) replaceTable(snapshot *identity.Snapshot) {
 }
 
 // setSnapshot derives what the node needs of snapshot, which is that of the table's generation. The caller holds mutex.
-func (s *Service) setSnapshot(snapshot *identity.Snapshot, findRecord func(placement.Position) *identity.Member) {
+func (s *Service) setSnapshot(snapshot *identity.Snapshot) {
 	hasAnswered := func(position placement.Position) bool {
-		return isAnswer(findRecord(position), snapshot.Generation) || isAnswer(s.table.revokedRecords[position], snapshot.Generation)
+		return isAnswer(s.table.findMember(position), snapshot.Generation) || isAnswer(s.table.revokedRecords[position], snapshot.Generation)
 	}
 	s.recovery, s.isFounder = newRecoveryProgress(snapshot, s.runtime.Now(), hasAnswered), map[placement.Position]bool{}
 	for index := range snapshot.Founders {

@@ -156,7 +156,7 @@ func (s *Service) addUnknownSuccessors(ledger *voting.Ledger) {
 func (s *Service) raiseIncarnation() {
 	next := *s.getSelf()
 	next.Incarnation++
-	s.signSelf(next)
+	s.beginTenure(next)
 	s.publishView()
 	s.heartbeats.signal.Notify()
 }

@@ -167,6 +167,8 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	switch known := s.table.entries[tenure.Position]; {
+	case s.table.isLossAccepted(tenure, keys):
+		return voting.PresenceGone
 	case known == nil:
 	case known.member.IsPresent():
 		return voting.PresenceMember
@@ -195,6 +197,7 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.N
 	defer s.comparisonMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.noteComparison(finished)
 	ledger := s.GetStanding().Ledger
 	isChanged := ledger.ApplyComparison(finished)
 	ledger.RestrictCopies(s.GetStanding().Retained)

@@ -34,6 +34,9 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		return true
 	}
 	s.leases.missedRemovals.addMember(member, previous)
+	if snapshot := &s.table.retirement.snapshot; snapshot.Retires(getTenure(member)) || member.Position() == s.position && snapshot.Omits(getTenure(member)) {
+		s.retirer.requestPass()
+	}
 	// Gossip can skip an eviction, and deliver only the return that follows it.
 	if previous != nil && previous.IsPresent() && (!member.IsPresent() || member.State == identity.StateJoining && member.Incarnation > previous.Incarnation) {
 		s.state.noteRemoval()
@@ -81,7 +84,7 @@ func (s *Service) mergePushed(senderKey identity.PublicKey, members []identity.M
 // listSuperseding returns the known records that supersede any of members.
 func (s *Service) listSuperseding(members []identity.Member) (newer []identity.Member) {
 	for index := range members {
-		if known := s.findRecord(members[index].Position()); known != nil && identity.CompareMembers(&members[index], known) < 0 {
+		if known := s.FindMember(members[index].Position()); known != nil && identity.CompareMembers(&members[index], known) < 0 {
 			newer = append(newer, *known)
 		}
 	}
@@ -102,7 +105,7 @@ func (s *Service) merge(members []identity.Member, from origin, replier *identit
 func (s *Service) selectSuperseding(members []identity.Member, replier *identity.Member) (accepted []*identity.Member, newer []identity.Member, firstErr error) {
 	generation, hasEarlierGeneration := s.getGeneration(), false
 	for _, member := range members {
-		known, order := s.findRecord(member.Position()), 1
+		known, order := s.FindMember(member.Position()), 1
 		if known != nil {
 			order = identity.CompareMembers(&member, known)
 		}
@@ -121,7 +124,10 @@ func (s *Service) selectSuperseding(members []identity.Member, replier *identity
 			}
 			continue
 		}
-		err := cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known), s.checkNotVoid(&member, known))
+		err := s.GetStanding().checkNotRetired(&member, known)
+		if err == nil {
+			err = cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known), s.checkNotVoid(&member, known))
+		}
 		if err == nil && member.State != identity.StateRevoked { // The holder of a certificate can strip its ring prefixes.
 			err = s.network.CheckRingCount(member.Certificate)
 		}

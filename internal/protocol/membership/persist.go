@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
 // load fills the table from the network file and the saved states, and returns the latest of those and the saved snapshot, if any.
-func (s *Service) load(fileSystem vfs.FS) (latest savedState, snapshot *identity.Snapshot, err error) {
-	if err := errors.Join(fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
+func (s *Service) load(config Config) (latest savedState, snapshot *identity.Snapshot, err error) {
+	if err := errors.Join(config.FS.MakeDirectory(stateDirectory), config.FS.SyncDirectory(".")); err != nil {
 		return latest, nil, err
 	}
 	states, votes, err := s.state.load()
@@ -32,10 +31,20 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, snapshot *identity
 	if hasOwnSnapshot {
 		s.table.generation = snapshot.Generation
 	}
-	if err := s.archive.load(s.table.generation, s.table.tombstones.setVersion); err != nil {
+	archived, archiveFiles, err := loadArchive(config)
+	if err != nil {
 		s.logger.Warn("skipped a damaged tombstone file", "error", err)
 	}
-	for _, members := range [][]identity.Member{s.network.Founders, s.network.Revocations} {
+	s.state.obsoleteFiles = archiveFiles
+	s.loadMembers(archived)
+	founders := s.network.Founders
+	if s.table.generation == states[0].NetworkGeneration {
+		s.table.retirement = &retirementState{mark: states[0].Retirement}
+	}
+	if s.table.retirement.mark.Marker.IsMarker() {
+		founders = nil // The saved table has those that are not retired.
+	}
+	for _, members := range [][]identity.Member{founders, s.network.Revocations} {
 		for index := range members {
 			s.storeMember(&members[index])
 		}
@@ -47,19 +56,17 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, snapshot *identity
 		for _, member := range latest.RevokedRecords {
 			s.table.keepRevokedRecord(member)
 		}
-		for _, saved := range latest.Members {
-			if s.storeMember(saved.Member) {
-				s.table.entries[saved.Member.Position()].storedAt = time.Unix(saved.StoredAtUnix, 0)
-			}
-		}
+		s.loadMembers(latest.Members)
 	}
+	s.table.retirement = s.table.retirement.applyStatements(s.features.GetSet(), s.table.generation)
 	isNewIdentity, err := s.state.firstStartFile.isFor(s.key)
 	if err != nil {
 		return latest, nil, err
 	}
 	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity && snapshot == nil)
 	if hasOwnSnapshot {
-		s.setSnapshot(snapshot, s.findRecord)
+		s.setSnapshot(snapshot)
+		s.finishRecovery()
 	} else if states[0].NetworkGeneration > 0 {
 		s.tableState = lifecycle.TableLost
 	}
@@ -71,6 +78,14 @@ func (s *Service) load(fileSystem vfs.FS) (latest savedState, snapshot *identity
 		s.leases.grantor.RecordGrantee(lease.Grantee{Position: saved.Position})
 	}
 	return latest, snapshot, nil
+}
+
+func (s *Service) loadMembers(members []savedMember) {
+	for _, saved := range members {
+		if s.storeMember(saved.Member) {
+			s.table.setStoredAt(saved.Member.Position(), time.Unix(saved.StoredAtUnix, 0))
+		}
+	}
 }
 
 // checkAuthority returns an error unless s was saved in the network of authority. Before format version 3, only the certificates tell.
@@ -89,7 +104,7 @@ func (s *savedState) checkAuthority(authority identity.PublicKey) error {
 	return nil
 }
 
-// SaveTable archives old tombstones, writes the table and empties the log.
+// SaveTable writes the table and empties the log.
 func (s *Service) SaveTable() error { return s.state.rewriteTable() }
 
 // SaveRemovals returns once every eviction and revocation in the table is durable. The removed members may not know of them,
@@ -113,6 +128,7 @@ func (s *Service) takeChanges(hasEveryMember bool) savedState {
 		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
 		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),
 		MissedRemovals: s.leases.missedRemovals.exportCounts(s.leases.revocations.digest), RevokedRecords: s.table.takeRevokedRecords(hasEveryMember),
+		Retirement: s.table.retirement.mark,
 	}
 }
 

@@ -32,6 +32,7 @@ type viewChange struct {
 	self                                  *identity.Member
 	present, evicted, revoked, departures []*identity.Member
 	unanswered                            []placement.Position
+	retirement                            *retirementState
 
 	// compute sets these fields.
 	next             *View
@@ -54,7 +55,7 @@ func (s *Service) beginViewChange() *viewChange {
 			change.evicted = append(change.evicted, member)
 		}
 	}
-	change.unanswered = s.recovery.listFirstUnanswered()
+	change.unanswered, change.retirement = s.recovery.listFirstUnanswered(), s.table.retirement
 	if standing := s.GetStanding(); standing != nil {
 		change.previous = standing.View
 	}
@@ -69,7 +70,7 @@ func (c *viewChange) buildView(base *placement.Ring) *View {
 	}
 	view.evictionIndex = view.evictionIndex.derive(c.evicted, base.GetRingCount())
 	view.evicted = c.evicted
-	view.Unanswered = c.unanswered
+	view.Unanswered, view.retirement = c.unanswered, c.retirement
 	var revocations revocation.Index
 	if c.previous != nil {
 		revocations = c.previous.Revocations
@@ -104,6 +105,9 @@ func (s *Service) applyViewChange(change *viewChange, stale record.RangeSet) {
 		s.markUnconfirmed(standing, view)
 		s.applyViewToLedger(standing, change)
 		standing.Ledger.InterruptKeys(stale)
+		if view.GetSnapshot().Marker != standing.GetSnapshot().Marker {
+			standing.noteSnapshot(standing.GetSnapshot(), view.GetSnapshot())
+		}
 		standing.View, standing.Unconfirmed = view, standing.Unconfirmed.Intersect(view.Responsibility)
 		if !view.Self.IsPresent() {
 			standing.LeaseExpiry = 0

@@ -175,5 +175,7 @@ func (s *Service) mayConfirm(senderKey identity.PublicKey, pushed []identity.Mem
 	if len(pushed) > 0 && pushed[0].State == identity.StateRevoked {
 		return s.GetStanding().Self.IsPresent()
 	}
-	return s.FindSender(senderKey) != nil
+	// A checkpoint that covers the marker of the snapshot may not list the records of an omitted tenure that enters a group later.
+	sender := s.FindSender(senderKey)
+	return sender != nil && (!sender.IsPresent() || !s.GetStanding().GetSnapshot().Omits(getTenure(sender)))
 }

@@ -77,6 +77,12 @@ func (s *Service) signSelf(next identity.Member) {
 	s.storeSelf(s.signSuccessor(next))
 }
 
+// beginTenure is signSelf for next with a new incarnation, which it raises to the floor of the latest membership snapshot.
+func (s *Service) beginTenure(next identity.Member) {
+	next.Incarnation = max(next.Incarnation, s.table.retirement.mark.Floor)
+	s.signSelf(next)
+}
+
 // storeSelf stores and announces the node's record. The caller holds mutex and then calls publishView.
 func (s *Service) storeSelf(signed *identity.Member) {
 	s.storeMember(signed)
@@ -100,7 +106,7 @@ func (s *Service) repairSelf() bool {
 	if next, isReturning := lifecycle.DecideReturn(*own, s.intent, isDiskFailed); isReturning {
 		s.logger.Info("returning after a departure", "incarnation", own.Incarnation, "state", next.State)
 		s.leases.holder.Basis = lease.Basis{}
-		s.signSelf(next)
+		s.beginTenure(next)
 		return true
 	}
 	addresses := s.selectAddresses(own)

@@ -24,6 +24,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 // Config holds a Service's identity and dependencies.
@@ -68,7 +69,7 @@ type Service struct {
 	notaries        NotaryRelay
 	gossip          *gossiper
 	state           *stateStore
-	archive         *archive
+	retirer         *retirer
 	snapshots       *snapshotStore
 	snapshotFetcher *snapshotFetcher
 	downloader      *tableDownloader
@@ -126,13 +127,13 @@ func New(config Config) (*Service, error) {
 		notaries: cmp.Or[NotaryRelay](config.Notaries, noNotaries{}),
 		runtime:  runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, getStoredBytes: config.GetStoredBytes, addresses: config.Addresses,
-		archive: &archive{fs: config.FS, account: config.Account}, viewSignal: runtime.NewSignal(), table: newTable(0), leases: newLeaseState(config.Network),
+		viewSignal: runtime.NewSignal(), table: newTable(0), leases: newLeaseState(config.Network),
 	}
 	s.features = newFeatureGate(config)
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
 	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
-	s.archive.scrubIndex = s.heartbeats.processID
 	s.sealer = &Sealer{service: s, marker: newStateFile(config, stopMarkerName)}
+	s.retirer = &retirer{service: s, signal: runtime.NewSignal()}
 	s.downloader = &tableDownloader{service: s, mutex: sched.NewMutex(runtime)}
 	s.snapshots = &snapshotStore{file: newStateFile(config, "snapshot")}
 	s.snapshotFetcher = &snapshotFetcher{runtime: runtime, client: s.client, logger: s.logger, authority: s.network.Authority, receiver: s}
@@ -143,7 +144,7 @@ func New(config Config) (*Service, error) {
 	for index := range s.network.Founders {
 		s.isFounder[s.network.Founders[index].Position()] = true
 	}
-	saved, snapshot, err := s.load(config.FS)
+	saved, snapshot, err := s.load(config)
 	if err != nil {
 		return nil, err
 	}
@@ -202,6 +203,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.runEvictedProbes)
 	s.runtime.Go(s.runJoinerDials)
 	s.startAnswerPoll()
+	s.retirer.requestPass()
 }
 
 // HandleRequest answers the methods up to wire.MethodEvict, wire.MethodCompareTombstones, wire.MethodGetSnapshot and wire.MethodExcludeLeases.
@@ -220,6 +222,8 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 		return wire.Handle(request, s.handleCompareMembers)
 	case wire.MethodCompareTombstones:
 		return wire.Handle(request, s.handleCompareTombstones)
+	case wire.MethodConfirmRetirement:
+		return wire.Handle(request, s.retirer.handleConfirm)
 	case wire.MethodGetSnapshot:
 		return wire.Handle(request, s.snapshots.handleGetSnapshot)
 	case wire.MethodExcludeLeases:
@@ -249,7 +253,22 @@ func (s *Service) FindMember(position placement.Position) *identity.Member {
 	return s.table.findMember(position)
 }
 
-// ListMembers returns every record but the archived tombstones, in ascending order of position.
+// HasIncarnation reports whether the table has a record of position from incarnation or a later one, or has retired that incarnation.
+func (s *Service) HasIncarnation(position placement.Position, incarnation uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	known := s.table.findMember(position)
+	return known != nil && known.Incarnation >= incarnation || s.table.isForgotten(voting.Tenure{Position: position, Incarnation: incarnation})
+}
+
+// findByVersion returns the record or the tombstone with version, or nil.
+func (s *Service) findByVersion(version wire.Version) *identity.Member {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return cmp.Or(s.table.findVersion(version), s.table.findRevokedRecord(version))
+}
+
+// ListMembers returns every record, in ascending order of position.
 func (s *Service) ListMembers() []*identity.Member {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

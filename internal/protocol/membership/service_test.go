@@ -36,6 +36,8 @@ type testNetwork struct {
 	listenAddresses map[int]string
 	// configure, if set, changes the configuration of each member that starts.
 	configure func(*Config)
+	// statements has those of each member that has started, and survives its restarts.
+	statements map[int]*testStatements
 }
 
 func deriveTestKey(index int) identity.PrivateKey {
@@ -85,6 +87,7 @@ func (n *testNetwork) startMember(index int) {
 		Runtime: process, FS: fs, Account: account, Client: client, Logger: slog.New(slog.DiscardHandler), Network: n.file,
 		Key: deriveTestKey(index), Certificate: n.certificates[index], IsDiskFailed: func() bool { return false },
 	}
+	config.Statements = n.attachStatements(index)
 	if n.configure != nil {
 		n.configure(&config)
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,17 +9,21 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 )
 
 // SharedTable answers the membership requests of a node on behalf of any number of members, which all have this table and a lease.
 // It verifies nothing, and exists for "fenwick bench members".
 type SharedTable struct {
-	mutex sync.RWMutex // protects table
-	table table
+	mutex      sync.RWMutex // protects the fields below
+	table      table
+	statements *identity.StatementSet
 }
 
 // NewSharedTable returns an empty table of generation 0.
-func NewSharedTable() *SharedTable { return &SharedTable{table: newTable(0)} }
+func NewSharedTable() *SharedTable {
+	return &SharedTable{table: newTable(0), statements: identity.NewStatementSet(nil)}
+}
 
 // StoreMembers stores those of members that supersede known records. It is fastest if they ascend by position.
 func (s *SharedTable) StoreMembers(members ...*identity.Member) {
@@ -27,6 +32,33 @@ func (s *SharedTable) StoreMembers(members ...*identity.Member) {
 	for _, member := range members {
 		s.table.storeMember(member, 0, time.Time{})
 	}
+}
+
+// AdmitSender stores the record in a heartbeat, and returns false if it is retired.
+func (s *SharedTable) AdmitSender(sender *identity.Member) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.table.isForgotten(getTenure(sender)) {
+		return false
+	}
+	s.table.storeMember(sender, 0, time.Time{})
+	return true
+}
+
+// ExportTable returns the input of the next snapshot.
+func (s *SharedTable) ExportTable() *retirement.Table {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.export()
+}
+
+// ApplySnapshot serves statement, and removes the tombstones that it retires.
+func (s *SharedTable) ApplySnapshot(statement identity.Statement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.statements = s.statements.Merge([]identity.Statement{statement})
+	s.table.retirement = s.table.retirement.applyStatements(s.statements, s.table.generation)
+	s.table.removeRetiredTombstones(placement.Position{})
 }
 
 // FindMember returns the record at position, or nil.
@@ -59,7 +91,16 @@ func (s *SharedTable) HandleRequest(replier *identity.Member, request transport.
 		return wire.Encode(wire.StatusOK, &wire.HeartbeatReply{
 			Granted: true, Position: replier.Position(), Incarnation: replier.Incarnation, Leased: true,
 			TableDigest: s.table.computeDigest(), TombstoneDigest: s.table.tombstones.digest, IsTableEstablished: true,
+			StatementDigest: s.statements.GetDigest(),
 		})
+	case wire.MethodFetchStatements:
+		return wire.Handle(request, func(header *wire.FetchStatements) transport.Message {
+			isKnown := func(statement identity.Statement) bool { return slices.Contains(header.Known, statement.GetID()) }
+			unknown := slices.DeleteFunc(slices.Clone(s.statements.ListAll()), isKnown)
+			return wire.Encode(wire.StatusOK, &wire.FetchStatementsReply{Statements: unknown})
+		})
+	case wire.MethodConfirmRetirement:
+		return wire.Handle(request, func(header *wire.ConfirmRetirement) transport.Message { return s.table.confirmRetirement(header, true) })
 	case wire.MethodCompareMembers:
 		return wire.Handle(request, func(header *wire.CompareMembers) transport.Message {
 			return wire.Encode(wire.StatusOK, new(s.table.compareMembers(header)))

@@ -18,7 +18,7 @@ type signerKeys map[placement.Position]identity.PublicKey
 func (s *Service) listSigners(evicted *identity.Member, keys signerKeys, reporters []*identity.Member) (valid []placement.Position) {
 	var signers []placement.Position
 	for _, vote := range evicted.Evictions {
-		if known := s.findRecord(vote.Signer); known != nil && !s.features.GetSet().IsCertificateVoid(known.Certificate) {
+		if known := s.FindMember(vote.Signer); known != nil && !s.features.GetSet().IsCertificateVoid(known.Certificate) {
 			keys[vote.Signer] = known.Certificate.PublicKey
 		}
 		signers = append(signers, vote.Signer)

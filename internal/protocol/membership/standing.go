@@ -25,6 +25,7 @@ type Standing struct {
 	IsAwaitingTestimony bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
+	compared  comparedKeys
 }
 
 // IsConfirmed reports whether enough members have saved the node's take-overs and its activation.

@@ -60,6 +60,7 @@ type savedState struct {
 	MissedRemovals   savedMissedRemovals    `cbor:"22,keyasint,omitzero"`
 	AllowanceCharges []allowanceCharge      `cbor:"23,keyasint,omitempty"`
 	RevokedRecords   []*identity.Member     `cbor:"24,keyasint,omitempty"`
+	Retirement       retirementMark         `cbor:"44,keyasint,omitzero"`
 	// NetworkGeneration is that of Members.
 	NetworkGeneration identity.Generation `cbor:"30,keyasint,omitempty"`
 	Seal              *savedSeal          `cbor:"50,keyasint,omitempty"`

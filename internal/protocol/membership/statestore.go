@@ -24,8 +24,6 @@ const (
 type stateSource interface {
 	// takeChanges returns the state with every member, or with those that changed since the previous call.
 	takeChanges(hasEveryMember bool) savedState
-	// archiveOldTombstones precedes each rewrite of the table file.
-	archiveOldTombstones() error
 	listVotes() []lease.MemberID
 }
 
@@ -42,10 +40,12 @@ type stateStore struct {
 	// saveError is nil unless the latest save has left the state unsaved.
 	saveError atomic.Pointer[error]
 
-	mutex                              sched.Mutex // protects the four fields below
+	mutex                              sched.Mutex // protects the five fields below
 	tableFile, logFile, firstStartFile *stateFile
 	// generation is that of the table file, or zero while the log may not be appended to.
 	generation uint64
+	// obsoleteFiles are removed once the table file has their content.
+	obsoleteFiles []*stateFile
 
 	votesMutex sched.Mutex // protects votesFile
 	votesFile  *stateFile
@@ -134,14 +134,6 @@ func (s *stateStore) rewriteTable() error {
 	return s.saveState(true)
 }
 
-// archiveTombstones does that part of a rewrite. The next save is a rewrite, because the log may lack the archived tombstones.
-func (s *stateStore) archiveTombstones() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.generation = 0
-	return s.source.archiveOldTombstones()
-}
-
 // saveBefore makes a record that is not in the table durable, and then calls publish, before a rewrite can drop the record.
 func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) error {
 	s.mutex.Lock()
@@ -165,21 +157,25 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 		}
 	}
 	s.generation = 0
-	archiveErr := s.source.archiveOldTombstones()
 	state := s.source.takeChanges(true)
 	state.Members, state.Generation = append(state.Members, unpublished...), drawID(s.runtime)
 	if err := s.tableFile.replaceState(state); err != nil {
 		s.saveError.Store(&err)
-		return errors.Join(err, archiveErr)
+		return err
 	}
 	s.finishSave(state, changeCount)
 	if isLogReusable {
 		s.logFile.logEnd = 0
 	} else if err := s.logFile.resetLog(); err != nil {
-		return errors.Join(err, archiveErr)
+		return err
 	}
 	s.generation = state.Generation
-	return archiveErr
+	for ; len(s.obsoleteFiles) > 0; s.obsoleteFiles = s.obsoleteFiles[1:] {
+		if err := s.obsoleteFiles[0].remove(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // finishSave follows the save of state, which has changeCount changes. The caller holds mutex.

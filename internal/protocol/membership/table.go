@@ -24,9 +24,12 @@ type table struct {
 	// buckets has the entries other than tombstones, ascending by version.
 	buckets [wire.BucketCount][]*entry
 	digests [wire.BucketCount]wire.Version
-	// tombstones also covers the archive. tombstoneByVersion has those that are among entries.
+	// tombstones and tombstoneByVersion index the same entries.
 	tombstones         tombstoneIndex
 	tombstoneByVersion map[wire.Version]*identity.Member
+	// firstDepartureAt is the earliest storedAt that a tombstone has had in this process, or zero.
+	firstDepartureAt time.Time
+	retirement       *retirementState
 	// unsaved has the records that were stored since the last takeUnsaved.
 	unsaved []*identity.Member
 	// revokedRecords has the last record of each revoked member from before its revocation, if one is known.
@@ -36,8 +39,8 @@ type table struct {
 
 func newTable(generation identity.Generation) table {
 	return table{
-		generation: generation,
-		entries:    map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{},
+		generation: generation, retirement: &retirementState{},
+		entries: map[placement.Position]*entry{}, positions: map[identity.PublicKey]placement.Position{},
 		sharedKeys: map[identity.PublicKey][]placement.Position{}, tombstoneByVersion: map[wire.Version]*identity.Member{},
 		revokedRecords: map[placement.Position]*identity.Member{},
 	}
@@ -100,7 +103,7 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 	if !t.generation.Includes(member.Incarnation) {
 		return false
 	}
-	position, stored := member.Position(), &entry{member: member, lastHeardAt: now, storedAt: wallTime, hasLeft: member.State == identity.StateDeparted}
+	position, stored := member.Position(), &entry{member: member, lastHeardAt: now, hasLeft: member.State == identity.StateDeparted}
 	if known := t.entries[position]; known != nil {
 		if member.State == identity.StateRevoked {
 			t.keepRevokedRecord(known.member)
@@ -123,6 +126,7 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 	t.tombstones.setMember(member)
 	t.toggleVersion(stored)
 	t.entries[position] = stored
+	t.setStoredAt(position, wallTime)
 	t.indexKey(member.Certificate.PublicKey, position)
 	if index, found := searchMembers(t.members, position); found {
 		t.members[index] = member
@@ -131,6 +135,14 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 	}
 	t.unsaved = append(t.unsaved, member)
 	return true
+}
+
+func (t *table) setStoredAt(position placement.Position, storedAt time.Time) {
+	known := t.entries[position]
+	known.storedAt = storedAt
+	if known.version == 0 && (t.firstDepartureAt.IsZero() || storedAt.Before(t.firstDepartureAt)) {
+		t.firstDepartureAt = storedAt
+	}
 }
 
 // takeUnsaved returns every record, or those that were stored since the previous call.
@@ -148,15 +160,19 @@ func (t *table) takeUnsaved(hasEveryMember bool) []savedMember {
 	return saved
 }
 
-// removeTombstones removes those of tombstones that no record has superseded meanwhile.
-func (t *table) removeTombstones(tombstones []*entry) {
-	for _, known := range tombstones {
-		if position := known.member.Position(); t.entries[position] == known {
+// removeRetiredTombstones keeps that of self, and returns the number of the others.
+func (t *table) removeRetiredTombstones(self placement.Position) (count int) {
+	for _, member := range t.members {
+		if position := member.Position(); !member.IsPresent() && position != self && t.retirement.snapshot.Retires(getTenure(member)) {
+			version := computeTombstoneVersion(member)
 			delete(t.entries, position)
-			delete(t.tombstoneByVersion, computeTombstoneVersion(known.member))
-			t.indexKey(known.member.Certificate.PublicKey, position)
+			delete(t.tombstoneByVersion, version)
+			t.tombstones.removePosition(version)
+			t.indexKey(member.Certificate.PublicKey, position)
+			count++
 		}
 	}
-	isRemoved := func(member *identity.Member) bool { return !member.IsPresent() && t.entries[member.Position()] == nil }
+	isRemoved := func(member *identity.Member) bool { return t.entries[member.Position()] == nil }
 	t.members, t.unsaved = slices.DeleteFunc(t.members, isRemoved), slices.DeleteFunc(t.unsaved, isRemoved)
+	return count
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
@@ -38,6 +39,14 @@ func (t *table) compareTombstones(prefix wire.Version, depth uint8) wire.Compare
 		versions = append(versions, part...)
 	}
 	return wire.CompareTombstonesReply{Versions: versions}
+}
+
+func (t *table) confirmRetirement(request *wire.ConfirmRetirement, hasLease bool) transport.Message {
+	reply := wire.ConfirmRetirementReply{HasLease: hasLease}
+	for _, tenure := range request.Tenures {
+		reply.IsForgotten = append(reply.IsForgotten, t.isForgotten(tenure))
+	}
+	return wire.Encode(wire.StatusOK, &reply)
 }
 
 // computeVersion returns the version of a record or a tombstone, or zero for nil.

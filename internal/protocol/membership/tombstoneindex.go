@@ -3,6 +3,7 @@ package membership
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
 	"iter"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
-// The version of a tombstone has 32 bits of hashPosition, 16 further bits that depend on the position, and endBitCount bits that tell
+// The version of a tombstone has the CRC-32 of its position, 16 further bits that depend on the position, and endBitCount bits that tell
 // the tombstones of one position apart. Evictions of one incarnation have the same version, whatever their votes.
 const (
 	endBitCount = 16
@@ -26,11 +27,12 @@ const (
 // computePositionPrefix returns the least version of a tombstone at position.
 func computePositionPrefix(position placement.Position) wire.Version {
 	digest := sha256.Sum256(position[:])
-	return wire.Version(hashPosition(position))<<32 | wire.Version(binary.BigEndian.Uint16(digest[:]))<<endBitCount
+	return wire.Version(crc32.ChecksumIEEE(position[:]))<<32 | wire.Version(binary.BigEndian.Uint16(digest[:]))<<endBitCount
 }
 
 func computeTombstoneVersion(member *identity.Member) wire.Version {
-	end := uint16(member.Incarnation) << 1
+	const eraStride = 0x9e37 // Each era starts its incarnations at another value.
+	end := uint16(member.Incarnation+member.Incarnation/identity.EraLength*eraStride) << 1
 	if member.State == identity.StateDeparted {
 		end++
 	}
@@ -52,7 +54,7 @@ func computeDigest(versions ...wire.Version) (digest wire.Version) {
 	return digest
 }
 
-// tombstoneIndex has the version of each member's tombstone, in the table or in the archive, unless a later record supersedes it.
+// tombstoneIndex has the version of each member's tombstone, unless a later record supersedes it.
 type tombstoneIndex struct {
 	shards [1 << shardBitCount][]wire.Version // each ascending
 	digest wire.Version
@@ -91,12 +93,6 @@ func (x *tombstoneIndex) setMember(member *identity.Member) {
 	} else {
 		x.removePosition(computePositionPrefix(member.Position()))
 	}
-}
-
-// mayHavePosition is false unless the member at position, or one with the same 48 bits of hashes, has a tombstone.
-func (x *tombstoneIndex) mayHavePosition(position placement.Position) bool {
-	_, found := x.searchPosition(computePositionPrefix(position))
-	return found
 }
 
 func (x *tombstoneIndex) hasVersion(version wire.Version) bool {

@@ -53,8 +53,6 @@ type tombstonePull struct {
 	deadline sched.Instant
 	// missing has the versions for the next page.
 	missing []wire.Version
-	// unarchivedCount tombstones have been stored since the pull last moved any to the archive.
-	unarchivedCount int
 }
 
 // comparePrefix finds the missing versions that begin with depth digits of prefix, and fetches each full page of them.
@@ -91,23 +89,16 @@ func (p *tombstonePull) fetchMissing() bool {
 		return false
 	}
 	p.storeTombstones(members)
-	// The next rewrite of the table would come too late for a newcomer, which pulls thousands per second.
-	p.unarchivedCount += len(members)
-	if p.unarchivedCount < archiveFileCapacity {
-		return true
-	}
-	p.unarchivedCount = 0
-	return s.state.archiveTombstones() == nil
+	return true
 }
 
 // storeTombstones stores those of members that verify, and the old evictions that the panel confirms.
 func (p *tombstonePull) storeTombstones(members []identity.Member) {
 	s := p.service
-	// An archived eviction has one vote. merge would check its other signatures only to reject it.
-	verifiable := slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool {
-		return len(member.Evictions) == 1 && p.isMissingOldEviction(&member)
+	members = slices.DeleteFunc(members, func(member identity.Member) bool {
+		return s.GetStanding().checkNotRetired(&member, s.FindMember(member.Position())) != nil
 	})
-	_, _ = s.merge(verifiable, originHistory, p.peer) // The panel decides about the rejected ones.
+	_, _ = s.merge(members, originHistory, p.peer) // The panel decides about the rejected ones.
 	var unverified []*identity.Member
 	for _, member := range members {
 		if p.isMissingOldEviction(&member) && member.Verify(s.network.Authority) == nil {
@@ -124,7 +115,7 @@ func (p *tombstonePull) isMissingOldEviction(member *identity.Member) bool {
 	if len(member.Evictions) == 0 || member.Position() == p.service.position {
 		return false
 	}
-	known := p.service.findRecord(member.Position())
+	known := p.service.FindMember(member.Position())
 	return known == nil || !known.IsPresent() && identity.CompareMembers(member, known) > 0
 }
 
@@ -161,7 +152,7 @@ func (s *Service) handleCompareTombstones(request *wire.CompareTombstones) trans
 	var reply wire.CompareTombstonesReply
 	if len(request.Positions) > 0 {
 		for _, position := range request.Positions {
-			reply.Versions = append(reply.Versions, computeVersion(s.findRecord(position)))
+			reply.Versions = append(reply.Versions, computeVersion(s.FindMember(position)))
 		}
 		return wire.Encode(wire.StatusOK, &reply)
 	}

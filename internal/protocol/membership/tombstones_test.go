@@ -9,7 +9,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 // formerMember is an admitted identity that never runs.
@@ -60,46 +59,6 @@ func TestNewcomerPullsEveryTombstone(t *testing.T) {
 	n.pushRecords(n.keys[0], 8, oldRecords...)
 	if actual := n.services[8].refreshView().ActiveCount; actual != 8 || n.services[8].getTombstoneDigest() != n.services[0].getTombstoneDigest() {
 		t.Errorf("the newcomer has %d active members after a replay, expected 8 and the founders' tombstones", actual)
-	}
-}
-
-func TestArchivedTombstonesLastAndAreServed(t *testing.T) {
-	const tombstoneCount = 2 * archiveFileCapacity
-	config := newIdleConfigOn(t, memfs.New(1))
-	service := newIdleService(t, config)
-	addTombstones(t, service, 0, tombstoneCount)
-	returned := newUnsignedMember(0, 1)
-	for index := 0; service.FindMember(returned.Position()) != nil; index++ {
-		returned = newUnsignedMember(index, 1)
-	}
-	returned.Incarnation++
-	service.storeMember(returned)
-	for _, known := range service.table.entries {
-		known.storedAt = time.Unix(0, 0)
-	}
-	if err := service.SaveTable(); err != nil {
-		t.Fatal(err)
-	}
-	restarted := newIdleService(t, config)
-	versions := restarted.table.tombstones.listVersions()
-	if len(restarted.archive.files) != 1 || len(versions) != tombstoneCount-1 || restarted.getTombstoneDigest() != service.getTombstoneDigest() {
-		t.Fatalf("after a restart there are %d files and %d tombstones, expected 1, %d and the same digest", len(restarted.archive.files), len(versions), tombstoneCount-1)
-	}
-	for _, version := range versions {
-		if member := restarted.findByVersion(version); member == nil || computeTombstoneVersion(member) != version {
-			t.Fatalf("findByVersion(%x) = %+v, expected its tombstone", version, member)
-		}
-	}
-}
-
-func TestNearbyEvictionsAreNotArchived(t *testing.T) {
-	service := newIdleService(t, newIdleConfigOn(t, memfs.New(1)))
-	evicted := newUnsignedMember(-1, 1)
-	evicted.Evictions = make([]identity.EvictionVote, 1)
-	service.storeMember(evicted)
-	service.table.entries[evicted.Position()].storedAt, service.departures = time.Unix(0, 0), nil
-	if addTombstones(t, service, 0, 2*archiveFileCapacity); len(service.archive.files) != 1 || service.FindMember(evicted.Position()) == nil {
-		t.Errorf("%d archive files, expected 1, and the oldest eviction in the table", len(service.archive.files))
 	}
 }
 
@@ -165,8 +124,4 @@ func TestNonMemberAddsOnlyItsOwnRecord(t *testing.T) {
 			t.Fatalf("after gossip from %s the table has %d records, expected %d", step.name, len(n.services[0].ListMembers()), step.expectedCount)
 		}
 	}
-}
-
-func (x *tombstoneIndex) listVersions() []wire.Version {
-	return slices.Concat(slices.Collect(x.walkVersions(0, 0))...)
 }

@@ -51,6 +51,7 @@ type View struct {
 	// getNeighborhood returns the arcs of neighborhoodSize active members on each side of the local node.
 	getNeighborhood func() placement.Neighborhood
 	evictionIndex   evictionIndex
+	retirement      *retirementState
 	// cells has the results of MatchGroup. A comparison checks the group of its cell for every request and reply.
 	cells memo[record.Range, matchedCell]
 	// panels has the panel of each subject. Consecutive views with the same candidates for panels share it.
@@ -67,7 +68,7 @@ type matchedCell struct {
 
 // newView returns the view of members, which are present and ascending. base is any ring of the network, preferably a recent presentRing.
 func newView(self *identity.Member, members []*identity.Member, base *placement.Ring) *View {
-	view := &View{Self: self, members: members, panels: new(memo[placement.Position, []placement.Position])}
+	view := &View{Self: self, members: members, retirement: &retirementState{}, panels: new(memo[placement.Position, []placement.Position])}
 	holders := make([]placement.Holder, len(members))
 	for index, member := range members {
 		switch holders[index] = member.Certificate.ToHolder(); member.State {
@@ -212,6 +213,7 @@ func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
 }
 
 // ListNearbyEvictions returns the evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
+// The marker of the retired members is near all keys.
 func (v *View) ListNearbyEvictions(keys record.Range) (nearby voting.NearbyEvictions) {
 	for _, member := range v.listEvictedNear(keys, nearbyActiveCount) {
 		if member.IsPresent() {
@@ -220,10 +222,11 @@ func (v *View) ListNearbyEvictions(keys record.Range) (nearby voting.NearbyEvict
 			nearby.Evicted = append(nearby.Evicted, getTenure(member))
 		}
 	}
+	nearby.Evicted = v.addMarker(nearby.Evicted)
 	return nearby
 }
 
-// ListEvictedTenures is the Evicted of ListNearbyEvictions, but reaches margin active members further.
+// ListEvictedTenures is the Evicted of ListNearbyEvictions without the marker, but reaches margin active members further.
 func (v *View) ListEvictedTenures(keys record.Range, margin int) (evicted []voting.Tenure) {
 	for _, member := range v.listEvictedNear(keys, nearbyActiveCount+margin) {
 		if !member.IsPresent() {

@@ -1,6 +1,10 @@
 package replication
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -17,7 +21,7 @@ func needsCheckpoints(verdict voting.Verdict) bool {
 
 // consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
 func (c *cellSync) consultCheckpoints() voting.Verdict {
-	c.checkpoints = voting.Checkpoints{Own: c.service.VerifyCoverage(c.cell.Range), GetIncarnation: c.service.getIncarnation}
+	c.checkpoints = voting.Checkpoints{Own: c.service.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
 	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
 	if verdict := c.evaluate(); !needsCheckpoints(verdict) || !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
 		return verdict
@@ -62,13 +66,6 @@ func (c *cellSync) listCheckpoints() voting.Checkpoints {
 	return checkpoints
 }
 
-func (s *Service) getIncarnation(position placement.Position) uint64 {
-	if known := s.Membership.FindMember(position); known != nil {
-		return known.Incarnation
-	}
-	return 0
-}
-
 // HasUnfetchableKey reports whether a member has listed a record in keys that the node could not fetch.
 func (s *Service) HasUnfetchableKey(keys record.Range) bool { return len(s.listUnfetchable(keys)) > 0 }
 
@@ -91,4 +88,29 @@ func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) trans
 		return wire.StatusBusy.NewReply()
 	}
 	return wire.Encode(wire.StatusOK, &reply)
+}
+
+// CompareCompleteCells starts a comparison of the complete cells in keys. It never blocks.
+func (s *Service) CompareCompleteCells(keys record.RangeSet) {
+	s.requestComparison(keys.Intersect(s.Membership.GetStanding().Ledger.ListKeys(voting.StateComplete)))
+}
+
+// maxAlarmRangeCount bounds the ranges that an alarm names.
+const maxAlarmRangeCount = 32
+
+// describeMissingHolders names the evicted members of keys, or else every alarmed range, for the retired ones.
+func (s *Service) describeMissingHolders(keys record.Range, evicted []voting.Tenure) string {
+	isRetired := func(tenure voting.Tenure) bool { return s.Membership.ResolveTenure(tenure).IsMarker() }
+	if named := slices.DeleteFunc(slices.Clone(evicted), isRetired); len(named) > 0 {
+		return describePossibleLoss(keys, named)
+	}
+	s.mutex.Lock()
+	alarmed := s.alarmKeys[alarmPossibleLoss].Add(keys)
+	s.mutex.Unlock()
+	var arguments []string
+	for _, part := range alarmed[:min(len(alarmed), maxAlarmRangeCount)] {
+		arguments = append(arguments, fmt.Sprintf("%s-%s", part.First, part.Last))
+	}
+	return fmt.Sprintf("possible data loss: some groups have lost their checkpoints, so retired members may have the only copies of records; "+
+		"a read that finds no copy there is unavailable until the authority runs \"fenwick network accept-loss %s\"", strings.Join(arguments, " "))
 }

@@ -448,7 +448,7 @@ func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
 	// Silent members answer or are evicted without an operator. After a start, other members may be about to complete the cell.
 	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && s.Runtime.Now().Sub(c.standing.LeasedAt) >= s.Network.LeaseDuration()
 	if isOperatorNeeded && len(verdict.Evicted) > 0 {
-		s.raiseCellAlarm(alarmPossibleLoss, keys, describePossibleLoss(keys, verdict.Evicted))
+		s.raiseCellAlarm(alarmPossibleLoss, keys, s.describeMissingHolders(keys, verdict.Evicted))
 	} else if isOperatorNeeded && len(verdict.Unreadable) > 0 {
 		s.raiseCellAlarm(alarmPossibleLoss, keys, fmt.Sprintf("possible data loss: member %s cannot read a part of its disk, which may have the only copies of records with keys from %s to %s; "+
 			"a read that finds no copy there is unavailable until that disk is readable or replaced", verdict.Unreadable[0], keys.First, keys.Last))

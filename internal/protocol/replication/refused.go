@@ -25,7 +25,7 @@ func (c *cellSync) mayPostpone(result sourceAnswer) bool {
 
 // needsVerdict is false if the node only looks for missed writes.
 func (c *cellSync) needsVerdict() bool {
-	return c.ownReport.Disk != voting.DiskComplete || len(c.ownReport.FormerHolders) > 0
+	return c.ownReport.Disk != voting.DiskComplete || len(c.ownReport.FormerHolders) > 0 || c.standing.NeedsComparison(c.cell.Range)
 }
 
 // postponeMember keeps postponed in ascending order of the members' record counts.

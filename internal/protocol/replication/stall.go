@@ -36,6 +36,7 @@ type undecidedCell struct {
 	group                    placement.GroupID
 	awaited                  []awaitedMember
 	leasedAt, since, retryAt sched.Instant
+	isLossAccepted           bool
 }
 
 // stallTable has the cells whose latest comparison was undecided. The zero value has none.
@@ -85,6 +86,7 @@ func (s *Service) noteUndecided(cell placement.Cell, positions []placement.Posit
 	}
 	now, timeout := s.Runtime.Now(), s.Network.DepartureTimeout()
 	next := undecidedCell{group: cell.Group.ComputeID(), leasedAt: s.Membership.GetStanding().LeasedAt, since: now}
+	next.isLossAccepted = s.Membership.GetStanding().GetLostKeys().Covers(cell.Range)
 	slices.SortFunc(positions, placement.Position.Compare)
 	for _, position := range slices.Compact(positions) {
 		next.awaited = append(next.awaited, s.describeAwaited(position))
@@ -106,6 +108,7 @@ func (s *Service) isStalled(cell placement.Cell) bool {
 	last, standing := s.stalls.getCell(cell.Range), s.Membership.GetStanding()
 	hasChanged := func(awaited awaitedMember) bool { return awaited != s.describeAwaited(awaited.position) }
 	return s.Runtime.Now() < last.retryAt && standing.Ledger.GetState(cell.Range) == voting.StateIncomplete &&
+		last.isLossAccepted == standing.GetLostKeys().Covers(cell.Range) &&
 		last.leasedAt == standing.LeasedAt && last.group == cell.Group.ComputeID() && !slices.ContainsFunc(last.awaited, hasChanged)
 }
 

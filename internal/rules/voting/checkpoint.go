@@ -36,17 +36,18 @@ type Checkpoints struct {
 	Own cellreport.CoverageList
 	// Claimed has those of other members. The asker has fetched every record that such a member had after its check.
 	Claimed map[placement.Position]cellreport.CoverageList
-	// GetIncarnation returns the incarnation of a member in the asker's table, or zero. It is nil if there is no checkpoint.
-	GetIncarnation func(placement.Position) uint64
+	// ResolveTenure returns the latest tenure of a member in the asker's table, or the marker that stands for a retired one.
+	// It is nil if there is no checkpoint.
+	ResolveTenure func(Tenure) Tenure
 }
 
 // isCovered reports whether the asker has every record of the cell that depends on evicted. Each key needs the asker's own checkpoint,
 // or those of more members of the present group than may lie. A former member of the group is trusted with nothing.
 func (s *Survey) isCovered(evicted Tenure) bool {
-	if s.Checkpoints.GetIncarnation == nil {
+	if s.Checkpoints.ResolveTenure == nil {
 		return false
 	}
-	evicted.Incarnation = max(evicted.Incarnation, s.Checkpoints.GetIncarnation(evicted.Position))
+	evicted = s.Checkpoints.ResolveTenure(evicted)
 	// keysByCount has the keys with at least each number of claims.
 	keysByCount := [quorum.Intersecting + 1]record.RangeSet{{s.Keys}}
 	for _, source := range s.Sources {

@@ -51,7 +51,7 @@ func (m *model) addCheckpoints(survey *Survey, source *modelMember) {
 	}
 	if survey.Checkpoints.Claimed == nil {
 		survey.Checkpoints.Claimed = map[placement.Position]cellreport.CoverageList{}
-		survey.Checkpoints.GetIncarnation = func(position placement.Position) uint64 { return m.findMember(position).tenure.Incarnation }
+		survey.Checkpoints.ResolveTenure = func(tenure Tenure) Tenure { return m.findMember(tenure.Position).tenure }
 	}
 	if isAsker {
 		survey.Checkpoints.Own = coverage
@@ -232,7 +232,9 @@ func TestCoverageIsByKeyAndIncarnation(t *testing.T) {
 	} {
 		survey := Survey{Keys: record.FullRange, Checkpoints: Checkpoints{
 			Own: testCase.own, Claimed: map[placement.Position]cellreport.CoverageList{},
-			GetIncarnation: func(placement.Position) uint64 { return testCase.tableIncarnation },
+			ResolveTenure: func(tenure Tenure) Tenure {
+				return Tenure{Position: tenure.Position, Incarnation: max(tenure.Incarnation, testCase.tableIncarnation)}
+			},
 		}}
 		for index, claimed := range testCase.claimed {
 			position := placement.Position{byte(index)}

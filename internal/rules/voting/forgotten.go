@@ -8,8 +8,9 @@ import (
 )
 
 // accountsFor reports whether the source has had the records of evicted, or names it as a former holder.
+// A history does not account for a marker, because a node adopts a snapshot without having seen those departures.
 func (s *Source) accountsFor(evicted Tenure) bool {
-	return s.Report.Disk == DiskComplete || s.Report.HasHistory && slices.ContainsFunc(s.Report.Nearby.Evicted, func(known Tenure) bool {
+	return s.Report.Disk == DiskComplete || s.Report.HasHistory && !evicted.IsMarker() && slices.ContainsFunc(s.Report.Nearby.Evicted, func(known Tenure) bool {
 		return known.Position == evicted.Position && known.Incarnation >= evicted.Incarnation
 	})
 }

@@ -21,7 +21,7 @@ func createEvictions(count int, returned ...placement.Position) NearbyEvictions 
 func evaluateNearby(own, peer NearbyEvictions, coveredCount int) Outcome {
 	survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return PresenceEvicted }}
 	survey.Checkpoints.Own = cellreport.CoverageList{{Keys: record.FullRange, Evicted: createEvictions(coveredCount).Evicted}}
-	survey.Checkpoints.GetIncarnation = func(placement.Position) uint64 { return 0 }
+	survey.Checkpoints.ResolveTenure = func(tenure Tenure) Tenure { return tenure }
 	for index := range byte(quorum.GroupSize) {
 		survey.Group = append(survey.Group, placement.Position{index})
 		survey.Sources = append(survey.Sources, Source{placement.Position{index}, Report{Nearby: peer}})

@@ -158,6 +158,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"POST /v1/invitations":     g.access.requireAdmin(g.createInvitation),
 		"GET /v1/statements":       g.serveStatements,
 		"POST /v1/statements":      requireOperator(g.publishStatement),
+		"POST /v1/snapshots/draft": requireOperator(g.prepareSnapshot),
 		"GET /v1/prune-log":        g.listPruneLog,
 		"GET /v1/prune-log/{name}": g.documentBudget.limitStream(g.servePruneLogFile),
 		"GET /ipfs/{path...}":      g.serveTree,

@@ -27,3 +27,15 @@ func (g *Gateway) publishStatement(w http.ResponseWriter, r *http.Request) error
 		return nil
 	})
 }
+
+func (g *Gateway) prepareSnapshot(w http.ResponseWriter, _ *http.Request) error {
+	if !g.checkBudget.TryAcquire(1) {
+		return newError(schema.CodeBusy, "%d checks and probes are in progress", maxConcurrentChecks)
+	}
+	defer g.checkBudget.Release(1)
+	draft, err := g.network.PrepareSnapshot()
+	if err != nil {
+		return err
+	}
+	return g.documentBudget.writeDocument(w, draft)
+}

@@ -33,6 +33,7 @@ const (
 	CodeSmallCapacity     api.ProblemCode = "small_capacity"
 	CodePruningBlocked    api.ProblemCode = "pruning_blocked"
 	CodePruneLogShortened api.ProblemCode = "prune_log_shortened"
+	CodeSnapshotOverdue   api.ProblemCode = "snapshot_overdue"
 	CodeJoining           api.ProblemCode = "joining"
 	CodeNoAddress         api.ProblemCode = "no_address"
 	CodeCatchingUp        api.ProblemCode = "catching_up"
@@ -105,6 +106,8 @@ var alarmKinds = []struct {
 	{"peers cannot connect", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "The alarm clears within 2 minutes once peers can connect."}},
 	{"is handing its records over", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,
 		Advice: "Keep its disk. If this lasts, have the authority look for full members, or restart the members that refuse the records."}},
+	{"snapshot is overdue", api.Problem{Code: CodeSnapshotOverdue, Health: api.HealthWarning,
+		Advice: `Tell the network's authority, who can run "fenwick network snapshot". Until then every node's memory grows with each departure.`}},
 	{"too full", api.Problem{Code: CodeFull, Health: api.HealthWarning, Advice: fullAdvice}},
 	{"", api.Problem{Code: CodeAlarm, Health: api.HealthCritical, Advice: "This does not clear by itself: remove the cause, or ask the network's authority."}},
 }

@@ -9,7 +9,8 @@ import (
 // handleRequest is the node's transport.Handler.
 func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 	method := wire.Method(request.Kind)
-	if method <= wire.MethodCompareMembers || method == wire.MethodCompareTombstones || method == wire.MethodGetSnapshot {
+	if method <= wire.MethodCompareMembers || method == wire.MethodCompareTombstones || method == wire.MethodGetSnapshot ||
+		method == wire.MethodConfirmRetirement {
 		return n.membership.HandleRequest(senderKey, request)
 	} else if method == wire.MethodProbeProcess {
 		return n.handleProbeProcess()
@@ -65,6 +66,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(header *wire.Summarize) transport.Message { return n.replication.HandleSummarize(sender, header) })
 	case wire.MethodVerifyCheckpoints:
 		return wire.Handle(request, n.replication.HandleVerifyCheckpoints)
+	case wire.MethodListUncoveredKeys:
+		return wire.Handle(request, n.snapshotter.HandleListUncoveredKeys)
 	case wire.MethodList:
 		return wire.Handle(request, n.replication.HandleList)
 	case wire.MethodFetch:

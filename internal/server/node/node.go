@@ -28,6 +28,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/server/monitor"
 	"github.com/fenwick-commons/fenwick/internal/server/notary"
 	"github.com/fenwick-commons/fenwick/internal/server/registrar"
+	"github.com/fenwick-commons/fenwick/internal/server/snapshotter"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
 )
@@ -90,6 +91,7 @@ type Node struct {
 	notary      *notary.Service
 	logKeeper   *logkeeper.Service
 	registrar   *registrar.Service
+	snapshotter *snapshotter.Service
 	signer      *attest.Signer
 	departed    sched.Signal
 	neighbors   atomic.Pointer[neighborSet]
@@ -168,14 +170,15 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	})
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs, notaryCache)
-	n.registrar = n.newRegistrar(fs)
+	n.registrar, n.snapshotter = n.newRegistrar(fs), n.newSnapshotter(checkpoints)
 	n.signer = n.newReceiptSigner(guard)
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
 	n.replication.Start()
-	checkpoints.Start(n.replication.HasUnfetchableKey)
+	checkpoints.Start(n.replication)
 	n.prune.Start()
 	n.notary.Start()
+	n.snapshotter.StartIfRegistrar()
 	if n.membership.HasLeft() { // The previous process may have stopped before it announced that.
 		runtime.Go(func() {
 			n.membership.TryAnnounceSelf()

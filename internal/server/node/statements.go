@@ -14,7 +14,10 @@ func (n *Node) openStatements(fs vfs.FS) (*statements.Service, error) {
 	return statements.Open(statements.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network,
 		PublicKey: n.config.Key.Public(), ListMembers: func() []*identity.Member { return n.membership.ListMembers() },
-		OnChange: func() { n.membership.ApplyFeatureLevel() },
+		OnChange: func() {
+			n.membership.ApplyStatements()
+			n.snapshotter.StartIfRegistrar()
+		},
 	})
 }
 

@@ -43,6 +43,7 @@ func (n *Node) collectStatus() api.Status {
 	n.prune.AddStatus(&status)
 	status.Alarms = append(status.Alarms, replicated.Alarms...)
 	status.Alarms = append(status.Alarms, n.membership.ListAlarms()...)
+	status.Alarms = append(status.Alarms, n.snapshotter.ListAlarms()...)
 	status.Alarms = append(status.Alarms, n.listDiskAlarms()...)
 	if n.store.HasRestoredData() {
 		status.Alarms = append(status.Alarms, "a store file was put back after the start, so its records are not served and a leave cannot finish: restart the node")

@@ -102,7 +102,7 @@ func (m *member) hasBootstrapPeer(other *member) bool {
 // revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good,
 // or if those and the members that have restarted or been evicted since the last convergence could be a write quorum.
 func (s *simulation) revokeOnAlarm() {
-	retired := s.selectMembers(func(m *member) bool { return m.isRetired })
+	retired := append(s.selectMembers(func(m *member) bool { return m.isRetired }), s.listRememberedEvictions()...)
 	suspects := s.selectMembers(func(m *member) bool {
 		return m.run == nil || m.run != m.converged.run || m.getIncarnation() != m.converged.incarnation
 	})
@@ -110,6 +110,11 @@ func (s *simulation) revokeOnAlarm() {
 		s.useExemption(exemptRevocation)
 		s.alarmRevokedAt = s.scheduler.Now()
 		s.revokeMembers(retired)
+	}
+	if alarmed := s.listAlarmedKeys(); len(alarmed) > 0 && len(suspects) >= writeQuorum {
+		s.useExemption(exemptRevocation)
+		s.alarmRevokedAt = s.scheduler.Now()
+		s.operator.Go(func() { s.acceptLoss(alarmed) })
 	}
 }
 

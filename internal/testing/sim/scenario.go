@@ -60,6 +60,9 @@ func (s *simulation) runScenario() {
 		recordCount = 600 // Reconciliation splits a range only above 128 records.
 	}
 	s.runQuietRound(recordCount)
+	if s.options.OldDepartureCount > 0 {
+		s.ageNetwork(s.options.OldDepartureCount)
+	}
 	for range drawOne(s, 1, 1, 1, 1, 1, 2) {
 		s.runFaultRound()
 		s.runQuietRound(1)

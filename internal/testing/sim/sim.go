@@ -65,6 +65,8 @@ type Options struct {
 	RingCount int
 	// FounderCount, unless zero, replaces the number of founders that Run draws.
 	FounderCount int
+	// OldDepartureCount, unless zero, ages the network by that many departures, and has snapshots signed during the faults.
+	OldDepartureCount int
 	// UsesBatches makes the random clients write, confirm and read several records in each call.
 	UsesBatches bool
 	// Log, if set, receives the faults, the deletions and the nodes' logs.
@@ -110,6 +112,10 @@ type simulation struct {
 	deliveryTimes map[*simnet.Packet]time.Duration
 	// alarmRevokedAt is the time of the last revocation after an alarm. The scenario, not the network, decides how late that is.
 	alarmRevokedAt time.Duration
+	// oldEvictions has the evicted members of ageNetwork, which have no machine.
+	oldEvictions map[identity.PublicKey]*member
+	// snapshotFloor is the highest that the authority has signed.
+	snapshotFloor uint64
 	// forgingMember is the member whose test double has just forged the reply that is about to be sent.
 	forgingMember *member
 
@@ -157,6 +163,9 @@ func runScript(seed uint64, options Options, script func(*simulation)) (result R
 }
 
 func (s *simulation) interceptPacket(packet *simnet.Packet) {
+	if s.oldEvictions[packet.To] != nil {
+		return
+	}
 	s.observeSend(packet)
 	for _, filter := range s.round.filters {
 		filter.applyTo(packet)

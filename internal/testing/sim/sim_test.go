@@ -20,6 +20,7 @@ var (
 	selectedCheck   = flag.String("sim.check", "", "name of the only check whose failures count towards -sim.failures")
 	ringCount       = flag.Int("sim.rings", 0, "ring count of every seed; by default it depends on the seed")
 	founderCount    = flag.Int("sim.founders", 0, "founder count of every seed; by default it depends on the seed")
+	departureCount  = flag.Int("sim.departures", 0, "old departures of every seed; by default only TestAgedSeeds has any")
 	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
 	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
 )
@@ -46,20 +47,38 @@ func getSeedCount() uint64 {
 	return cmp.Or(*seedCount, 300)
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, getSeedCount(), *ringCount, *founderCount) }
+func getOptions() Options {
+	return Options{ForcedFaults: forcedFaults, RingCount: *ringCount, FounderCount: *founderCount, OldDepartureCount: *departureCount}
+}
+
+func TestSeeds(t *testing.T) { runSeeds(t, getSeedCount(), getOptions()) }
 
 // TestDefaultRingCount runs the first seeds on the ring count of a new network. Each costs about 8 seeds of TestSeeds.
-func TestDefaultRingCount(t *testing.T) { runSeeds(t, max(getSeedCount()/20, 1), 32, 0) }
+func TestDefaultRingCount(t *testing.T) {
+	runSeeds(t, max(getSeedCount()/20, 1), Options{ForcedFaults: forcedFaults, RingCount: 32})
+}
 
 // TestWideSeeds reaches the rules of large networks: deferred views above 42 members, and activations without a survey above 200.
 func TestWideSeeds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a seed takes about 10 s")
 	}
-	runSeeds(t, cmp.Or(*seedCount, 4), *ringCount, cmp.Or(*founderCount, 210))
+	options := getOptions()
+	options.FounderCount = cmp.Or(options.FounderCount, 210)
+	runSeeds(t, cmp.Or(*seedCount, 4), options)
 }
 
-func runSeeds(t *testing.T, count uint64, ringCount, founderCount int) {
+// TestAgedSeeds starts with thousands of old departures, most of them retired, and signs snapshots during the faults.
+func TestAgedSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a seed takes about 10 s")
+	}
+	options := getOptions()
+	options.OldDepartureCount = cmp.Or(options.OldDepartureCount, 2000)
+	runSeeds(t, cmp.Or(*seedCount, 4), options)
+}
+
+func runSeeds(t *testing.T, count uint64, options Options) {
 	var (
 		nextIndex   atomic.Uint64
 		workers     sync.WaitGroup
@@ -70,7 +89,7 @@ func runSeeds(t *testing.T, count uint64, ringCount, founderCount int) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < count; index = nextIndex.Add(1) - 1 {
-				result := Run(*firstSeed+index, Options{ForcedFaults: forcedFaults, RingCount: ringCount, FounderCount: founderCount})
+				result := Run(*firstSeed+index, options)
 				mutex.Lock()
 				for name, count := range result.Counts {
 					totals[name] += count
@@ -107,7 +126,8 @@ func runSeeds(t *testing.T, count uint64, ringCount, founderCount int) {
 		}
 	}
 	if t.Failed() {
-		t.Logf("replay a seed with: go test ./internal/testing/sim -v -run TestReplay -sim.rings %d -sim.founders %d -sim.seed SEED", ringCount, founderCount)
+		t.Logf("replay a seed with: go test ./internal/testing/sim -v -run TestReplay -sim.rings %d -sim.founders %d -sim.departures %d -sim.seed SEED",
+			options.RingCount, options.FounderCount, options.OldDepartureCount)
 	}
 }
 
@@ -115,7 +135,9 @@ func TestReplay(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("-sim.seed is not set")
 	}
-	if result := Run(*replaySeed, Options{ForcedFaults: forcedFaults, RingCount: *ringCount, FounderCount: *founderCount, Log: os.Stdout, LogMessages: *logMessages}); result.Violation != nil {
+	options := getOptions()
+	options.Log, options.LogMessages = os.Stdout, *logMessages
+	if result := Run(*replaySeed, options); result.Violation != nil {
 		t.Error(result.Violation)
 	}
 }

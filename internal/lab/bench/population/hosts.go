@@ -91,7 +91,9 @@ func (h *hostSet) handleRequest(replier *identity.Member, request transport.Mess
 		if err != nil {
 			return wire.StatusMalformed.NewReply()
 		}
-		h.table.StoreMembers(&heartbeat.Sender)
+		if !h.table.AdmitSender(&heartbeat.Sender) {
+			return wire.StatusRefused.NewReply()
+		}
 		h.lastHeartbeat.Store(heartbeat)
 	}
 	reply := h.table.HandleRequest(replier, request)

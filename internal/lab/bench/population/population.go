@@ -5,6 +5,7 @@ package population
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 )
 
 const (
@@ -28,8 +30,10 @@ const (
 type Config struct {
 	Seed                   uint64
 	RingCount, ActiveCount int
-	// DepartedCount members were evicted long ago. The founders have left in addition to those.
+	// DepartedCount members are evicted and not yet retired. The founders are retired.
 	DepartedCount int
+	// SnapshotCount is the age of the network in daily snapshots, at least 2.
+	SnapshotCount int
 }
 
 // Population is the members of a network, apart from the node under test. One goroutine calls its methods.
@@ -48,13 +52,15 @@ type Population struct {
 	serials    map[placement.Position]uint64
 	activeRing *placement.Ring
 	lastSerial uint64
+	// floor is that of the latest snapshot.
+	floor uint64
 }
 
 // Start signs the records of every member, and starts the transports. The caller must call Close.
 func Start(config Config) (*Population, error) {
 	p := &Population{
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), table: membership.NewSharedTable(),
-		serials: map[placement.Position]uint64{},
+		serials: map[placement.Position]uint64{}, floor: uint64(config.SnapshotCount-2) * identity.EraLength,
 	}
 	p.authority = p.deriveKey(0)
 	p.Network = &identity.Network{
@@ -74,18 +80,38 @@ func Start(config Config) (*Population, error) {
 		return nil, err
 	}
 	for _, founder := range founders {
-		founder.State = identity.StateDeparted
 		p.Network.Founders = append(p.Network.Founders, identity.NewFounder(p.authority, founder.Certificate, p.hosts.silentAddresses))
 	}
-	all := slices.Concat(founders, departed, active)
-	runInParallel(len(all), func(index int) { p.signMember(all[index]) })
-	archivedVotes := []identity.EvictionVote{{Signer: founders[0].Position()}} // A node's archive keeps one vote, as a mark.
-	for _, member := range departed {
-		member.Evictions = archivedVotes
-	}
+	all := slices.Concat(departed, active)
+	runInParallel(len(all), func(index int) {
+		p.signMember(all[index])
+		if index < len(departed) {
+			p.signEviction(all[index])
+		}
+	})
 	slices.SortFunc(all, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
 	p.table.StoreMembers(all...)
+	// Every member was present at the previous snapshot, so the departed ones are not retired.
+	previous := retirement.Table{Latest: &retirement.Snapshot{Listing: retirement.Listing{Floor: p.floor}}}
+	for _, member := range all {
+		previous.Present = append(previous.Present, retirement.Tenure{Position: member.Position(), Incarnation: member.Incarnation})
+	}
+	if err := errors.Join(p.publishSnapshot(&previous), p.PublishSnapshot()); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
 	return p, nil
+}
+
+// PublishSnapshot signs the next snapshot, of which the node learns with its next heartbeat.
+func (p *Population) PublishSnapshot() error { return p.publishSnapshot(p.table.ExportTable()) }
+
+func (p *Population) publishSnapshot(table *retirement.Table) error {
+	draft, err := table.PlanSnapshot(time.Now().Add(time.Second))
+	if err == nil {
+		p.floor = draft.Floor
+		p.table.ApplySnapshot(draft.Sign(identity.NewRootIssuer(p.authority)))
+	}
+	return err
 }
 
 // Close stops the transports.
@@ -116,7 +142,7 @@ func (p *Population) admitMembers(count int) []*identity.Member {
 		serial := firstSerial + uint64(index)
 		publicKey := p.deriveKey(serial).Public()
 		certificate := issuer.IssueCertificate(publicKey, sha256.Sum256(publicKey[:]), p.drawPrefixes(serial), identity.TermFields{Serial: serial})
-		members[index] = &identity.Member{Certificate: certificate, Incarnation: 1, Sequence: joinStepCount + 2, State: identity.StateActive}
+		members[index] = &identity.Member{Certificate: certificate, Incarnation: max(p.floor, 1), Sequence: joinStepCount + 2, State: identity.StateActive}
 	})
 	return members
 }
@@ -184,10 +210,15 @@ func (p *Population) evictMember() *identity.Member {
 			break
 		}
 	}
+	p.signEviction(&evicted)
+	p.activeRing = p.activeRing.WithoutHolder(evicted.Position())
+	return &evicted
+}
+
+// signEviction adds the votes of the present panel of evicted.
+func (p *Population) signEviction(evicted *identity.Member) {
 	message := evicted.BuildEvictionMessage(p.Network.Authority)
 	for _, signer := range membership.SelectPanel(p.activeRing, evicted.Position()) {
 		evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: signer, Signature: p.deriveKey(p.serials[signer]).Sign(message)})
 	}
-	p.activeRing = p.activeRing.WithoutHolder(evicted.Position())
-	return &evicted
 }

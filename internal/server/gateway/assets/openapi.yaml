@@ -305,6 +305,30 @@ paths:
       responses:
         "204": {description: The node and another member have saved it.}
         default: *error
+  /v1/snapshots/draft:
+    post:
+      operationId: prepareSnapshot
+      summary: Plan the next membership snapshot, for the authority to sign
+      description: Each call asks members for their checkpoints for up to 20 s. Repeat it until `finished` is true.
+      security: *writeSecurity
+      responses:
+        "200":
+          description: The unsigned snapshot.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [finished, uncovered_range_count, floor, member_count, retired_count]
+                properties:
+                  finished: {type: boolean}
+                  uncovered_range_count: {type: integer, description: Ranges in which fewer than 3 members have a checkpoint of the departures to retire.}
+                  uncovered: {type: array, items: {type: object}, description: The first 16 of those ranges.}
+                  floor: {type: string, description: The statement's sequence in decimal.}
+                  body: {type: string, description: The statement's body in hexadecimal.}
+                  generation_header: {type: string, description: The signed header of the latest recovery in base64.}
+                  member_count: {type: integer}
+                  retired_count: {type: integer}
+        default: *error
   /v1/revocations:
     post:
       operationId: applyRevocations

@@ -1,0 +1,175 @@
+package membership
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
+)
+
+// retirer is the task that brings the table into line with the latest snapshot. It starts with the first snapshot.
+type retirer struct {
+	service *Service
+	signal  sched.Signal
+	start   sync.Once
+	// appliedSet and appliedGeneration are the inputs of the table's retirementState. Only the task uses them.
+	appliedSet        *identity.StatementSet
+	appliedGeneration identity.Generation
+}
+
+// requestPass never blocks.
+func (r *retirer) requestPass() {
+	if len(r.service.features.GetSet().List(identity.KindSnapshot)) > 0 {
+		r.start.Do(func() { r.service.runtime.Go(r.run) })
+		r.signal.Notify()
+	}
+}
+
+func (r *retirer) run() {
+	s := r.service
+	for backoff := newRetryBackoff(s.network); ; {
+		if r.runPass() {
+			r.signal.Wait(sched.Forever)
+			backoff.Reset()
+			continue
+		}
+		// A node without a lease waits for this. One with a lease can only be waiting for another member.
+		if backoff.Max = newRetryBackoff(s.network).Max; s.hasLease() {
+			backoff.Max = s.network.LeaseDuration()
+		}
+		r.signal.Wait(sched.AddJitter(s.runtime, backoff.NextDelay()))
+	}
+}
+
+// runPass reports whether the table has no retired record left, and the node's own tenure is not omitted.
+func (r *retirer) runPass() (isFinished bool) {
+	r.applyStatements()
+	isOmitted := r.renewOwnTenure()
+	retired := r.listRetiredMembers()
+	confirmed := r.confirmRemovals(retired)
+	if len(confirmed) > 0 {
+		r.service.storeMembers(confirmed, originHistory)
+		r.applyStatements()
+	}
+	return !isOmitted && len(confirmed) == len(retired)
+}
+
+// applyStatements applies the latest snapshot, and removes the retired tombstones.
+func (r *retirer) applyStatements() {
+	s := r.service
+	s.state.mutex.Lock() // Neither a save nor a change of the generation may come between the steps.
+	defer s.state.mutex.Unlock()
+	set, generation, state := s.features.GetSet(), s.getGeneration(), s.GetStanding().retirement
+	if set != r.appliedSet || generation != r.appliedGeneration {
+		r.appliedSet, r.appliedGeneration, state = set, generation, state.applyStatements(set, generation)
+	}
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.table.retirement
+	s.table.retirement = state
+	s.finishRecovery()
+	removedCount := s.table.removeRetiredTombstones(s.position)
+	if removedCount > 0 || state.mark != previous.mark {
+		s.logger.Info("applied a membership snapshot", "floor", state.mark.Floor, "retired_count", removedCount)
+		s.state.requestRewrite() // The log cannot describe a removal.
+	}
+	if removedCount > 0 || state != previous {
+		s.publishView()
+	}
+}
+
+// renewOwnTenure raises the incarnation of a node that the snapshot omits, and reports whether that has to wait.
+// Only a lease shows that the node has not been evicted.
+func (r *retirer) renewOwnTenure() (isOmitted bool) {
+	s := r.service
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.getSelf().IsPresent() || !s.table.retirement.snapshot.Omits(getTenure(s.getSelf())) {
+		return false
+	}
+	if !s.hasLease() {
+		return true
+	}
+	s.raiseIncarnation()
+	return false
+}
+
+// listRetiredMembers returns the present members that the snapshot retires.
+func (r *retirer) listRetiredMembers() []*identity.Member {
+	view := r.service.refreshView()
+	return slices.DeleteFunc(slices.Clone(view.members), func(member *identity.Member) bool {
+		return !view.GetSnapshot().Retires(getTenure(member))
+	})
+}
+
+// confirmRemovals returns an eviction for each of retired that the node's peers have forgotten. Its only vote is a placeholder.
+func (r *retirer) confirmRemovals(retired []*identity.Member) (evicted []*identity.Member) {
+	if len(retired) == 0 {
+		return nil
+	}
+	peers := r.selectPeers()
+	for page := range slices.Chunk(retired, wire.MaxRetirementQueryCount) {
+		var tallies []retirement.RemovalTally
+		tallies, peers = r.pollPeers(peers, page)
+		for index, tally := range tallies {
+			if tally.IsConfirmed() {
+				member := *page[index]
+				member.Evictions = make([]identity.EvictionVote, 1)
+				evicted = append(evicted, &member)
+			}
+		}
+	}
+	return evicted
+}
+
+// selectPeers returns the node's panel, and a few members that are not retired. In an old table, most of the panel may be.
+func (r *retirer) selectPeers() []*identity.Member {
+	s := r.service
+	view := s.GetStanding().View
+	listed := slices.DeleteFunc(slices.Clone(view.members), func(member *identity.Member) bool {
+		return member == view.Self || member.State != identity.StateActive || view.GetSnapshot().Retires(getTenure(member))
+	})
+	return appendDistinct(view.findPanel(s.position, 1), s.drawResponsive(listed, quorum.Intersecting)...)
+}
+
+// pollPeers returns a tally for each of retired, and those of peers that have answered.
+func (r *retirer) pollPeers(peers, retired []*identity.Member) (tallies []retirement.RemovalTally, responsive []*identity.Member) {
+	var request wire.ConfirmRetirement
+	for _, member := range retired {
+		request.Tenures = append(request.Tenures, getTenure(member))
+	}
+	tallies, fanout := make([]retirement.RemovalTally, len(retired)), r.service.client.NewFanout(transport.ClassControl, controlTimeout)
+	r.service.sendToAll(fanout, peers, wire.Encode(wire.MethodConfirmRetirement, &request))
+	for message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
+		reply, _ := rpc.Decode[wire.ConfirmRetirementReply](message)
+		if reply == nil || len(reply.IsForgotten) != len(retired) {
+			continue
+		}
+		responsive = append(responsive, message.Peer)
+		for index, isForgotten := range reply.IsForgotten {
+			tallies[index].AddAnswer(isForgotten, reply.HasLease)
+		}
+	}
+	return tallies, responsive
+}
+
+// handleConfirm answers wire.MethodConfirmRetirement. A table that is not established lacks members for other reasons.
+func (r *retirer) handleConfirm(request *wire.ConfirmRetirement) transport.Message {
+	s := r.service
+	if len(request.Tenures) > wire.MaxRetirementQueryCount {
+		return wire.StatusMalformed.NewReply()
+	} else if !s.HasEstablishedTable() {
+		return wire.StatusNotVoting.NewReply()
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.confirmRetirement(request, s.hasLease())
+}

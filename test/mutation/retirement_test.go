@@ -1,0 +1,63 @@
+package mutation
+
+func init() {
+	const (
+		snapshot, plan = "rules/retirement/snapshot.go", "rules/retirement/plan.go"
+		table, task    = "protocol/membership/retirement.go", "protocol/membership/retirer.go"
+	)
+	byModel := detectByTest("rules/retirement", "TestEveryRetirementHistory")
+	byGroupLoss := detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideRetiredHolders")
+	byMembership := func(name string) detector { return detectByTest("protocol/membership", name) }
+	registerMutations("retirement", []mutation{
+		{"a marker needs no comparison", byModel, []edit{{snapshot, " && isCompared && ", " && "}}},
+		{"an omitted holder does not prevent coverage", byModel, []edit{{snapshot, " && !slices.ContainsFunc(holders, l.Omits)", ""}}},
+		{"one omission retires", byModel, []edit{{snapshot, "tenure.Incarnation >= s.Previous.Floor", "tenure.Incarnation >= s.Floor"}}},
+		{"the previous listing keeps nobody", byModel, []edit{
+			{snapshot, "_, isListed := findEntry(s.entries, tenure)", "listed, isListed := findEntry(s.entries, tenure)\n\tisListed = isListed && listed&flagMask != flagPreviouslyPresent"},
+		}},
+		{"a late tombstone is retired", byModel, []edit{{plan, "flags[hashTenure(tombstone.Tenure)] = 0", ""}}},
+		{"an omitted tenure is confirmed", byMembership("TestOmittedTenureIsNotConfirmed"), []edit{
+			{"protocol/membership/revocation.go", "s.GetStanding().GetSnapshot().Omits(getTenure(sender))", "false"},
+		}},
+		{"an earlier comparison counts", byMembership("TestMarkerNeedsAComparisonAfterTheSnapshot"), []edit{
+			{table, " && finished.Epoch >= standing.compared.epoch", ""},
+		}},
+		{"former holders do not prevent coverage", byMembership("TestOmittedHolderPreventsCoverage"), []edit{
+			{table, "if holder.Keys.Overlaps(cell) {", "if false {"},
+		}},
+		{"no report names the marker", byGroupLoss, []edit{{"protocol/membership/view.go", "v.addMarker(nearby.Evicted)", "nearby.Evicted[:]"}}},
+		{"a history accounts for the marker", detectByTest("rules/voting", "TestHistoryDoesNotAccountForAMarker"), []edit{
+			{"rules/voting/forgotten.go", " && !evicted.IsMarker()", ""},
+		}},
+		{"the marker is not saved", byMembership("TestRetiredMemberStaysForgotten"), []edit{
+			{"protocol/membership/persist.go", "Retirement: s.table.retirement.mark,", ""},
+		}},
+		{"a retired record is accepted", byMembership("TestRetiredMemberStaysForgotten"), []edit{
+			{table, "(known == nil || !known.IsPresent()) && ", "false && "},
+		}},
+		{"an omission removes a present member", byMembership("TestOmissionRemovesNoPresentMember"), []edit{
+			{task, "if tally.IsConfirmed() {", "if tally.IsConfirmed() || true {"},
+		}},
+		{"a retired member stays active without a lease", byMembership("TestRetiredMemberReturnsThroughJoining"), []edit{
+			{task, "if !s.hasLease() {\n\t\treturn true", "if false {\n\t\treturn true"},
+		}},
+		{"a return ignores the floor", byMembership("TestOmissionRemovesNoPresentMember"), []edit{
+			{"protocol/membership/self.go", "max(next.Incarnation, s.table.retirement.mark.Floor)", "min(next.Incarnation, 2*identity.EraLength-1)"},
+		}},
+		{"an accepted loss applies to all keys", byMembership("TestAcceptedLossAppliesToItsKeysAndMarker"), []edit{
+			{table, "t.retirement.lostKeys.Covers(keys)", "len(t.retirement.lostKeys) > 0"},
+		}},
+		{"an accepted loss outlasts its marker", byMembership("TestAcceptedLossAppliesToItsKeysAndMarker"), []edit{
+			{"rules/retirement/statements.go", " || accepted.Marker != marker", ""},
+		}},
+		{"retired members become unanswered", byMembership("TestMemberThatAnsweredARecoveryStaysAnsweredOnceRetired"), []edit{
+			{table, "s.recovery.unanswered = nil", ""},
+		}},
+		{"a snapshot needs fewer checkpoints", detectByTest("testing/sim", "TestSnapshotWaitsForCheckpoints"), []edit{
+			{"server/snapshotter/coverage.go", "coveringCount < quorum.Intersecting", "coveringCount < quorum.Intersecting-1"},
+		}},
+		{"a release's archive is not loaded", byMembership("TestArchiveOfAReleaseMovesIntoTheTable"), []edit{
+			{"protocol/membership/persist.go", "s.loadMembers(archived)", "_ = archived"},
+		}},
+	})
+}
