@@ -10,10 +10,12 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
+	"github.com/fenwick-commons/fenwick/internal/cli/logaudit"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
 const (
@@ -36,7 +38,7 @@ func newNetworkRecoverCommand() *cobra.Command {
 	registrarDirectories := command.Flags().StringArray("registrar-dir", nil, "a registrar's data `directory`, whose certificates to add to the ledger (repeatable)")
 	var options authority.RecoveryOptions
 	command.Flags().BoolVar(&options.AssumesStopped, "assume-stopped", false, "declare that no member which does not answer is running; needed if they are 5 or more")
-	command.Flags().BoolVar(&options.IsForced, "force", false, "proceed although members hold leases, or the ledger lacks members that the gateway knows")
+	command.Flags().BoolVar(&options.IsForced, "force", false, "proceed although members hold leases, or the ledger lacks members that the gateway or a notary knows")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		connection, err := gateway.newClient()
 		if err != nil {
@@ -58,6 +60,7 @@ func newNetworkRecoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		importNetworkLogs(command, connection, issuer, members, reports)
 		plan, snapshot, err := issuer.Recover(members, reports, options)
 		for _, position := range plan.Silent {
 			fmt.Fprintln(command.OutOrStdout(), position)
@@ -108,6 +111,24 @@ func probeNetwork(ctx context.Context, connection *client.Client) ([]api.Member,
 	}
 	reports, err := connection.ProbeMembers(ctx, positions)
 	return members, reports, err
+}
+
+// importNetworkLogs gives issuer the members that the running notaries have logged. An unreadable log prevents no recovery.
+func importNetworkLogs(
+	command *cobra.Command, connection *client.Client, issuer *authority.Authority, members []api.Member, reports []api.ProcessReport,
+) {
+	notaries := networklog.ListNotaries(issuer.GetNetwork(), issuer.GetStatements())
+	for _, member := range members {
+		isReported := func(report api.ProcessReport) bool { return report.Position == member.Position }
+		if !slices.Contains(notaries, member.PublicKey) || !slices.ContainsFunc(reports, isReported) {
+			continue
+		}
+		positions, err := logaudit.FetchLoggedMembers(command.Context(), connection, member.Position, issuer.GetNetwork())
+		if err != nil {
+			command.PrintErrf("The ledger is not compared with the network log of notary %s: %v\n", member.Position, err)
+		}
+		issuer.AddLoggedMembers(positions)
+	}
 }
 
 // waitForGeneration returns once a write quorum among the first founders of plan holds leases with snapshot.

@@ -9,4 +9,7 @@
 ## Independent check: a limit only if the disks are lost
 
 A model that did not write the argument checked it. If the running members have empty disks, and the authority's machine is restored whole, every byte and message equals those of a network that never admitted the holders. No rule can tell.
-But the test removes only `membership/`. A notary's network log still names every member, and a prune log names its provers, so a rule that read those would narrow the trigger. It was not built, and the row stays an open bug.
+But the test removes only `membership/`. A notary's network log still names every member, and a prune log names its provers, so a rule that reads those narrows the trigger.
+
+- **Narrowed.** The command reads the latest network log of each running notary, and refuses a ledger that lacks one of its members: `TestRecoverRefusesALedgerThatLacksALoggedMember`. A log has no certificates, so it cannot complete the ledger.
+- **Not built.** Earlier network logs, and the provers in every member's prune log. Both can be gigabytes. They would narrow the trigger further, so the row stays an open bug.

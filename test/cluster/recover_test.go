@@ -72,6 +72,36 @@ func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 	requireMissingKey(client.ErrNotFound)
 }
 
+// No running member's table has the late member, and neither has the backup.
+func TestRecoverRefusesALedgerThatLacksALoggedMember(t *testing.T) {
+	t.Parallel()
+	cluster, backup := startCluster(t, groupSize, "1m"), t.TempDir()
+	requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetAuthorityDirectory())))
+	founders := cluster.listNodes()
+	cluster.runDevnet("add")
+	late := excludeNodes(cluster.listNodes(), founders...)
+	requireNoError(t, cluster.WaitUntilVoting(createContext(t), late))
+	for _, founder := range founders { // A notary signs what it has recorded before it lists its logs.
+		_, err := connectClient(t, founder).ListMemberPruneLog(t.Context(), client.PruneLogAddress{Member: founder.Position})
+		requireNoError(t, err)
+	}
+
+	cluster.runDevnet(append([]string{"kill"}, listNames(cluster.listNodes())...)...)
+	for _, node := range founders {
+		requireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "membership")))
+	}
+	cluster.runDevnet(append([]string{"restart"}, listNames(founders)...)...)
+	for _, node := range founders {
+		waitUntil(t, func() error {
+			_, err := connectClient(t, node).GetStatus(t.Context())
+			return err
+		})
+	}
+	arguments := []string{"network", "recover", "--gateway", founders[0].Gateway, "--authority-dir"}
+	requireFailure(t, "lacks member "+late[0].Position.String(), append(arguments, backup)...)
+	runCommand(t, append(arguments, cluster.GetAuthorityDirectory())...)
+}
+
 func listPositionTexts(nodes []devnet.Node) (positions []string) {
 	for _, node := range nodes {
 		positions = append(positions, node.Position.String())

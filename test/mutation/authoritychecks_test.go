@@ -12,6 +12,7 @@ func init() {
 		{"an emptied registrar accounts for its members", inLedger, []edit{{registrars, "case missingCount == 0:", "default:"}}},
 		{"a silent registrar is ignored", inLedger, []edit{{registrars, "!slices.Contains(accounted, delegation.Subject)", "false"}}},
 		{"an unlisted member is ignored", inLedger, []edit{{registrars, "if unlistedCount > 0 {", "if false {"}}},
+		{"a logged member is ignored", detectByTest("cli/authority", "TestRecoverComparesTheLedgerWithNetworkLogs"), []edit{{registrars, "a.checkLoggedMembers(keys)", "nil"}}},
 		{"a recovery skips the check of the ledger", detectByTest("cli/authority", "TestRecoverRefusals"), []edit{{"cli/authority/recover.go", "err != nil && !options.IsForced", "err != nil && false"}}},
 	})
 }

@@ -47,6 +47,8 @@ type Authority struct {
 	members []api.Member
 	// importedIssuers has the issuers of the arguments of ImportCertificates.
 	importedIssuers []identity.PublicKey
+	// loggedPositions is from AddLoggedMembers.
+	loggedPositions []placement.Position
 	// probe and survey are from SetProbe and SetSurvey, or nil.
 	probe  ProbeFunc
 	survey func() (api.NetworkStatus, error)

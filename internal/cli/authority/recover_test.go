@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
 // openForRecovery returns an authority with 8 founders and 5 later members, and a table and reports of all of them.
@@ -63,6 +64,18 @@ func TestRecoverRefusals(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRecoverComparesTheLedgerWithNetworkLogs(t *testing.T) {
+	authority, members, reports := openForRecovery(t)
+	authority.AddLoggedMembers([]placement.Position{members[0].Position})
+	if _, _, err := authority.Recover(members, reports, RecoveryOptions{}); err != nil {
+		t.Errorf("with a logged member of the ledger, Recover returned %v", err)
+	}
+	authority.AddLoggedMembers([]placement.Position{{1, 2, 3}})
+	if _, _, err := authority.Recover(members, reports, RecoveryOptions{}); !errors.Is(err, ErrOutdatedLedger) {
+		t.Errorf("with an unknown logged member, Recover returned %v, expected %v", err, ErrOutdatedLedger)
 	}
 }
 

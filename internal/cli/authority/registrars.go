@@ -117,5 +117,5 @@ func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessRepor
 				"start it, pass its data directory as --registrar-dir, or start every member and pass --force", ErrOutdatedLedger, delegation.Subject)
 		}
 	}
-	return nil
+	return a.checkLoggedMembers(keys)
 }
