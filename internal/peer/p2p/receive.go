@@ -8,6 +8,7 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 // progressStepSize is the payload of one TLS record.
@@ -290,7 +291,8 @@ func (r *receiver) deliverMessage(assembled *assembly) {
 		r.completeCall(header.callID, message, nil)
 		return
 	}
-	go r.handleRequest(header, message, assembled.deadline)
+	c, deadline := r.connection, assembled.deadline
+	sched.System{}.Go(func() { c.handleRequest(header, message, deadline) })
 }
 
 // handleRequest runs the handler, unless nobody waits for the reply. Otherwise an overload would sustain itself.

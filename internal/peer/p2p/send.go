@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
@@ -138,7 +139,8 @@ func (c *connection) isBusyLocked() bool {
 // startWriterLocked makes sure that a writer runs. An idle connection has none.
 func (c *connection) startWriterLocked() {
 	if c.claimWriterLocked() {
-		go c.runWriter(c.isBusyLocked())
+		isBusy := c.isBusyLocked()
+		sched.System{}.Go(func() { c.runWriter(isBusy) })
 	}
 }
 

@@ -27,7 +27,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	created := &socket{Conn: conn}
+	created := &socket{Conn: wrapRawSocket(conn)}
 	// The options affect only latency, so a connection is used even if one is refused.
 	created.useDescriptor(func(descriptor int) { _ = tuneSocket(descriptor) })
 	return created

@@ -3,6 +3,7 @@ package p2p
 import (
 	"errors"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,8 +17,10 @@ func tuneSocket(descriptor int) error {
 }
 
 func readTCPState(descriptor int) (state tcpState, isKnown bool) {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, // See rawSocket.
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
 		return tcpState{}, false
 	}
 	return tcpState{

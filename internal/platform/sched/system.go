@@ -2,18 +2,16 @@ package sched
 
 import (
 	"crypto/rand"
-	"fmt"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // System is the Runtime of a real process.
 type System struct{}
 
 var (
-	processStart = time.Now()
-	systemClock  offsetClock
+	processStart  = time.Now()
+	systemClock   offsetClock
+	systemWorkers workerPool
 )
 
 // Now implements Runtime.
@@ -24,19 +22,11 @@ func readGoClocks() (monotonic, wall int64) {
 	return int64(now.Sub(processStart)), now.UnixNano()
 }
 
-func readSuspendAwareClock() int64 {
-	var reading unix.Timespec
-	if err := unix.ClockGettime(suspendAwareClock, &reading); err != nil {
-		panic(fmt.Errorf("read clock %d: %w", suspendAwareClock, err))
-	}
-	return reading.Nano()
-}
-
 // WallTime implements Runtime.
 func (System) WallTime() time.Time { return time.Now() }
 
 // Go implements Runtime.
-func (System) Go(task func()) { go task() }
+func (System) Go(task func()) { systemWorkers.startTask(task) }
 
 // NewSignal implements Runtime.
 func (System) NewSignal() Signal { return make(channelSignal, 1) }

@@ -1,9 +1,21 @@
 package sched
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
 
 // On macOS, CLOCK_MONOTONIC continues while the system is suspended.
 const suspendAwareClock = unix.CLOCK_MONOTONIC
 
 // IsOverloaded implements Runtime. macOS reports only averages of the load, which react too slowly.
 func (System) IsOverloaded() bool { return false }
+
+func readSuspendAwareClock() int64 {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(suspendAwareClock, &reading); err != nil {
+		panic(fmt.Errorf("read clock %d: %w", suspendAwareClock, err))
+	}
+	return reading.Nano()
+}

@@ -2,9 +2,11 @@ package sched
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strconv"
 	"sync"
+	"unsafe"
 
 	"github.com/tklauser/numcpus"
 	"golang.org/x/sys/unix"
@@ -32,4 +34,14 @@ func parseRunnableCount(load []byte) int {
 	load, _, _ = bytes.Cut(load, []byte("/"))
 	count, _ := strconv.Atoi(string(load[bytes.LastIndexByte(load, ' ')+1:]))
 	return count
+}
+
+// readSuspendAwareClock makes a raw system call, because an ordinary one would wake the runtime's monitor thread at nearly every message.
+func readSuspendAwareClock() int64 {
+	var reading unix.Timespec
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, suspendAwareClock, uintptr(unsafe.Pointer(&reading)), 0)
+	if errno != 0 {
+		panic(fmt.Errorf("read clock %d: %w", suspendAwareClock, errno))
+	}
+	return reading.Nano()
 }
