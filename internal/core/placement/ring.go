@@ -202,19 +202,3 @@ func (r *Ring) HasFullGroups(excluded ...Position) bool {
 	}
 	return true
 }
-
-// FindChangedKeys returns a superset of the keys whose close group differs between r and other: those for which some member's eligibility does.
-func (r *Ring) FindChangedKeys(other *Ring) (changed record.RangeSet) {
-	if r.index != other.index {
-		return record.RangeSet{record.FullRange}
-	}
-	for slot, reachIndex := range r.reachIndexes {
-		if (reachIndex == unlimitedReach) != (other.reachIndexes[slot] == unlimitedReach) {
-			return record.RangeSet{record.FullRange}
-		}
-		if reach, otherReach := r.getReach(uint32(slot)), other.getReach(uint32(slot)); !slices.Equal(reach, otherReach) {
-			changed = changed.Add(reach.Subtract(otherReach)...).Add(otherReach.Subtract(reach)...)
-		}
-	}
-	return changed
-}

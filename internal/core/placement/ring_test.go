@@ -166,30 +166,6 @@ func TestDepartureAndReturnShareTheIndex(t *testing.T) {
 	}
 }
 
-func TestFindChangedKeys(t *testing.T) {
-	holders := listFounders(10, 4)
-	first, second, third := GetRingRange(0, 4), GetRingRange(1, 4), GetRingRange(2, 4)
-	holders[0].Reach = record.RangeSet{first}.Add(second)
-	ring, all := NewRings(4, holders[:9]), record.RangeSet{record.FullRange}
-	stepped := slices.Clone(holders[:9])
-	stepped[0].Reach = record.RangeSet{second}.Add(third)
-	for _, testCase := range []struct {
-		name     string
-		holders  []Holder
-		expected record.RangeSet
-	}{
-		{"same holders", holders[:9], nil},
-		{"another reach", stepped, record.RangeSet{first, third}},
-		{"joining member departs", holders[1:9], holders[0].Reach},
-		{"active member departs", holders[:8], all},
-		{"newcomer", holders, all},
-	} {
-		if actual := ring.FindChangedKeys(ring.Derive(testCase.holders)); !slices.Equal(actual, testCase.expected) {
-			t.Errorf("%s: FindChangedKeys() = %v, expected %v", testCase.name, actual, testCase.expected)
-		}
-	}
-}
-
 func TestListNeighborsCoversEveryRing(t *testing.T) {
 	const ringCount, count = 4, 2
 	holders := listFounders(40, ringCount)

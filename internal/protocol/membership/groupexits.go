@@ -41,6 +41,9 @@ func compareGroups(previous, next *View, keys record.RangeSet) exitList {
 
 // listGroupExits returns the members that are in a group in previous but not in next, for the keys that the node retains in either.
 func listGroupExits(previous, next *View) []voting.FormerHolder {
+	if next.Ring.Len() <= 2*previous.Ring.Len() {
+		return compareGroups(previous, next, next.listTrackedKeys().Add(previous.listTrackedKeys()...)).holders
+	}
 	exits := compareGroups(previous, next, next.listTrackedKeys())
 	// The keys that the node loses with its first table have a million cells in next, so they are compared by member.
 	lost, isCompared := previous.listTrackedKeys().Subtract(next.listTrackedKeys()), map[placement.Position]bool{}
