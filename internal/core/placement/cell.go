@@ -81,6 +81,23 @@ func (r *Ring) toGroup(w window) Group {
 // FindGroup returns the GroupSize holders nearest to key on its ring, among those eligible for it.
 func (r *Ring) FindGroup(key record.Key) Group { return r.toGroup(r.findWindow(key)) }
 
+// ListFollowers returns the other members of the group of key in the order of its ring, from position on and around.
+// A member has the same first followers in most of its cells on a ring.
+func (r *Ring) ListFollowers(key record.Key, position Position) []Position {
+	w := r.findWindow(key)
+	order, _ := r.locateKey(key)
+	members := make([]Position, 0, w.size)
+	for rank := w.lowRank; len(members) < w.size; rank++ {
+		if slot := order.getSlot(rank); slices.Contains(w.slots[:w.size], slot) {
+			members = append(members, r.index.positions[slot])
+		}
+	}
+	if index := slices.Index(members, position); index >= 0 {
+		return slices.Concat(members[index+1:], members[:index])
+	}
+	return members
+}
+
 // FindPhase returns the index on its ring, modulo GroupSize, of the cell of key. The cells of one holder's range on a ring
 // have distinct phases, except where the ring wraps. Its cost is linear in the holder count if the index has other members.
 func (r *Ring) FindPhase(key record.Key) int {

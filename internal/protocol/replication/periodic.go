@@ -13,7 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
-// The periodic check finds missed writes whose hint was lost. The members of a group form a cycle, in the order of their positions.
+// The periodic check finds missed writes whose hint was lost. The members of a group form a cycle, in the order of their ring.
 // Each asks only the next checkedFollowerCount complete ones, and only about cells that have changed since they last agreed. If any member lacks a record,
 // some honest holder asks one that lacks it, and that holder has the whole group compare. A member that lacks space is left out, because it knows that it differs.
 // See journal/decisions/periodic-check.md.
@@ -113,7 +113,7 @@ func (s *Service) checkCells(previous []agreement, wasPaused bool) {
 		version := cellVersion{cell.Group.ComputeID(), s.summarizeCell(cell.Range).Fingerprint}
 		if s.isAgreed(previous, cell.Range, version.group) {
 			s.agreements.add(cell.Range, version)
-		} else if followers := standing.GetMembers(listFollowers(cell.Group, standing.Self.Position())); len(followers) > 0 {
+		} else if followers := standing.GetMembers(standing.Ring.ListFollowers(cell.Range.First, standing.Self.Position())); len(followers) > 0 {
 			checks[cell.Range] = &cellCheck{version: version, followers: followers}
 			s.summaries.request(followers[0], wire.SummaryQuery{Range: cell.Range, Group: version.group, PartCount: 1}, results.Push)
 		}
@@ -149,11 +149,4 @@ func (s *Service) reportDifference(members []*identity.Member, keys record.Range
 	for _, member := range members {
 		s.summaries.request(member, wire.SummaryQuery{Range: keys, Group: group, HasFoundDifference: true}, func(summaryResult) {})
 	}
-}
-
-// listFollowers returns the other members of group in ascending order, from self on and around.
-func listFollowers(group placement.Group, self placement.Position) []placement.Position {
-	others := slices.DeleteFunc(slices.SortedFunc(slices.Values(group), placement.Position.Compare), func(position placement.Position) bool { return position == self })
-	index, _ := slices.BinarySearchFunc(others, self, placement.Position.Compare)
-	return slices.Concat(others[index:], others[:index])
 }

@@ -24,7 +24,7 @@ func (s *Service) selectSamples(standing *membership.Standing, cells []placement
 	samples, cellCounts := make([][]*identity.Member, len(cells)), map[*identity.Member]int{}
 	for index, cell := range cells {
 		entrants := standing.Ledger.ListEntrants(cell.Range)
-		for _, member := range standing.GetMembers(listFollowers(cell.Group, standing.Self.Position())) {
+		for _, member := range standing.GetMembers(standing.Ring.ListFollowers(cell.Range.First, standing.Self.Position())) {
 			if !slices.Contains(entrants, member.Position()) && !s.Client.GetHealth(member).IsStalled {
 				samples[index] = append(samples[index], member)
 				cellCounts[member]++
