@@ -61,3 +61,15 @@ func (c *Client) WaitForRecovery(peers []*identity.Member, maxSilence time.Durat
 		replies.Pop(sched.Forever)
 	}
 }
+
+// PeekHealth reports whether peer has stalled, and whether a message of it has arrived since the latest failure or overdue ping. It sends nothing.
+func (c *Client) PeekHealth(peer *identity.Member) (isStalled, isHeard bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	health := c.peers[peer.Certificate.PublicKey]
+	if health == nil {
+		return false, false
+	}
+	lastMessageAt := max(health.lastReplyAt, health.lastRequestAt)
+	return c.isOverdue(health, c.runtime.Now()), lastMessageAt > max(health.failedAt, health.unansweredSince)
+}

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
@@ -79,7 +80,7 @@ func (s *Service) sendRepairHints() {
 	for _, hint := range hints {
 		switch member := s.Membership.GetStanding().GetMember(hint.position); {
 		case member == nil:
-		case !s.Client.IsConnected(member) && sched.DrawInt(s.Runtime, 8) > 0:
+		case !s.isLikelyToAnswer(member) && sched.DrawInt(s.Runtime, 8) > 0:
 			s.noteMissedWrites(hint.position, hint.keys...)
 		default:
 			s.Client.Send(member, transport.ClassControl, wire.Encode(wire.MethodHintRepair, &hint.keys), 4*maintenanceInterval, func(reply rpc.Reply) {
@@ -89,6 +90,12 @@ func (s *Service) sendRepairHints() {
 			})
 		}
 	}
+}
+
+// isLikelyToAnswer sends nothing.
+func (s *Service) isLikelyToAnswer(member *identity.Member) bool {
+	isStalled, isHeard := s.Client.PeekHealth(member)
+	return s.Client.IsConnected(member) && (isHeard || !isStalled)
 }
 
 // HandleHintRepair answers wire.MethodHintRepair, by which an entry node reports that this node missed writes in keys.

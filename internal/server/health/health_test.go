@@ -148,7 +148,7 @@ func countRoundsToDetection(t *testing.T, random *rand.Rand, ring *placement.Rin
 	held := NewSpans(ring.FindResponsibility(self))
 	tracker.SetCells(self, slices.Collect(ring.SplitCells(ring.FindResponsibility(self))), random.IntN)
 	runRound := func(isFaulty bool) int {
-		probed := tracker.StartRound(held, maxProbeCount, func(placement.Position) bool { return false })
+		probed := tracker.StartRound(held, maxProbeCount, getUnknownContact)
 		for _, position := range probed {
 			tracker.RecordProbe(position, !isFaulty || !isDown(position), nil)
 		}
@@ -214,7 +214,7 @@ func TestTrackerLimitsFollowUps(t *testing.T) {
 		tracker := Tracker{IsCatchingUp: isCatchingUp}
 		tracker.SetCells(positions[0], slices.Collect(ring.SplitCells(keys)), random.IntN)
 		for round := range roundCount {
-			probed := tracker.StartRound(NewSpans(keys), maxProbeCount, func(placement.Position) bool { return false })
+			probed := tracker.StartRound(NewSpans(keys), maxProbeCount, getUnknownContact)
 			if len(probed) > downFailureCount*RoutineProbeCount {
 				t.Fatalf("IsCatchingUp is %v: round %d has %d probes, expected only the routine ones and their repetitions", isCatchingUp, round, len(probed))
 			}

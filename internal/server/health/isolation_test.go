@@ -20,7 +20,7 @@ func TestIsolationNeedsMoreThanASmallSample(t *testing.T) {
 		tracker.SetCells(positions[0], cells, func(int) int { return 0 })
 		isDown, wasIsolated := map[placement.Position]bool{}, false
 		for range 3 {
-			for _, position := range tracker.StartRound(nil, maxProbeCount, func(placement.Position) bool { return false }) {
+			for _, position := range tracker.StartRound(nil, maxProbeCount, getUnknownContact) {
 				if len(isDown) < downCount { // The first that are probed are those that are down.
 					isDown[position] = true
 				}

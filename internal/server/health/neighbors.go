@@ -20,12 +20,21 @@ const (
 	suspectInterval = 2
 	// isolationSampleCount random neighbors are all down with a chance of 1 in a million if half of the network is.
 	isolationSampleCount = 20
+	// Some neighbors have always just failed, so the follow-ups draw on a token bucket of followUpBurstCount, which gains followUpsPerRound.
+	// One that finds a further failure returns failureRefundCount, so a search sustains itself only once a sixth of the neighbors is down.
+	followUpBurstCount = 256
+	followUpsPerRound  = 2
+	failureRefundCount = 6
+	// maxDownInterval bounds the rounds between two probes of a neighbor that is down and sends nothing.
+	maxDownInterval = 12
 )
 
 type neighbor struct {
 	position     placement.Position
 	probedRound  int
 	failureCount int
+	// isSearched reports that the latest probe was a follow-up without any sign of a failure of this neighbor.
+	isSearched bool
 	// hasReport is false until the neighbor has sent the fields below. It is assumed to hold its cells until then.
 	hasReport    bool
 	held         Spans
@@ -55,6 +64,9 @@ func (n *neighbor) setProblems(codes []api.ProblemCode) {
 // isNewlyDown is true until the first follow-up of a neighbor that is down. Some neighbors always are, so only a new failure starts a search for more.
 func (n *neighbor) isNewlyDown() bool { return n.failureCount == downFailureCount }
 
+// isUndecided reports that too few probes have failed for the neighbor to count as down.
+func (n *neighbor) isUndecided() bool { return n.failureCount > 0 && n.failureCount < downFailureCount }
+
 type trackedCell struct {
 	span         Span
 	others       []*neighbor
@@ -74,7 +86,21 @@ type Tracker struct {
 	neighbors map[placement.Position]*neighbor
 	// order has the neighbors, least recently probed first.
 	order []*neighbor
+	// spentCount is the number of tokens that the bucket of the follow-ups lacks.
+	spentCount int
 }
+
+// Contact is what other requests show about a neighbor.
+type Contact uint8
+
+// The contacts.
+const (
+	ContactUnknown Contact = iota
+	// ContactStalled means that requests are going unanswered.
+	ContactStalled
+	// ContactRecent means that a message has arrived since the latest failure of a request.
+	ContactRecent
+)
 
 // SetCells replaces the cells of the node at self. drawInt returns a random integer below its argument.
 func (t *Tracker) SetCells(self placement.Position, cells []placement.Cell, drawInt func(int) int) {
@@ -136,12 +162,60 @@ func (c *trackedCell) countLiveCopies(held Spans) api.CopyShares {
 	return countCopies(c.span, holdings)
 }
 
-// StartRound returns the neighbors to probe now. isStalled reports whether other requests to a member are going unanswered.
-// followUpLimit bounds the probes that are neither routine nor the repetition of an unanswered one.
-func (t *Tracker) StartRound(held Spans, followUpLimit int, isStalled func(placement.Position) bool) (probed []placement.Position) {
+// StartRound returns the neighbors to probe now. followUpLimit bounds the probes that are neither routine nor the repetition of an unanswered one.
+func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(placement.Position) Contact) (probed []placement.Position) {
 	t.round++
-	mayFollowUp := !t.IsCatchingUp || len(t.order) <= maxProbeCount/2
+	t.spentCount = max(t.spentCount-followUpsPerRound, 0)
+	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
+	// selectMembers adds up to limit further members for which isDue holds, and returns them.
+	selectMembers := func(limit int, isDue func(*neighbor) bool) (selected []*neighbor) {
+		for _, member := range t.order {
+			if len(selected) < limit && member.probedRound < t.round && isDue(member) {
+				member.probedRound, member.isSearched = t.round, false
+				selected, probed = append(selected, member), append(probed, member.position)
+			}
+		}
+		return selected
+	}
+	isAny := func(*neighbor) bool { return true }
+	selectMembers(RoutineProbeCount, isAny)
+	selectMembers(len(t.order), (*neighbor).isUndecided)
+	if t.IsCatchingUp && len(t.order) > maxProbeCount/2 {
+		return probed
+	}
 	limit := min(2*RoutineProbeCount+followUpLimit, maxProbeCount)
+	selectMembers(limit-len(probed), func(member *neighbor) bool {
+		if member.failureCount < downFailureCount {
+			return false
+		}
+		isOverdue := t.round-member.probedRound >= min(member.failureCount, maxDownInterval)
+		return isOverdue || getContact(member.position) == ContactRecent
+	})
+
+	limit = min(limit, len(probed)+followUpBurstCount-t.spentCount)
+	sampleCount := 0 // Each new failure makes others likelier, so it enlarges the sample.
+	for _, member := range t.order {
+		if member.isNewlyDown() {
+			sampleCount += RoutineProbeCount
+		}
+	}
+	isSuspect := t.findSuspects(held)
+	searched := selectMembers(min(sampleCount, (limit-len(probed))/2), isAny)
+	stalled := selectMembers(limit-len(probed), func(member *neighbor) bool {
+		return member.failureCount == 0 && getContact(member.position) == ContactStalled
+	})
+	searched = append(searched, selectMembers(limit-len(probed), func(member *neighbor) bool {
+		return isSuspect[member] && member.failureCount == 0 && t.round-member.probedRound >= suspectInterval
+	})...)
+	for _, member := range searched {
+		member.isSearched = member.failureCount == 0
+	}
+	t.spentCount += len(stalled) + len(searched)
+	return probed
+}
+
+// findSuspects returns the members of the cells that look degraded.
+func (t *Tracker) findSuspects(held Spans) map[*neighbor]bool {
 	isSuspect := map[*neighbor]bool{}
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
@@ -152,22 +226,7 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, isStalled func(place
 			}
 		}
 	}
-	sampleCount := RoutineProbeCount // Each new failure makes others likelier, so it enlarges the sample.
-	for _, member := range t.order {
-		if member.isNewlyDown() && mayFollowUp {
-			sampleCount = min(sampleCount+RoutineProbeCount, limit/2)
-		}
-	}
-	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
-	for index, member := range t.order {
-		isUndecided := member.failureCount > 0 && member.failureCount < downFailureCount
-		needsFollowUp := isSuspect[member] || member.failureCount >= downFailureCount
-		isDue := mayFollowUp && (needsFollowUp && t.round-member.probedRound >= suspectInterval || member.failureCount == 0 && isStalled(member.position))
-		if index < sampleCount || isUndecided || isDue && len(probed) < limit {
-			member.probedRound, probed = t.round, append(probed, member.position)
-		}
-	}
-	return probed
+	return isSuspect
 }
 
 // RecordProbe stores the result of a probe. report is nil if the neighbor did not answer, or refused.
@@ -175,6 +234,8 @@ func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, rep
 	member := t.neighbors[position]
 	if member.failureCount++; hasAnswered {
 		member.failureCount = 0
+	} else if member.isSearched {
+		t.spentCount = max(t.spentCount-failureRefundCount, 0)
 	}
 	if report != nil {
 		member.hasReport, member.held, member.version = true, UnpackSpans(report.Held), report.Version

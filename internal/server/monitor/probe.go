@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -58,8 +59,8 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 	s.tracker.SetOwnProblems(listProblemCodes(snapshot.Status.Problems))
 	s.tracker.IsCatchingUp = snapshot.IsCatchingUp
 	followUpLimit := s.Client.Retries.CountOptionalCalls(s.Runtime.Now())
-	positions := s.tracker.StartRound(held, followUpLimit, func(position placement.Position) bool {
-		return s.Client.GetHealth(view.GetMember(position)).IsStalled
+	positions := s.tracker.StartRound(held, followUpLimit, func(position placement.Position) health.Contact {
+		return s.getContact(view.GetMember(position))
 	})
 	s.mutex.Unlock()
 	if followUpCount := len(positions) - 2*health.RoutineProbeCount; followUpCount > 0 && followUpLimit > 0 {
@@ -86,6 +87,17 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 	if s.coverage = s.tracker.ComputeCoverage(held); heldShare > 0 {
 		s.progress.archiveBytes = heldBytes / heldShare
 	}
+}
+
+// getContact sends nothing.
+func (s *Service) getContact(member *identity.Member) health.Contact {
+	switch isStalled, isHeard := s.Client.PeekHealth(member); {
+	case isHeard:
+		return health.ContactRecent
+	case isStalled:
+		return health.ContactStalled
+	}
+	return health.ContactUnknown
 }
 
 // HandleGetReport answers wire.MethodGetReport.
