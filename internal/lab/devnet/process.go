@@ -29,13 +29,13 @@ const (
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 10 * time.Second
 	// Go's monitor thread wakes every 20 µs plus the timer slack while another thread of its process runs or waits for a core,
-	// so a short shortage of cores prolongs itself. defaultTimerSlack is that of deploy/fenwick.service. See journal/decisions/overload-collapse.md.
+	// so a short shortage of cores prolongs itself. defaultTimerSlack is that of deploy/fenwick.service. See journal/decisions/churn-cost.md.
 	defaultTimerSlack = 250 * time.Microsecond
 	// minProcessorCount leaves a Go processor for reads while the kernel has preempted the threads of bulk transfers.
 	minProcessorCount = 5
 	// Above maxNodesPerCore, nodes get the crowded values.
 	maxNodesPerCore       = 8
-	crowdedTimerSlack     = time.Millisecond
+	crowdedTimerSlack     = 4 * time.Millisecond
 	crowdedProcessorCount = 2
 	// Above maxThreadedNodesPerCore, a node gets GOMAXPROCS=1.
 	maxThreadedNodesPerCore = 24
