@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
 
 const (
@@ -136,21 +137,49 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 	if err := c.setCapacities(ctx, full, func(int) int64 { return c.capacityBytes }); err != nil {
 		return err
 	}
-	_, _, err = s.runTraffic(ctx, "final_", foreground, func() error {
-		nodes, timeout := c.listRunning(), b.getRecoveryTimeout()
-		ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %v", timeout))
-		defer cancel()
-		_, err := s.waitUntil(ctx, "the surplus is reclaimed", nodes, requireAll(checkSynchronizedOrDeferred, checkVoting, requireMemberCount(len(nodes)), checkReclaimed))
-		if err == nil {
-			s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
-		}
-		return err
-	})
+	_, _, err = s.runTraffic(ctx, "final_", foreground, func() error { return b.measureRecovery(ctx, c, lastFaultAt) })
 	if err != nil {
 		return err
 	}
 	_, err = s.readMissingKeys(ctx, "final_", b.getMissingReadRate(), func() error { return sleep(ctx, b.Duration/20) })
 	return errors.Join(err, c.checker.finishLoad())
+}
+
+// measureRecovery waits until the surplus is gone, and then measures the cost of the load alone.
+// It fails if a node raises a possible-loss alarm, which only the authority could end.
+func (b Churn) measureRecovery(ctx context.Context, c *cluster, lastFaultAt time.Time) error {
+	s, nodes, timeout := c.session, c.listRunning(), b.getRecoveryTimeout()
+	waitContext, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %v", timeout))
+	defer cancel()
+	isRecovered := requireAll(checkSynchronizedOrDeferred, checkVoting, requireMemberCount(len(nodes)), checkReclaimed)
+	_, err := s.waitUntil(waitContext, "the surplus is reclaimed", nodes, func(current *node, status api.Status) error {
+		status.Synchronized = status.Synchronized || findPossibleLoss(status) != ""
+		return isRecovered(current, status)
+	})
+	if err != nil {
+		return err
+	}
+	s.report.AddHeadline("final_reclaim_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
+	_, err = c.measureUsage(ctx, "recovered_", func() error { return sleep(ctx, min(b.Hour/6, b.Duration/4)) })
+	if err != nil {
+		return err
+	}
+	statuses, err := getStatuses(ctx, nodes)
+	alarmed := slices.DeleteFunc(statuses, func(status api.Status) bool { return findPossibleLoss(status) == "" })
+	if len(alarmed) > 0 {
+		return fmt.Errorf("%d of %d nodes need the authority: %s", len(alarmed), len(nodes), findPossibleLoss(alarmed[0]))
+	}
+	return err
+}
+
+// findPossibleLoss returns the summary of that problem, or an empty string.
+func findPossibleLoss(status api.Status) string {
+	for _, problem := range status.Problems {
+		if problem.Code == health.CodePossibleLoss {
+			return problem.Summary
+		}
+	}
+	return ""
 }
 
 func (b Churn) getRecoveryTimeout() time.Duration {
@@ -256,10 +285,12 @@ func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 			s.report.AddHeadline("net_bytes_read_per_byte_freed", (readBytes-baselineBytes)/work.prunedBytes)
 		}
 	}
+	s.report.Add("handshakes_per_node_second", work.handshakeCount/float64(b.NodeCount)/time.Since(measuredFrom).Seconds())
 	s.report.Add("audit_count", work.auditCount)
 	s.report.Add("failed_audit_count", work.failedAuditCount)
 	s.report.Add("departure_count", float64(injector.departureCount.Load()))
 	s.report.Add("pause_count", float64(injector.pauseCount.Load()))
+	s.report.Add("longest_pause_scaled_minutes", 60*injector.longestPause.Seconds()/b.Hour.Seconds())
 	s.report.AddHeadline("deletion_count", float64(deletionCount))
 	return err
 }

@@ -42,6 +42,8 @@ type faultInjector struct {
 	random *rand.Rand
 	// candidates are the nodes that vote and that no fault affects. They are also the entry nodes.
 	candidates []*node
+	// longestPause includes the delays of the signals. A node whose pause approaches the departure timeout is rightly evicted.
+	longestPause time.Duration
 }
 
 func startFaults(ctx context.Context, c *cluster, sizes Churn, full []*node) *faultInjector {
@@ -119,14 +121,19 @@ func (f *faultInjector) repeatPauses() error {
 		if victim == nil {
 			return nil
 		}
+		pausedAt := time.Now()
 		if err := f.cluster.checker.applyAction("pause", f.cluster.pauseNodes, victim); err != nil {
 			return err
 		}
 		f.pauseCount.Add(1)
-		_ = sleep(f.ctx, duration) // the end of the faults ends the pause too
+		// The signal takes seconds to reach a thread that waits for the disk, while the others have stopped already.
+		_ = sleep(f.ctx, time.Until(pausedAt.Add(duration))) // the end of the faults ends the pause too
 		if err := f.cluster.checker.applyAction("return", f.cluster.resumeNodes, victim); err != nil {
 			return err
 		}
+		f.mutex.Lock()
+		f.longestPause = max(f.longestPause, time.Since(pausedAt))
+		f.mutex.Unlock()
 		f.admitWhenVoting(victim)
 	}
 }

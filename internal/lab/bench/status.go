@@ -178,6 +178,7 @@ func checkRewritten(_ *node, status api.Status) error {
 type activity struct {
 	surplusCount, prunedCount, prunedBytes, movedBytes, sentBytes, provedBytes   float64
 	auditCount, failedAuditCount, storedBytes, storeWrittenBytes, storeReadBytes float64
+	handshakeCount                                                               float64
 }
 
 // sumActivity returns the totals of after minus those of before.
@@ -190,6 +191,7 @@ func sumActivity(before, after []api.Status) (total activity) {
 			total.movedBytes += sign * float64(status.Counters.FetchedBytes+status.Counters.PushedBytes)
 			total.sentBytes += sign * float64(status.Counters.SentBytes)
 			total.provedBytes += sign * float64(status.Counters.ProvedBytes)
+			total.handshakeCount += sign * float64(status.HandshakeCount) / 2 // Both ends count a handshake.
 			total.auditCount += sign * float64(status.Counters.AuditCount)
 			total.failedAuditCount += sign * float64(status.Counters.FailedAuditCount)
 			total.storedBytes += sign * float64(status.RecordBytes)
