@@ -44,6 +44,9 @@ type FaultSpec struct {
 	Duration Duration `toml:"duration"`
 	// Repeat is how often "kill" and "pause" are applied, with Duration between the repetitions too.
 	Repeat int `toml:"repeat"`
+	// Every, unless zero, schedules the fault again at that interval, with a new selection, up to the time Until.
+	Every Duration `toml:"every"`
+	Until Duration `toml:"until"`
 	// Permanent leaves the disk of "fill-disk" full until the end of the run.
 	Permanent bool `toml:"permanent"`
 }
@@ -125,6 +128,7 @@ func ReadScenario(path string) (Scenario, error) {
 		err = errors.New(unknown.String())
 	}
 	if err == nil {
+		scenario.Faults = expandSeries(scenario.Faults)
 		err = scenario.validateFields()
 	}
 	if err != nil {
