@@ -5,8 +5,20 @@ func init() {
 		{"step back that gives up most votes", detectByTest("testing/sim", "TestRestartDuringALeaveCausesNoStepBack"), []edit{
 			{"rules/voting/stepback.go", "gainedVoterBytes >= max(votingBytes, 1)", "gainedVoterBytes+votingBytes > 0"},
 		}},
-		{"concurrent steps back count each other", detectByTest("testing/sim", "TestConcurrentStepsBackKeepSevenActiveMembers"), []edit{
+		{"concurrent steps back count each other", detectByTest("rules/voting", "TestMayStepBack"), []edit{
 			{"rules/voting/stepback.go", "!member.IsCaughtUp && member.Position.Compare(self) < 0", "false"},
+		}},
+		{"a leave ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsALeave"), []edit{
+			{"protocol/membership/exit.go", "append(s.leases.exits.ListSubjects(), s.position)...", "s.position"},
+		}},
+		{"an eviction ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsAnEviction"), []edit{
+			{"protocol/membership/eviction.go", "excluded = append(excluded, s.leases.exits.ListSubjects()...)", ""},
+		}},
+		{"a step back ignores a refusal", detectByTest("protocol/membership", "TestLeaverRefusesAStepBack"), []edit{
+			{"rules/lease/exit.go", "t.RefusalCount == 0 && ", ""},
+		}},
+		{"an unused reservation never ends", detectByTest("protocol/membership", "TestUnusedExitReservationEnds"), []edit{
+			{"protocol/membership/lease.go", "s.leases.exits.NoteHeartbeat(request.Sender.Position(), now)", ""},
 		}},
 		{"successor that is catching up counts as a voter", detectByTest("rules/voting", "TestMayStepBack"), []edit{
 			{"rules/voting/stepback.go", "member.IsSuccessor && member.IsCaughtUp", "member.IsSuccessor"},

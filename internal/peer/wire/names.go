@@ -14,7 +14,7 @@ var methodNames = map[Method]string{
 	MethodFetchStatements: "fetch_statements", MethodAnnounceStatements: "announce_statements",
 	MethodRedeemInvitation: "redeem_invitation", MethodAttest: "attest",
 	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
-	MethodConfirmRetirement: "confirm_retirement", MethodListUncoveredKeys: "list_uncovered_keys",
+	MethodReserveExit: "reserve_exit", MethodConfirmRetirement: "confirm_retirement", MethodListUncoveredKeys: "list_uncovered_keys",
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
 	MethodRecordHead: "record_head", MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
 	MethodListLog: "list_log", MethodReadLog: "read_log", MethodKeepLog: "keep_log", MethodOfferLog: "offer_log",

@@ -239,7 +239,7 @@ func (s *Service) decideEviction(collectorKey identity.PublicKey, request *wire.
 }
 
 // keepsGroupsFull drops the votes that have been decided, and reports whether every ring keeps a group of active members
-// if the others and the reserved ones succeed together with one against subject. The caller holds mutex.
+// if the others, the reserved ones and the announced exits succeed together with one against subject. The caller holds mutex.
 func (s *Service) keepsGroupsFull(subject *identity.Member) bool {
 	view, grantor := s.GetStanding().View, &s.leases.grantor
 	grantor.Votes = slices.DeleteFunc(grantor.Votes, func(vote lease.MemberID) bool {
@@ -247,6 +247,7 @@ func (s *Service) keepsGroupsFull(subject *identity.Member) bool {
 		return member == nil || member.Incarnation > vote.Incarnation
 	})
 	excluded := append(s.leases.reservations.ListSubjects(s.runtime.Now()), subject.Position())
+	excluded = append(excluded, s.leases.exits.ListSubjects()...)
 	for _, vote := range grantor.Votes {
 		excluded = append(excluded, vote.Position)
 	}

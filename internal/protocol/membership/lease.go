@@ -32,6 +32,7 @@ type leaseState struct {
 	disputes       disputeQueue
 	revocations    revocationLog
 	reservations   lease.Reservations
+	exits          lease.ExitReservations
 	missedRemovals missedRemovalsByGrantee
 }
 
@@ -40,6 +41,7 @@ func newLeaseState(network *identity.Network) leaseState {
 	return leaseState{
 		holder:         lease.Holder{LeaseDuration: network.LeaseDuration(), ProofTimeout: interval},
 		duplicates:     lease.DuplicateDetector{Retention: 3 * interval},
+		exits:          lease.ExitReservations{},
 		missedRemovals: missedRemovalsByGrantee{},
 	}
 }
@@ -214,6 +216,7 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 	reply.Leased, reply.Incarnation = standing.HasLease(now), standing.Self.Incarnation
 	if known := s.table.entries[request.Sender.Position()]; known != nil && known.member.Certificate.PublicKey == senderKey {
 		s.recordGrantee(request)
+		s.leases.exits.NoteHeartbeat(request.Sender.Position(), now)
 		if position := request.Sender.Position(); s.leases.grantor.FindGrantee(position) != nil {
 			reply.Testimony = uint8(s.leases.restarts.AddHeartbeat(position, request.ProcessID, request.PredecessorID, reply.Leased))
 		}

@@ -29,6 +29,9 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	s.state.noteChange()
 	s.leases.revocations.addMember(member, previous)
 	s.recovery.addMember(member)
+	if member.GetState() != identity.StateActive {
+		delete(s.leases.exits, member.Position())
+	}
 	standing := s.GetStanding()
 	if standing == nil { // The table is being loaded.
 		return true

@@ -230,6 +230,8 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 		return wire.Handle(request, s.handleExcludeLeases)
 	case wire.MethodConfirmSilence:
 		return wire.Handle(request, s.handleConfirmSilence)
+	case wire.MethodReserveExit:
+		return wire.Handle(request, func(header *wire.ReserveExit) transport.Message { return s.handleReserveExit(sender, header) })
 	case wire.MethodEvict:
 		return wire.Handle(request, func(header *wire.Evict) transport.Message { return s.handleEvict(sender, header) })
 	}

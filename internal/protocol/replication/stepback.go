@@ -14,7 +14,7 @@ import (
 // tryStepBack polls the node's groups and successors, and steps back to joining if voting.MayStepBack allows it.
 func (s *Service) tryStepBack(view *membership.View) {
 	startedAt, self := s.Runtime.Now(), view.Self.Position()
-	if !voting.MayStepBack(self, s.pollStepBackCells(view)) {
+	if !voting.MayStepBack(self, s.pollStepBackCells(view)) || !s.Membership.ReserveStepBack() {
 		return
 	}
 	standing, now := s.Membership.GetStanding(), s.Runtime.Now()

@@ -25,6 +25,7 @@ const firstLeaseTimeout = 5 * time.Second
 
 // StartLeave implements api.Node.
 func (n *Node) StartLeave() error {
+	defer n.membership.CancelLeaveReservation()
 	for deadline := n.runtime.Now().Add(firstLeaseTimeout); ; {
 		standing := n.membership.GetStanding()
 		switch standing.Self.State { // State disregards an eviction.
@@ -37,7 +38,7 @@ func (n *Node) StartLeave() error {
 			return fmt.Errorf("%w: the node was evicted after its disk had failed, and cannot hand its records over", api.ErrRefused)
 		}
 		isLeaving := standing.Self.State == identity.StateLeaving
-		if !isLeaving && !standing.Ring.HasFullGroups(standing.Self.Position()) {
+		if !isLeaving && !n.membership.ReserveLeave() {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
 		}
 		if !standing.IsSelfCurrent() {

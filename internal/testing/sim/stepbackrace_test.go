@@ -11,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // stepBackFixture is a network of 8 members, of which emptied is about to step back.
@@ -61,16 +60,15 @@ func (f *stepBackFixture) requireQuorums() {
 	f.callThrough(f.gateway, f.readRecord, tracked)
 }
 
-// runKnownStepBackRace ends at the first seed that shows the race. Most do, and any change to a message selects others.
-func runKnownStepBackRace(t *testing.T, script func(*stepBackFixture) error) {
-	var symptom error
-	for seed := uint64(1); seed <= 4 && symptom == nil; seed++ {
-		result := runScript(seed, Options{}, func(s *simulation) { symptom = script(newStepBackFixture(s)) })
-		if result.Violation != nil {
-			t.Fatal(result.Violation)
-		}
+// runStepBackRace runs script with the 4 seeds of which most showed the race before steps back were reserved.
+func runStepBackRace(t *testing.T, script func(*stepBackFixture) error) {
+	for seed := range uint64(4) {
+		runPlan(t, "script", seed+1, func(s *simulation, _ struct{}) {
+			f := newStepBackFixture(s)
+			err := script(f)
+			f.require(err == nil, "%v", err)
+		}, struct{}{})
 	}
-	knownbug.Expect(t, "step-back-races-with-departures", symptom)
 }
 
 // "fenwick revoke" counts the members in the gateway's table after SyncMembers.
@@ -92,9 +90,9 @@ func TestSyncMembersFindsAMissedStepBack(t *testing.T) {
 	})
 }
 
-func TestKnownBugLeaveRacesWithAStepBack(t *testing.T) {
+func TestUnannouncedStepBackPreventsALeave(t *testing.T) {
 	t.Parallel()
-	runKnownStepBackRace(t, func(f *stepBackFixture) error {
+	runStepBackRace(t, func(f *stepBackFixture) error {
 		leaver, err := f.members[4], errors.New("no result")
 		f.waitForStepBack()
 		f.isGossipDropped = false
@@ -147,7 +145,7 @@ func TestAnnouncedStepBackPreventsAnEviction(t *testing.T) {
 	})
 }
 
-func TestKnownBugEvictionRacesWithAStepBack(t *testing.T) {
+func TestUnannouncedStepBackPreventsAnEviction(t *testing.T) {
 	t.Parallel()
-	runKnownStepBackRace(t, func(f *stepBackFixture) error { return f.evictAfterStepBack(0) })
+	runStepBackRace(t, func(f *stepBackFixture) error { return f.evictAfterStepBack(0) })
 }
