@@ -150,8 +150,10 @@ func (s Scenario) validateFields() error {
 			return fmt.Errorf("fault %d: near is %v, expected at least 0 and less than 1", index+1, *spec.Near)
 		}
 	}
-	if slices.Contains(s.Random.Kinds, kindUpgrade) {
-		return fmt.Errorf("random.kinds has %q, which can only be scheduled in faults", kindUpgrade)
+	for _, name := range s.Random.Kinds {
+		if kind, isKnown := faultKinds[name]; isKnown && kind.weight == 0 {
+			return fmt.Errorf("random.kinds has %q, which can only be scheduled in faults", name)
+		}
 	}
 	for _, name := range s.listKinds() {
 		if _, isKnown := faultKinds[name]; !isKnown {

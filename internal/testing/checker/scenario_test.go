@@ -33,8 +33,8 @@ func TestDrawFaultsFollowsTheSeed(t *testing.T) {
 	for _, spec := range first {
 		kinds[spec.Kind] = true
 	}
-	if len(kinds) != len(faultKinds)-1 || kinds[kindUpgrade] || !reflect.DeepEqual(first, scenario.drawFaults(true)) {
-		t.Errorf("drew %d of %d kinds, expected all but the upgrade, or other faults from the same seed", len(kinds), len(faultKinds))
+	if len(kinds) != len(faultKinds)-4 || kinds[kindUpgrade] || !reflect.DeepEqual(first, scenario.drawFaults(true)) {
+		t.Errorf("drew %d of %d kinds, expected all but the upgrade and the operator's 3 steps, or other faults from the same seed", len(kinds), len(faultKinds))
 	}
 	if scenario.Seed++; reflect.DeepEqual(first, scenario.drawFaults(true)) {
 		t.Error("drew the same faults from another seed")
