@@ -87,6 +87,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Write path: fan-out or forwarding](decisions/write-path.md)
 - [Large records on home links](decisions/large-records.md)
 - [Large records when every uplink is full](decisions/saturated-uplinks.md)
+- [One flow controller for reads and uploads](decisions/flow-control.md)
 - [Large reads among 80 machines](decisions/read-connections.md)
 - [Parallel connections for reads and uploads](decisions/parallel-connections.md)
 - [Requests during a join wave](decisions/hand-off-yield.md)
@@ -323,7 +324,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [An incomplete copy of a segment became a tombstone](bugs/incomplete-copy-tombstoned.md)
 - [A second interruption after an unresolved eviction stopped writes until the repair ended](bugs/interrupted-repair-stops-writes.md)
 - [A home with an IPv6 relay had no priority for a slot with IPv4](bugs/ipv6-relay-forfeits-priority.md)
-- [A holder that is cut off from the others fails large uploads on a slow uplink (open)](bugs/isolated-holder-fails-large-uploads.md)
+- [A holder that is cut off from the others fails large uploads on a slow uplink](bugs/isolated-holder-fails-large-uploads.md)
 - [A joiner stayed blocked among members without NAT traversal](bugs/joiner-among-founders-without-nat-traversal.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](bugs/joiner-on-a-stale-side.md)
 - [A copy from an earlier leave hid that a node had archived an unfetched file](bugs/kept-copy-hides-an-archived-file.md)
@@ -418,12 +419,12 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`show` dropped the deletions that only the auditor still had](bugs/show-forked-log.md)
 - [Uploads that waited for slow disks filled the gateway's budget](bugs/slow-disks-fill-the-upload-budget.md)
 - [Large reads got 429 on idle links while disks were slow or hung](bugs/slow-disks-refuse-large-reads.md)
-- [A slow relay between members fails large uploads (open)](bugs/slow-relay-fails-large-uploads.md)
+- [A slow relay between members fails large uploads](bugs/slow-relay-fails-large-uploads.md)
 - [Four small faults of the clients and their documents](bugs/small-client-errors.md)
 - [A newcomer that was far too small entered groups](bugs/small-newcomer-enters-groups.md)
 - [A full member skipped a small record that followed many large ones](bugs/small-record-after-large-ones.md)
 - [A full member skipped small records that would fit](bugs/small-records-skipped.md)
-- [Small uploads overload a slow relay (open)](bugs/small-uploads-overload-a-slow-relay.md)
+- [Small uploads overload a slow relay](bugs/small-uploads-overload-a-slow-relay.md)
 - [A measured congestion outlasted its cause](bugs/stale-congestion.md)
 - [A leave or an eviction can race with a step back](bugs/step-back-races-with-departures.md)
 - [Restored members kept stepping back after the quorum was restored](bugs/steps-back-after-the-quorum.md)

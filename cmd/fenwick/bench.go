@@ -190,6 +190,7 @@ func addBenchUploadFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var upload bench.Upload
 	addThroughputFlags(flags, &upload.ThroughputSizes)
 	flags.Float64Var(&upload.ReadRate, "read-rate", standardRates.Reads, "reads per second during the fault scenarios")
+	flags.BoolVar(&upload.HasOverload, "overload", false, "follow each case through HTTP with twice its rate, in place of the fault scenarios")
 	return func() bench.Benchmark { return upload }
 }
 

@@ -22,4 +22,6 @@ Neither change showed a gain, so neither was kept. Request counters showed two c
 - Pings of 2 s time out behind the node's own parts, so relays look stalled, and parts or the whole record are sent again.
 - Without that, every part had been sent after about 15 s, and none was repeated in the remaining 10. A repetition waits for 3 times the median latency of a part, which is seconds here.
 
-`TestKnownBugSlowConnectionFailsAnUploadBehindARouterQueue` models the second with one slow connection, and is expected to fail. The last change of the table makes it pass.
+`TestUploadBehindARouterQueueSurvivesASlowConnection` models the second with one slow connection.
+
+**The second cause is fixed** with [the flow controller](../decisions/flow-control.md). The runs on real processes were not repeated, so the first may remain.

@@ -10,5 +10,7 @@
   With 3 of 7 disks frozen for 7 s, 861 of 2,500 concurrent uploads got 429, where the parent commit saved all (2 runs each, by a tester).
   Overloaded disks also [let some uploads time out](overloaded-disks-reported-as-unavailable.md).
 - **Rejected.** A queue for each group, which bounds no member's requests on 32 rings.
-- **Open.** A forwarded write counts for all 7 members until the forwarder replies, and as suspended on the uplink. In the run above, that delayed healthy groups by up to 5.3 s, and by 4 s in the simulator. `TestKnownBugForwardedWritesToHungDisksDelayOtherGroups`.
+- **Open.** A forwarded write counts for all 7 members until the forwarder replies, and as suspended on the uplink. In the run above, that delayed healthy groups by up to 5.3 s, and by 4 s in the simulator. `TestForwardedWritesToHungDisksDelayNoOtherGroup`.
   The entry node cannot tell a forwarder that waits for disks from one whose uplink is full, so a fix needs the forwarder to report its receipts one by one.
+
+**The forwarded case is fixed** by [the flow controller](../decisions/flow-control.md), in which the forwarder admits the write.

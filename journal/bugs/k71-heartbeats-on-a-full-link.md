@@ -59,4 +59,6 @@ Its preload saved 217 of 333 records against 294, on a host with other load.
 - Both builds violate P2, P6 and P7 in `lost-files`. P2 counts a 429 as a failure, so no build can hold it while the reads exceed the link.
 - With a lease of 5 s and a round trip that jumps from under 1 ms to 1 s, 13 of 16 members lost their leases in the first seconds. They had new ones within 10 s, but did not finish catching up while the load lasted.
   Dialing a heartbeat connection at 50 ms of queueing saved 5 more of them, and was not kept. `TestKnownBugShortLeaseLapsesWhenALinkSaturates` shows the late dial, and is expected to fail.
-- Where only large messages queue and pings do not, a full link looks like hung disks, and requests still get 503. `TestKnownBugRequestsFailOnASharedSaturatedLink` has such a link, and is expected to fail.
+- Where only large messages queue and pings do not, a full link looks like hung disks, and requests still get 503.
+
+**The last case is fixed** with [the flow controller](../decisions/flow-control.md): `TestSharedLinkOnWhichOnlyBodiesQueueGivesNo503`.

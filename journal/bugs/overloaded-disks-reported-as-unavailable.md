@@ -21,4 +21,6 @@
 - **Cost.** Groups that can do without the slow members keep their backlogs full, so fewer uploads to the other groups are saved. Disks that hang in the last 12.5 s of a write give it 429 instead of 503.
 - **Failed attempt.** Reusing `isAwaitingDisks` left 5 of 11,000 with 503, because a request can time out at the same instant as its write.
 - **Open.** A node counts only its own small requests. Through 6 gateways at 200/s, 2,843 of 8,000 uploads failed after 25 s, 1,165 of them with 503. With forwarded writes at 300/s, 363 of 7,500 got 429 after 25 s.
-  Of the large uploads above, which include the fix of [their repetition](large-uploads-repeated-on-slow-disks.md), 100 failed after 25 s. A fix needs members that report the delay of their disk queues. `TestKnownBugWriteBehindAnotherGatewaysCopiesIsRefusedLate`.
+  Of the large uploads above, which include the fix of [their repetition](large-uploads-repeated-on-slow-disks.md), 100 failed after 25 s. A fix needs members that report the delay of their disk queues. `TestWriteBehindAnotherGatewaysCopiesIsRefusedEarly`.
+
+**The open case is fixed** by the credits of [the flow controller](../decisions/flow-control.md).

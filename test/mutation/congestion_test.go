@@ -9,7 +9,7 @@ func init() {
 			{"peer/rpc/client.go", "c.observeFailure(now)", ""},
 		}},
 		{"a congested read requests first parts", detectByTest("testing/sim", "TestCongestedReadRequestsNoFirstParts"), []edit{
-			{"protocol/replication/earlyparts.go", "s.Client.GetCongestion() > 0", "false"},
+			{"protocol/replication/earlyparts.go", " && s.Client.GetCongestion() <= s.Client.GetBaseRoundTrip()/congestedRoundTripDivisor", ""},
 		}},
 	})
 }

@@ -3,19 +3,16 @@ package mutation
 func init() {
 	registerMutations("hungdisks", []mutation{
 		{"a receipt leaves the write in its member's backlog", detectByTest("testing/sim", "TestHungDisksDelayNoWriteToAnotherGroup"), []edit{
-			{"protocol/replication/pendingwrites.go", "w.addReceiptLocked(member)", "_ = member"},
+			{"peer/flow/path.go", "m.hasReceipt, p.creditBytes = true,", "m.hasReceipt, p.creditBytes = false,"},
 		}},
-		{"a write waits for members without progress", detectByTest("protocol/replication", "TestPendingWriteWaitsOnlyForItsOwnQuorum"), []edit{
-			{"protocol/replication/pendingwrites.go", "now.Sub(b.progressAt) < retryTimeout &&", ""},
+		{"a write waits for members without progress", detectByTest("peer/flow", "TestWriteWaitsOnlyForItsOwnQuorum"), []edit{
+			{"peer/flow/path.go", " || now.Sub(p.owedSince) >= max(silenceTimeout, 2*p.receiptLatency)", ""},
 		}},
-		{"a large read holds the downlink during a disk read", detectByTest("testing/sim", "TestLargeReadsFromSlowDisks/idle links"), []edit{
-			{"protocol/replication/download.go", "SetSuspended: link.SetSuspended,", ""},
-		}},
-		{"suspended large reads make room beyond the measured rate", detectByTest("testing/sim", "TestLargeReadsFromSlowDisks"), []edit{
-			{"protocol/replication/service.go", "s.downlink.HasLargeTransfers = true", ""},
+		{"a disk read of a part counts as a queue", detectByTest("testing/sim", "TestLargeReadsFromSlowDisks/idle links"), []edit{
+			{"protocol/replication/download.go", "request.OnSlowHandler = ticket.NewHandlerObserver()", ""},
 		}},
 		{"reads from hung disks count as queued on the link", detectByTest("testing/sim", "TestLargeReadsAvoidHungDisks"), []edit{
-			{"peer/stripe/link.go", "queuedBytes -= q.suspendedBytes", ""},
+			{"peer/flow/ticket.go", "latency <= t.handlerTime+unqueuedLatency", "unqueuedLatency < 0"},
 		}},
 	})
 }

@@ -4,19 +4,19 @@ func init() {
 	detector := detectByTest("testing/sim", "TestWriteTimeoutDistinguishesOverloadedFromHungDisks")
 	registerMutations("overloadeddisks", []mutation{
 		{"overloaded disks are reported as unavailable", detector, []edit{
-			{"protocol/replication/write.go", "&& pending.hasProgressingQuorum()", "&& false"},
+			{"protocol/replication/write.go", "&& ticket.HasProgressingQuorum(", "&& false && ticket.HasProgressingQuorum("},
 		}},
 		{"hung disks are reported as busy", detector, []edit{
-			{"protocol/replication/pendingwrites.go", "member.backlog.receiptAt > since", "since > 0"},
+			{"peer/flow/path.go", "m.path.receiptAt > max(since, 0)", "since > 0"},
 		}},
-		{"a saved write leaves the backlogs of members that are storing it", detectByTest("testing/sim", "TestWriteBehindTheCopiesOfSavedWritesIsRefusedEarly"), []edit{
-			{"protocol/replication/pendingwrites.go", "(!w.isReleased || member.hasCopy)", "!w.isReleased"},
+		{"a saved write leaves the backlogs of members that are storing it", detectByTest("peer/flow", "TestEndedWriteTakesCreditOnlyWhileItIsBeingStored"), []edit{
+			{"peer/flow/path.go", "m.isStoring && !m.hasReceipt", "m.isStoring && !m.hasReceipt && !t.isClosed"},
 		}},
-		{"lost copies stay in a backlog", detectByTest("protocol/replication", "TestEndedWriteStaysInTheBacklogOnlyWhileItIsBeingStored"), []edit{
-			{"protocol/replication/pendingwrites.go", "(!w.isReleased || member.hasCopy)", "(!w.isReleased || member.requestCount > 0)"},
+		{"lost copies stay in a backlog", detectByTest("peer/flow", "TestEndedWriteTakesCreditOnlyWhileItIsBeingStored"), []edit{
+			{"peer/flow/path.go", "!t.hasParts && !t.isClosed", "!t.hasParts && (!t.isClosed || m.requestCount > 0)"},
 		}},
-		{"writes to slow disks take the whole upload budget", detectByTest("protocol/replication", "TestWritesToSlowDisksLeaveUploadBudgetToOtherGroups"), []edit{
-			{"protocol/replication/pendingwrites.go", "t.budgetBytes > sharedBudgetBytes", "false"},
+		{"writes to slow disks take the whole upload budget", detectByTest("peer/flow", "TestWritesToSlowDisksLeaveUploadBudgetToOtherGroups"), []edit{
+			{"peer/flow/path.go", "l.heldBytes > sharedBudgetBytes", "false"},
 		}},
 		{"a member with a full queue counts as down", detectByTest("protocol/replication", "TestMemberWithAFullQueueIsResponsive"), []edit{
 			{"protocol/replication/write.go", "+a.countStatus(wire.StatusBusy)", ""},

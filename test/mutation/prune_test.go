@@ -45,7 +45,7 @@ func init() {
 			{"protocol/prune/sharedreads.go", "guard.CancelAudits(keys...)", ""},
 		}},
 		{"receipt cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a receipt"), []edit{
-			{"protocol/replication/writebatch.go", "s.CancelAudits(keys...)\n\treturn s.storeRecords(", "return s.storeRecords("},
+			{"protocol/replication/writebatch.go", "s.CancelAudits(keys...)\n\tcreditBytes,", "creditBytes,"},
 		}},
 		{"no verification of proofs", detectByTest("testing/sim", "TestDeletionNeedsSixValidProofs/invalid signature"), []edit{
 			{"protocol/prune/round.go", "member.Certificate.PublicKey) == nil", "member.Certificate.PublicKey) == nil || true"},

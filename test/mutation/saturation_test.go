@@ -2,9 +2,20 @@ package mutation
 
 func init() {
 	registerMutations("saturation", []mutation{
-		{"unbounded hedges", detectByTest("testing/sim", "TestSaturatedLink"), []edit{{"protocol/replication/hedge.go", "len(h.pending) >= maxHedgeCount || peerCount >= maxPeerHedgeCount", "false"}}},
-		{"hedges to hung members keep their slots", detectByTest("testing/sim", "TestSlowMembersDoNotLookLikeAFullLink"), []edit{{"protocol/replication/hedge.go", "int64(other.sentAt) < h.overtakenBefore.Load()", "false"}}},
-		{"slow disk holds the uplink", detectByTest("testing/sim", "TestSlowMembersDoNotLookLikeAFullLink"), []edit{{"protocol/replication/uplinkturn.go", "t.remoteCount >= minPresumingCount", "false"}}},
-		{"write retried behind its own copies", detectByTest("testing/sim", "TestSaturatedLink"), []edit{{"protocol/replication/write.go", "current.queuedDeadline = deadline", "current.queuedDeadline = 0"}}},
+		{"unbounded hedges", detectByTest("testing/sim", "TestSaturatedLink"), []edit{
+			{"protocol/replication/read.go", "r.isListed || ticket.TryRepeat()", "true"},
+		}},
+		{"reads from hung members hold the downlink", detectByTest("testing/sim", "TestSlowMembersDoNotLookLikeAFullLink/hung disks in many groups"), []edit{
+			{"peer/flow/link.go", "oldest.sent.number > l.window.arrivedNumber", "true"},
+		}},
+		{"a burst overtakes itself", detectByTest("testing/sim", "TestSaturatedLink"), []edit{
+			{"peer/flow/link.go", "oldest.sent.number > l.window.arrivedNumber || ", ""},
+		}},
+		{"a long round trip counts as a queue on a path", detectByTest("testing/sim", "TestSlowMembersDoNotLookLikeAFullLink/slow fifth receipt"), []edit{
+			{"peer/flow/path.go", "p.window.updateBaseLatency(now.Sub(m.sent.sentAt))", "0"},
+		}},
+		{"write retried behind its own copies", detectByTest("testing/sim", "TestSaturatedLink"), []edit{
+			{"protocol/replication/write.go", "current.queuedDeadline = deadline", "current.queuedDeadline = 0"},
+		}},
 	})
 }

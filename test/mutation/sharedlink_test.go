@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	registerMutations("sharedlink", []mutation{
-		{"admission ignores the congestion", detectByTest("peer/stripe", "TestCongestionReducesTheAdmittedBytes"), []edit{
-			{"peer/stripe/link.go", "if q.GetCongestion == nil {", "if true {"},
+		{"admission ignores the congestion", detectByTest("peer/flow", "TestCongestionReducesTheAdmittedBytes"), []edit{
+			{"peer/flow/link.go", "max(l.network.GetCongestion(), ToleratedCongestion)", "ToleratedCongestion"},
 		}},
 		{"an overload looks like an outage", detectByTest("testing/sim", "TestOverloadOfASharedLinkGivesNo503"), []edit{
 			{"protocol/replication/attempt.go", "queueingFactor = 8", "queueingFactor = 0"},

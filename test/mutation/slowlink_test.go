@@ -2,17 +2,17 @@ package mutation
 
 func init() {
 	registerMutations("slowlink", []mutation{
-		{"large reads overlap whatever the link's rate", detectByTest("peer/stripe", "TestLargeTransfersOnASlowLinkEndBeforeTheirDeadlines"), []edit{
-			{"peer/stripe/link.go", "if q.runtime.Now() < q.rateExpiresAt", "if false"},
+		{"large reads overlap whatever the link's rate", detectByTest("peer/flow", "TestLargeTransfersOnASlowLinkEndBeforeTheirDeadlines"), []edit{
+			{"peer/flow/window.go", "if w.hasRecentMeasurement(now)", "if false"},
 		}},
 		{"a read without parts on a full downlink is unavailable", detectByTest("testing/sim", "TestLargeReadWithoutPartsOnAFullDownlinkIsBusy"), []edit{
-			{"protocol/replication/download.go", " || s.downlink.IsSaturated()", ""},
+			{"protocol/replication/download.go", " || s.downlink.GetState().IsSaturated", ""},
 		}},
 		{"reads use parallel connections on a slow downlink", detectByTest("testing/sim", "TestReadsUseNoParallelConnectionsOnASlowDownlink"), []edit{
-			{"protocol/replication/download.go", "s.downlink.IsMeasuredBelow(minParallelDownlinkRate)", "false"},
+			{"protocol/replication/download.go", "link.IsMeasured &&", "false &&"},
 		}},
 		{"a failed read counts itself as load", detectByTest("testing/sim", "TestLargeReadDoesNotSaturateTheDownlinkByItself"), []edit{
-			{"protocol/replication/download.go", "link.Release() // Its own", "// Its own"},
+			{"peer/flow/link.go", "w.isDelivering(now) && w.hasQueue()", "w.inFlightBytes > 0"},
 		}},
 	})
 }

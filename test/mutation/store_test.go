@@ -31,7 +31,7 @@ func init() {
 			{"storage/store/correction.go", "maxCorrectionCount = 256", "maxCorrectionCount = 0"},
 		}},
 		{"assembled records wait without a limit", detectByTest("testing/sim", "TestScatteredWritesBehindASlowDiskAreBounded"), []edit{
-			{"protocol/replication/gather.go", "!s.uploads.beginStore(id)", "false"},
+			{"peer/flow/backlog.go", "isHung || isLate || w.inFlightBytes+byteCount > maxBacklogBytes", "isHung && isLate && false"},
 		}},
 		{"local requests wait without a limit", detectByTest("peer/rpc", "TestRequestsToTheLocalNodeAreBounded"), []edit{
 			{"peer/rpc/local.go", "!usage.reserve(len(request.Body))", "false"},

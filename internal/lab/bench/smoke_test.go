@@ -63,7 +63,7 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"reclaim", Reclaim{wave, 1}, []string{"time_to_reclaim_seconds", "deletion_count", "moved_mb", "read_per_second", "roofline_ratio"}},
 		{"starvation", Starvation{wave, 50}, []string{"unprovable_copy_count", "deletion_count", "unblocked_reclaim_seconds"}},
 		{"prune", Prune{NodeCount: 7, NewcomerCount: 1, RecordCount: 500, RecordSize: 4 << 10, IsCacheCold: true}, []string{"deletions_per_second"}},
-		{"upload", Upload{throughput, 50}, []string{"upload_4kib_client_per_second", "upload_4kib_cli_per_second", "kill_upload_per_second"}},
+		{"upload", Upload{ThroughputSizes: throughput, ReadRate: 50}, []string{"upload_4kib_client_per_second", "upload_4kib_cli_per_second", "kill_upload_per_second"}},
 		{"read", Read{throughput, wave.Rates}, []string{"read_4kib_cli_per_second", "pause_read_per_second", "hot_read_per_second", "large_read_per_second"}},
 		{"deposit", Deposit{NodeCount: 8, FileCount: 300, FilesPerDirectory: 100, FileSize: 1000, LargeFileSize: 1 << 20, ChangedFraction: 0.01, Steps: DepositSteps},
 			[]string{"import_seconds", "export_seconds", "restore_seconds", "check_seconds", "parent_import_ratio", "rerun_import_ratio"}},

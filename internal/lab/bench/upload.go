@@ -13,6 +13,8 @@ type Upload struct {
 	ThroughputSizes
 	// ReadRate is the reads per second that accompany the uploads in the fault scenarios.
 	ReadRate float64
+	// HasOverload follows each case through HTTP with twice its rate, in place of the fault scenarios.
+	HasOverload bool
 }
 
 func (u Upload) run(ctx context.Context, s *session) error {
@@ -60,6 +62,10 @@ func (u Upload) measureCase(ctx context.Context, c *cluster, prefix string, size
 		return err
 	}
 	s.report.Add(prefix+"_stored_mb_per_second", sumActivity(nil, statuses).storedBytes/1e6/seconds)
+	if u.HasOverload && interfaceName == interfaceHTTP {
+		s.measureOverload(ctx, prefix, s.workload.NewUpload(s.driver, sizes), s.report.GetFigure(prefix+"_per_second"), u.Duration)
+		return nil
+	}
 	if !u.hasScenarios(size, interfaceName) {
 		return nil
 	}

@@ -131,6 +131,11 @@ func (c *Client) Serve(handler transport.Handler) {
 	})
 }
 
+// isPartMethod reports whether the reply to method waits for the peer's uplink.
+func isPartMethod(method wire.Method) bool {
+	return method == wire.MethodReadPart || method == wire.MethodWritePart
+}
+
 func measureMessage(message transport.Message) int64 {
 	return int64(1 + len(message.Header) + len(message.Body))
 }
@@ -185,7 +190,7 @@ func (c *Client) Send(peer *identity.Member, class transport.Class, request tran
 	if health.waitingSince == 0 {
 		health.waitingSince = sentAt
 	}
-	if wire.Method(request.Kind) == wire.MethodReadPart {
+	if isPartMethod(wire.Method(request.Kind)) {
 		health.pendingPartCount++
 	}
 	var sendProbe func()
@@ -209,7 +214,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {
 		now := c.runtime.Now()
 		c.mutex.Lock()
-		if method == wire.MethodReadPart {
+		if isPartMethod(method) {
 			health.pendingPartCount--
 		}
 		switch {

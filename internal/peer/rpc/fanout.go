@@ -43,15 +43,6 @@ func (f *Fanout) Send(peer *identity.Member, request transport.Message) {
 	f.client.Send(peer, f.class, request, f.timeout, f.deliver)
 }
 
-// SendObserved is Send, and calls onReply when the request ends, also after the fanout was dropped. onReply must not block.
-func (f *Fanout) SendObserved(peer *identity.Member, request transport.Message, onReply func()) {
-	f.pending = append(f.pending, peer)
-	f.client.Send(peer, f.class, request, f.timeout, func(reply Reply) {
-		onReply()
-		f.deliver(reply)
-	})
-}
-
 // SendWithInterimReply is Send, but an interim reply precedes the reply if request has arrived and peer's handler is slow.
 func (f *Fanout) SendWithInterimReply(peer *identity.Member, request transport.Message) {
 	sentAt, isReported := f.client.runtime.Now(), false

@@ -100,7 +100,7 @@ type Health struct {
 	IsSuspect bool
 	// LastTransferAt is the time of the last reply in the class for which a large body was sent or received.
 	LastTransferAt sched.Instant
-	// PendingPartCount counts the unanswered requests of wire.MethodReadPart.
+	// PendingPartCount counts the unanswered requests of wire.MethodReadPart and wire.MethodWritePart.
 	PendingPartCount int
 	// Delay is the round-trip time, or the age of an unanswered ping if that is longer.
 	Delay time.Duration

@@ -5,15 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
 	// The median of latencySampleCount parts ignores a few slow peers.
 	latencySampleCount = 15
-	// A part has been queued if it took longer than unqueuedRoundTripCount round trips and unqueuedMargin.
-	unqueuedRoundTripCount = 2
-	unqueuedMargin         = 50 * time.Millisecond
 	// A queue that lasts less than minCongestionDuration is the burst of a single record.
 	minCongestionDuration = time.Second
 	// The samples expire after sampleLifetime without a new one.
@@ -42,7 +40,7 @@ func (m *CongestionMonitor) AddSample(now sched.Instant, latency, baseRoundTrip 
 	m.nextIndex, m.sampledAt, m.queueDelay = m.nextIndex+1, now, 0
 	sorted, count := m.latencies, min(m.nextIndex, latencySampleCount)
 	slices.Sort(sorted[:count])
-	if median := sorted[(count-1)/2]; median <= unqueuedRoundTripCount*baseRoundTrip+unqueuedMargin {
+	if median := sorted[(count-1)/2]; median <= flow.GetUnqueuedLatency(baseRoundTrip) {
 		m.unqueuedAt = now
 	} else if now.Sub(m.unqueuedAt) >= minCongestionDuration {
 		m.queueDelay = median

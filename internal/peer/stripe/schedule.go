@@ -32,6 +32,8 @@ const (
 	minHedgeDelay = 200 * time.Millisecond
 	// On congested links, a part is overdue only after this multiple of the queueing delay.
 	congestedHedgeFactor = 3
+	// Progress does not exempt a peer from hedges once its oldest request has taken slowPathFactor times the hedge delay.
+	slowPathFactor = 2
 	// A peer is also late once its oldest request has taken overtakenFactor times as long as a repetition that overtook it.
 	// Behind a queue that all peers share, a repetition takes as long as the original.
 	overtakenFactor = 6
@@ -229,7 +231,11 @@ func (s *schedule) findOpenPart(peerIndex int, owners peerSet) (partIndex int, f
 func (s *schedule) findOverduePart(now sched.Instant, peerIndex int, responsive peerSet, hedgeDelay time.Duration, requiresSilence bool) (partIndex int, found bool) {
 	maxDepth := -1
 	for otherIndex, other := range s.peers {
-		if len(other.requests) == 0 || now.Sub(other.requests[0].sentAt) < hedgeDelay || requiresSilence && now.Sub(other.progressAt) < hedgeDelay {
+		if len(other.requests) == 0 {
+			continue
+		}
+		age := now.Sub(other.requests[0].sentAt)
+		if age < hedgeDelay || requiresSilence && now.Sub(other.progressAt) < hedgeDelay && age < slowPathFactor*hedgeDelay {
 			continue
 		}
 		for depth, pending := range other.requests {
@@ -289,6 +295,17 @@ func (s *schedule) markDone(partIndex int) {
 		s.parts[partIndex].isDone = true
 		s.remainingCount--
 	}
+}
+
+// areMostPeersIdle reports whether over half of the peers have finished all their parts.
+func (s *schedule) areMostPeersIdle() bool {
+	idleCount := 0
+	for _, peer := range s.peers {
+		if peer.progressAt != 0 && len(peer.requests) == 0 {
+			idleCount++
+		}
+	}
+	return 2*idleCount > len(s.peers)
 }
 
 // canProgress reports, after assignParts, whether a reply is worth waiting for.

@@ -1,4 +1,4 @@
-// Package stripe moves one large record in parts, to or from several peers at once, and admits such transfers to a link.
+// Package stripe moves one large record in parts, to or from several peers at once.
 //
 // One TCP connection carries a small share of a distant, lossy link, and restarts slowly after an idle period.
 // So each peer gets a few parts at a time, and more as it finishes them. See journal/decisions/large-records.md.
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -55,12 +56,10 @@ type Transfer struct {
 	// PartInterval, unless zero, is the mean time between two requests.
 	PartInterval time.Duration
 	// Link and Congestion delay repeated requests. Congestion gets the latency of each part.
-	Link       *LinkQueue
+	Link       *flow.Link
 	Congestion *CongestionMonitor
 	// IsRelayed states that a peer replies only after a second hop.
 	IsRelayed bool
-	// SetSuspended, if not nil, is Reservation.SetSuspended of the transfer's turn on Link.
-	SetSuspended func(isSuspended bool)
 
 	// Run's task calls the functions below.
 	BuildRequest func(partIndex int) transport.Message
@@ -70,6 +69,8 @@ type Transfer struct {
 	TakeReplies func(peer *identity.Member, partIndex int) *sched.Queue[rpc.Reply]
 	// IsPartDone, if not nil, reports the parts that have arrived in another way.
 	IsPartDone func(partIndex int) bool
+	// ShouldStop, if not nil, ends the transfer like its deadline.
+	ShouldStop func() bool
 }
 
 // Run returns true once every part is done. It returns false at the deadline, or once no peer makes progress.
@@ -79,7 +80,6 @@ func (t *Transfer) Run() bool {
 		reply rpc.Reply
 	}
 	plan, results := newSchedule(t.PartCount, len(t.Peers), t.Width, t.Window), sched.NewQueue[result](t.Runtime)
-	suspension := &suspensionTracker{setSuspended: t.SetSuspended}
 	plan.hedgesOnlySilence = t.Client.GetBaseRoundTrip() <= maxShortRoundTrip
 	hopCount := time.Duration(1)
 	if t.IsRelayed {
@@ -97,12 +97,16 @@ func (t *Transfer) Run() bool {
 	}
 	for {
 		now := t.Runtime.Now()
-		plan.queueDelay = max(t.Link.GetBacklogDelay(), hopCount*t.Congestion.GetQueueDelay(now))
-		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline {
+		// The latencies of the parts show a queue that may have been this transfer's own, and is gone once most of its relays are idle.
+		plan.queueDelay = t.Link.GetState().BacklogDelay
+		if plan.queueDelay > 0 || !t.IsRelayed || !plan.areMostPeersIdle() {
+			plan.queueDelay = max(plan.queueDelay, hopCount*t.Congestion.GetQueueDelay(now))
+		}
+		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline || t.ShouldStop != nil && t.ShouldStop() {
 			return plan.remainingCount == 0
 		}
 		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
-			t.sendRequest(next, suspension, func(reply rpc.Reply) { results.Push(result{next, reply}) })
+			t.sendRequest(next, func(reply rpc.Reply) { results.Push(result{next, reply}) })
 		}
 		next, ok := results.Pop(0)
 		switch {
@@ -130,7 +134,7 @@ func (t *Transfer) Run() bool {
 	}
 }
 
-func (t *Transfer) sendRequest(next request, suspension *suspensionTracker, done func(rpc.Reply)) {
+func (t *Transfer) sendRequest(next request, done func(rpc.Reply)) {
 	peer := t.Peers[next.peerIndex]
 	if t.TakeReplies != nil {
 		if replies := t.TakeReplies(peer, next.partIndex); replies != nil {
@@ -143,14 +147,7 @@ func (t *Transfer) sendRequest(next request, suspension *suspensionTracker, done
 	}
 	message := t.BuildRequest(next.partIndex)
 	message.ExtraConnectionCount = t.ExtraConnectionCount
-	finishRequest := func() {}
-	if t.SetSuspended != nil {
-		message.OnSlowHandler, finishRequest = suspension.addRequest()
-	}
-	t.Client.Send(peer, t.Class, message, t.Deadline.Sub(next.sentAt), func(reply rpc.Reply) {
-		finishRequest()
-		done(reply)
-	})
+	t.Client.Send(peer, t.Class, message, t.Deadline.Sub(next.sentAt), done)
 }
 
 func (t *Transfer) observeProgress(plan *schedule, now sched.Instant) {

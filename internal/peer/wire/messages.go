@@ -119,12 +119,6 @@ type EvictReply struct {
 	IsNewcomer bool
 }
 
-// SignatureReply is a signed receipt.
-type SignatureReply struct {
-	_         struct{} `cbor:",toarray"`
-	Signature identity.Signature
-}
-
 // WriteMode selects what the receiver of a Write returns.
 type WriteMode uint8
 

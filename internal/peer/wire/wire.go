@@ -21,7 +21,7 @@ const (
 	MethodGossip                           // Gossip, Gossip
 	MethodCompareMembers                   // CompareMembers, CompareMembersReply
 	MethodEvict                            // Evict, EvictReply
-	MethodWrite                            // Write with a body, SignatureReply for WriteSigned or ForwardReply for WriteForward
+	MethodWrite                            // Write with a body, WriteReply or ForwardReply for WriteForward
 	MethodWritePart                        // WritePart with a body, none
 	MethodGatherPart                       // GatherPart, a body
 	MethodRead                             // Read, a body or RecordSize with StatusTooLarge; after a miss, the body names distant holders
@@ -70,6 +70,8 @@ const (
 	StatusNoReply
 	// StatusUnknownMethod reports that the peer's build lacks the method.
 	StatusUnknownMethod
+	// StatusNoCredit reports that the peer would not store a write in time, behind those that wait for its disk.
+	StatusNoCredit
 )
 
 var statusTexts = [...]string{
@@ -79,6 +81,7 @@ var statusTexts = [...]string{
 	StatusBusy: "busy", StatusFull: "disk is full", StatusDiskFailed: "disk has failed", StatusRefused: "refused",
 	StatusMalformed: "malformed message", StatusUnknownPeer: "does not know this node", StatusNoReply: "not responding",
 	StatusIncomplete: "has not received the whole record", StatusUnknownMethod: "runs a version that lacks this request", StatusCannotProve: "gives no proofs on its filesystem",
+	StatusNoCredit: "has too many writes waiting for its disk",
 }
 
 // String describes the peer that returned s.

@@ -10,10 +10,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
-	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
 const (
@@ -39,10 +40,8 @@ type attempt struct {
 	// isQueued reports that it was at the last timeout. That does not apply if isScattered, because the parts have left the uplink.
 	queuedDeadline        sched.Instant
 	isQueued, isScattered bool
-	// turn is the zero value unless the attempt sends whole copies on the uplink.
-	turn uplinkTurn
-	// pending is nil unless the attempt is a small write of this node's client.
-	pending *pendingWrite
+	// ticket is the admission of the attempt's requests.
+	ticket *flow.Ticket
 	// slowMembers have sent an interim reply to a write: they have their copy, and wait for their disks.
 	slowMembers []placement.Position
 	// tableSync, if not nil, is notified once this node has exchanged tables with a member that has another view.
@@ -91,10 +90,21 @@ func (a *attempt) isChangingView() bool {
 	return mismatchCount > 0 && mismatchCount+a.countStatus(wire.StatusOK)+a.countStatus(wire.StatusAbsent) >= quorum.GroupSize-quorum.MaxMissing
 }
 
+// countUnanswered counts the other members that answer pings, but have neither answered current nor reported a wait for their disks.
+func (s *Service) countUnanswered(view *membership.View, current *attempt) (count int) {
+	for index, position := range current.group {
+		isUnanswered := current.statuses[index] == 0 && !slices.Contains(current.slowMembers, position)
+		if isUnanswered && position != view.Self.Position() && !s.Client.GetHealth(view.GetMember(position)).IsStalled {
+			count++
+		}
+	}
+	return count
+}
+
 // getQueueingAllowance returns how much longer than usual a reply may take before it counts as lost. It is zero unless the links are overloaded,
 // where each hedge or retry would add to the queues that delay the first request.
 func (s *Service) getQueueingAllowance() time.Duration {
-	return min(queueingFactor*max(s.Client.GetCongestion()-stripe.ToleratedCongestion, 0), requestTimeout/2)
+	return min(queueingFactor*max(s.Client.GetCongestion()-flow.ToleratedCongestion, 0), requestTimeout/2)
 }
 
 // classifyFailure returns the error for a request that too few members have answered. On overloaded links that shows no outage.

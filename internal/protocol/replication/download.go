@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -24,8 +25,8 @@ const (
 	minDialPartCount   = 6
 	// Above minBalancedBacklog, the holders' queues matter more than their round trips.
 	minBalancedBacklog = time.Second
-	// minDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
-	minDownlinkBytes = 6 << 20
+	// initialDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
+	initialDownlinkBytes = 6 << 20
 	// Below minParallelDownlinkRate, in bytes per second, parallel connections only overflow the link's queue, and their parts are repeated.
 	minParallelDownlinkRate = 600_000
 	// admissionTimeout is the time within which a transfer must be expected to end. It leaves a margin to requestTimeout.
@@ -61,29 +62,28 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	if r.refusal = r.admit(size); r.refusal != nil {
 		return true
 	}
-	link, err := s.downlink.Reserve(size, 1, admissionTimeout-s.Runtime.Now().Sub(r.startedAt))
+	ticket, err := s.downlink.AdmitTransfer(size, r.startedAt.Add(admissionTimeout))
 	if err != nil {
 		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
 		return true
 	}
-	defer link.Release()
+	defer ticket.Close()
 	others, connectedCount := s.rankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
 		return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
 	}))
 	plan := s.planParts(r.view, size)
 	width := min(1+(size-1)/(minStripePartCount*plan.scaledSize), max(1+connectedCount, size/(minDialPartCount*plan.scaledSize)))
 	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(plan.partSize, s.downlink)})
-	if s.downlink.GetBacklogDelay() > minBalancedBacklog {
+	if s.downlink.GetState().BacklogDelay > minBalancedBacklog {
 		s.sortByPendingParts(peers)
 	} else if r.early != nil && r.early.peers[0] == holder {
 		peers = r.early.peers
 	}
 	deadline := r.startedAt.Add(requestTimeout)
-	if r.downloadParts(result, peers, width, deadline, link) {
-		return r.verifyDownload(result) || r.replaceWrongParts(result, peers, link)
+	if r.downloadParts(result, peers, width, deadline, ticket) {
+		return r.verifyDownload(result) || r.replaceWrongParts(result, peers, ticket)
 	}
-	link.Release() // Its own missing bytes are no load on the link.
-	if s.Runtime.Now() >= deadline && slices.ContainsFunc(result.sources, func(source *identity.Member) bool { return source != nil }) || s.downlink.IsSaturated() {
+	if s.Runtime.Now() >= deadline && slices.ContainsFunc(result.sources, func(source *identity.Member) bool { return source != nil }) || s.downlink.GetState().IsSaturated {
 		r.isDownloadLate = true
 	}
 	return false
@@ -101,24 +101,27 @@ func (s *Service) sortByPendingParts(peers []*identity.Member) {
 	slices.SortStableFunc(peers, func(a, b *identity.Member) int { return counts[a] - counts[b] })
 }
 
-func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, link *stripe.Reservation) bool {
+func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, ticket *flow.Ticket) bool {
 	s, layout := r.service, result.Layout
 	plan, hasOtherSize := s.planParts(r.view, layout.Size), map[*identity.Member]bool{}
-	if s.downlink.IsMeasuredBelow(minParallelDownlinkRate) {
+	if link := s.downlink.GetState(); link.IsMeasured && link.BytesPerSecond < minParallelDownlinkRate {
 		plan.windowFactor, plan.extraConnectionCount = 1, 0
 	}
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassRead, Deadline: deadline, Link: s.downlink, Congestion: &s.readCongestion,
-		Peers: peers, PartCount: layout.CountParts(), Width: width, SetSuspended: link.SetSuspended,
+		Peers: peers, PartCount: layout.CountParts(), Width: width,
 		Window: downloadWindow * plan.windowFactor, ExtraConnectionCount: plan.extraConnectionCount, PartInterval: plan.partInterval,
 		BuildRequest: func(partIndex int) transport.Message {
 			start, end := layout.GetBounds(partIndex)
 			s.downloader.YieldDownlink(end - start)
-			return wire.Encode(wire.MethodReadPart, &wire.ReadPart{Key: r.key, Size: uint32(layout.Size), Offset: uint32(start), Length: uint32(end - start), LastResort: r.isLastResort})
+			header := wire.ReadPart{Key: r.key, Size: uint32(layout.Size), Offset: uint32(start), Length: uint32(end - start), LastResort: r.isLastResort}
+			request := wire.Encode(wire.MethodReadPart, &header)
+			request.OnSlowHandler = ticket.NewHandlerObserver()
+			return request
 		},
 		HandleReply: func(partIndex int, reply rpc.Reply) stripe.Outcome {
 			if reply.GetStatus() == wire.StatusOK && result.addPart(partIndex, reply.Body, reply.Peer) {
-				link.AddProgress(len(reply.Body))
+				ticket.AddPart(len(reply.Body), reply.Elapsed)
 				return stripe.PartDone
 			}
 			if reply.GetStatus() == wire.StatusRefused {
@@ -147,7 +150,7 @@ func (r *readAttempt) verifyDownload(result download) bool {
 
 // replaceWrongParts asks peers for the digests of their parts, and downloads again the parts of corrupt that differ.
 // Digests may be false too, so it tries each distinct list until the record's hash is right.
-func (r *readAttempt) replaceWrongParts(corrupt download, peers []*identity.Member, link *stripe.Reservation) bool {
+func (r *readAttempt) replaceWrongParts(corrupt download, peers []*identity.Member, ticket *flow.Ticket) bool {
 	s, deadline := r.service, r.startedAt.Add(requestTimeout)
 	fanout := s.Client.NewFanout(transport.ClassRead, requestTimeout)
 	for _, peer := range peers {
@@ -171,7 +174,7 @@ func (r *readAttempt) replaceWrongParts(corrupt download, peers []*identity.Memb
 		}
 		// Two false lists whose parts are slow on purpose leave time for a third.
 		now := s.Runtime.Now()
-		if r.downloadParts(result, peers, len(peers), now.Add(deadline.Sub(now)/(quorum.MaxMissing+1)), link) && r.verifyDownload(result) {
+		if r.downloadParts(result, peers, len(peers), now.Add(deadline.Sub(now)/(quorum.MaxMissing+1)), ticket) && r.verifyDownload(result) {
 			for _, source := range wrongSources {
 				s.Client.MarkSuspect(source)
 			}

@@ -17,6 +17,9 @@ import (
 // maxEarlyReadCount bounds the reads that have early requests pending, and so their messages and the memory that nothing has admitted yet.
 const maxEarlyReadCount = 16
 
+// Up to 1/congestedRoundTripDivisor of the round trip, a congestion does not explain the distance. A longer route looks like a small one for a while.
+const congestedRoundTripDivisor = 8
+
 // earlyParts are requests for the first part of each stripe. They leave together with the request for the record's size,
 // which saves a large read one round trip. See journal/decisions/read-connections.md.
 type earlyParts struct {
@@ -37,7 +40,8 @@ func findEarlyPart(layout stripe.Layout, minSize, stripeIndex int) (partIndex in
 // and 6 more requests for each small read would sustain it.
 func (s *Service) requestEarlyParts(key record.Key, view *membership.View, group []*identity.Member) *earlyParts {
 	plan := s.planParts(view, record.MaxSize)
-	if plan.scaledSize > minPartSize || s.Client.GetCongestion() > 0 || len(group) < quorum.GroupSize || slices.ContainsFunc(group, func(member *identity.Member) bool {
+	isDistant := plan.scaledSize <= minPartSize && s.Client.GetCongestion() <= s.Client.GetBaseRoundTrip()/congestedRoundTripDivisor
+	if !isDistant || len(group) < quorum.GroupSize || slices.ContainsFunc(group, func(member *identity.Member) bool {
 		health := s.Client.GetHealth(member)
 		return member.Position() == view.Self.Position() || health.IsStalled || health.IsSuspect || !s.Client.IsConnected(member)
 	}) {

@@ -54,10 +54,6 @@ func (s *Service) handleScatteredWrite(sender *identity.Member, header wire.Writ
 		}
 		data = assembly.GetData()
 	}
-	if !s.uploads.beginStore(id) {
-		return wire.StatusBusy.NewReply()
-	}
-	defer s.uploads.endStore(id)
 	header.Scatter = wire.Scatter{}
 	reply := s.HandleWrite(sender, &header, data)
 	if wire.Status(reply.Kind) == wire.StatusMalformed {

@@ -33,7 +33,8 @@ func (s *Service) observeMissedWrites(key record.Key) func(rpc.Reply) {
 // isMissed is false if the member has stored the record, cannot store it, or has a comparison ahead of it.
 func isMissed(reply rpc.Reply) bool {
 	status := reply.GetStatus()
-	return status == wire.StatusNoReply || status == wire.StatusBusy || status == wire.StatusUnknownPeer || status == wire.StatusIncomplete
+	return status == wire.StatusNoReply || status == wire.StatusBusy || status == wire.StatusNoCredit ||
+		status == wire.StatusUnknownPeer || status == wire.StatusIncomplete
 }
 
 // noteMissedWrites has a hint for keys sent to the member at position. It never blocks.

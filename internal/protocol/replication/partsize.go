@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
@@ -40,8 +40,8 @@ func (s *Service) choosePartSize() (partSize, scaledSize int) {
 }
 
 // limitPartSize reduces partSize until link carries minPartsPerSecond, so that slow peers show progress and share a record even at a short round trip.
-func limitPartSize(partSize int, link *stripe.LinkQueue) int {
-	return min(partSize, minPartSize<<bits.Len(uint(link.GetRate()/(2*minPartsPerSecond*minPartSize))))
+func limitPartSize(partSize int, link *flow.Link) int {
+	return min(partSize, minPartSize<<bits.Len(uint(link.GetState().BytesPerSecond/(2*minPartsPerSecond*minPartSize))))
 }
 
 // getWholeSizeLimit returns the size of the largest record that is written in one message.

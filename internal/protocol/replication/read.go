@@ -12,8 +12,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
-	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
@@ -27,8 +27,8 @@ const (
 	smallRecordSize = 64 << 10
 	minHedgeDelay   = 2 * time.Millisecond
 	maxHedgeDelay   = 250 * time.Millisecond
-	// minFirstRequestCount is the number of reads that may await their first reply on a link of unknown rate.
-	minFirstRequestCount = 32
+	// initialFirstRequestCount is the number of reads that may await their first reply on a link of unknown rate.
+	initialFirstRequestCount = 32
 	// minDialHedgeDelay precedes a hedge that needs a handshake. Otherwise a short stall makes each read dial its whole group,
 	// and the handshakes prolong the stall.
 	minDialHedgeDelay = 30 * time.Millisecond
@@ -39,6 +39,8 @@ const (
 	// stragglerTimeout bounds the wait for a member that responds to pings but not to the read.
 	stragglerTimeout = 2 * time.Second
 )
+
+var errRepliesQueued = fmt.Errorf("the holders respond, but the replies to this node's reads are queued for over %v", requestTimeout)
 
 // latencyEstimate is a smoothed mean and deviation, as in TCP's retransmission timer.
 type latencyEstimate struct {
@@ -125,6 +127,9 @@ func (s *Service) readRecord(key record.Key, admit api.AdmitFunc, isBackground b
 			if read.isDownloadLate {
 				return nil, fmt.Errorf("read record %s: %w: a holder has it, but the download did not end in time", key, api.ErrBusy)
 			}
+			if read.isReplyQueued() {
+				return nil, fmt.Errorf("read record %s: %w: %w", key, api.ErrBusy, errRepliesQueued)
+			}
 			if holders := standing.Revocations.FindHolders(key); !holders.AllowsAbsentVote() {
 				return nil, fmt.Errorf("read record %s: %w", key, newRevokedHoldersError(holders))
 			}
@@ -184,18 +189,6 @@ func (r *readAttempt) readLocally() bool {
 
 func (r *readAttempt) send(member *identity.Member) { r.fanout.Send(member, r.buildRequest()) }
 
-// sendHedge asks the first of unasked for which a hedge slot is free, and returns the others.
-func (r *readAttempt) sendHedge(unasked []*identity.Member) (remaining []*identity.Member, isSent bool) {
-	hedges, now := &r.service.hedges, r.service.Runtime.Now()
-	for index, member := range unasked {
-		if slot := hedges.tryAcquire(member.Position(), now); slot != nil {
-			r.fanout.SendObserved(member, r.buildRequest(), func() { hedges.release(slot) })
-			return slices.Concat(unasked[:index], unasked[index+1:]), true
-		}
-	}
-	return unasked, false
-}
-
 func (r *readAttempt) buildRequest() transport.Message {
 	plan := r.service.planParts(r.view, smallRecordSize)
 	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(min(2*plan.partSize, smallRecordSize)), LastResort: r.isLastResort}
@@ -235,22 +228,23 @@ func (r *readAttempt) accept(reply rpc.Reply) bool {
 // askGroup asks the best member, and one more whenever a member fails, stalls or lacks the record, or a hedge delay passes.
 func (r *readAttempt) askGroup() bool {
 	s := r.service
-	link, isAdmitted := r.admitFirstRequest()
+	ticket, isAdmitted := r.admitFirstRequest()
 	if !isAdmitted {
 		return true
 	}
-	defer link.Release()
+	r.ticket = ticket
+	defer ticket.Close()
 	startedAt := s.Runtime.Now()
 	r.group, r.fanout = r.view.Ring.FindGroup(r.key), s.Client.NewFanout(transport.ClassRead, requestTimeout)
 	unasked, _ := s.rankMembers(r.view.GetMembers(r.group))
 	if len(unasked) == 0 || s.Client.GetHealth(unasked[0]).IsStalled {
-		link.Release() // No reply is expected, so other reads need not wait for this one.
+		ticket.ReleaseLink() // No reply is expected, so other reads need not wait for this one.
 	}
 	if !r.isBackground {
 		r.early = s.requestEarlyParts(r.key, r.view, unasked)
 	}
 	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(), 2*s.Client.GetBaseRoundTrip()), 1
-	for onSlowHandler := link.SetSuspended; len(unasked) > 0; onSlowHandler = nil {
+	for onSlowHandler := ticket.NewHandlerObserver(); len(unasked) > 0; onSlowHandler = nil {
 		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {
 			request := r.buildRequest()
 			request.OnSlowHandler = onSlowHandler
@@ -261,10 +255,7 @@ func (r *readAttempt) askGroup() bool {
 		}
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay, r.deadline.Sub(s.Runtime.Now())))
 		if ok && reply.GetStatus() != wire.StatusNoReply {
-			link.Complete()
-		}
-		if ok && reply.Err == nil && reply.Peer.Position() != r.view.Self.Position() {
-			s.hedges.observeReply(s.Runtime.Now(), max(reply.Elapsed, s.hedgeDelay.getUpperBound()))
+			ticket.Complete()
 		}
 		switch sendCount = 1; {
 		case !ok && s.Runtime.Now().Sub(startedAt) < s.getQueueingAllowance() && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
@@ -272,13 +263,11 @@ func (r *readAttempt) askGroup() bool {
 				return true
 			}
 		case !ok && len(unasked) > 0 && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
-			var isSent bool
-			if unasked, isSent = r.sendHedge(unasked); isSent {
+			if r.isListed || ticket.TryRepeat() { // A holder that has failed needs a replacement.
 				hedgeDelay *= 2
-			} else if hedgeDelay = max(hedgeDelay, min(2*hedgeDelay, maxHedgeDelay)); !r.awaitQueuedReplies() {
+			} else if sendCount, hedgeDelay = 0, max(hedgeDelay, min(2*hedgeDelay, maxHedgeDelay)); !r.awaitQueuedReplies() {
 				return true
 			}
-			sendCount = 0
 		case !ok:
 			hedgeDelay *= 2
 		case r.accept(reply):
@@ -291,21 +280,21 @@ func (r *readAttempt) askGroup() bool {
 			sendCount = len(unasked)
 		}
 	}
-	link.Release()
+	ticket.Close()
 	return r.receiveUntilAbsent(fallbackDelay + hedgeDelay)
 }
 
 // admitFirstRequest waits until the link has room for the reply of a small record, or sets r.refusal. The wait does not shorten the attempt.
-func (r *readAttempt) admitFirstRequest() (link *stripe.Reservation, isAdmitted bool) {
+func (r *readAttempt) admitFirstRequest() (ticket *flow.Ticket, isAdmitted bool) {
 	s := r.service
 	queuedAt := s.Runtime.Now()
-	link, err := s.firstRequests.Reserve(smallRecordSize, 1, admissionTimeout-queuedAt.Sub(r.startedAt))
+	ticket, err := s.firstRequests.AdmitMessage(smallRecordSize, r.startedAt.Add(admissionTimeout))
 	if err != nil {
 		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
 		return nil, false
 	}
 	r.deadline = min(r.deadline.Add(s.Runtime.Now().Sub(queuedAt)), r.startedAt.Add(requestTimeout))
-	return link, true
+	return ticket, true
 }
 
 // awaitQueuedReplies extends the attempt while the replies of many reads are late, because a retry would queue behind them.
@@ -313,11 +302,20 @@ func (r *readAttempt) admitFirstRequest() (link *stripe.Reservation, isAdmitted 
 func (r *readAttempt) awaitQueuedReplies() bool {
 	now, finalDeadline := r.service.Runtime.Now(), r.startedAt.Add(requestTimeout)
 	if now >= finalDeadline {
-		r.refusal = fmt.Errorf("read record %s: %w: the holders respond, but the replies to this node's reads are queued for over %v", r.key, api.ErrBusy, requestTimeout)
+		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, errRepliesQueued)
 		return false
 	}
 	r.deadline = min(max(r.deadline, now.Add(firstAttemptTimeout)), finalDeadline)
 	return true
+}
+
+// isReplyQueued reports whether the request has timed out while more members than faults explain answer pings but not the read,
+// and not because of their disks.
+func (r *readAttempt) isReplyQueued() bool {
+	if r.ticket == nil || r.isListed || r.service.Runtime.Now() < r.startedAt.Add(requestTimeout) || r.ticket.IsOnDisk() {
+		return false
+	}
+	return r.service.countUnanswered(r.view, &r.attempt) > quorum.MaxMissing
 }
 
 // askFallbackMembers asks the members around the group, then each member that has deferred its answer, and then the former holders.

@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -32,7 +33,8 @@ const (
 
 // scatterRecord sends each part of item to one relay, which passes it to the group and to the joining members.
 // That only moves bytes: a receipt still takes a wire.Write from this node, whose reply also tells who lacks a part.
-func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link *stripe.Reservation) (scatter wire.Scatter, isDelivered bool) {
+// It returns a zero scatter if each member needs a whole copy, because the members reach each other too slowly or not at all.
+func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, ticket *flow.Ticket) (scatter wire.Scatter, isDelivered bool) {
 	view := s.Membership.GetStanding().View
 	group := view.Ring.FindGroup(item.Key)
 	relays, _ := s.rankMembers(listOtherMembers(view, group))
@@ -62,8 +64,13 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 			relays = others
 		}
 	}
+	if s.uplink.GetState().BacklogDelay > minBalancedBacklog {
+		s.sortByPendingParts(relays)
+	}
 	relayInterval := plan.partInterval * time.Duration(100*len(header.Targets)) / time.Duration(relayLoadPercent*max(len(relays), 1))
-	isDone := make([]bool, layout.CountParts())
+	isDone, hops := make([]bool, layout.CountParts()), &hopMeter{runtime: s.Runtime, startedAt: s.Runtime.Now(), totalBytes: layout.Size}
+	var isolatedRelays []*identity.Member
+	relayedCount := s.relayedCount.Load()
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: deadline, Link: s.uplink, Congestion: &s.writeCongestion, IsRelayed: true,
 		Peers: relays, PartCount: layout.CountParts(), Width: quorum.GroupSize + maxExtraRelayCount,
@@ -72,21 +79,35 @@ func (s *Service) scatterRecord(item record.Record, deadline sched.Instant, link
 			header.ID.Index = uint32(partIndex)
 			request := wire.Encode(wire.MethodWritePart, &header)
 			start, end := layout.GetBounds(partIndex)
-			request.Body = item.Data[start:end]
+			request.Body, request.OnSlowHandler = item.Data[start:end], hops.newArrivalObserver(end-start)
 			return request
 		},
 		HandleReply: func(partIndex int, reply rpc.Reply) stripe.Outcome {
+			if reply.GetStatus() == wire.StatusIncomplete && !slices.Contains(isolatedRelays, reply.Peer) {
+				isolatedRelays = append(isolatedRelays, reply.Peer)
+			}
 			if reply.GetStatus() != wire.StatusOK {
 				return stripe.PeerFailed
 			}
 			if start, end := layout.GetBounds(partIndex); !isDone[partIndex] {
 				isDone[partIndex] = true
-				link.AddProgress(end - start)
+				ticket.AddPart(end-start, reply.Elapsed/2)
+				hops.relayedBytes += end - start
 			}
 			return stripe.PartDone
 		},
+		// The first hop was measured earlier. It is slower if the uplink has carried the parts of other nodes since.
+		ShouldStop: func() bool {
+			return s.relayedCount.Load() == relayedCount && hops.areWholeCopiesFaster(getAdmissionDeadline(deadline))
+		},
 	}
-	return scatter, transfer.Run()
+	if transfer.Run() {
+		return scatter, true
+	}
+	if len(isolatedRelays) > quorum.MaxMissing || transfer.ShouldStop() {
+		return wire.Scatter{}, true
+	}
+	return scatter, false
 }
 
 // HandleWritePart answers wire.MethodWritePart. The late reply of a relay keeps the entry node from outrunning the relay's link.
@@ -101,7 +122,9 @@ func (s *Service) HandleWritePart(header *wire.WritePart, request transport.Mess
 		s.uploads.addPart(header.ID, request.Body)
 	}
 	if targets := listOtherMembers(view, header.Targets); len(targets) > 0 {
-		s.relayPart(view, header, request, targets)
+		if !s.relayPart(view, header, request, targets) {
+			return wire.StatusIncomplete.NewReply()
+		}
 	} else if request.Release != nil {
 		request.Release()
 	}
@@ -109,8 +132,8 @@ func (s *Service) HandleWritePart(header *wire.WritePart, request transport.Mess
 }
 
 // relayPart sends the body of request to targets, and returns once header.AwaitedCount have it, or no more are expected to.
-// A congested node also waits for the others.
-func (s *Service) relayPart(view *membership.View, header *wire.WritePart, request transport.Message, targets []*identity.Member) {
+// A congested node also waits for the others. It returns false if no target has the part, although one was awaited.
+func (s *Service) relayPart(view *membership.View, header *wire.WritePart, request transport.Message, targets []*identity.Member) bool {
 	relayed := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
 	relayed.Body, relayed.ExtraConnectionCount = request.Body, s.planParts(view, int(header.ID.Scatter.Size)).extraConnectionCount
 	if request.Release != nil {
@@ -123,6 +146,7 @@ func (s *Service) relayPart(view *membership.View, header *wire.WritePart, reque
 		}
 	}
 	s.Stage.YieldUplink(len(targets) * len(request.Body))
+	s.relayedCount.Add(1)
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Quorum = min(int(header.AwaitedCount), len(targets))
 	fanout.Observe = func(reply rpc.Reply) {
@@ -137,7 +161,7 @@ func (s *Service) relayPart(view *membership.View, header *wire.WritePart, reque
 	for deliveredCount := 0; deliveredCount < fanout.Quorum; {
 		reply, ok := fanout.ReceiveUnlessStalled(requestTimeout)
 		if !ok {
-			return
+			return deliveredCount > 0
 		}
 		if reply.GetStatus() == wire.StatusOK {
 			deliveredCount++
@@ -146,9 +170,10 @@ func (s *Service) relayPart(view *membership.View, header *wire.WritePart, reque
 	// On a congested uplink, nothing else bounds the queues to the remaining targets.
 	for deadline := s.Runtime.Now().Add(s.getQueuedPartDelay()); s.Runtime.Now() < deadline; {
 		if _, ok := fanout.ReceiveUnlessStalled(fanout.LimitOptionalWait(deadline.Sub(s.Runtime.Now()))); !ok {
-			return
+			break
 		}
 	}
+	return true
 }
 
 // listOtherMembers returns the members of view at positions, except this node.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/bulk"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
@@ -81,12 +81,12 @@ type Service struct {
 	hedgeDelay       latencyEstimate
 	uploads          uploadTable
 	overdueReadCount atomic.Int32
-	blocks           blockCache
-	uplink, downlink *stripe.LinkQueue
-	// firstRequests admits the first request of each read, whose reply has up to smallRecordSize bytes.
-	firstRequests *stripe.LinkQueue
-	pendingWrites pendingWriteTable
-	hedges        hedgeSlots
+	// relayedCount counts the parts that this node has passed on.
+	relayedCount atomic.Int64
+	blocks       blockCache
+	// These admit uploads, large reads, and the first request of each read, whose reply has up to smallRecordSize bytes.
+	uplink, downlink, firstRequests *flow.Link
+	backlog                         *flow.Backlog
 	// These observe the parts of uploads and of reads.
 	writeCongestion, readCongestion stripe.CongestionMonitor
 	// These bound the disk reads for clients.
@@ -125,24 +125,21 @@ func New(config Config) *Service {
 	s := &Service{
 		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
 		uploads: uploadTable{runtime: config.Runtime}, wholeReads: sched.NewSemaphore(config.Runtime, maxWholeReadCount),
-		uplink: stripe.NewLinkQueue(config.Runtime, minUplinkBytes), downlink: stripe.NewLinkQueue(config.Runtime, minDownlinkBytes),
-		firstRequests: stripe.NewLinkQueue(config.Runtime, minFirstRequestCount*smallRecordSize),
-		pendingWrites: pendingWriteTable{runtime: config.Runtime, backlogs: map[placement.Position]*memberBacklog{}},
+		uplink:        flow.NewLink(config.Runtime, config.Client, initialUplinkBytes),
+		downlink:      flow.NewLink(config.Runtime, config.Client, initialDownlinkBytes),
+		firstRequests: flow.NewLink(config.Runtime, config.Client, initialFirstRequestCount*smallRecordSize),
+		backlog:       flow.NewBacklog(config.Runtime),
 		recordReads:   sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
 		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
 		pauseSignal: config.Runtime.NewSignal(), answerMutex: sched.NewMutex(config.Runtime),
 		comparisons: &admissionWindow{runtime: config.Runtime, getCongestion: config.Client.GetCongestion},
 	}
-	for _, link := range []*stripe.LinkQueue{s.uplink, s.downlink, s.firstRequests} {
-		link.GetCongestion = config.Client.GetCongestion
-	}
-	s.downlink.HasLargeTransfers = true
 	s.surplusIndex.Retention = config.Network.DepartureTimeout()
 	s.blocks = blockCache{runtime: config.Runtime, readStore: config.Store.ReadPart, blocks: map[blockID]*cachedBlock{}}
 	s.Stage = bulk.NewStage(config.Runtime, config.Store)
 	s.downloader = bulk.NewDownloader(bulk.Config{
-		Runtime: config.Runtime, Client: config.Client, GetForegroundBytes: s.downlink.GetActiveBytes,
+		Runtime: config.Runtime, Client: config.Client, GetForegroundBytes: func() int { return s.downlink.GetState().InFlightBytes },
 		GetPartSize: func() int {
 			partSize, _ := s.choosePartSize()
 			return partSize

@@ -16,8 +16,6 @@ import (
 
 const (
 	maxUploadTableBytes = 256 << 20
-	// maxStoringBytes bounds the assembled records that wait for the disk. Those can outlast their entries in the table.
-	maxStoringBytes = maxUploadTableBytes
 	// minUploadBytes is the least that an upload counts, so at most 4,096 are unfinished. The finished ones are forgotten at maxUploadCount.
 	minUploadBytes      = 64 << 10
 	maxUploadCount      = 1 << 16
@@ -62,9 +60,9 @@ func (u *partialUpload) computeRate(now sched.Instant) float64 {
 type uploadTable struct {
 	runtime sched.Runtime
 
-	mutex                   sync.Mutex // protects the fields below and those of uploads
-	uploads                 map[uploadID]*partialUpload
-	usedBytes, storingBytes int
+	mutex     sync.Mutex // protects the fields below and those of uploads
+	uploads   map[uploadID]*partialUpload
+	usedBytes int
 	// unfinished has the uploads with an assembly, oldest first.
 	unfinished []*partialUpload
 }
@@ -126,23 +124,6 @@ func (t *uploadTable) getPart(id wire.PartID) []byte {
 		return upload.assembly.GetPart(int(id.Index))
 	}
 	return nil
-}
-
-// beginStore counts the record of id until endStore, unless that would exceed maxStoringBytes.
-func (t *uploadTable) beginStore(id uploadID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.storingBytes+id.getChargedBytes() > maxStoringBytes {
-		return false
-	}
-	t.storingBytes += id.getChargedBytes()
-	return true
-}
-
-func (t *uploadTable) endStore(id uploadID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.storingBytes -= id.getChargedBytes()
 }
 
 // finish frees the parts of id.

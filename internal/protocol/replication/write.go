@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -13,8 +14,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
-	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
@@ -24,13 +25,17 @@ import (
 
 const (
 	receiptDomain = "fenwick receipt v1\x00"
-	// minUplinkBytes takes 0.8 s at 20 Mbit/s, which is well below firstAttemptTimeout.
-	minUplinkBytes = 2 << 20
+	// initialUplinkBytes takes 0.8 s at 20 Mbit/s, which is well below firstAttemptTimeout.
+	initialUplinkBytes = 2 << 20
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
 	// maxForwardCount bounds the forwarded attempts of one write.
 	maxForwardCount      = 2
 	minForwardHedgeDelay = 50 * time.Millisecond
+	// forwardTimeout leaves the entry node the time for one attempt of its own.
+	forwardTimeout = requestTimeout - firstAttemptTimeout
+	// progressTimeout is the time without a receipt after which a failed write reports a member's disk as hung.
+	progressTimeout = requestTimeout / 2
 )
 
 // WritePath selects how an entry node sends a small record to its close group.
@@ -45,91 +50,12 @@ const (
 // WriteRecord implements api.Node.
 func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	deadline := s.Runtime.Now().Add(requestTimeout)
-	pending := s.pendingWrites.admitWrite(s.Membership.GetStanding().Ring.FindGroup(item.Key), len(item.Data), deadline.Add(admissionTimeout-requestTimeout))
-	if pending == nil {
-		return api.WriteResult{}, fmt.Errorf("write record %s: %w: earlier uploads to its group wait for the uplink or for the members' disks", item.Key, api.ErrBusy)
+	receipts, err := s.forwardWrite(item, deadline)
+	if err == nil && len(receipts) < quorum.Write {
+		receipts, err = s.writeToGroup(item, deadline)
 	}
-	defer pending.release()
-	return s.writeRecord(item, deadline, pending)
-}
-
-// writeRecord reports its requests and their replies to pending.
-func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pending *pendingWrite) (api.WriteResult, error) {
-	needsScatter := len(item.Data) > s.getWholeSizeLimit()
-	sentBytes, copyCount := len(item.Data)*quorum.GroupSize, 1
-	if needsScatter {
-		sentBytes, copyCount = len(item.Data), quorum.GroupSize
-	}
-	link, err := s.admitWrite(item.Key, sentBytes, copyCount, deadline)
 	if err != nil {
-		return api.WriteResult{}, err
-	}
-	defer func() { link.Release() }()
-	s.Stage.YieldUplink(sentBytes)
-	header := wire.Write{Key: item.Key}
-	var receipts []wire.Receipt
-	if !needsScatter {
-		if receipts = s.forwardWrite(item, link); len(receipts) > 0 {
-			link.Complete()
-		}
-		link.SetSuspended(false)
-		for _, receipt := range receipts {
-			pending.addReceipt(receipt.Signer)
-		}
-	}
-	for retries, requiredCount := s.newRetrySchedule(deadline), quorum.Write; len(receipts) < requiredCount; {
-		if needsScatter {
-			var isDelivered bool
-			header.Scatter, isDelivered = s.scatterRecord(item, deadline, link)
-			needsScatter = !isDelivered
-			link.Release()
-		}
-		view := s.Membership.GetStanding().View
-		revoked := view.Revocations.FindHolders(item.Key)
-		requiredCount = revoked.GetWriteQuorum()
-		if requiredCount > quorum.GroupSize {
-			return api.WriteResult{}, fmt.Errorf("write record %s: %w", item.Key, newRevokedHoldersError(revoked))
-		}
-		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline(), pending: pending}
-		if !needsScatter {
-			current.resendDeadline = deadline
-			current.queuedDeadline = deadline
-		}
-		if current.isScattered = header.Scatter.Size > 0; !current.isScattered {
-			current.turn = uplinkTurn{link: link, copyBytes: len(item.Data), startedAt: s.Runtime.Now()}
-		}
-		header.Group = current.group.ComputeID()
-		if receipts = s.collectReceipts(view, current, header, item.Data); len(receipts) >= requiredCount {
-			link.Complete()
-			break
-		}
-		link.Release()
-		cause := s.classifyFailure()
-		var storing []placement.Position
-		if s.Runtime.Now() >= deadline {
-			storing = current.listStoringMembers(view.Self.Position())
-		}
-		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
-			cause = api.ErrGroupFull
-		} else if s.hasGroupChanged(current, item.Key) || retries.waitToRetry(current) {
-			if header.Scatter.Size > 0 {
-				continue
-			}
-			// A retry sends every copy again, so it takes another turn on the link.
-			next, err := s.admitWrite(item.Key, sentBytes, copyCount, deadline)
-			if err != nil {
-				return api.WriteResult{}, err
-			}
-			link = next
-			continue
-		} else if len(receipts) >= quorum.Write {
-			cause = newRevokedHoldersError(revoked)
-		} else if current.isQueued || current.hasResponsiveQuorum(storing) && pending.hasProgressingQuorum() {
-			cause = api.ErrBusy
-		}
-		failure := fmt.Errorf("write record %s: %w: %d of %d required receipts from %d members",
-			item.Key, cause, len(receipts), requiredCount, len(current.group))
-		return api.WriteResult{}, current.newQuorumError(failure, wire.StatusOK, storing...)
+		return api.WriteResult{}, fmt.Errorf("write record %s: %w", item.Key, err)
 	}
 	result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
 	for index := range receipts {
@@ -138,13 +64,102 @@ func (s *Service) writeRecord(item record.Record, deadline sched.Instant, pendin
 	return result, nil
 }
 
-// admitWrite waits for the turn of a write that has to end by deadline.
-func (s *Service) admitWrite(key record.Key, sentBytes, copyCount int, deadline sched.Instant) (*stripe.Reservation, error) {
-	link, err := s.uplink.Reserve(sentBytes, copyCount, deadline.Sub(s.Runtime.Now())-(requestTimeout-admissionTimeout))
+// writeToGroup returns a quorum of receipts for item, which it sends to each member or scatters.
+func (s *Service) writeToGroup(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+	isLarge := len(item.Data) > s.getWholeSizeLimit()
+	header, usesParts, needsScatter := wire.Write{Key: item.Key}, isLarge, isLarge
+	ticket, err := s.admitWrite(item, usesParts, getAdmissionDeadline(deadline))
 	if err != nil {
-		return nil, fmt.Errorf("write record %s: %w: %w", key, api.ErrBusy, err)
+		return nil, err
 	}
-	return link, nil
+	defer func() { ticket.Close() }()
+	for retries, isAdmitted := s.newRetrySchedule(deadline), true; ; isAdmitted = usesParts {
+		if needsScatter {
+			var isDelivered bool
+			header.Scatter, isDelivered = s.scatterRecord(item, deadline, ticket)
+			ticket.ReleaseLink()
+			usesParts = header.Scatter.Size > 0
+			needsScatter, isAdmitted = !isDelivered, usesParts
+		}
+		if !isAdmitted { // Each round of whole copies is admitted like a new write.
+			ticket.Close()
+			next, err := s.admitWrite(item, false, getAdmissionDeadline(deadline))
+			if err != nil {
+				return nil, err
+			}
+			ticket = next
+		}
+		view := s.Membership.GetStanding().View
+		revoked := view.Revocations.FindHolders(item.Key)
+		requiredCount := revoked.GetWriteQuorum()
+		if requiredCount > quorum.GroupSize {
+			return nil, newRevokedHoldersError(revoked)
+		}
+		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline(), ticket: ticket, isScattered: usesParts}
+		if !needsScatter {
+			current.resendDeadline = deadline
+			current.queuedDeadline = deadline
+		}
+		if isLarge && !usesParts {
+			current.deadline = deadline // Whole copies of a large record show no progress.
+		}
+		header.Group = current.group.ComputeID()
+		receipts := s.collectReceipts(view, current, header, item.Data)
+		if len(receipts) >= requiredCount {
+			ticket.Complete()
+			return receipts, nil
+		}
+		ticket.ReleaseLink()
+		cause := s.classifyFailure()
+		var storing []placement.Position
+		if s.Runtime.Now() >= deadline {
+			storing = current.listStoringMembers(view.Self.Position())
+		}
+		if current.countStatus(wire.StatusFull) > quorum.MaxMissing {
+			cause = api.ErrGroupFull
+		} else if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
+			cause = api.ErrBusy
+		} else if s.hasGroupChanged(current, item.Key) || retries.waitToRetry(current) {
+			continue
+		} else if len(receipts) >= quorum.Write {
+			cause = newRevokedHoldersError(revoked)
+		} else if current.isQueued || s.isQueuedOnPaths(view, current, deadline) ||
+			current.hasResponsiveQuorum(storing) && ticket.HasProgressingQuorum(s.Runtime.Now().Add(-progressTimeout)) {
+			cause = api.ErrBusy
+		}
+		failure := fmt.Errorf("%w: %d of %d required receipts from %d members", cause, len(receipts), requiredCount, len(current.group))
+		return nil, current.newQuorumError(failure, wire.StatusOK, storing...)
+	}
+}
+
+// getAdmissionDeadline returns the time by which a request that must end at deadline has to be expected to end.
+func getAdmissionDeadline(deadline sched.Instant) sched.Instant {
+	return deadline.Add(admissionTimeout - requestTimeout)
+}
+
+// admitWrite waits until the uplink and a quorum of the group have room for item.
+func (s *Service) admitWrite(item record.Record, isScattered bool, deadline sched.Instant) (*flow.Ticket, error) {
+	view := s.Membership.GetStanding().View
+	write := flow.Write{Group: view.Ring.FindGroup(item.Key), Self: view.Self.Position(), Size: len(item.Data), IsScattered: isScattered}
+	ticket, err := s.uplink.AdmitWrite(write, deadline)
+	if err != nil {
+		members := view.GetMembers(write.Group)
+		if s.countResponsive(members) < len(members)-quorum.MaxMissing {
+			return nil, fmt.Errorf("%w: %w", s.classifyFailure(), err)
+		}
+		return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+	}
+	if isScattered {
+		s.Stage.YieldUplink(write.Size)
+	} else {
+		s.Stage.YieldUplink(write.Size * quorum.GroupSize)
+	}
+	return ticket, nil
+}
+
+// isQueuedOnPaths reports whether failed has lasted until the write's deadline for lack of copies that are still on their way.
+func (s *Service) isQueuedOnPaths(view *membership.View, failed *attempt, deadline sched.Instant) bool {
+	return s.Runtime.Now() >= deadline && failed.countStatus(wire.StatusOK)+s.countUnanswered(view, failed) >= quorum.Write
 }
 
 // hasGroupChanged reports whether failed ended in time, and key has another group by now. A retry then needs no delay.
@@ -170,16 +185,17 @@ func buildWholeWrite(header wire.Write, data []byte) transport.Message {
 // collectReceipts asks the whole group to store data, and returns on a quorum of receipts or once none can be expected.
 func (s *Service) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte) []wire.Receipt {
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
-	observeMissedWrite, pending := s.observeMissedWrites(header.Key), current.pending
+	observeMissedWrite, ticket := s.observeMissedWrites(header.Key), current.ticket
 	requiredCount := view.Revocations.FindHolders(header.Key).GetWriteQuorum()
 	fanout.Quorum = min(requiredCount, len(current.group))
 	fanout.Observe = func(reply rpc.Reply) {
-		if pending.addReply(reply); !reply.IsInterim {
+		ticket.AddReply(reply)
+		if !reply.IsInterim {
 			observeMissedWrite(reply)
 		}
 	}
 	sendRequest := func(member *identity.Member) {
-		pending.addRequest(member.Position(), member.Position() == view.Self.Position())
+		ticket.AddRequest(member.Position())
 		fanout.SendWithInterimReply(member, buildWrite(view, member, header, data))
 	}
 	for _, member := range view.GetMembers(current.group) {
@@ -205,7 +221,6 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 		}
 		if reply.IsInterim {
 			current.slowMembers = append(current.slowMembers, reply.Peer.Position())
-			current.turn.addReceipt(reply.Elapsed)
 			continue
 		}
 		s.recordReply(current, reply)
@@ -217,18 +232,15 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 			// No relay can be relied on, so the member gets the whole record, and the time for it.
 			wholeReceivers, current.deadline = append(wholeReceivers, reply.Peer), current.resendDeadline
 			pendingResendCount++
-			pending.addRequest(reply.Peer.Position(), false)
+			ticket.AddRequest(reply.Peer.Position())
 			fanout.Send(reply.Peer, buildWholeWrite(header, data))
 		}
 		if reply.GetStatus() != wire.StatusOK {
 			continue
 		}
-		if position := reply.Peer.Position(); position != view.Self.Position() && !slices.Contains(current.slowMembers, position) {
-			current.turn.addReceipt(reply.Elapsed)
-		}
 		receipt := wire.Receipt{Signer: reply.Peer.Position()}
 		if header.Mode == wire.WriteSigned {
-			signed, _ := rpc.Decode[wire.SignatureReply](reply)
+			signed, _ := rpc.Decode[wire.WriteReply](reply)
 			if signed == nil {
 				continue
 			}
@@ -244,7 +256,8 @@ func (s *Service) extendQueuedAttempt(current *attempt, key record.Key) bool {
 	now := s.Runtime.Now()
 	isLate := current.queuedDeadline != 0 && now >= current.deadline
 	awaitsDisks := isLate && current.isAwaitingDisks(s.Membership.GetStanding().View, key)
-	if current.isQueued = isLate && !current.isScattered && (s.uplink.IsSaturated() || s.getQueueingAllowance() > 0); !current.isQueued && !awaitsDisks || now >= current.queuedDeadline {
+	current.isQueued = isLate && !current.isScattered && (current.ticket.IsQueued() || s.getQueueingAllowance() > 0)
+	if !current.isQueued && !awaitsDisks || now >= current.queuedDeadline {
 		return false
 	}
 	current.deadline = min(now.Add(firstAttemptTimeout), current.queuedDeadline)
@@ -257,7 +270,7 @@ func (a *attempt) resetTransientFailures() (failed []placement.Position) {
 	if a.isQueued {
 		return nil
 	}
-	transientStatuses := []wire.Status{wire.StatusNoReply, wire.StatusNotVoting, wire.StatusViewMismatch, wire.StatusUnknownPeer, wire.StatusBusy}
+	transientStatuses := []wire.Status{wire.StatusNoReply, wire.StatusNotVoting, wire.StatusViewMismatch, wire.StatusUnknownPeer, wire.StatusBusy, wire.StatusNoCredit}
 	for index, position := range a.group {
 		if slices.Contains(transientStatuses, a.statuses[index]) {
 			a.statuses[index], failed = 0, append(failed, position)
@@ -280,7 +293,7 @@ func (a *attempt) isAwaitingDisks(view *membership.View, key record.Key) bool {
 
 // hasResponsiveQuorum reports whether a quorum has stored the record, has refused it for a full queue, or is in storing.
 func (a *attempt) hasResponsiveQuorum(storing []placement.Position) bool {
-	return a.countStatus(wire.StatusOK)+a.countStatus(wire.StatusBusy)+len(storing) >= quorum.Write
+	return a.countStatus(wire.StatusOK)+a.countStatus(wire.StatusBusy)+a.countStatus(wire.StatusNoCredit)+len(storing) >= quorum.Write
 }
 
 // listStoringMembers returns the members that have reported their copy and given no other reply.
@@ -296,10 +309,10 @@ func (a *attempt) listStoringMembers(self placement.Position) (storing []placeme
 
 // receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.
 func (s *Service) receiveWriteReply(fanout *rpc.Fanout, current *attempt, receiptCount int) (rpc.Reply, bool) {
-	if reply, ok := current.turn.receiveWhileSending(fanout, s.Runtime.Now(), current.deadline); ok {
-		return reply, true
-	}
 	timeout := current.deadline.Sub(s.Runtime.Now())
+	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
+		return rpc.Reply{}, false
+	}
 	// Views converge, and a newcomer starts to give receipts, a few round trips after a take-over.
 	if current.tableSync != nil || receiptCount+current.countStatus(wire.StatusNotVoting) >= quorum.Write {
 		return fanout.ReceiveUnlessStalled(fanout.LimitOptionalWait(timeout))
@@ -320,47 +333,106 @@ func listJoiners(view *membership.View, group placement.Group, key record.Key) [
 }
 
 // forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
-// It tries again after a stalled member or a view mismatch, because a direct write would cost up to 7 handshakes.
-func (s *Service) forwardWrite(item record.Record, link *stripe.Reservation) []wire.Receipt {
+// It tries another after a stalled or overloaded member or a view mismatch, because a direct write would cost up to 7 handshakes.
+func (s *Service) forwardWrite(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+	if len(item.Data) > s.getWholeSizeLimit() {
+		return nil, nil
+	}
+	var overloaded *identity.Member
 	for range maxForwardCount {
 		view := s.Membership.GetStanding().View
 		group, members := s.chooseForwarders(view, item.Key)
 		if len(members) == 0 {
-			return nil
+			return nil, nil
 		}
+		if members[0] == overloaded {
+			members = append(members[1:], overloaded)
+		}
+		ticket, err := s.uplink.AdmitMessage(len(item.Data), getAdmissionDeadline(deadline))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+		}
+		s.Stage.YieldUplink(len(item.Data))
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
-		request := buildWholeWrite(header, item.Data)
-		request.OnSlowHandler = link.SetSuspended
-		reply := s.callForwarders(members, request)
-		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
-			return s.verifyReceipts(&header, members, forwarded.Receipts)
+		reply := s.callForwarders(members, buildWholeWrite(header, item.Data), ticket, deadline)
+		if reply.GetStatus() != wire.StatusNoReply {
+			ticket.Complete()
 		}
-		if tableSync := s.Membership.SyncTableOnMismatch(reply); tableSync != nil {
+		ticket.Close()
+		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
+			return s.verifyReceipts(&header, members, forwarded.Receipts), nil
+		}
+		tableSync := s.Membership.SyncTableOnMismatch(reply)
+		switch {
+		case reply.GetStatus() == wire.StatusNoCredit && overloaded != nil:
+			return nil, fmt.Errorf("%w: %d members of its group have refused to forward it, because their links or the group's disks are overloaded",
+				api.ErrBusy, maxForwardCount)
+		case reply.GetStatus() == wire.StatusNoCredit:
+			overloaded = reply.Peer
+		case tableSync != nil:
 			tableSync.Wait(maxRetryDelay)
-		} else if !s.Client.GetHealth(reply.Peer).IsStalled {
-			return nil
+		case !s.Client.GetHealth(reply.Peer).IsStalled:
+			return nil, nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
-// callForwarders sends request to the first of members, and returns the first reply. A small record also goes to the second member
-// if that reply is late, because noticing a paused forwarder takes 200 ms or more.
-func (s *Service) callForwarders(members []*identity.Member, request transport.Message) rpc.Reply {
+// handleForwardedWrite writes data to group for another node. It makes one attempt, so that node has the retries and the errors.
+func (s *Service) handleForwardedWrite(view *membership.View, group placement.Group, header wire.Write, data []byte) transport.Message {
+	now := s.Runtime.Now()
+	ticket, err := s.admitWrite(record.Record{Key: header.Key, Data: data}, false, getAdmissionDeadline(now.Add(forwardTimeout)))
+	if errors.Is(err, api.ErrBusy) {
+		return wire.StatusNoCredit.NewReply()
+	} else if err != nil {
+		return wire.StatusBusy.NewReply()
+	}
+	defer ticket.Close()
+	header.Mode = wire.WriteSigned
+	current := &attempt{group: group, deadline: s.Runtime.Now().Add(firstAttemptTimeout), queuedDeadline: now.Add(forwardTimeout), ticket: ticket}
+	receipts := s.collectReceipts(view, current, header, data)
+	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
+		return wire.StatusNoCredit.NewReply()
+	}
+	if len(receipts) >= quorum.Write {
+		ticket.Complete()
+	}
+	return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
+}
+
+// callForwarders sends request to the first of members, and returns the first reply. It also goes to the second member
+// if the first neither replies nor reports that it has the record, because noticing a paused forwarder takes 200 ms or more.
+func (s *Service) callForwarders(members []*identity.Member, request transport.Message, ticket *flow.Ticket, deadline sched.Instant) rpc.Reply {
+	var runningCount atomic.Int32
+	request.OnSlowHandler = func(isRunning bool) {
+		if isRunning {
+			runningCount.Add(1)
+			ticket.Complete() // The forwarder admits the record to its own link.
+		} else {
+			runningCount.Add(-1)
+		}
+	}
 	// Under overload, a second request for a forwarder that is merely slow would double the load. So both waits follow the usual latency.
 	lateDelay := 4 * s.Client.GetWriteLatency()
 	timeout, hedgeDelay := min(max(retryTimeout, lateDelay), requestTimeout/3), max(minForwardHedgeDelay, lateDelay)
-	fanout := s.Client.NewFanout(transport.ClassWrite, timeout)
+	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Send(members[0], request)
-	if len(members) > 1 && len(request.Body) <= smallRecordSize && hedgeDelay < timeout {
+	if len(members) > 1 && hedgeDelay < timeout {
 		if reply, ok := fanout.ReceiveUnlessStalled(hedgeDelay); ok {
 			return reply
 		}
-		fanout.Send(members[1], request)
+		if runningCount.Load() == 0 || s.Client.GetHealth(members[0]).IsStalled {
+			fanout.Send(members[1], request)
+		}
 		timeout -= hedgeDelay
 	}
-	if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
-		return reply
+	for ; timeout > 0; timeout = fanout.LimitOptionalWait(min(firstAttemptTimeout, deadline.Sub(s.Runtime.Now()))) {
+		if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+			return reply
+		}
+		if runningCount.Load() == 0 {
+			break
+		}
 	}
 	return rpc.Reply{Peer: members[0], Message: wire.StatusNoReply.NewReply()}
 }
@@ -412,18 +484,20 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 	case !standing.Accepts(record.Span(header.Key)):
 		return wire.StatusViewMismatch.NewReply()
 	case header.Mode == wire.WriteForward && isSameGroup:
-		header.Mode = wire.WriteSigned
-		receipts := s.collectReceipts(standing.View, &attempt{group: group, deadline: s.Runtime.Now().Add(requestTimeout)}, *header, data)
-		return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
+		return s.handleForwardedWrite(standing.View, group, *header, data)
 	case header.Mode == wire.WriteForward:
 		return wire.StatusViewMismatch.NewReply()
 	}
-	status := s.storeClientRecords(record.Record{Key: header.Key, Data: data})
+	status, creditBytes := s.storeClientRecords(sender, record.Record{Key: header.Key, Data: data})
 	if status == wire.StatusOK && header.Mode != wire.WriteCopy {
 		status = s.decideReceipt(header.Key, header.Group)
 	}
-	if status == wire.StatusOK && header.Mode == wire.WriteSigned {
-		return wire.Encode(wire.StatusOK, &wire.SignatureReply{Signature: s.Key.Sign(s.buildReceiptMessage(header))})
+	if status == wire.StatusOK && (header.Mode == wire.WriteSigned || creditBytes > 0) {
+		receipt := wire.WriteReply{CreditBytes: uint32(creditBytes)}
+		if header.Mode == wire.WriteSigned {
+			receipt.Signature = s.Key.Sign(s.buildReceiptMessage(header))
+		}
+		return wire.Encode(wire.StatusOK, &receipt)
 	}
 	return status.NewReply()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -100,14 +101,14 @@ func (s *Service) attemptBatch(writes batchedWrites) {
 	for _, write := range writes {
 		sentBytes += len(write.Data) * quorum.GroupSize
 	}
-	link, err := s.uplink.Reserve(sentBytes, 1, batchAdmissionTimeout)
+	ticket, err := s.uplink.AdmitMessage(sentBytes, s.Runtime.Now().Add(batchAdmissionTimeout))
 	if err != nil {
 		return
 	}
-	defer link.Release()
+	defer ticket.Close()
 	s.Stage.YieldUplink(sentBytes)
 	if s.collectBatchReceipts(s.Membership.GetStanding().View, writes, false, batchTimeout) {
-		link.Complete()
+		ticket.Complete()
 	}
 }
 
@@ -210,14 +211,14 @@ func (writes batchedWrites) buildRequest(isConfirmation bool) transport.Message 
 }
 
 // HandleWriteBatch answers wire.MethodWriteBatch.
-func (s *Service) HandleWriteBatch(header *wire.WriteBatch, body []byte) transport.Message {
+func (s *Service) HandleWriteBatch(sender *identity.Member, header *wire.WriteBatch, body []byte) transport.Message {
 	if len(header.Entries) == 0 || len(header.Entries) > api.MaxBatchCount || len(header.Groups) != len(header.Entries) {
 		return wire.StatusMalformed.NewReply()
 	}
 	var statuses []wire.Status
 	if header.IsConfirmation {
 		statuses = s.confirmCopies(header.Entries)
-	} else if statuses = s.storeBatch(header.Entries, body); statuses == nil {
+	} else if statuses = s.storeBatch(sender, header.Entries, body); statuses == nil {
 		return wire.StatusMalformed.NewReply()
 	}
 	for index, entry := range header.Entries {
@@ -229,14 +230,15 @@ func (s *Service) HandleWriteBatch(header *wire.WriteBatch, body []byte) transpo
 }
 
 // storeBatch returns wire.StatusOK for each of entries that is durable, or nil unless body is their bytes.
-func (s *Service) storeBatch(entries wire.EntryList, body []byte) []wire.Status {
+func (s *Service) storeBatch(sender *identity.Member, entries wire.EntryList, body []byte) []wire.Status {
 	records, err := wire.DecodeRecords(transport.Message{Header: wire.EncodeSizes(entries), Body: body})
 	if err != nil || !slices.EqualFunc(records, entries, func(item record.Record, entry record.Entry) bool { return item.Key == entry.Key }) {
 		return nil
 	}
 	view := s.Membership.GetStanding().View
 	records = slices.DeleteFunc(records, func(item record.Record) bool { return !view.Accepts(record.Span(item.Key)) })
-	status, statuses := s.storeClientRecords(records...), make([]wire.Status, len(entries))
+	status, _ := s.storeClientRecords(sender, records...)
+	statuses := make([]wire.Status, len(entries))
 	for index, entry := range entries {
 		if statuses[index] = status; !view.Accepts(record.Span(entry.Key)) {
 			statuses[index] = wire.StatusViewMismatch
@@ -274,14 +276,19 @@ func (s *Service) confirmCopies(entries wire.EntryList) []wire.Status {
 	return statuses
 }
 
-// storeClientRecords applies the exclusion rule to the ascending records, and stores them.
-func (s *Service) storeClientRecords(records ...record.Record) wire.Status {
-	keys := make([]record.Key, len(records))
+// storeClientRecords applies the exclusion rule to the ascending records, and stores them unless the disk's backlog is too long.
+// creditBytes is that of flow.Backlog.RunWrite.
+func (s *Service) storeClientRecords(sender *identity.Member, records ...record.Record) (status wire.Status, creditBytes int) {
+	keys, size := make([]record.Key, len(records)), 0
 	for index, item := range records {
-		keys[index] = item.Key
+		keys[index], size = item.Key, size+len(item.Data)
 	}
 	s.CancelAudits(keys...)
-	return s.storeRecords(quota.PriorityClient, records)
+	creditBytes, isAdmitted := s.backlog.RunWrite(sender.Position(), size, func() { status = s.storeRecords(quota.PriorityClient, records) })
+	if !isAdmitted {
+		return wire.StatusNoCredit, 0
+	}
+	return status, creditBytes
 }
 
 // decideReceipt returns wire.StatusOK if the node, which has a durable copy of key, may give a receipt in the group with groupID.

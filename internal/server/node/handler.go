@@ -42,7 +42,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		})
 	case wire.MethodWriteBatch:
 		return wire.Handle(request, func(header *wire.WriteBatch) transport.Message {
-			return n.replication.HandleWriteBatch(header, request.Body)
+			return n.replication.HandleWriteBatch(sender, header, request.Body)
 		})
 	case wire.MethodReadBatch:
 		return wire.Handle(request, n.replication.HandleReadBatch)

@@ -34,6 +34,7 @@ func TestOverloadOfASharedLinkGivesNo503(t *testing.T) {
 		busyCount, unavailableCount := f.countRefusals(saved, interval, writeRecord)
 		f.require(busyCount+unavailableCount == 0, "%d uploads failed on a free link, expected none", busyCount+unavailableCount)
 		f.sleep(settleDuration)
+		sentBytes := f.limitUplinks(1e9)
 		f.shareCongestedLink(bytesPerSecond, 500*time.Millisecond)
 		busyCount, unavailableCount = f.countRefusals(saved, 2*interval, func(entry *member, item record.Record) error {
 			_, err := entry.run.node.ReadRecord(item.Key, api.AdmitAll)
@@ -42,5 +43,10 @@ func TestOverloadOfASharedLinkGivesNo503(t *testing.T) {
 		f.require(unavailableCount == 0 && busyCount < recordCount/2, "%d reads of saved records got 503 and %d got 429, expected no 503 and mostly success", unavailableCount, busyCount)
 		busyCount, unavailableCount = f.countRefusals(createRecords(recordCount/5), interval, writeRecord)
 		f.require(unavailableCount == 0, "%d uploads got 503 and %d got 429, expected no 503", unavailableCount, busyCount)
+		copyCount := 0
+		for _, byteCount := range sentBytes {
+			copyCount += byteCount / guardRecordSize
+		}
+		f.require(copyCount < 3*recordCount, "the requests sent %d copies, expected under %d", copyCount, 3*recordCount)
 	})
 }

@@ -73,12 +73,13 @@ func TestHungDisksDelayNoWriteToAnotherGroup(t *testing.T) {
 	})
 }
 
-func TestKnownBugForwardedWritesToHungDisksDelayOtherGroups(t *testing.T) {
+func TestForwardedWritesToHungDisksDelayNoOtherGroup(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "forwarded writes to 3 hung disks", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "forwarded writes to 3 hung disks", guardMemberCount, func(f *guardFixture) {
 		f.tuning.Replication.WritePath = replication.WritePathForward
 		f.restartAndSettle(f.getFarthest())
-		return f.writeBesideHungGroup(time.Second)
+		err := f.writeBesideHungGroup(time.Second)
+		f.require(err == nil, "%v", err)
 	})
 }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -44,9 +43,10 @@ func (f *guardFixture) countRefusals(records []record.Record, interval time.Dura
 	return busyCount, unavailableCount
 }
 
-func TestKnownBugRequestsFailOnASharedSaturatedLink(t *testing.T) {
+// The reads alone need more than the link carries in their timeout, so some must be refused.
+func TestSharedLinkOnWhichOnlyBodiesQueueGivesNo503(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "K71", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "all members up", guardMemberCount, func(f *guardFixture) {
 		const recordCount, interval, bytesPerSecond = 120, 50 * time.Millisecond, 40_000
 		createRecords := func(count int) []record.Record {
 			return repeatCall(count, func() record.Record { return f.createRecordInGroup().Record })
@@ -62,9 +62,23 @@ func TestKnownBugRequestsFailOnASharedSaturatedLink(t *testing.T) {
 			return err
 		})
 		_, failedUploadCount := f.countRefusals(createRecords(guardMemberCount), interval, writeRecord)
-		if busyCount+unavailableCount+failedUploadCount == 0 {
-			return nil
-		}
-		return fmt.Errorf("with every member up, %d reads of saved records got 429 and %d got 503, and %d uploads got 503", busyCount, unavailableCount, failedUploadCount)
+		f.require(unavailableCount+failedUploadCount == 0 && busyCount < recordCount/2,
+			"%d reads of saved records got 429 and %d got 503, and %d uploads got 503, expected no 503 and mostly success", busyCount, unavailableCount, failedUploadCount)
+	})
+}
+
+func TestSingleRequestBehindALongQueueIsBusy(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "bodies take a minute", guardMemberCount, func(f *guardFixture) {
+		entry := f.getFarthest()
+		f.round.filters = append(f.round.filters, &packetFilter{func(packet *simnet.Packet) {
+			if len(packet.Message.Body) > 0 {
+				packet.Delay += time.Minute
+			}
+		}})
+		var readErr error
+		f.measureCall(entry, func() { _, readErr = entry.run.node.ReadRecord(f.saved.Key, api.AdmitAll) })
+		_, writeErr := f.measureWrite(entry, f.createRecordInGroup().Record)
+		f.require(errors.Is(readErr, api.ErrBusy) && errors.Is(writeErr, api.ErrBusy), "the errors are %v and %v, expected api.ErrBusy", readErr, writeErr)
 	})
 }

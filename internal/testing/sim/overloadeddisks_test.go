@@ -96,16 +96,16 @@ func TestWriteBehindTheCopiesOfSavedWritesIsRefusedEarly(t *testing.T) {
 	})
 }
 
-func TestKnownBugWriteBehindAnotherGatewaysCopiesIsRefusedLate(t *testing.T) {
+func TestWriteBehindAnotherGatewaysCopiesIsRefusedEarly(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "3 disk queues that another node has filled", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "3 disk queues that another node has filled", guardMemberCount, func(f *guardFixture) {
 		f.fillDiskQueues(f.getFarthest())
-		elapsed, err := f.measureWrite(f.getGroup()[groupSize-1], f.createRecordInGroup().Record)
-		f.require(err != nil, "a write succeeded with 3 blocked disks in its group")
-		if elapsed > 18*time.Second {
-			return fmt.Errorf("the write was refused after %v, expected within 18s: %w", elapsed, err)
+		entry, sentBytes := f.getGroup()[groupSize-1], f.limitUplinks(1e9)
+		for range 2 {
+			elapsed, err := f.measureWrite(entry, f.createRecordInGroup().Record)
+			f.require(errors.Is(err, api.ErrBusy) && elapsed < time.Second, "WriteRecord returned %v after %v, expected api.ErrBusy within 1s", err, elapsed)
 		}
-		return nil
+		f.require(sentBytes[entry] == (groupSize-1)*guardRecordSize, "two writes sent %d bytes, expected the copies of only the first", sentBytes[entry])
 	})
 }
 

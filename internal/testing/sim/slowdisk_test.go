@@ -30,7 +30,7 @@ func TestScatteredWritesBehindASlowDiskAreBounded(t *testing.T) {
 		for nonce := range uint64(maxWaitingCount) {
 			startWrite(nonce)
 		}
-		for nonce, expected := range []wire.Status{wire.StatusBusy, wire.StatusOK} {
+		for nonce, expected := range []wire.Status{wire.StatusNoCredit, wire.StatusOK} {
 			s.sleep(30 * time.Second) // The table of parts has dropped the waiting writes.
 			actual := wire.Status(startWrite(uint64(maxWaitingCount + nonce))().Kind)
 			f.require(actual == expected, "write %d after the first %d has status %q, expected %q", nonce, maxWaitingCount, actual, expected)

@@ -53,7 +53,9 @@ func TestLatencyIsNotMeasuredAsAFullLink(t *testing.T) {
 		f.tuning.Replication.WritePath = replication.WritePathForward
 		f.restartAndSettle(f.getFarthest())
 		f.delayStoreOperation(memfs.OperationSync, time.Second)
+		startedAt := f.scheduler.Now()
 		f.requireSavedBurst(f.getFarthest(), 300) // A hedge reserves the space twice.
+		f.require(f.scheduler.Now()-startedAt < 4*time.Second, "the burst took %v, expected under 4s", f.scheduler.Now()-startedAt)
 	})
 	runGuardTest(t, "slow reads", guardMemberCount, func(f *guardFixture) {
 		records := f.requireSavedBurst(f.nearest[0], recordCount)

@@ -41,34 +41,34 @@ func (f *guardFixture) describeUnavailableWrites(entry *member, records []record
 	return nil
 }
 
-func TestKnownBugSmallUploadsOverloadASlowRelay(t *testing.T) {
+func TestSmallUploadsDoNotOverloadASlowRelay(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "4 of a group behind a relay of 500 kB/s", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "4 of a group behind a relay of 500 kB/s", guardMemberCount, func(f *guardFixture) {
 		entry, records := f.getFarthest(), repeatCall(264, func() record.Record { return f.createRecordInGroup().Record })
 		f.limitRelay(500_000, func(sender, receiver *member) bool {
 			return sender == entry && slices.Contains(f.nearest[:4], receiver)
 		})
 		f.require(f.describeUnavailableWrites(entry, records[:8]) == nil, "a burst of 8 writes failed")
-		return f.describeUnavailableWrites(entry, records[8:])
+		err := f.describeUnavailableWrites(entry, records[8:])
+		f.require(err == nil, "%v", err)
 	})
 }
 
-func TestKnownBugSlowRelayBetweenMembersFailsALargeUpload(t *testing.T) {
+func TestLargeUploadBypassesASlowRelayBetweenMembers(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "members share a relay of 100 kB/s, which the gateway does not need", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "members share a relay of 100 kB/s, which the gateway does not need", guardMemberCount, func(f *guardFixture) {
 		entry := f.getFarthest()
 		f.requireUpload(f.createLargeRecord())
 		f.limitRelay(100_000, func(sender, receiver *member) bool { return sender != entry && receiver != entry })
 		_, err := f.measureWrite(entry, f.createLargeRecord().Record)
-		f.require(err == nil || errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrBusy), "WriteRecord returned %v, expected api.ErrUnavailable or api.ErrBusy", err)
-		return err
+		f.require(err == nil, "WriteRecord returned %v, expected nil", err)
 	})
 }
 
 // See journal/bugs/isolated-holder-fails-large-uploads.md.
-func TestKnownBugIsolatedHolderFailsALargeUploadOnASlowUplink(t *testing.T) {
+func TestLargeUploadOnASlowUplinkSurvivesAnIsolatedHolder(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "isolated-holder-fails-large-uploads", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "uplink of 180 kB/s", guardMemberCount, func(f *guardFixture) {
 		entry, isolated := f.getFarthest(), f.nearest[0]
 		f.limitRelay(180_000, func(sender, _ *member) bool { return sender == entry })
 		f.requireUpload(f.createLargeRecord())
@@ -77,7 +77,6 @@ func TestKnownBugIsolatedHolderFailsALargeUploadOnASlowUplink(t *testing.T) {
 			packet.IsDropped = sender != entry && receiver != entry && (sender == isolated || receiver == isolated)
 		}})
 		_, err := f.measureWrite(entry, f.createLargeRecord().Record)
-		f.require(err == nil || errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrBusy), "WriteRecord returned %v, expected api.ErrUnavailable or api.ErrBusy", err)
-		return err
+		f.require(err == nil, "WriteRecord returned %v, expected nil", err)
 	})
 }

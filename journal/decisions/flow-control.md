@@ -1,0 +1,71 @@
+# One flow controller for reads and uploads
+
+## Problem
+
+A request passed up to 7 controllers, each of which saw one queue. None saw a path, and none saw another node's writes. Six rows of the known issues followed from that.
+
+| Before | Saw | Now |
+| --- | --- | --- |
+| `stripe.LinkQueue`, 3 instances | The link's rate, while requests wait | `flow.Link` |
+| `uplinkTurn`, `hedgeSlots` | Which copies or hedges may still be on the link | Its rule for overtaken messages |
+| `suspensionTracker`, and the suspended bytes of `LinkQueue` | Requests that wait for disks | The service time in each sample |
+| `pendingWriteTable` | This node's writes on each member's disk | A path's window and credit |
+| `uploadTable.storingBytes` | Assembled records that wait for the disk | `flow.Backlog` |
+
+## Design
+
+`flow.window` is the only estimator. A sample is the bytes that a queue delivered while one request was in flight, and that request's latency, as in BBR.
+The window is what the queue delivers in a target delay plus 3 service times, and grows at most threefold per round trip. It has three uses:
+
+| Queue | Target | Initial window | Service time |
+| --- | --- | --- | --- |
+| A link, for uploads, first requests of reads, and large reads | 1 s | 2 MiB, 32 requests, 6 MiB | The reported time on the peer's disk. For a transfer whose parts show no queue, its whole duration. |
+| The path to a member | 2 s | 512 KiB | The least latency since it was idle |
+| A member's disk, whose window is divided among its senders as credit | 4 s | 32 MiB for each sender | The same |
+
+- **Overtaking.** As in TCP's RACK, a message leaves the link's window once a later one has arrived and it is twice as old as the tail latency. It then counts only on its path. A read is hedged if it has been overtaken, twice while the link has room, and as a probe of a silent link.
+- **Refusal.** A request waits in order of arrival, and is refused once the estimate of its end exceeds its deadline. A member refuses a write behind 16 s of backlog, or behind 32 MiB on a disk that has stopped. Its senders then refuse for a second without sending.
+- **Cost.** A path exists only while a write uses it. One task reviews the waiters every 100 ms while there are any, where each waiter scanned the queue every 250 ms. A receipt has a credit only while the disk is slow.
+
+## Results
+
+`TestTwiceTheLoadGivesSteadyThroughputAndEarlyRefusals`, in the simulator: the successes as a share of the capacity, and the p95 of the time to a 429, over 30 s after 30 s of load.
+
+| Bottleneck | Before | After |
+| --- | --- | --- |
+| One uplink, small uploads; one downlink, small or large reads | 1.00, at once | 1.00, at once |
+| A relay to 4 of the group | 0 saved, and 561 got 503 | 1.00, at once |
+| All uplinks, records of 70 kB (3 seeds; 6 seeds) | 0.77 to 0.94, 5 to 5.8 s, 2 to 28 got 503 | 0.92 to 1.01, at once, no 503 |
+| The disks of a group, through 5 gateways | 0.30, no 429, and 1,864 got 503 | 1.00, at once |
+| The same with forwarded writes | 0.00, 25 s, and 868 got 503 | 1.02, 7 ms |
+
+Of a burst of 600 large reads on full uplinks, 564 now succeed, where the test requires 480.
+
+## What each change gains, and what failed
+
+- **Overtaking by send time.** A burst has one send time in the simulator, so its first reply overtook all of it, and the rate came out at 43%. Messages are numbered.
+- **The plain sampled rate** refused 173 of 192 large uploads where 59 fit: the first samples of a burst include the time in which nothing can arrive. A refusal is final, so the estimate assumes that all bytes in flight arrive within one latency, with a bound that falls with the square of the measurement's age.
+- **A transfer's age as its queueing delay** took hung holders for a full link: 37 of 100 reads ended in time. The age counts only while the parts show a queue.
+- **A disk target of 8 s** let a backlog of 20 s build up before the first credit, because each group commit was twice as long as the last.
+- **A credit that returned to 32 MiB** after one quick receipt released all waiters at once: 0.76 of the capacity, with refusals after 25 s. It now grows by one write per receipt.
+- **Forwarded writes on slow disks** reached 0.08 with credits alone. The entry node hedged, gave up after 5 to 8 s and wrote directly, so each upload was stored up to 3 times. It now waits for a forwarder that has reported the record.
+- **A standing queue of 18 s** left no margin, so noise refused accepted requests after 12 to 15 s. After 6 s of waiters a new request gets half of its time, and keeps its place. A closed loop whose queue is between 9 and 18 s now sees 429, which `put` retries.
+- **Relays in the order of their round trips** left some uplinks idle while others had 13 s of queue: 0.75 to 0.96 in 6 seeds. Under a backlog the relays with the fewest pending parts go first: 0.92 to 1.01. A higher least window instead gave 503s.
+- **Whole copies after a slow second hop.** A relay reports a part's arrival. After 3 s, an upload that would miss its deadline sends whole copies if 7 fit at the first hop's rate. That also fired when all uplinks were full, at 7.8 copies per upload instead of 6.1, so it requires that the node has relayed nothing meanwhile.
+- **A slow connection behind a router queue** kept its parts, because it delivered one every 4.7 s. Progress now exempts a peer from hedges for only twice the hedge delay, and the queueing delay no longer applies once most relays are idle. Each alone left the test failing.
+- **A shared link on which only bodies queue** gave 503 to 48 of 120 reads. A request that times out while its members answer pings, and report no wait for their disks, now gets 429: 35 reads, and no 503. The old test allowed no 429 either, which no design meets: the reads need more than the link carries in their timeout.
+
+## `TestLargeRead` failed in a fifth of its seeds
+
+Its round trip jumps from 2 to 80 ms. The idle round trip follows by 1 ms per second, so 20 s later the queueing delay seemed to be 56 to 60.1 ms, against 60 tolerated.
+Any congestion, here 0.1 ms, disabled the first parts. That rule exists because a congestion makes near holders seem distant, so it now applies from an eighth of the round trip.
+
+## Controllers that stay
+
+| Controller | Why |
+| --- | --- |
+| `bulk.window`, `bulk.linkPacer` | A hand-off must yield to reads within 20 ms of queue, which takes one-way delays from probes. The receiver pulls, so it is its own credit. |
+| `p2p.sendWindow`, `p2p.uploadLimiter` | They keep bytes out of socket buffers, so that heartbeats overtake them. Admission above the transport cannot. |
+| `p2p.inboundBudget`, `gateway.readBudget`, `rpc.localUsage` | Memory limits against peers and clients that ignore credit |
+| `stripe.CongestionMonitor` | It admits nothing. It delays repeated parts, also on relays, which have no admitted request. |
+| `admissionWindow`, `requestWindow`, `ringWindow`, `slotPool`, the audit window, `qos.Governor` | They order background work by urgency, and spend CPU time, not a link or a disk. [congestion.md](congestion.md) has their evidence. Not attempted. |

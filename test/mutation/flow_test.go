@@ -1,0 +1,39 @@
+package mutation
+
+func init() {
+	registerMutations("flow", []mutation{
+		{"a path has no window", detectByTest("testing/sim", "TestTwiceTheLoadGivesSteadyThroughputAndEarlyRefusals/small uploads through a relay"), []edit{
+			{"peer/flow/path.go", "p.hasCredit(now) && p.hasWindowRoom(now)", "p.hasCredit(now)"},
+		}},
+		{"a slow disk grants no credit", detectByTest("peer/flow", "TestBacklog"), []edit{
+			{"peer/flow/backlog.go", "\tif w.hasQueue() {", "if false {"},
+		}},
+		{"a sender ignores its credit", detectByTest("peer/flow", "TestCreditLimitsTheUnansweredWrites"), []edit{
+			{"peer/flow/path.go", "min(cmp.Or(creditBytes, grownBytes), grownBytes)", "max(cmp.Or(creditBytes, grownBytes), grownBytes)"},
+		}},
+		{"queued copies look like an outage", detectByTest("testing/sim", "TestSingleRequestBehindALongQueueIsBusy"), []edit{
+			{"protocol/replication/write.go", " || s.isQueuedOnPaths(view, current, deadline)", ""},
+		}},
+		{"a hung disk accepts every write", detectByTest("testing/sim", "TestWriteBehindAnotherGatewaysCopiesIsRefusedEarly"), []edit{
+			{"peer/flow/backlog.go", "if isHung || isLate ||", "if isHung && false || isLate ||"},
+		}},
+		{"a refusal is forgotten", detectByTest("testing/sim", "TestWriteBehindAnotherGatewaysCopiesIsRefusedEarly"), []edit{
+			{"peer/flow/path.go", "t.link.holdRefusal(now, position)", ""},
+		}},
+		{"a late write is stored", detectByTest("peer/flow", "TestBacklog"), []edit{
+			{"peer/flow/backlog.go", "if isHung || isLate ||", "if isHung || isLate && false ||"},
+		}},
+		{"an isolated relay reports success", detectByTest("testing/sim", "TestLargeUploadOnASlowUplinkSurvivesAnIsolatedHolder"), []edit{
+			{"protocol/replication/scatter.go", "return deliveredCount > 0", "return true"},
+		}},
+		{"a slow relay between members is never bypassed", detectByTest("testing/sim", "TestLargeUploadBypassesASlowRelayBetweenMembers"), []edit{
+			{"protocol/replication/scatter.go", "s.relayedCount.Load() == relayedCount &&", "relayedCount < 0 &&"},
+		}},
+		{"a slow connection keeps its parts", detectByTest("testing/sim", "TestUploadBehindARouterQueueSurvivesASlowConnection"), []edit{
+			{"peer/stripe/schedule.go", " && age < slowPathFactor*hedgeDelay", ""},
+		}},
+		{"queued replies look like an outage", detectByTest("testing/sim", "TestSingleRequestBehindALongQueueIsBusy"), []edit{
+			{"protocol/replication/read.go", "if read.isReplyQueued() {", "if false {"},
+		}},
+	})
+}
