@@ -60,3 +60,16 @@ A change of the group, of the lease, or of the record or responsiveness of an aw
 
 These comparisons no longer share the spacing of 1 s with hints. With that alone, the known issue of 3 empty disks just after 2 evictions showed on 0 of 40 seeds, against about one in six.
 Its window is now the delay after a departure, which is up to 2 s from 1,000 members on.
+
+## Stalled cells, again
+
+The backoff applied only to incomplete members, and was checked inside each comparison task. So a member that stayed complete in an undecided cell asked every nearby one once per lease, for ever, and the others started a task per cell every 2 s.
+The scheduler now leaves the stalled keys out, also of the periodic check, and sleeps until the first of them is due. Among 20 simulated members on 8 rings, 100 to 200 s after the loss of one member:
+
+| Scheduler steps in 100 s | Before | After |
+| --- | --- | --- |
+| No stall | 24,326 | 24,326 |
+| All others have crashed | 63,485 | 27,818, and up to 58,487 in periods with a retry |
+| 4 others have crashed | 61,129, and 5,005 calls | 25,841, and 214 calls |
+
+`TestStalledCellsCostAnIdleNetworkLittle` allows 5/4 of the idle steps.

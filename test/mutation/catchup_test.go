@@ -51,8 +51,8 @@ func init() {
 		}},
 		// The simulator switches tasks only at blocking calls, so the wait stands for a preemption between the two reads.
 		{"summary reads the index before the view", detectByTest("testing/sim", "TestSummaryInNewViewIncludesOldReceipts"), []edit{
-			{"protocol/replication/summary.go", "answer.Parts = s.summarizeParts(query)", "answer.Parts = parts"},
-			{"protocol/replication/summary.go", "standing, report := s.buildReport", "parts := s.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nstanding, report := s.buildReport"},
+			{"protocol/replication/summary.go", "answer.Parts = s.summarizer.summarizeParts(query)", "answer.Parts = parts"},
+			{"protocol/replication/summary.go", "standing, report := s.buildReport", "parts := s.summarizer.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nstanding, report := s.buildReport"},
 		}},
 		{"regained range stays complete", detectByTest("testing/sim", "TestRegainedRangeIsReconciledAgain"), []edit{
 			{"rules/voting/ledger.go", "l.applyEvent(previous.Subtract(responsibility), EventExit)", ""},

@@ -1,7 +1,8 @@
 package mutation
 
 func init() {
-	const rules = "rules/voting/checkpoint.go"
+	const rules, creator = "rules/voting/checkpoint.go", "protocol/checkpoint/creator.go"
+	byCreator := detectByTest("protocol/checkpoint", "TestCheckpointNeedsAWholeKeyList")
 	byModel, byTable := detectByTest("rules/voting", "TestEveryCheckpointHistory"), detectByTest("rules/voting", "TestCoverageIsByKeyAndIncarnation")
 	bySim := func(testName string) detector { return detectByTest("testing/sim", testName) }
 	registerMutations("checkpoint", []mutation{
@@ -19,6 +20,19 @@ func init() {
 		{"it outlasts a lost table", bySim("TestLostTableDiscardsCheckpoints"), []edit{{"protocol/checkpoint/service.go", "config.Log.Discard()", "nil"}}},
 		{"no comparison uses one", bySim("TestOutageAfterAnOldDepartureRaisesNoAlarm"), []edit{
 			{"protocol/replication/reconcile.go", "verdict = c.consultCheckpoints()", ""},
+		}},
+		{"a loss during the scan is ignored", byCreator, []edit{{creator, "isUnchanged && !hasDamaged", "(isUnchanged || true) && !hasDamaged"}}},
+		{"a damaged record is left out", byCreator, []edit{{creator, "isUnchanged && !hasDamaged", "isUnchanged && (!hasDamaged || true)"}}},
+		{"an unfetchable key is left out", byCreator, []edit{{creator, " || c.replicator.HasUnfetchableKey(cell)", ""}}},
+		{"a node without a lease creates one", byCreator, []edit{{creator, "!before.MayVoteAbsent(c.Runtime.Now(), cell) || ", ""}}},
+		{"a claim outlasts a change of the group", bySim("TestCheckpointIsNotReportedAcrossAChangeOfTheGroup"), []edit{
+			{"protocol/replication/coverage.go", "s.Membership.GetStanding().Ledger.GetEpoch() != before.Ledger.GetEpoch()", "false"},
+		}},
+		{"a claim counts without its records", bySim("TestCheckpointCountsOnlyWithTheRecordsOfItsMember"), []edit{
+			{"protocol/replication/coverage.go", "c.coverMember(reply.Peer, verified.Summary, verified.DiskEpoch)", "true"},
+		}},
+		{"a claim outlasts a denied record", detectByTest("protocol/replication", "TestCheckpointOfAMemberThatDeniedARecordDoesNotCount"), []edit{
+			{"protocol/replication/coverage.go", "result.member.Position(); !c.hasLostRecord(result.member) {", "result.member.Position(); true {"},
 		}},
 		{"the group is not asked", bySim("TestEmptyDiskReliesOnTheCheckpointsOfItsGroup"), []edit{
 			{"protocol/replication/coverage.go", "\tc.askForCheckpoints()\n", ""},

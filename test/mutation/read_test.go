@@ -12,7 +12,7 @@ func init() {
 			{"protocol/membership/standing.go", "s.HasSupport(now) && s.Ledger.GetState(keys) ==", "s.Ledger.GetState(keys) =="},
 		}},
 		{"absent vote for an unfetchable key", detectByTest("testing/sim", "TestUnfetchableKeyInACompleteCellIsNotVotedAbsent"), []edit{
-			{"protocol/replication/read.go", "s.isUnfetchable(request.Key)", "false"},
+			{"protocol/replication/read.go", "s.unfetchable.contains(request.Key)", "false"},
 		}},
 		{"absent quorum 4", detectByTest("testing/sim", "TestNotFoundNeedsAbsentQuorum/4 votes"), []edit{
 			{"core/quorum/quorum.go", "Absent = 5", "Absent = 4"},

@@ -7,7 +7,13 @@ func init() {
 		{"three members suffice", byModel, []edit{{"rules/voting/sample.go", "quorum.Intersecting + 1", "quorum.Intersecting"}}},
 		{"an entrant counts", byModel, []edit{{"rules/voting/sample.go", " && !s.isEntrant(source.Position)", ""}}},
 		{"every comparison asks the whole group", byCost, []edit{{"protocol/replication/repair.go", "!sampled.Covers(cell.Range)", "true"}}},
-		{"a stalled cell has no backoff", byStall, []edit{{"protocol/replication/reconcile.go", " || s.isStalled(cell)", ""}}},
+		{"a stalled cell has no backoff", byStall, []edit{{"protocol/replication/repair.go", "due.Subtract(waiting).Subtract(r.stalled)", "due.Subtract(waiting)"}}},
+		{"a complete member of a stalled cell has no backoff", detectByTest("testing/sim", "TestStalledCellsCostAnIdleNetworkLittle/4 restarts"), []edit{
+			{"protocol/replication/stall.go", "!standing.Ledger.GetState(keys).IsCompared()", "standing.Ledger.GetState(keys) != voting.StateIncomplete"},
+		}},
+		{"a copy keeps the slot of its ring", detectByTest("testing/sim", "TestRestartDuringARepairOnManyRingsStopsNoWrites"), []edit{
+			{"protocol/replication/repair.go", "slow = held.Complement()", ""},
+		}},
 		{"a stalled cell ignores the awaited members", byStall, []edit{{"protocol/replication/stall.go", "awaited != s.describeAwaited(awaited.position)", "false"}}},
 	})
 }

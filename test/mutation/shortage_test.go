@@ -12,7 +12,7 @@ func init() {
 			{"protocol/replication/summary.go", "answer.LacksSpace = s.ListShortKeys().Overlaps(query.Range)", ""},
 		}},
 		{"a full member repeats its comparisons", detectByTest("testing/sim", "TestFullMemberStopsComparing"), []edit{
-			{"protocol/replication/reconcile.go", "s.isBlockedBySpace(cell) || ", ""},
+			{"protocol/replication/reconcile.go", "s.isBlockedBySpace(cell)", "false"},
 		}},
 		{"a full member lists keys", detectByTest("testing/sim", "TestFullMemberStopsComparing"), []edit{
 			{"protocol/replication/difference.go", "size > 0 &&", "false &&"},

@@ -132,13 +132,22 @@ func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool
 
 // createCheckpoint lists the keys of candidate, and keeps those of its evictions that the list covers.
 func (c *creator) createCheckpoint(candidate cellreport.Coverage) (created checkpointlog.Checkpoint, isCreated bool) {
-	before, cell := c.Membership.GetStanding(), candidate.Keys
-	candidate.Evicted = selectCoverable(before, cell, candidate.Evicted)
-	if len(candidate.Evicted) == 0 || !before.MayVoteAbsent(c.Runtime.Now(), cell) || c.replicator.HasUnfetchableKey(cell) {
+	before := c.Membership.GetStanding()
+	candidate.Evicted = selectCoverable(before, candidate.Keys, candidate.Evicted)
+	if len(candidate.Evicted) == 0 {
 		return created, false
+	}
+	keys, isWhole := c.listKeys(before, candidate.Keys)
+	return checkpointlog.Checkpoint{Coverage: candidate, Keys: keys}, isWhole
+}
+
+// listKeys returns the keys of cell, and whether those include every record that the node had to have in before.
+func (c *creator) listKeys(before *membership.Standing, cell record.Range) (keys []record.Key, isWhole bool) {
+	if !before.MayVoteAbsent(c.Runtime.Now(), cell) || c.replicator.HasUnfetchableKey(cell) {
+		return nil, false
 	}
 	keys, hasDamaged := c.scanKeys(cell)
 	// A record leaves the index only after a loss or an exit from its group, and each raises the epoch.
 	isUnchanged := c.Membership.GetStanding().Ledger.GetEpoch() == before.Ledger.GetEpoch()
-	return checkpointlog.Checkpoint{Coverage: candidate, Keys: keys}, isUnchanged && !hasDamaged
+	return keys, isUnchanged && !hasDamaged
 }

@@ -27,12 +27,18 @@ type recordIndex interface {
 	AppendEntries(entries []record.Entry, keys record.Range, limit int) []record.Entry
 }
 
+// memberTable is the subset of membership.Service that package checkpoint calls.
+type memberTable interface {
+	GetStanding() *membership.Standing
+	HasEstablishedTable() bool
+}
+
 // Config holds a Service's dependencies.
 type Config struct {
 	Runtime    sched.Runtime
 	Logger     *slog.Logger
 	Network    *identity.Network
-	Membership *membership.Service
+	Membership memberTable
 	Store      recordIndex
 	// Log has not been loaded.
 	Log *checkpointlog.Log

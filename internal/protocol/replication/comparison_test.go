@@ -36,7 +36,7 @@ func runSimulatedTask(t *testing.T, task func(sched.Runtime)) {
 }
 
 // newStoreService returns a service that has only a store, with records.
-func newStoreService(runtime sched.Runtime, records []record.Record) *Service {
+func newStoreService(runtime sched.Runtime, records []record.Record) *comparisonService {
 	fs := memfs.New(1)
 	account, err := quota.Open(fs, 1<<30)
 	if err != nil {
@@ -46,12 +46,13 @@ func newStoreService(runtime sched.Runtime, records []record.Record) *Service {
 	if err != nil {
 		panic(err)
 	}
-	s := &Service{Config: Config{Runtime: runtime, Store: &GatedStore{Store: opened}}, cachedSummaries: map[record.Range]cachedSummary{}}
+	s := &comparisonService{Config: &Config{Runtime: runtime, Store: &GatedStore{Store: opened}}}
+	s.summarizer = newSummarizer(s.Store)
 	s.putSorted(records)
 	return s
 }
 
-func (s *Service) putSorted(records []record.Record) {
+func (s *comparisonService) putSorted(records []record.Record) {
 	if err := s.Store.Put(quota.PriorityRepair, slices.SortedFunc(slices.Values(records), func(a, b record.Record) int { return a.Key.Compare(b.Key) })); err != nil {
 		panic(err)
 	}

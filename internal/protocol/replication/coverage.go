@@ -20,7 +20,7 @@ func needsCheckpoints(verdict voting.Verdict) bool {
 }
 
 // consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
-func (c *cellSync) consultCheckpoints() voting.Verdict {
+func (c *comparison) consultCheckpoints() voting.Verdict {
 	c.checkpoints = voting.Checkpoints{Own: c.service.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
 	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
 	if verdict := c.evaluate(); !needsCheckpoints(verdict) || !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
@@ -31,7 +31,7 @@ func (c *cellSync) consultCheckpoints() voting.Verdict {
 }
 
 // askForCheckpoints sets claims to the checkpoints of the sources in the group, and fetches the records that those list.
-func (c *cellSync) askForCheckpoints() {
+func (c *comparison) askForCheckpoints() {
 	fanout := c.service.Client.NewFanout(transport.ClassRepair, summaryTimeout)
 	request := wire.Encode(wire.MethodVerifyCheckpoints, &wire.VerifyCheckpoints{Range: c.cell.Range})
 	for _, result := range c.answers {
@@ -52,7 +52,7 @@ func (c *cellSync) askForCheckpoints() {
 }
 
 // listCheckpoints returns the checkpoints so far, without those of members that could not supply one of their records.
-func (c *cellSync) listCheckpoints() voting.Checkpoints {
+func (c *comparison) listCheckpoints() voting.Checkpoints {
 	checkpoints := c.checkpoints
 	if len(c.claims) == 0 {
 		return checkpoints
@@ -67,7 +67,7 @@ func (c *cellSync) listCheckpoints() voting.Checkpoints {
 }
 
 // HasUnfetchableKey reports whether a member has listed a record in keys that the node could not fetch.
-func (s *Service) HasUnfetchableKey(keys record.Range) bool { return len(s.listUnfetchable(keys)) > 0 }
+func (s *Service) HasUnfetchableKey(keys record.Range) bool { return len(s.unfetchable.list(keys)) > 0 }
 
 // HandleVerifyCheckpoints answers wire.MethodVerifyCheckpoints.
 func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) transport.Message {
@@ -81,7 +81,7 @@ func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) trans
 		return wire.StatusViewMismatch.NewReply()
 	}
 	coverage := s.VerifyCoverage(keys)
-	reply := wire.VerifiedCheckpoints{Coverage: coverage[:min(len(coverage), wire.MaxCoverageCount)], Summary: s.summarizeCell(keys)}
+	reply := wire.VerifiedCheckpoints{Coverage: coverage[:min(len(coverage), wire.MaxCoverageCount)], Summary: s.summarizer.summarizeCell(keys)}
 	reply.DiskEpoch = s.Membership.GetDiskEpoch()
 	// After a loss or an exit from the group, the summary may lack a key that the check has found.
 	if s.Membership.GetStanding().Ledger.GetEpoch() != before.Ledger.GetEpoch() {
@@ -92,7 +92,7 @@ func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) trans
 
 // CompareCompleteCells starts a comparison of the complete cells in keys. It never blocks.
 func (s *Service) CompareCompleteCells(keys record.RangeSet) {
-	s.requestComparison(keys.Intersect(s.Membership.GetStanding().Ledger.ListKeys(voting.StateComplete)))
+	s.comparisons.requestComparison(keys.Intersect(s.Membership.GetStanding().Ledger.ListKeys(voting.StateComplete)))
 }
 
 // maxAlarmRangeCount bounds the ranges that an alarm names.

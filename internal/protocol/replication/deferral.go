@@ -9,7 +9,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
@@ -276,10 +275,4 @@ func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membersh
 		return nil, nil, nil
 	}
 	return standing, answers, answer
-}
-
-// fetchMissedWrites fetches the records of a hinted part of a deferred cell, which stays deferred. It returns true on success.
-func (s *Service) fetchMissedWrites(part placement.Cell) bool {
-	c := s.newCellSync(part, transport.ClassRepair)
-	return c != nil && c.askMembers(c.standing.GetMembers(part.Group), nil).Outcome != voting.OutcomeFailed && !c.fetcher.isStopped()
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // coverMember returns true once every key that member has in the cell is stored, or is known to be unfetchable.
-func (c *cellSync) coverMember(member *identity.Member, remote wire.Summary, diskEpoch wire.DiskEpoch) bool {
+func (c *comparison) coverMember(member *identity.Member, remote wire.Summary, diskEpoch wire.DiskEpoch) bool {
 	if remote.Count == 0 || slices.Contains(c.covered, remote.Fingerprint) || c.fetcher.isStopped() {
 		return true
 	}
@@ -60,7 +60,7 @@ type fetchQueue interface {
 
 // differenceSearch finds the records of one cell that member has and the store lacks, and queues them in fetcher.
 type differenceSearch struct {
-	service *Service
+	service *comparisonService
 	member  *identity.Member
 	fetcher fetchQueue
 	// diskEpoch is that of the member's report, which says nothing about the replies of another epoch.

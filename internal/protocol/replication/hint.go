@@ -104,21 +104,6 @@ func (s *Service) HandleHintRepair(keys *record.RangeSet) transport.Message {
 	if !keys.IsValid() || len(*keys) > wire.MaxRangeCount {
 		return wire.StatusMalformed.NewReply()
 	}
-	s.requestComparison(*keys)
+	s.comparisons.requestComparison(*keys)
 	return wire.StatusOK.NewReply()
-}
-
-// requestComparison has the repair task compare keys. It never blocks.
-func (s *Service) requestComparison(keys record.RangeSet) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.hintedKeys = addHintedKeys(s.hintedKeys, keys, s.Network.GetRingCount(), maxHintedRangeCount)
-	s.repairSignal.Notify()
-}
-
-func (s *Service) takeHintedKeys() (keys record.RangeSet) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	keys, s.hintedKeys = s.hintedKeys, nil
-	return keys
 }

@@ -205,7 +205,7 @@ func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
 func (j *join) copyPiece(cell placement.Cell, started piece, cellBytes int64) {
 	event := pieceDeferred
 	if 2*started.lackingBytes <= started.bytes || !j.service.tryDeferCell(cell, cellBytes) {
-		event = j.service.copyCell(cell)
+		event = j.service.comparisons.copyCell(cell)
 	}
 	j.reportResult(started, event)
 }

@@ -41,7 +41,7 @@ func (s *Service) runMaintenance() {
 			timeout += maintenanceInterval
 		}
 		if s.Runtime.Now().Sub(sleptAt) > timeout+maintenanceInterval {
-			s.pauseSignal.Notify() // The process was paused, so it has missed writes.
+			s.comparisons.pauseSignal.Notify() // The process was paused, so it has missed writes.
 		}
 		s.sendRepairHints()
 		refused = s.compareRefusedWrites(refused)

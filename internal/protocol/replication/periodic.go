@@ -63,7 +63,7 @@ func (t *agreementTable) takeAll() (agreements []agreement) {
 }
 
 // isAgreed reports whether keys is an unchanged cell of agreements, or what a join has left of one.
-func (s *Service) isAgreed(agreements []agreement, keys record.Range, group placement.GroupID) bool {
+func (s *comparisonService) isAgreed(agreements []agreement, keys record.Range, group placement.GroupID) bool {
 	return slices.ContainsFunc(agreements, func(agreed agreement) bool {
 		return agreed.version.group == group && record.RangeSet{agreed.keys}.Covers(keys) &&
 			agreed.version.fingerprint == s.summarizeCell(agreed.keys).Fingerprint
@@ -80,7 +80,7 @@ type cellCheck struct {
 }
 
 // runPeriodicChecks checks the changed cells once per period, and every cell after a pause of the process.
-func (s *Service) runPeriodicChecks() {
+func (s *comparisonService) runPeriodicChecks() {
 	for {
 		wasPaused := s.pauseSignal.Wait(sched.AddJitter(s.Runtime, checkTimeoutCount*s.Network.DepartureTimeout()) - maintenanceInterval)
 		sched.Sleep(s.Runtime, maintenanceInterval) // The writes that arrived during a pause are stored first.
@@ -95,7 +95,7 @@ func (s *Service) runPeriodicChecks() {
 
 // waitForCongestion returns after checkDelayFactor times the current congestion. A check in an overloaded network finds few complete followers,
 // and so asks all of them, and a process that waits for the CPU takes that for a pause.
-func (s *Service) waitForCongestion() {
+func (s *comparisonService) waitForCongestion() {
 	startedAt := s.Runtime.Now()
 	for s.Runtime.Now().Sub(startedAt) < min(checkDelayFactor*s.Client.GetCongestion(), maxCheckDelay) {
 		sched.Sleep(s.Runtime, maintenanceInterval)
@@ -106,10 +106,11 @@ func (s *Service) waitForCongestion() {
 }
 
 // checkCells checks the complete cells whose version is not in previous. It adds the versions that the next members have to agreements.
-func (s *Service) checkCells(previous []agreement, wasPaused bool) {
+func (s *comparisonService) checkCells(previous []agreement, wasPaused bool) {
 	standing, results := s.Membership.GetStanding(), sched.NewQueue[summaryResult](s.Runtime)
 	checks := map[record.Range]*cellCheck{}
-	for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateComplete).Subtract(s.ListShortKeys())) {
+	stalled, _ := s.stalls.listStalled(standing, s.Runtime.Now()) // Each of their retries asks the whole group.
+	for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateComplete).Subtract(s.ListShortKeys()).Subtract(stalled)) {
 		version := cellVersion{cell.Group.ComputeID(), s.summarizeCell(cell.Range).Fingerprint}
 		if s.isAgreed(previous, cell.Range, version.group) {
 			s.agreements.add(cell.Range, version)
@@ -145,7 +146,7 @@ func (s *Service) checkCells(previous []agreement, wasPaused bool) {
 }
 
 // reportDifference has members compare keys with their whole group. It never blocks.
-func (s *Service) reportDifference(members []*identity.Member, keys record.Range, group placement.GroupID) {
+func (s *comparisonService) reportDifference(members []*identity.Member, keys record.Range, group placement.GroupID) {
 	for _, member := range members {
 		s.summaries.request(member, wire.SummaryQuery{Range: keys, Group: group, HasFoundDifference: true}, func(summaryResult) {})
 	}

@@ -408,7 +408,7 @@ func (s *Service) HandleRead(request *wire.Read) transport.Message {
 		s.Stage.YieldUplink(len(data))
 		return transport.Message{Kind: uint8(wire.StatusOK), Body: data}
 	}
-	if !errors.Is(err, store.ErrNotFound) || s.isUnfetchable(request.Key) {
+	if !errors.Is(err, store.ErrNotFound) || s.unfetchable.contains(request.Key) {
 		return wire.StatusListed.NewReply()
 	}
 	// The standing must hold before and after the lookup: a fetch may have completed the range, or a prune may have followed a view change.

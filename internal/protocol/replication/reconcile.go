@@ -24,9 +24,9 @@ const (
 	stragglerDelay = 500 * time.Millisecond
 )
 
-// cellSync is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
-type cellSync struct {
-	service *Service
+// comparison is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
+type comparison struct {
+	service *comparisonService
 	// standing is from before the first request.
 	standing *membership.Standing
 	cell     placement.Cell
@@ -68,14 +68,14 @@ type sourceAnswer struct {
 	answer *wire.SummaryAnswer
 }
 
-// newCellSync returns nil if cell no longer has its group, or the node has no lease.
-func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellSync {
+// newComparison returns nil if cell no longer has its group, or the node has no lease.
+func (s *comparisonService) newComparison(cell placement.Cell, class transport.Class) *comparison {
 	standing, report := s.buildReport(cell.Range)
 	groupID := cell.Group.ComputeID()
 	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &cellSync{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
+	c := &comparison{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
 	c.denied, c.unreadable = map[*identity.Member][]record.Key{}, map[*identity.Member][]record.Key{}
 	c.fetcher = s.newFetcher(class, cell.Range, c.listUnasked(standing.GetMembers(cell.Group)))
 	return c
@@ -83,12 +83,12 @@ func (s *Service) newCellSync(cell placement.Cell, class transport.Class) *cellS
 
 // compareCell compares a cell of the node's range, and returns true if the comparison was complete and the cell lacks no space.
 // sample is nil, or a result of selectSamples.
-func (s *Service) compareCell(cell placement.Cell, sample []*identity.Member) bool {
-	if s.isBlockedBySpace(cell) || s.isStalled(cell) {
+func (s *comparisonService) compareCell(cell placement.Cell, sample []*identity.Member) bool {
+	if s.isBlockedBySpace(cell) {
 		return false
 	}
-	defer s.comparisons.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
-	c := s.newCellSync(cell, transport.ClassRepair)
+	defer s.admission.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
+	c := s.newComparison(cell, transport.ClassRepair)
 	if c == nil {
 		return false
 	}
@@ -101,9 +101,9 @@ func (s *Service) compareCell(cell placement.Cell, sample []*identity.Member) bo
 }
 
 // copyCell fetches a cell that the node is about to take over, and returns pieceCopied, pieceFull or pieceFailed. Any number of calls may run at a time.
-func (s *Service) copyCell(cell placement.Cell) pieceEvent {
-	defer s.comparisons.admitComparison(voting.StateOutside)()
-	c := s.newCellSync(cell, transport.ClassHandoff)
+func (s *comparisonService) copyCell(cell placement.Cell) pieceEvent {
+	defer s.admission.admitComparison(voting.StateOutside)()
+	c := s.newComparison(cell, transport.ClassHandoff)
 	if c == nil {
 		return pieceFailed
 	}
@@ -127,7 +127,7 @@ func (s *Service) copyCell(cell placement.Cell) pieceEvent {
 }
 
 // run asks the group first, then the former holders, every nearby member and the distant ones, until the verdict is complete.
-func (c *cellSync) run() voting.Outcome {
+func (c *comparison) run() voting.Outcome {
 	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group), c.mayPostpone)
 	if len(c.postponed) > 0 {
 		if c.coverSavedRecords() {
@@ -158,10 +158,12 @@ func (c *cellSync) run() voting.Outcome {
 }
 
 // isNearbyCovered reports whether every member near the cell, and every other that was asked, is a source.
-func (c *cellSync) isNearbyCovered() bool { return c.hasAskedNearby && len(c.answers) == len(c.asked) }
+func (c *comparison) isNearbyCovered() bool {
+	return c.hasAskedNearby && len(c.answers) == len(c.asked)
+}
 
 // askForOmittedEvictions replaces each answer whose nearby evictions did not fit into a shared request.
-func (c *cellSync) askForOmittedEvictions() {
+func (c *comparison) askForOmittedEvictions() {
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1, NeedsEveryEviction: true}
 	results := sched.NewQueue[summaryResult](c.service.Runtime)
 	for index, earlier := range c.answers {
@@ -179,13 +181,13 @@ func (c *cellSync) askForOmittedEvictions() {
 }
 
 // listDistant returns the unasked members other than nearby that can have been in the group of the cell.
-func (c *cellSync) listDistant(nearby []*identity.Member) []*identity.Member {
+func (c *comparison) listDistant(nearby []*identity.Member) []*identity.Member {
 	candidates := slices.Concat(c.standing.ListDistant(c.cell.Range.First), c.standing.ListDistant(c.cell.Range.Last))
 	return c.listUnasked(slices.DeleteFunc(candidates, func(member *identity.Member) bool { return slices.Contains(nearby, member) }))
 }
 
 // askDistantMembers makes those with records in the cell adoptable, so that reads find what does not fit into this node.
-func (c *cellSync) askDistantMembers() voting.Verdict {
+func (c *comparison) askDistantMembers() voting.Verdict {
 	nearbyCount := len(c.answers)
 	c.hasAskedDistant = true
 	verdict := c.askMembers(c.distant, nil)
@@ -199,7 +201,7 @@ func (c *cellSync) askDistantMembers() voting.Verdict {
 }
 
 // isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.
-func (c *cellSync) isGroupCurrent() bool {
+func (c *comparison) isGroupCurrent() bool {
 	if view := c.service.Membership.GetStanding().View; view != c.matchedView {
 		if _, isSameGroup := view.MatchGroup(c.cell.Range, c.groupID); !isSameGroup {
 			return false
@@ -210,7 +212,7 @@ func (c *cellSync) isGroupCurrent() bool {
 }
 
 // listUnasked returns the distinct members of candidates that have not been asked, without this node.
-func (c *cellSync) listUnasked(candidates []*identity.Member) []*identity.Member {
+func (c *comparison) listUnasked(candidates []*identity.Member) []*identity.Member {
 	members := make([]*identity.Member, 0, len(candidates))
 	for _, member := range candidates {
 		if member.Position() != c.standing.Self.Position() && !slices.Contains(c.asked, member) && !slices.Contains(members, member) {
@@ -222,7 +224,7 @@ func (c *cellSync) listUnasked(candidates []*identity.Member) []*identity.Member
 
 // askMembers asks members for a summary at once, and compares with each in the order of their replies, unless mayPostpone is set and accepts it.
 // With a sample, it asks the other members only once that has proved insufficient.
-func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourceAnswer) bool) voting.Verdict {
+func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sourceAnswer) bool) voting.Verdict {
 	s := c.service
 	results := sched.NewQueue[sourceAnswer](s.Runtime)
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1}
@@ -294,7 +296,7 @@ func (c *cellSync) askMembers(members []*identity.Member, mayPostpone func(sourc
 }
 
 // addSource compares with the member of result, and reports whether that has made it a source.
-func (c *cellSync) addSource(result sourceAnswer) bool {
+func (c *comparison) addSource(result sourceAnswer) bool {
 	if !c.trySource(result) {
 		return false
 	}
@@ -303,13 +305,13 @@ func (c *cellSync) addSource(result sourceAnswer) bool {
 }
 
 // trySource fetches what the member of result has, and reports whether its report may count.
-func (c *cellSync) trySource(result sourceAnswer) bool {
+func (c *comparison) trySource(result sourceAnswer) bool {
 	answer := result.answer
 	return answer != nil && c.coverMember(result.member, answer.Parts[0], answer.DiskEpoch) && answer.Agrees
 }
 
 // getReplyTimeout returns how long the replies of pending are worth waiting for.
-func (c *cellSync) getReplyTimeout(outcome voting.Outcome, pending []*identity.Member) time.Duration {
+func (c *comparison) getReplyTimeout(outcome voting.Outcome, pending []*identity.Member) time.Duration {
 	// An incomplete comparison is enough for receipts, so only its repetition waits for slow members.
 	isDecided := outcome == voting.OutcomeComplete || outcome == voting.OutcomeIncomplete && !c.standing.Ledger.GetState(c.cell.Range).IsCompared()
 	switch {
@@ -323,9 +325,9 @@ func (c *cellSync) getReplyTimeout(outcome voting.Outcome, pending []*identity.M
 	return stragglerDelay
 }
 
-func (s *Service) countResponsive(members []*identity.Member) (count int) {
+func (c *Config) countResponsive(members []*identity.Member) (count int) {
 	for _, member := range members {
-		if !s.Client.GetHealth(member).IsStalled {
+		if !c.Client.GetHealth(member).IsStalled {
 			count++
 		}
 	}
@@ -333,7 +335,7 @@ func (s *Service) countResponsive(members []*identity.Member) (count int) {
 }
 
 // evaluateOutcome returns the outcome so far, without the cost of a verdict while the sources are too few.
-func (c *cellSync) evaluateOutcome() voting.Outcome {
+func (c *comparison) evaluateOutcome() voting.Outcome {
 	if len(c.answers) < quorum.Intersecting {
 		return voting.OutcomeFailed
 	}
@@ -341,13 +343,13 @@ func (c *cellSync) evaluateOutcome() voting.Outcome {
 }
 
 // evaluate returns the verdict on the sources so far.
-func (c *cellSync) evaluate() voting.Verdict {
+func (c *comparison) evaluate() voting.Verdict {
 	verdict := c.buildSurvey().Evaluate()
 	verdict.AddUnanswered(c.standing.Unanswered)
 	return verdict
 }
 
-func (c *cellSync) buildSurvey() *voting.Survey {
+func (c *comparison) buildSurvey() *voting.Survey {
 	s := c.service
 	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
 	sources = slices.Grow(sources, len(c.answers))
@@ -381,25 +383,26 @@ func (c *cellSync) buildSurvey() *voting.Survey {
 }
 
 // hasLostRecord reports whether member has listed a record that nobody has supplied. It may have given a receipt for that record.
-func (c *cellSync) hasLostRecord(member *identity.Member) bool {
+func (c *comparison) hasLostRecord(member *identity.Member) bool {
 	return !c.service.hasRecords(c.denied[member])
 }
 
-func (s *Service) hasRecords(keys []record.Key) bool {
+func (s *comparisonService) hasRecords(keys []record.Key) bool {
 	return !slices.ContainsFunc(keys, func(key record.Key) bool { return !s.Store.Has(key) })
 }
 
 // applyVerdict publishes the result of the comparison.
-func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
+func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
 	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome}
 	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
 	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.standing.Self.Position())
 	finished.LacksOnlySpace = verdict.Outcome == voting.OutcomeComplete && c.fetcher.isFull
 	if verdict.Outcome == voting.OutcomeIncomplete && !c.isCopy {
-		s.noteUndecided(c.cell, listAwaited(verdict))
+		s.stalls.noteUndecided(c.cell, listAwaited(verdict))
 	}
-	s.updateUnfetchable(keys, c.fetcher.unfetched, c.sample == nil && verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped())
+	isExhaustive := c.sample == nil && verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped()
+	s.unfetchable.update(keys, c.fetcher.unfetched, isExhaustive, s.Membership.GetStanding().Retained)
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed || c.fetcher.isAbandoned.Load() {
 		return voting.OutcomeFailed
 	}
@@ -429,13 +432,8 @@ func (c *cellSync) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	return finished.Outcome
 }
 
-// newPresenceFinder returns a lookup of the former holders of keys that never gives voting.PresenceResolved.
-func (s *Service) newPresenceFinder(keys record.Range) func(voting.Tenure) voting.Presence {
-	return func(tenure voting.Tenure) voting.Presence { return s.Membership.FindPresence(tenure, keys, false) }
-}
-
 // updateShortage records whether the cell lacks space. With isOtherwiseComplete, nothing else calls for another comparison.
-func (c *cellSync) updateShortage(isOtherwiseComplete bool) {
+func (c *comparison) updateShortage(isOtherwiseComplete bool) {
 	s := c.service
 	if s.shortage.applyComparison(c.cell.Range, c.fetcher.isFull); c.fetcher.isFull && isOtherwiseComplete {
 		retryAt := s.Runtime.Now().Add(sched.AddJitter(s.Runtime, s.Network.DepartureTimeout()))
@@ -443,7 +441,7 @@ func (c *cellSync) updateShortage(isOtherwiseComplete bool) {
 	}
 }
 
-func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
+func (c *comparison) updateAlarms(verdict voting.Verdict, isUndecided bool) {
 	s, keys := c.service, c.cell.Range
 	// Silent members answer or are evicted without an operator. After a start, other members may be about to complete the cell.
 	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && s.Runtime.Now().Sub(c.standing.LeasedAt) >= s.Network.LeaseDuration()
@@ -463,7 +461,7 @@ func (c *cellSync) updateAlarms(verdict voting.Verdict, isUndecided bool) {
 }
 
 // isCredible reports whether tenure is of a real member. A position that a dishonest source has made up could never be revoked.
-func (c *cellSync) isCredible(tenure voting.Tenure) bool {
+func (c *comparison) isCredible(tenure voting.Tenure) bool {
 	if known := c.service.Membership.FindMember(tenure.Position); known != nil && known.Incarnation >= tenure.Incarnation {
 		return true
 	}

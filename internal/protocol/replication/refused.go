@@ -13,7 +13,7 @@ import (
 
 // mayPostpone reports whether the comparison of the cell with a member can wait for the other replies: the node has no room for uploads
 // of the size of that member's excess.
-func (c *cellSync) mayPostpone(result sourceAnswer) bool {
+func (c *comparison) mayPostpone(result sourceAnswer) bool {
 	s := c.service
 	if result.answer == nil || c.isCopy {
 		return false
@@ -24,18 +24,18 @@ func (c *cellSync) mayPostpone(result sourceAnswer) bool {
 }
 
 // needsVerdict is false if the node only looks for missed writes.
-func (c *cellSync) needsVerdict() bool {
+func (c *comparison) needsVerdict() bool {
 	return c.ownReport.Disk != voting.DiskComplete || len(c.ownReport.FormerHolders) > 0 || c.standing.NeedsComparison(c.cell.Range)
 }
 
 // postponeMember keeps postponed in ascending order of the members' record counts.
-func (c *cellSync) postponeMember(result sourceAnswer) {
+func (c *comparison) postponeMember(result sourceAnswer) {
 	c.postponed = append(c.postponed, result)
 	slices.SortStableFunc(c.postponed, func(a, b sourceAnswer) int { return cmp.Compare(a.answer.Parts[0].Count, b.answer.Parts[0].Count) })
 }
 
 // coverUntilComplete compares with the postponed members until the outcome is complete. The verdict takes the others for silent.
-func (c *cellSync) coverUntilComplete() {
+func (c *comparison) coverUntilComplete() {
 	for ; len(c.postponed) > 0 && c.evaluateOutcome() != voting.OutcomeComplete; c.postponed = c.postponed[1:] {
 		c.addSource(c.postponed[0])
 	}
@@ -43,7 +43,7 @@ func (c *cellSync) coverUntilComplete() {
 
 // coverSavedRecords compares with the postponed members until the node has every saved record.
 // It returns true if that leaves members out without a verdict.
-func (c *cellSync) coverSavedRecords() bool {
+func (c *comparison) coverSavedRecords() bool {
 	if c.needsVerdict() {
 		c.coverUntilComplete()
 		return false
@@ -61,8 +61,9 @@ func (c *cellSync) coverSavedRecords() bool {
 }
 
 // finishWithoutVerdict ends a comparison for which coverSavedRecords was true. The ledger stays as it is.
-func (c *cellSync) finishWithoutVerdict() voting.Outcome {
-	if c.service.updateUnfetchable(c.cell.Range, c.fetcher.unfetched, false); c.fetcher.isDiskFailed || !c.fetcher.isRetained() {
+func (c *comparison) finishWithoutVerdict() voting.Outcome {
+	c.service.unfetchable.update(c.cell.Range, c.fetcher.unfetched, false, c.service.Membership.GetStanding().Retained)
+	if c.fetcher.isDiskFailed || !c.fetcher.isRetained() {
 		return voting.OutcomeFailed
 	}
 	c.updateShortage(true)

@@ -29,8 +29,8 @@ const (
 )
 
 // getMaxRetryDelay bounds the backoff of background work that waits for peers or for space.
-func (s *Service) getMaxRetryDelay() time.Duration {
-	return max(s.Network.Scale(5*time.Second), 500*time.Millisecond)
+func (c *Config) getMaxRetryDelay() time.Duration {
+	return max(c.Network.Scale(5*time.Second), 500*time.Millisecond)
 }
 
 // retryQueue has keys whose comparison has failed, and is repeated at retryAt.
@@ -68,13 +68,13 @@ type comparisonResult struct {
 
 // repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so only its ringWindow lets one cell delay another. One task owns it.
 type repairScheduler struct {
-	service *Service
+	service *comparisonService
 	// previous is the standing of the last pass.
 	previous *membership.Standing
 	results  *sched.Queue[comparisonResult]
 	running  record.RangeSet
-	// window limits a catch-up, and incompleteWindow the repeated comparisons of incomplete cells, until wasComplete.
-	window, incompleteWindow ringWindow
+	// window limits a catch-up, and slowWindow the copies and the repeated comparisons of incomplete cells, until wasComplete.
+	window, slowWindow ringWindow
 	// wasComplete reports that this process has had every cell complete.
 	wasComplete bool
 
@@ -87,6 +87,9 @@ type repairScheduler struct {
 	firstRetries, completeRetries retryQueue
 	// undecidedRetries has the keys that vote, and wait for other members to vote absent. Each attempt asks every nearby member.
 	undecidedRetries retryQueue
+	// stalled has the undecided keys that wait for a change, at most until stallCheckAt.
+	stalled      record.RangeSet
+	stallCheckAt sched.Instant
 	// missed has the hinted keys of deferred cells.
 	missed retryQueue
 	// displaced has the keys with a new displaced member. Until they are compared, that member can count as a faulty holder.
@@ -106,7 +109,7 @@ type repairScheduler struct {
 }
 
 // runRepair completes the keys that the node has gained, and compares the others on hints and after departures.
-func (s *Service) runRepair() {
+func (s *comparisonService) runRepair() {
 	r := repairScheduler{
 		service: s, previous: s.Membership.GetStanding(), results: sched.NewQueue[comparisonResult](s.Runtime),
 		firstRetries:    retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
@@ -176,13 +179,19 @@ func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Insta
 		s.clearCellAlarm(alarmFull, outside)
 		s.shortage.removeObsolete(standing.Retained, now)
 	}
+	hinted := s.takeHintedKeys()
+	if len(hinted) > 0 {
+		r.missed.backoff.Reset()
+		s.stalls.resumeCells(hinted)
+	}
+	r.stalled, r.stallCheckAt = s.stalls.listStalled(standing, now)
 	r.firstRetries.takeDueKeys(now)
 	r.undecidedRetries.takeDueKeys(now)
 	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
-	due = due.Subtract(waiting).Subtract(r.listAwaitingConfirmation(standing, now))
+	due = due.Subtract(waiting).Subtract(r.stalled).Subtract(r.listAwaitingConfirmation(standing, now))
 	incomplete := standing.Ledger.ListKeys(voting.StateIncomplete)
 	due = r.limitRings(standing, due, waiting, now)
-	r.collectRequests(standing, now)
+	r.collectRequests(standing, hinted, now)
 	fetching := standing.Ledger.ListKeys(voting.StateFetching)
 	due = due.Subtract(r.evicted.Intersect(fetching))
 	var unresolved record.RangeSet
@@ -220,21 +229,23 @@ func splitDueKeys(ring *placement.Ring, ledger *voting.Ledger, due record.RangeS
 func (r *repairScheduler) limitRings(standing *membership.Standing, due, waiting record.RangeSet, now sched.Instant) record.RangeSet {
 	r.wasComplete = r.wasComplete || !standing.Ledger.IsCatchingUp() && standing.Ledger.IsComplete()
 	if r.wasComplete {
-		r.window, r.incompleteWindow = ringWindow{}, ringWindow{}
+		r.window, r.slowWindow = ringWindow{}, ringWindow{}
 		return due
 	}
-	s, ringCount, incomplete := r.service, standing.Ring.GetRingCount(), standing.Ledger.ListKeys(voting.StateIncomplete)
-	r.window.roundTrip, r.incompleteWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
+	s, ringCount, slow := r.service, standing.Ring.GetRingCount(), standing.Ledger.ListKeys(voting.StateIncomplete)
+	r.window.roundTrip, r.slowWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
 	if !standing.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
 	} else if !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
-		// Incomplete keys vote already, so their retries keep no slot from a ring that does not.
-		catchingUp := due.Subtract(incomplete).Subtract(r.running)
-		selected := r.window.selectKeys(now, ringCount, catchingUp, r.running.Subtract(incomplete), waiting.Subtract(incomplete))
-		due = due.Intersect(incomplete).Add(selected...)
+		// Incomplete keys vote already, and a copy takes long, so neither keeps a slot from keys that only need a summary.
+		if held := standing.Ledger.ListInterruptedCompleteKeys(); len(held) > 0 {
+			slow = held.Complement()
+		}
+		selected := r.window.selectKeys(now, ringCount, due.Subtract(slow).Subtract(r.running), r.running.Subtract(slow), waiting.Subtract(slow))
+		due = due.Intersect(slow).Add(selected...)
 	}
-	retried := r.incompleteWindow.selectKeys(now, ringCount, due.Intersect(incomplete).Subtract(r.running), r.running.Intersect(incomplete), waiting)
-	return due.Subtract(incomplete).Add(retried...)
+	selected := r.slowWindow.selectKeys(now, ringCount, due.Intersect(slow).Subtract(r.running), r.running.Intersect(slow), waiting)
+	return due.Subtract(slow).Add(selected...)
 }
 
 // startComparisons starts a task for each of cells. Those within sampled ask a sample of their group first.
@@ -257,12 +268,14 @@ func (r *repairScheduler) startComparisons(standing *membership.Standing, cells 
 
 // takeUnresolvedKeys returns the complete keys of the cells in unresolved that can start now.
 func (r *repairScheduler) takeUnresolvedKeys(standing *membership.Standing) record.RangeSet {
+	r.unresolved = r.unresolved.Subtract(r.stalled)
 	startable := r.unresolved.Subtract(r.running)
 	if len(startable) == 0 {
 		return nil
 	}
 	r.unresolved = r.unresolved.Subtract(startable)
-	return record.RangeSet(nil).Add(listTouchedCells(standing, startable)...).Intersect(standing.Ledger.ListKeys(voting.StateComplete))
+	cells := record.RangeSet(nil).Add(listTouchedCells(standing, startable)...)
+	return cells.Intersect(standing.Ledger.ListKeys(voting.StateComplete)).Subtract(r.stalled)
 }
 
 // postponeCompleteCells reports whether the comparisons of complete cells wait for the end of an overload.
@@ -290,14 +303,9 @@ func (r *repairScheduler) listAwaitingConfirmation(standing *membership.Standing
 }
 
 // collectRequests adds the cells that have a reason for another comparison to requested, or to unresolved if that is a former holder.
-func (r *repairScheduler) collectRequests(standing *membership.Standing, now sched.Instant) {
-	s, requested := r.service, slices.Clone(r.completeRetries.takeDueKeys(now))
+func (r *repairScheduler) collectRequests(standing *membership.Standing, hinted record.RangeSet, now sched.Instant) {
+	s, requested := r.service, slices.Clone(r.completeRetries.takeDueKeys(now).Subtract(r.stalled))
 	displaced := r.displaced.takeDueKeys(now)
-	hinted := s.takeHintedKeys()
-	if len(hinted) > 0 {
-		r.missed.backoff.Reset()
-		s.stalls.resumeCells(hinted)
-	}
 	if hinted = hinted.Add(r.missed.takeDueKeys(now)...); len(hinted) > 0 {
 		requested = append(requested, hinted...)
 		for part := range standing.Ring.SplitCells(hinted.Intersect(standing.Ledger.ListDeferredKeys())) {
@@ -373,14 +381,11 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	if len(r.departed) > 0 {
 		next = min(next, r.departedDueAt)
 	}
-	if r.window.isWithholding || r.incompleteWindow.isWithholding {
+	if r.window.isWithholding || r.slowWindow.isWithholding {
 		next = min(next, now.Add(minSlotDuration/2))
 	}
 	if r.confirmationDueAt > now {
 		next = min(next, r.confirmationDueAt)
 	}
-	if r.resolveAt != 0 {
-		next = min(next, r.resolveAt)
-	}
-	return next
+	return min(next, cmp.Or(r.resolveAt, next), cmp.Or(r.stallCheckAt, next))
 }

@@ -81,7 +81,7 @@ func (w *ringWindow) selectKeys(now sched.Instant, ringCount int, due, running, 
 
 // newGroupProbe returns a function that takes the answers for one cell. It sets hasFoundRunningGroup once enough members
 // have reported that they are complete, so soon that they are not overloaded.
-func (s *Service) newGroupProbe() func(*wire.SummaryAnswer) {
+func (s *comparisonService) newGroupProbe() func(*wire.SummaryAnswer) {
 	var completeCount atomic.Int32
 	deadline := s.Runtime.Now().Add(stragglerDelay)
 	return func(answer *wire.SummaryAnswer) {

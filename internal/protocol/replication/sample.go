@@ -20,7 +20,7 @@ const sampleCongestionFactor = 8
 
 // selectSamples returns the members to ask first about each of cells, or nil for a cell that needs its whole group.
 // It prefers the members that are in most of the cells, because all queries for one member share a request.
-func (s *Service) selectSamples(standing *membership.Standing, cells []placement.Cell) [][]*identity.Member {
+func (s *comparisonService) selectSamples(standing *membership.Standing, cells []placement.Cell) [][]*identity.Member {
 	samples, cellCounts := make([][]*identity.Member, len(cells)), map[*identity.Member]int{}
 	for index, cell := range cells {
 		entrants := standing.Ledger.ListEntrants(cell.Range)
@@ -46,14 +46,14 @@ func (s *Service) selectSamples(standing *membership.Standing, cells []placement
 }
 
 // getSampleTimeout returns how long a comparison waits for a reply of its sample before it asks the whole group.
-func (s *Service) getSampleTimeout() time.Duration {
+func (s *comparisonService) getSampleTimeout() time.Duration {
 	delay := stragglerDelay + dialRoundTripCount*s.Client.GetBaseRoundTrip() + sampleCongestionFactor*s.Client.GetCongestion()
 	return min(delay, summaryTimeout)
 }
 
 // needsWholeGroup reports whether answer, which may be nil, cannot count towards a complete sample,
 // or shows a difference whose transfer is faster from more sources.
-func (c *cellSync) needsWholeGroup(answer *wire.SummaryAnswer) bool {
+func (c *comparison) needsWholeGroup(answer *wire.SummaryAnswer) bool {
 	if answer == nil || !answer.Agrees || !answer.IsWholeCopy() || len(answer.Unfetchable) > 0 {
 		return true
 	}
@@ -64,7 +64,7 @@ func (c *cellSync) needsWholeGroup(answer *wire.SummaryAnswer) bool {
 // concludeSample follows a complete comparison that began with a sample. The other members' samples may omit this node,
 // so it has the group compare if a source lacks one of its records. If instead a majority has the node's keys, the cell needs
 // no periodic check: two majorities share a member, so a group that differs has a member that finds that.
-func (c *cellSync) concludeSample() {
+func (c *comparison) concludeSample() {
 	s, equalCount := c.service, 1
 	version := cellVersion{c.groupID, s.summarizeCell(c.cell.Range).Fingerprint}
 	for _, result := range c.answers {

@@ -74,8 +74,8 @@ type Service struct {
 	replacements     replacementTable
 	deadlines        deadlineTable
 	shortage         spaceShortage
-	stalls           stallTable
-	agreements       agreementTable
+	unfetchable      *unfetchableSet
+	summarizer       *summarizer
 	cache            *recordCache
 	surplusIndex     surplusindex.Index
 	hedgeDelay       latencyEstimate
@@ -92,14 +92,11 @@ type Service struct {
 	// These bound the disk reads for clients.
 	recordReads, partReads, wholeReads *sched.Semaphore
 	summaries                          *summaryBatcher
-	comparisons                        *admissionWindow
+	comparisons                        *comparisonService
 	// answerMutex lets one request for summaries use the CPU at a time.
 	answerMutex sched.Mutex
-	slots       transferSlots
-	// repairSignal wakes the repair task, missedWriteSignal the maintenance task, and pauseSignal the periodic check.
-	repairSignal, missedWriteSignal, pauseSignal sched.Signal
-	// hasFoundRunningGroup is set by newGroupProbe, and cleared by the repairScheduler during a catch-up.
-	hasFoundRunningGroup atomic.Bool
+	// missedWriteSignal wakes the maintenance task.
+	missedWriteSignal sched.Signal
 
 	earlyRequestCount                 atomic.Int32
 	fetchedBytes, reconciliationBytes atomic.Int64
@@ -107,12 +104,8 @@ type Service struct {
 	bulkFetchedBytes atomic.Int64
 
 	mutex sync.Mutex // protects the fields below
-	// unfetchableKeys has the keys that a peer listed but no peer could supply.
-	unfetchableKeys map[record.Key]struct{}
-	cachedSummaries map[record.Range]cachedSummary
-	// missedWrites has the hints to send, and hintedKeys those that the repair task has not taken yet.
+	// missedWrites has the hints to send.
 	missedWrites []missedWrites
-	hintedKeys   record.RangeSet
 	// refusedKeys has the writes that the node has refused for lack of space, and not compared yet.
 	refusedKeys record.RangeSet
 	alarms      map[alarmKind]string
@@ -123,17 +116,16 @@ type Service struct {
 // New returns a service that answers requests, but starts no background task until Start.
 func New(config Config) *Service {
 	s := &Service{
-		Config: config, cache: newRecordCache(config.Options.CacheBytes), repairSignal: config.Membership.Subscribe(),
+		Config: config, cache: newRecordCache(config.Options.CacheBytes),
 		uploads: uploadTable{runtime: config.Runtime}, wholeReads: sched.NewSemaphore(config.Runtime, maxWholeReadCount),
 		uplink:        flow.NewLink(config.Runtime, config.Client, initialUplinkBytes),
 		downlink:      flow.NewLink(config.Runtime, config.Client, initialDownlinkBytes),
 		firstRequests: flow.NewLink(config.Runtime, config.Client, initialFirstRequestCount*smallRecordSize),
 		backlog:       flow.NewBacklog(config.Runtime),
 		recordReads:   sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
-		unfetchableKeys: map[record.Key]struct{}{}, alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
-		cachedSummaries: map[record.Range]cachedSummary{}, slots: newTransferSlots(config.Runtime),
-		pauseSignal: config.Runtime.NewSignal(), answerMutex: sched.NewMutex(config.Runtime),
-		comparisons: &admissionWindow{runtime: config.Runtime, getCongestion: config.Client.GetCongestion},
+		alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),
+		summarizer: newSummarizer(config.Store), unfetchable: &unfetchableSet{store: config.Store, keys: map[record.Key]struct{}{}},
+		answerMutex: sched.NewMutex(config.Runtime),
 	}
 	s.surplusIndex.Retention = config.Network.DepartureTimeout()
 	s.blocks = blockCache{runtime: config.Runtime, readStore: config.Store.ReadPart, blocks: map[blockID]*cachedBlock{}}
@@ -153,14 +145,15 @@ func New(config Config) *Service {
 		},
 		syncTable: func(member *identity.Member) { config.Membership.SyncTable(member) },
 	}
+	s.comparisons = newComparisonService(s)
 	return s
 }
 
 // Start starts the background tasks.
 func (s *Service) Start() {
-	s.Runtime.Go(s.runRepair)
+	s.Runtime.Go(s.comparisons.runRepair)
 	s.Runtime.Go(s.runDeferralPolls)
-	s.Runtime.Go(s.runPeriodicChecks)
+	s.Runtime.Go(s.comparisons.runPeriodicChecks)
 	s.Runtime.Go(s.runJoin)
 	s.Runtime.Go(s.runMaintenance)
 	s.Runtime.Go(s.runScrub)
@@ -230,7 +223,7 @@ type Stats struct {
 func (s *Service) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stats := Stats{FetchedBytes: s.fetchedBytes.Load(), ReconciliationBytes: s.reconciliationBytes.Load(), WantedCount: int64(len(s.unfetchableKeys))}
+	stats := Stats{FetchedBytes: s.fetchedBytes.Load(), ReconciliationBytes: s.reconciliationBytes.Load(), WantedCount: int64(s.unfetchable.countKeys())}
 	for kind := range alarmKindCount {
 		if s.alarms[kind] != "" {
 			stats.Alarms = append(stats.Alarms, s.alarms[kind])

@@ -154,7 +154,7 @@ func (s *Service) compareRefusedWrites(previous record.RangeSet) (refused record
 	refused, s.refusedKeys = s.refusedKeys, nil
 	s.mutex.Unlock()
 	if keys := refused.Add(previous...); len(keys) > 0 {
-		s.requestComparison(keys)
+		s.comparisons.requestComparison(keys)
 	}
 	return refused
 }

@@ -41,7 +41,7 @@ func newTransferSlots(runtime sched.Runtime) transferSlots {
 }
 
 // acquireSlot waits until the cell may transfer the difference between remote and local, and sets the rank of that transfer.
-func (c *cellSync) acquireSlot(remote, local wire.Summary) (release func()) {
+func (c *comparison) acquireSlot(remote, local wire.Summary) (release func()) {
 	slots, holderCount := c.service.slots, c.estimateHolderCount()
 	pool, rank := slots.bulk, rankRepair
 	switch {
@@ -64,7 +64,7 @@ func (c *cellSync) acquireSlot(remote, local wire.Summary) (release func()) {
 }
 
 // estimateHolderCount returns the other responsive members of the group, less those that have replaced a departed member.
-func (c *cellSync) estimateHolderCount() int {
+func (c *comparison) estimateHolderCount() int {
 	departedCount := 0
 	for _, named := range c.ownReport.FormerHolders {
 		if c.standing.GetMember(named.Tenure.Position) == nil {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -39,30 +41,18 @@ type undecidedCell struct {
 	isLossAccepted           bool
 }
 
-// stallTable has the cells whose latest comparison was undecided. The zero value has none.
-type stallTable struct {
+func (c *undecidedCell) mayAwaitPresentMember() bool {
+	return slices.ContainsFunc(c.awaited, func(awaited awaitedMember) bool { return awaited.record == nil || awaited.record.IsPresent() })
+}
+
+// stallTracker has the cells whose latest comparison was undecided.
+type stallTracker struct {
+	*Config
 	mutex sync.Mutex // protects cells
 	cells map[record.Range]undecidedCell
 }
 
-func (t *stallTable) getCell(keys record.Range) undecidedCell {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.cells[keys]
-}
-
-// setCell also forgets the cells that were due before expiredAt.
-func (t *stallTable) setCell(keys record.Range, cell undecidedCell, expiredAt sched.Instant) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.cells == nil {
-		t.cells = map[record.Range]undecidedCell{}
-	}
-	maps.DeleteFunc(t.cells, func(_ record.Range, other undecidedCell) bool { return other.retryAt < expiredAt })
-	t.cells[keys] = cell
-}
-
-func (s *Service) describeAwaited(position placement.Position) awaitedMember {
+func (s *stallTracker) describeAwaited(position placement.Position) awaitedMember {
 	awaited := awaitedMember{position: position, record: s.Membership.FindMember(position)}
 	if member := awaited.record; member != nil && member.IsPresent() {
 		awaited.isResponsive = !s.Client.GetHealth(member).IsStalled
@@ -80,7 +70,7 @@ func listAwaited(verdict voting.Verdict) []placement.Position {
 }
 
 // noteUndecided records that a comparison of cell waits for the members at positions.
-func (s *Service) noteUndecided(cell placement.Cell, positions []placement.Position) {
+func (s *stallTracker) noteUndecided(cell placement.Cell, positions []placement.Position) {
 	if len(positions) == 0 { // No change would end the backoff.
 		return
 	}
@@ -91,30 +81,48 @@ func (s *Service) noteUndecided(cell placement.Cell, positions []placement.Posit
 	for _, position := range slices.Compact(positions) {
 		next.awaited = append(next.awaited, s.describeAwaited(position))
 	}
-	previous := s.stalls.getCell(cell.Range)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.cells[cell.Range]
 	if previous.group == next.group && previous.leasedAt == next.leasedAt && slices.Equal(previous.awaited, next.awaited) {
 		next.since = previous.since
 	}
 	stalledFor := max(now.Sub(next.since)-2*s.Network.LeaseDuration(), 0)
 	next.retryAt = now.Add(min(stalledFor, checkTimeoutCount*timeout))
-	if !slices.ContainsFunc(next.awaited, func(awaited awaitedMember) bool { return awaited.record == nil || awaited.record.IsPresent() }) {
+	if !next.mayAwaitPresentMember() {
 		next.retryAt = now.Add(min(absentBackoffFactor*stalledFor, maxAbsentDelay))
 	}
-	s.stalls.setCell(cell.Range, next, now.Add(-checkTimeoutCount*timeout-maxCheckDelay))
+	expiredAt := now.Add(-checkTimeoutCount*timeout - maxCheckDelay)
+	maps.DeleteFunc(s.cells, func(_ record.Range, other undecidedCell) bool { return other.retryAt < expiredAt })
+	s.cells[cell.Range] = next
 }
 
-// isStalled reports whether a comparison of cell can wait, because nothing that kept the last one undecided has changed.
-func (s *Service) isStalled(cell placement.Cell) bool {
-	last, standing := s.stalls.getCell(cell.Range), s.Membership.GetStanding()
+// listStalled returns the keys whose comparison can wait, because nothing that kept the last one undecided has changed.
+// Unless the standing changes, they stay so until checkAt, which is zero if there are none.
+func (s *stallTracker) listStalled(standing *membership.Standing, now sched.Instant) (stalled record.RangeSet, checkAt sched.Instant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	hasChanged := func(awaited awaitedMember) bool { return awaited != s.describeAwaited(awaited.position) }
-	return s.Runtime.Now() < last.retryAt && standing.Ledger.GetState(cell.Range) == voting.StateIncomplete &&
-		last.isLossAccepted == standing.GetLostKeys().Covers(cell.Range) &&
-		last.leasedAt == standing.LeasedAt && last.group == cell.Group.ComputeID() && !slices.ContainsFunc(last.awaited, hasChanged)
+	var cells []record.Range
+	for keys, last := range s.cells {
+		if now >= last.retryAt || last.leasedAt != standing.LeasedAt || !standing.Ledger.GetState(keys).IsCompared() {
+			continue
+		}
+		_, isSameGroup := standing.MatchGroup(keys, last.group)
+		if !isSameGroup || last.isLossAccepted != standing.GetLostKeys().Covers(keys) || slices.ContainsFunc(last.awaited, hasChanged) {
+			continue
+		}
+		cells, checkAt = append(cells, keys), min(cmp.Or(checkAt, last.retryAt), last.retryAt)
+		if last.mayAwaitPresentMember() { // No signal tells that it responds again.
+			checkAt = min(checkAt, now.Add(max(s.getMaxRetryDelay(), 2*minComparisonInterval)))
+		}
+	}
+	return stalled.Add(cells...), checkAt
 }
 
 // resumeCells ends the backoff of the cells that overlap keys.
-func (t *stallTable) resumeCells(keys record.RangeSet) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.cells, func(cell record.Range, _ undecidedCell) bool { return keys.Overlaps(cell) })
+func (s *stallTracker) resumeCells(keys record.RangeSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.cells, func(cell record.Range, _ undecidedCell) bool { return keys.Overlaps(cell) })
 }

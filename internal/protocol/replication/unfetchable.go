@@ -3,6 +3,7 @@ package replication
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -16,34 +17,47 @@ import (
 // maxReportedUnfetchableCount bounds the unfetchable keys in a summary. A list of that length may be truncated.
 const maxReportedUnfetchableCount = 32
 
-// updateUnfetchable adds unfetched to the unfetchable keys. If isExhaustive, no other key in keys is unfetchable any more.
-func (s *Service) updateUnfetchable(keys record.Range, unfetched []record.Key, isExhaustive bool) {
-	retained := s.Membership.GetStanding().Retained
+// unfetchableSet has the unfetchable keys.
+type unfetchableSet struct {
+	store *GatedStore
+
+	mutex sync.Mutex // protects keys
+	keys  map[record.Key]struct{}
+}
+
+func (s *unfetchableSet) countKeys() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.keys)
+}
+
+// update adds unfetched to the unfetchable keys. If isExhaustive, no other key in keys is unfetchable any more.
+func (s *unfetchableSet) update(keys record.Range, unfetched []record.Key, isExhaustive bool, retained record.RangeSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, key := range unfetched {
-		s.unfetchableKeys[key] = struct{}{}
+		s.keys[key] = struct{}{}
 	}
 	slices.SortFunc(unfetched, record.Key.Compare)
-	maps.DeleteFunc(s.unfetchableKeys, func(key record.Key, _ struct{}) bool {
+	maps.DeleteFunc(s.keys, func(key record.Key, _ struct{}) bool {
 		_, isUnfetched := slices.BinarySearchFunc(unfetched, key, record.Key.Compare)
-		return isExhaustive && keys.Contains(key) && !isUnfetched || !retained.Contains(key) || s.Store.Has(key)
+		return isExhaustive && keys.Contains(key) && !isUnfetched || !retained.Contains(key) || s.store.Has(key)
 	})
 }
 
-// isUnfetchable also reports a key that has been stored, because a key stops being unfetchable only after that.
-func (s *Service) isUnfetchable(key record.Key) bool {
+// contains also reports a key that has been stored, because a key stops being unfetchable only after that.
+func (s *unfetchableSet) contains(key record.Key) bool {
 	s.mutex.Lock()
-	_, found := s.unfetchableKeys[key]
+	_, found := s.keys[key]
 	s.mutex.Unlock()
-	return found || s.Store.Has(key)
+	return found || s.store.Has(key)
 }
 
-// listUnfetchable returns the lowest unfetchable keys in keys, at most maxReportedUnfetchableCount.
-func (s *Service) listUnfetchable(keys record.Range) (listed []record.Key) {
+// list returns the lowest unfetchable keys in keys, at most maxReportedUnfetchableCount.
+func (s *unfetchableSet) list(keys record.Range) (listed []record.Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for key := range s.unfetchableKeys {
+	for key := range s.keys {
 		if keys.Contains(key) {
 			listed = append(listed, key)
 		}
@@ -53,7 +67,7 @@ func (s *Service) listUnfetchable(keys record.Range) (listed []record.Key) {
 }
 
 // selectUnreadable returns those of denied, which lister has listed and not supplied, that it does not report as corrupt. A read error can pass.
-func (s *Service) selectUnreadable(lister *identity.Member, denied []record.Key) (unreadable []record.Key) {
+func (s *comparisonService) selectUnreadable(lister *identity.Member, denied []record.Key) (unreadable []record.Key) {
 	results := sched.NewQueue[summaryResult](s.Runtime)
 	for _, key := range denied {
 		s.summaries.request(lister, wire.SummaryQuery{Range: record.Span(key)}, results.Push)

@@ -9,7 +9,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // writeRecordsInBatches writes count random records of size bytes. Concurrent writes share a sync, and so the disk inspection that follows it.
@@ -74,9 +73,11 @@ func writeAfterRestartDuringRepair(t *testing.T, ringCount int) (symptom error) 
 	return symptom
 }
 
-func TestKnownBugRestartDuringARepairOnManyRingsStopsWrites(t *testing.T) {
+func TestRestartDuringARepairOnManyRingsStopsNoWrites(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "repair-delays-catch-up-on-many-rings", writeAfterRestartDuringRepair(t, 32))
+	if err := writeAfterRestartDuringRepair(t, 32); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRestartDuringARepairOnTwoRingsStopsNoWrites(t *testing.T) {
