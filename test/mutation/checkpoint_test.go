@@ -35,7 +35,7 @@ func init() {
 			{"protocol/replication/coverage.go", "result.member.Position(); !c.hasLostRecord(result.member) {", "result.member.Position(); true {"},
 		}},
 		{"the group is not asked", bySim("TestEmptyDiskReliesOnTheCheckpointsOfItsGroup"), []edit{
-			{"protocol/replication/coverage.go", "\tc.askForCheckpoints()\n", ""},
+			{"protocol/replication/coverage.go", "\tc.askForCheckpoints(verdict.Evicted)\n", ""},
 		}},
 	})
 }

@@ -23,19 +23,25 @@ func needsCheckpoints(verdict voting.Verdict) bool {
 func (c *comparison) consultCheckpoints() voting.Verdict {
 	c.checkpoints = voting.Checkpoints{Own: c.service.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
 	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
-	if verdict := c.evaluate(); !needsCheckpoints(verdict) || !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
+	verdict := c.evaluate()
+	if !needsCheckpoints(verdict) || !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
 		return verdict
 	}
-	c.askForCheckpoints()
+	c.askForCheckpoints(verdict.Evicted)
 	return c.evaluate()
 }
 
 // askForCheckpoints sets claims to the checkpoints of the sources in the group, and fetches the records that those list.
-func (c *comparison) askForCheckpoints() {
+// It leaves out a member that names all of evicted as former holders in the whole cell, and so has resolved none.
+func (c *comparison) askForCheckpoints(evicted []voting.Tenure) {
 	fanout := c.service.Client.NewFanout(transport.ClassRepair, summaryTimeout)
 	request := wire.Encode(wire.MethodVerifyCheckpoints, &wire.VerifyCheckpoints{Range: c.cell.Range})
 	for _, result := range c.answers {
-		if c.cell.Group.Contains(result.member.Position()) && !c.hasLostRecord(result.member) {
+		mayCover := func(tenure voting.Tenure) bool {
+			named := result.answer.Report.FormerHolders.FindHolder(tenure.Position)
+			return named == nil || named.Keys != c.cell.Range
+		}
+		if c.cell.Group.Contains(result.member.Position()) && !c.hasLostRecord(result.member) && slices.ContainsFunc(evicted, mayCover) {
 			fanout.Send(result.member, request)
 		}
 	}

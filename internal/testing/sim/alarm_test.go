@@ -132,6 +132,8 @@ func TestDestroyedMemberNeedsARevocationOnlyAfterFourRestarts(t *testing.T) {
 func TestDisplacedSuccessorRaisesNoLossAlarm(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		f.restartAndSettle(f.nearest[groupSize]) // A founder's first start is clean.
+		f.sleep(f.networkFile.DepartureTimeout())
 		f.destroyNearestDuringRestarts(3)
 		f.joinAtKey()
 		f.removeFilters()

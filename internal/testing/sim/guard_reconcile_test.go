@@ -250,6 +250,9 @@ func TestSummaryInNewViewIncludesOldReceipts(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "departure", guardMemberCount, func(f *guardFixture) {
 		source, departed, written := f.nearest[0], f.nearest[1], f.createRecordInGroup()
+		f.dropAllRequests(wire.MethodSummarize) // The racing request must not wait behind another.
+		f.sleep(settleDuration)
+		f.requestSummary(source, written.Key)
 		oldWrite := f.buildWrite(written.Record)
 		f.saved = written // The group after the departure depends on the key.
 		f.setActive(departed, false)
