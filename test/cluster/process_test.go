@@ -41,6 +41,9 @@ func TestArchiveCommandsFitTheDescriptorLimit(t *testing.T) {
 		return string(output)
 	}
 	manifest := runLimited("", "put", directory)
-	runLimited("", "import", "--force", directory)
+	root, outputDirectory := runLimited("", "import", "--force", directory), t.TempDir()
+	for range 2 { // The second export compares every file.
+		runLimited("", "export", root, "-o", outputDirectory)
+	}
 	runLimited(manifest, "restore", "--parallel", "256", "-", "-o", t.TempDir())
 }

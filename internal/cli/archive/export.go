@@ -48,7 +48,7 @@ func Export(ctx context.Context, gateway *client.Client, console Console, source
 	var presentBytes int64
 	switch {
 	case outputPath != stdoutPath:
-		presentBytes, err = tree.Export(ctx, entry, outputPath, tree.ExportOptions{Progress: progress, DescriptorCount: GetMaxConnectionCount() / 2})
+		presentBytes, err = tree.Export(ctx, entry, outputPath, tree.ExportOptions{Progress: progress, DescriptorCount: GetMaxConnectionCount()})
 	case entry.Kind == tree.KindFile:
 		err = entry.CopyTo(ctx, io.MultiWriter(console.Stdout, progress))
 	default:

@@ -70,8 +70,8 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	if err := os.MkdirAll(options.OutputDirectory, 0o777); err != nil {
 		return err
 	}
-	readCount := min(options.Parallelism, GetMaxConnectionCount()/4) // An output file also opens its directory.
-	output, err := outputfile.OpenDirectory(options.OutputDirectory, GetMaxConnectionCount()/2)
+	readCount := min(options.Parallelism, GetMaxConnectionCount()/6) // An output file also opens its directory.
+	output, err := outputfile.OpenDirectory(options.OutputDirectory, GetMaxConnectionCount()/3)
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func getOutputPath(entry manifest.Entry) (path, note string) {
 func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path string, report func(error)) {
 	var data []byte
 	isFetched := false
-	if _, err := r.output.Root.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+	if _, err := r.output.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		data, isFetched = r.source.FetchSmall(ctx, entry.Key)
 	}
 	if !isFetched {
@@ -150,7 +150,7 @@ func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path
 	}
 	r.output.CreateSmall(path, data, func(err error) {
 		if errors.Is(err, fs.ErrExist) { // The manifest has the path twice.
-			err = r.checkExistingFile(path, entry.Key)
+			err = r.restoreSingleRecord(ctx, entry, path)
 		} else if err == nil {
 			r.countWrite(int64(len(data)))
 		}
@@ -222,7 +222,7 @@ func (r *restorer) createParentDirectory(path string) error {
 	if _, exists := r.directories.Load(directory); exists {
 		return nil
 	}
-	err := r.output.Root.MkdirAll(directory, 0o777)
+	err := r.output.MkdirAll(directory)
 	if err == nil {
 		r.directories.Store(directory, true)
 	}

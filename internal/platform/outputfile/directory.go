@@ -46,7 +46,7 @@ type pendingFile struct {
 	report              func(error)
 }
 
-// OpenDirectory opens the existing directory at path. CreateSmall uses at most descriptorCount file descriptors. The caller must call Close.
+// OpenDirectory opens the existing directory at path. Lstat, MkdirAll and CreateSmall use at most descriptorCount file descriptors. The caller must call Close.
 func OpenDirectory(path string, descriptorCount int) (*Directory, error) {
 	root, err := os.OpenRoot(path)
 	if err != nil {
@@ -68,6 +68,24 @@ func (d *Directory) Close() error {
 	return d.Root.Close()
 }
 
+// takeSlot bounds the file descriptors of any number of concurrent calls.
+func (d *Directory) takeSlot() (release func()) {
+	d.openSlots <- struct{}{}
+	return func() { <-d.openSlots }
+}
+
+// Lstat is that of Root, within the limit of file descriptors.
+func (d *Directory) Lstat(name string) (fs.FileInfo, error) {
+	defer d.takeSlot()()
+	return d.Root.Lstat(name)
+}
+
+// MkdirAll is that of Root, within the limit of file descriptors.
+func (d *Directory) MkdirAll(name string) error {
+	defer d.takeSlot()()
+	return d.Root.MkdirAll(name, 0o777)
+}
+
 // CreateSmall makes the file name with data, and calls report once, possibly later and from another goroutine.
 // Files share their syncs, so the caller need not wait for one to start the next.
 func (d *Directory) CreateSmall(name string, data []byte, report func(error)) {
@@ -83,8 +101,7 @@ func (d *Directory) CreateSmall(name string, data []byte, report func(error)) {
 }
 
 func (d *Directory) writeSmall(name string, data []byte) (temporaryName string, isSynced bool, err error) {
-	d.openSlots <- struct{}{}
-	defer func() { <-d.openSlots }()
+	defer d.takeSlot()()
 	d.removeLeftovers(d.listLeftovers(name))
 	file, temporaryName, err := createTemporary(d.Root, name)
 	if err != nil {

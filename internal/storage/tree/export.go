@@ -47,7 +47,7 @@ func (e Entry) copyFrom(ctx context.Context, offset int64, destination io.Writer
 type ExportOptions struct {
 	// Progress receives a copy of all file content that is written. It must be safe for concurrent use.
 	Progress io.Writer
-	// DescriptorCount bounds the file descriptors for small files.
+	// DescriptorCount bounds the file descriptors for the output.
 	DescriptorCount int
 }
 
@@ -64,13 +64,14 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 	} else if name == "" {
 		return 0, fmt.Errorf("%s is not a directory, so the output path %q must name a file", entry.CID, outputPath)
 	}
-	output, err := outputfile.OpenDirectory(cmp.Or(rootPath, "."), options.DescriptorCount)
+	output, err := outputfile.OpenDirectory(cmp.Or(rootPath, "."), options.DescriptorCount/3)
 	if err != nil {
 		return 0, err
 	}
+	slotCount := int64(min(max(options.DescriptorCount/6, 1), exportConcurrency)) // Opening a file also opens its directory.
 	x := &exporter{
-		source: entry.source, output: output, progress: options.Progress, slots: semaphore.NewWeighted(exportConcurrency - 1),
-		smallSlots: semaphore.NewWeighted(SmallFetchConcurrency), unbatchedSlots: semaphore.NewWeighted(exportConcurrency),
+		source: entry.source, output: output, progress: options.Progress, slots: semaphore.NewWeighted(slotCount - 1),
+		smallSlots: semaphore.NewWeighted(SmallFetchConcurrency), unbatchedSlots: semaphore.NewWeighted(slotCount),
 	}
 	ctx, x.fail = context.WithCancelCause(ctx)
 	defer x.fail(nil)
@@ -178,7 +179,7 @@ func (x *exporter) startChild(ctx context.Context, link Link, name string, isAbs
 // writeSmallFile returns false if the file needs writeFile, which also reports why.
 func (x *exporter) writeSmallFile(ctx context.Context, link Link, name string, isAbsent bool) bool {
 	if !isAbsent {
-		if info, err := x.output.Root.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
+		if info, err := x.output.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
 			return err == nil && x.matchSmallFile(ctx, link, name, info)
 		}
 	}
