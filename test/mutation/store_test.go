@@ -13,7 +13,10 @@ func init() {
 			{"storage/store/verify.go", "small, checkDevice", "small, checkPath"},
 		}},
 		{"completion before the catalog entry", detectByTest("testing/sim", "TestCompletionWaitsForTheCatalog"), []edit{
-			{"protocol/replication/completion.go", "return s.Store.FlushCatalog()", "return nil"},
+			{"protocol/replication/completion.go", "return s.Store.FlushCatalogFor(finished.Keys)", "return nil"},
+		}},
+		{"record after the cataloged end counts as cataloged", detectByTest("storage/store", "TestFlushCatalogForWritesOnlyForItsKeys"), []edit{
+			{"storage/store/catalog.go", " && entry.getExtent().end <= cataloged.dataEnd", ""},
 		}},
 		{"damaged entry passes as torn", detectByTest("storage/store", "TestDamageAfterTheCatalogedEndIsALoss"), []edit{
 			{"storage/store/torn.go", "if isDamaged {", "if false && isDamaged {"},

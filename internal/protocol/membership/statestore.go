@@ -40,12 +40,15 @@ type stateStore struct {
 	// saveError is nil unless the latest save has left the state unsaved.
 	saveError atomic.Pointer[error]
 
-	mutex                              sched.Mutex // protects the five fields below
+	mutex                              sched.Mutex // protects the fields up to attemptedAt
 	tableFile, logFile, firstStartFile *stateFile
 	// generation is that of the table file, or zero while the log may not be appended to.
 	generation uint64
 	// obsoleteFiles are removed once the table file has their content.
 	obsoleteFiles []*stateFile
+	// attemptCount saves have begun, the latest at attemptedAt.
+	attemptCount int64
+	attemptedAt  sched.Instant
 
 	votesMutex sched.Mutex // protects votesFile
 	votesFile  *stateFile
@@ -102,14 +105,28 @@ func (s *stateStore) requestRewrite() {
 func (s *stateStore) run(period time.Duration, countMembers func() int) {
 	for {
 		if s.signal.Wait(sched.AddJitter(s.runtime, period)) || s.changeCount.Load() > s.savedChangeCount.Load() || s.saveError.Load() != nil {
-			s.mutex.Lock()
-			err := s.saveState(s.logFile.logEnd > min(max(2*s.tableFile.size, minLogLimitBytes), maxLogLimitBytes))
-			if s.mutex.Unlock(); err != nil {
+			if err := s.saveLazily(min(max(time.Duration(countMembers())*saveIntervalPerMember, minSaveInterval), maxSaveInterval)); err != nil {
 				s.logger.Warn("cannot save the member table", "error", err)
 			}
-			sched.Sleep(s.runtime, min(max(time.Duration(countMembers())*saveIntervalPerMember, minSaveInterval), maxSaveInterval))
 		}
 	}
+}
+
+// saveLazily waits until interval after the latest save. It then saves, unless another task has done so meanwhile.
+func (s *stateStore) saveLazily(interval time.Duration) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	attemptCount := s.attemptCount
+	if delay := s.attemptedAt.Add(interval).Sub(s.runtime.Now()); attemptCount > 0 && delay > 0 {
+		s.mutex.Unlock()
+		sched.Sleep(s.runtime, delay)
+		s.mutex.Lock()
+	}
+	shouldRewrite := s.logFile.logEnd > min(max(2*s.tableFile.size, minLogLimitBytes), maxLogLimitBytes)
+	if s.attemptCount > attemptCount && s.generation != 0 && !shouldRewrite {
+		return nil
+	}
+	return s.saveState(shouldRewrite)
 }
 
 // saveChanges returns once every earlier change is durable. Concurrent calls share a save.
@@ -147,6 +164,7 @@ func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) e
 // saveState appends the changes and unpublished to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
 // a failure, so that no entry ever follows a torn one. The caller holds mutex.
 func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) error {
+	s.attemptCount, s.attemptedAt = s.attemptCount+1, s.runtime.Now()
 	changeCount, isLogReusable := s.changeCount.Load(), shouldRewrite && s.generation != 0
 	if !shouldRewrite && s.generation != 0 {
 		state := s.source.takeChanges(false)

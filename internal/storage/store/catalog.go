@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
@@ -85,6 +86,20 @@ func (s *Store) FlushCatalog() error {
 		return err
 	}
 	return s.appendToLog()
+}
+
+// FlushCatalogFor is FlushCatalog for the records in keys alone. It writes nothing if those are cataloged, as they usually are.
+func (s *Store) FlushCatalogFor(keys record.Range) error {
+	isCataloged := s.GetGeneration() != 0
+	s.scanIndex(keys, func(entry *indexEntry) bool {
+		cataloged := s.getSegment(entry.segment).cataloged
+		isCataloged = isCataloged && cataloged.isListed && entry.getExtent().end <= cataloged.dataEnd
+		return isCataloged
+	})
+	if isCataloged {
+		return s.checkWritable()
+	}
+	return s.FlushCatalog()
 }
 
 // catalogBeforeUnlink makes sure that the next Open does not take the absence of dead for a loss.

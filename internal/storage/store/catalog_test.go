@@ -235,3 +235,21 @@ func TestCatalogOfManySegmentsCostsFewWrites(t *testing.T) {
 		f.checkContent(append(records[:len(records)-1], added...))
 	})
 }
+
+func TestFlushCatalogForWritesOnlyForItsKeys(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 2, 2000)
+		f.putEach(records[:1])
+		f.check(f.FlushCatalog())
+		f.putEach(records[1:])
+		generation := f.GetGeneration()
+		if f.check(f.FlushCatalogFor(record.Span(records[0].Key))); f.GetGeneration() != generation {
+			t.Error("the catalog was written for a record that it lists")
+		}
+		f.check(f.FlushCatalogFor(record.Span(records[1].Key)))
+		f.kill()
+		f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
+		f.restart()
+		f.checkLoss("start after the truncation of the flushed record", true)
+	})
+}
