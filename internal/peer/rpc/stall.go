@@ -50,7 +50,7 @@ func (c *Client) computeProbeDelay(health *peerHealth, class transport.Class, no
 	delay := probeDelay
 	if waitingSince != 0 {
 		delay = max(delay, health.lastReplyAt.Sub(waitingSince))
-		if class == transport.ClassWrite {
+		if class >= transport.ClassWrite { // Summaries and proofs can wait for a sync too.
 			delay = max(delay, 2*c.writeLatency)
 		}
 	}

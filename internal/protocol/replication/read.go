@@ -32,6 +32,8 @@ const (
 	// minDialHedgeDelay precedes a hedge that needs a handshake. Otherwise a short stall makes each read dial its whole group,
 	// and the handshakes prolong the stall.
 	minDialHedgeDelay = 30 * time.Millisecond
+	// With 5% of the members stalled, the 99th percentile of reads is a hedge delay, so that is shorter than the wait for objections.
+	hedgeDeviationCount, objectionDeviationCount = 2, 4
 	// dialRoundTripCount covers a handshake and one request.
 	dialRoundTripCount = 4
 	// fallbackDelay is added to the last hedge delay before a read asks members outside the group.
@@ -55,10 +57,11 @@ func (e *latencyEstimate) add(sample time.Duration) {
 	e.mean, e.deviation = e.mean+difference/8, e.deviation+(max(difference, -difference)-e.deviation)/8
 }
 
-func (e *latencyEstimate) getUpperBound() time.Duration {
+// getUpperBound returns the mean plus deviationCount deviations.
+func (e *latencyEstimate) getUpperBound(deviationCount time.Duration) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return min(max(e.mean+4*e.deviation, minHedgeDelay), max(maxHedgeDelay, 2*e.mean))
+	return min(max(e.mean+deviationCount*e.deviation, minHedgeDelay), max(maxHedgeDelay, 2*e.mean))
 }
 
 // rankMembers sorts members by expected latency, with a random factor that spreads the load among similar ones.
@@ -243,7 +246,7 @@ func (r *readAttempt) askGroup() bool {
 	if !r.isBackground {
 		r.early = s.requestEarlyParts(r.key, r.view, unasked)
 	}
-	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(), 2*s.Client.GetBaseRoundTrip()), 1
+	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(hedgeDeviationCount), 2*s.Client.GetBaseRoundTrip()), 1
 	for onSlowHandler := ticket.NewHandlerObserver(); len(unasked) > 0; onSlowHandler = nil {
 		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {
 			request := r.buildRequest()
@@ -359,7 +362,8 @@ func (r *readAttempt) receiveUntilAbsent(timeout time.Duration) bool {
 // If two members of the group are among them, three false votes suffice, so they get longer than the time of a read.
 func (r *readAttempt) receiveObjections() bool {
 	s := r.service
-	startedAt, readTimeout := s.Runtime.Now(), minDialHedgeDelay+s.hedgeDelay.getUpperBound()+dialRoundTripCount*s.Client.GetBaseRoundTrip()
+	startedAt, readTimeout := s.Runtime.Now(), minDialHedgeDelay+s.hedgeDelay.getUpperBound(objectionDeviationCount)
+	readTimeout += dialRoundTripCount * s.Client.GetBaseRoundTrip()
 	for r.isAbsent() {
 		timeout := readTimeout
 		if r.countStatus(wire.StatusAbsent)+r.countStatus(wire.StatusNotHeld) <= quorum.Absent {
