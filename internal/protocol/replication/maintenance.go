@@ -24,6 +24,8 @@ const (
 	// A smaller store spreads its batches over minScrubPassTime, with at most maxScrubDelay between two. Both scale with the hour.
 	minScrubPassTime = 6 * time.Hour
 	maxScrubDelay    = 20 * time.Minute
+	// A store that would still finish early has smaller batches, down to minScrubBatchBytes.
+	minScrubBatchBytes = 1 << 20
 )
 
 // runMaintenance sends repair hints, replaces damaged records and watches the progress of a catch-up.
@@ -96,7 +98,9 @@ func (s *Service) runScrub() {
 	for remainder := (record.Range{First: start, Last: record.FullRange.Last}); ; {
 		sched.Sleep(s.Runtime, scrubInterval)
 		entries = s.Store.AppendEntries(entries[:0], remainder, scrubBatchCount)
-		keys, byteCount := record.TakeBatch(entries, scrubBatchBytes)
+		_, storedBytes := s.Store.CountRange(record.FullRange)
+		batchBytes := min(max(storedBytes/int64(minScrubPassTime/maxScrubDelay), minScrubBatchBytes), scrubBatchBytes)
+		keys, byteCount := record.TakeBatch(entries, int(batchBytes))
 		if len(keys) > 0 {
 			s.Governor.Run(qos.Flow{Class: qos.ClassMaintenance}, byteCount, sched.Forever, func() { s.Store.VerifyBatch(keys) })
 		}
