@@ -14,6 +14,9 @@ func init() {
 		{"an unreplaced copy counts in a summary", detectByTest("testing/sim", "TestDamagedCopyWithoutSpaceIsNoLiveCopy"), []edit{
 			{"protocol/replication/summary.go", " || s.replacements.hasUnreplacedCopy(query.Range)", ""},
 		}},
+		{"a difference is reported to nobody", detectByTest("testing/sim", "TestDifferenceIsReportedOnlyToTheMemberThatDiffers"), []edit{
+			{"protocol/replication/differencereport.go", "if !isEqual {", "if !isEqual && false {"},
+		}},
 		{"the periodic check asks one member", detectByTest("testing/sim", "TestOneMemberCannotBreakThePeriodicCheck"), []edit{
 			{"protocol/replication/periodic.go", "const checkedFollowerCount = 2", "const checkedFollowerCount = 1"},
 		}},

@@ -42,10 +42,11 @@ type comparisonService struct {
 	shortage     *spaceShortage
 	replacements *replacementTable
 
-	admission  *admissionWindow
-	slots      transferSlots
-	stalls     stallTracker
-	agreements agreementTable
+	admission   *admissionWindow
+	slots       transferSlots
+	stalls      stallTracker
+	agreements  agreementTable
+	differences differenceSet
 	// repairSignal wakes the repair task, and pauseSignal the periodic check.
 	repairSignal, pauseSignal sched.Signal
 	// hasFoundRunningGroup is set by newGroupProbe, and cleared by the repairScheduler during a catch-up.

@@ -15,7 +15,7 @@ import (
 
 // The periodic check finds missed writes whose hint was lost. The members of a group form a cycle, in the order of their ring.
 // Each asks only the next checkedFollowerCount complete ones, and only about cells that have changed since they last agreed. If any member lacks a record,
-// some honest holder asks one that lacks it, and that holder has the whole group compare. A member that lacks space is left out, because it knows that it differs.
+// some honest holder asks one that lacks it, and that holder compares with the whole group and tells those that differ. A member that lacks space is left out, because it knows that it differs.
 // See journal/decisions/periodic-check.md.
 
 // checkTimeoutCount is the period in departure timeouts. A missed write must be repaired within 3, jitter included.
@@ -82,14 +82,16 @@ type cellCheck struct {
 // runPeriodicChecks checks the changed cells once per period, and every cell after a pause of the process.
 func (s *comparisonService) runPeriodicChecks() {
 	for {
-		wasPaused := s.pauseSignal.Wait(sched.AddJitter(s.Runtime, checkTimeoutCount*s.Network.DepartureTimeout()) - maintenanceInterval)
+		if s.pauseSignal.Wait(sched.AddJitter(s.Runtime, checkTimeoutCount*s.Network.DepartureTimeout()) - maintenanceInterval) {
+			s.agreements.takeAll() // Those of the catch-up that may follow the pause remain.
+		}
 		sched.Sleep(s.Runtime, maintenanceInterval) // The writes that arrived during a pause are stored first.
 		s.waitForCongestion()
 		agreed := s.agreements.takeAll()
-		if wasPaused = s.pauseSignal.Wait(0) || wasPaused; wasPaused {
+		if s.pauseSignal.Wait(0) {
 			agreed = nil
 		}
-		s.checkCells(agreed, wasPaused)
+		s.checkCells(agreed)
 	}
 }
 
@@ -106,7 +108,7 @@ func (s *comparisonService) waitForCongestion() {
 }
 
 // checkCells checks the complete cells whose version is not in previous. It adds the versions that the next members have to agreements.
-func (s *comparisonService) checkCells(previous []agreement, wasPaused bool) {
+func (s *comparisonService) checkCells(previous []agreement) {
 	standing, results := s.Membership.GetStanding(), sched.NewQueue[summaryResult](s.Runtime)
 	checks := map[record.Range]*cellCheck{}
 	stalled, _ := s.stalls.listStalled(standing, s.Runtime.Now()) // Each of their retries asks the whole group.
@@ -130,11 +132,7 @@ func (s *comparisonService) checkCells(previous []agreement, wasPaused bool) {
 		}
 		switch {
 		case isWholeCopy && !isEqual:
-			s.requestComparison(record.RangeSet{result.keys})
-			// A node that is behind after a pause has found only its own missed writes.
-			if ownCount, _ := s.Store.CountRange(result.keys); !wasPaused || ownCount >= answer.Parts[0].Count {
-				s.reportDifference(check.followers, result.keys, check.version.group)
-			}
+			s.noteDifference(result.keys)
 		case check.agreedCount < checkedFollowerCount && check.index < len(check.followers):
 			s.summaries.request(check.followers[check.index], query, results.Push)
 			continue
@@ -142,12 +140,5 @@ func (s *comparisonService) checkCells(previous []agreement, wasPaused bool) {
 			s.agreements.add(result.keys, check.version)
 		}
 		delete(checks, result.keys)
-	}
-}
-
-// reportDifference has members compare keys with their whole group. It never blocks.
-func (s *comparisonService) reportDifference(members []*identity.Member, keys record.Range, group placement.GroupID) {
-	for _, member := range members {
-		s.summaries.request(member, wire.SummaryQuery{Range: keys, Group: group, HasFoundDifference: true}, func(summaryResult) {})
 	}
 }

@@ -93,9 +93,12 @@ func (s *comparisonService) compareCell(cell placement.Cell, sample []*identity.
 		return false
 	}
 	c.sample = sample
+	hasDifference := sample == nil && s.differences.take(cell.Range)
 	isComplete := c.run() == voting.OutcomeComplete
-	if isComplete && sample != nil {
-		c.concludeSample()
+	if hasDifference {
+		c.reportDifference()
+	} else if isComplete {
+		c.noteAgreement(sample != nil)
 	}
 	return isComplete && !s.ListShortKeys().Overlaps(cell.Range)
 }

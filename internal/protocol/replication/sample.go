@@ -60,24 +60,3 @@ func (c *comparison) needsWholeGroup(answer *wire.SummaryAnswer) bool {
 	_, ownBytes := c.service.Store.CountRange(c.cell.Range)
 	return answer.Parts[0].Bytes-ownBytes > smallDifferenceBytes
 }
-
-// concludeSample follows a complete comparison that began with a sample. The other members' samples may omit this node,
-// so it has the group compare if a source lacks one of its records. If instead a majority has the node's keys, the cell needs
-// no periodic check: two majorities share a member, so a group that differs has a member that finds that.
-func (c *comparison) concludeSample() {
-	s, equalCount := c.service, 1
-	version := cellVersion{c.groupID, s.summarizeCell(c.cell.Range).Fingerprint}
-	for _, result := range c.answers {
-		if !c.cell.Group.Contains(result.member.Position()) || !result.answer.IsWholeCopy() {
-			continue
-		}
-		if result.answer.Parts[0].Fingerprint != version.fingerprint {
-			s.reportDifference(c.fetcher.sources, c.cell.Range, c.groupID)
-			return
-		}
-		equalCount++
-	}
-	if 2*equalCount > len(c.cell.Group) {
-		s.agreements.add(c.cell.Range, version)
-	}
-}
