@@ -23,6 +23,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Comparing 224 cells](decisions/comparison-batches.md)
 - [Comparing a changed cell with a sample of its group](decisions/sampled-comparisons.md)
 - [The CPU time of a membership event](decisions/event-cost.md)
+- [What 1,000 nodes under churn spend](decisions/churn-cost.md)
 - [Gradual take-over against activation at one instant, on capped disks](decisions/take-over.md)
 - [Taking hundreds of cells over at once](decisions/fast-return.md)
 - [A join does not wait for stalled members](decisions/stalled-members.md)

@@ -29,6 +29,11 @@ I tried that second write, as a flush of the catalog in each group commit. It re
 With that line, the known-bug test reports the loss, and `TestFullStoreOpensServesAndFrees` passes. Of the other short store tests, only `TestConcurrentPutsShareSyncs` fails.
 `BenchmarkPutClient` took 80 to 96 µs for 4 KiB instead of 38 to 84, in 3 noisy runs on ext4 in memory. A hard disk was not measured. So this is a trade-off, and no limit of the fault model.
 
+**Under churn** the records' syncs are [1,052 of 2,256 a second](../decisions/churn-cost.md) on 300 nodes, so the second sync would add 47% on a disk that is about 90% busy with 1,000. It was not added.
+
+**A size set in advance** needs no second sync: an open segment would be a sparse file of a fixed, cataloged length, so that no torn write could shorten it. That would pass the test, which truncates.
+It was not built. A device that drops a write would then leave zeros in place of a short file, so the likeliest cause would stay hidden, and each seal would need a sync.
+
 **Tests.** `TestCompletionWaitsForTheCatalog`, `TestCleanStopCatalogsTheLastUpload` and `TestDamageAfterTheCatalogedEndIsALoss`, each with a mutation. `TestKnownBugTruncationOfTheLastUploadIsNoLoss` is expected to fail. `TestModel` checks that no torn write counts as a loss.
 
 **Cost.** At most one fsync per cell that becomes complete. Concurrent cells share it.

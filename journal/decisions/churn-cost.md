@@ -2,4 +2,77 @@
 
 ## Problem
 
-`bench churn` on 1,000 nodes was void at ad09146: 27.8 of 32 cores, a read p99 of 189 ms, and 60% of the audits failed.
+At ad09146 `bench churn` on 1,000 nodes was void: 27.8 of 32 cores, a read p99 of 189 ms, and 60% of the audits failed. Syncs seemed to take seconds, and each small upload seemed to write 180 kB.
+Every figure here is from one run. Those of 1,000 nodes are from a dedicated VM with 32 cores, whose ext4 has no journal. The others are from 10 cores of a shared VM of the same kind.
+
+## Who writes and syncs
+
+`perf record -g` of `block_bio_queue` and `sys_enter_fdatasync`, on 300 nodes with 150,000 records and 150 uploads/s. Before is ad09146 with `--churn 0.1`, which has 0.6 times the events of the full run.
+After is e1d0a06 with `--churn 0.08`, and includes the grouped challenges.
+
+| Writer | Syncs/s before | Data, MB/s | Syncs/s after |
+| --- | --- | --- | --- |
+| Records: uploads, repairs and hand-off, with the zeros ahead | 1,052 | 17.1 | 1,129 |
+| Rewrites | 15 | 11.8 | 30 |
+| Member log and table | 235 | 5.5 | 196 |
+| Disk probes of provers | 413 | 1.7 | 152 |
+| Catalog | 219 | 0.9 | 170 |
+| Prune log; tombstones | 189; 70 | 1.1 | 112; 57 |
+| Checkpoints | 27 | 0.7 | 18 |
+| Inode blocks, one per sync | | 9.5 | |
+| **All** | **2,256** | **48.6** | **1,868** |
+
+**Wrong guess: one writer amplifies.** The bytes per upload are the total divided by the uploads. A third are records, a quarter rewrites, and a fifth inodes. `store/ends`, the mirror and the logs of the nodes did not show.
+Without a journal, ext4 writes the inode at every `fdatasync`, even over allocated blocks, for its modification time. A sync is thus 3 requests, and no system call avoids that.
+
+**The disk is slow only while the processors are full.** 1,000 nodes with 300,000 records, at ad09146, in steps of 20 s:
+
+| Seconds of churn | 25 | 45 | 65 | 85 | 105 | 125 | 145 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle cores | 7 | 5 | 4 | 2 | 0 | 0 | 0 |
+| Write requests/s, in thousands | 15.6 | 19.3 | 19.4 | 17.9 | 12.9 | 13.7 | 12.2 |
+| Device busy, % | 82 | 87 | 91 | 87 | 71 | 64 | 68 |
+| Threads that wait for the disk | 0 | 5 | 1 | 3,066 | 2,102 | 1,686 | 1,891 |
+
+The device does less, and is idle for longer, once thousands wait for it. That fits a convoy in the block layer's write throttle, which gives a slot to a waiting thread before that thread has a core.
+The throttle was not switched off as a control, because that changes the machine. Over half of the syncs are those of uploads, so the remedy is mostly less CPU time.
+
+## Changes
+
+The profile is flat: the transport, the Go scheduler and its monitor thread take 40%, and no handler over 5%. So each change removes either calls or a cost of every call.
+
+| Change | Gain by itself |
+| --- | --- |
+| Small socket transfers and the clock use raw system calls, which do not wake the monitor thread | 1.89 to 1.63 cores on 100 nodes under churn, side by side. Idle: 0.34 to 0.33% |
+| Tasks and handlers reuse goroutines | Stack growth from 4.0 to 2.0% of the profile. **The total showed no gain** in that run: 1.86 and 1.89 cores |
+| A crowded devnet has a timer slack of 4 ms, not 1 | 1,000 nodes with 300,000 records: 25.0 to 21.3 cores, read p99 from 194 to 91 ms, failed audits from 42 to 9%. The host withheld twice as much in the first run. |
+| A view compares only the cells of the members that changed | Comparisons of groups were 1.9% of the profile. Not measured alone. |
+| Follow-up probes have a bucket of their own, and neighbours that are down a backoff | 5.6 probes per node and second at `--churn 0.1` before. Not measured alone. A loss of 20% still shows in 4 to 9 rounds. |
+| The periodic check's cycle follows the ring | At most 4 peers per ring, by a test. 2.2 calls per node and second remain among 1,000. |
+| A difference is reported only to the members that differ | 49 calls become about 16, by calculation |
+| A completion flushes the catalog only for records of its own cell | Those flushes were 123 of 1,868 syncs. Not measured alone. |
+| A lazy save of the member table yields to any other save | Those were 83 of 1,868. Not measured alone. |
+| Background requests wait for twice the write latency before a ping | Those pings rose from 0.37 to 0.91 per node and second in the convoy |
+| A hedge follows the mean plus 2 deviations, not 4 | 40% of the reads had a hedge delay over 20 ms, and 0.4% needed two hedges and over 90 ms |
+| The scrub of a store under 72 MiB has smaller batches | It read 4 MiB per node every 40 s, 2.3 times its stated rate, by calculation |
+
+[plain-runtime.md](plain-runtime.md) had removed the raw calls, because they gain nothing at peak load, where no process sleeps. The two faults that it names came from raw reads of files, which stay out.
+A non-blocking socket never waits, and a transfer of over 16 KiB still makes an ordinary call, so that the monitor thread can preempt and poll.
+
+## `--churn 0.3`
+
+**The unconverged nodes wait for the authority.** 200 nodes at `--churn 0.4` left 25 with a possible-loss alarm, in 5 places. In each, at least 5 of the nearest members had been killed within a minute: 2 or 3 destroyed, and the others restarted.
+A restart cannot be told from a restored snapshot, so only 2 members could vouch for the cell. That is the known issue of a member destroyed while 4 others restart, and beyond P2.
+At `--churn 0.3`, 6% of the nodes are down and not yet evicted, which by estimate gives one such place per run of 600 nodes. The share is per scaled hour, so `hour` = 1h would not change it; that was not run.
+The benchmark waited for its timeout, and now ends with the alarm's text.
+
+**The evicted member had most likely been paused for too long.** The benchmark waited until a stopped process was reported as such, which takes seconds behind a slow sync, and only then began the pause of up to 8 scaled minutes.
+One pause took 11.4, against a departure timeout of 10. A pause is now timed from its signal. On 250 nodes at `--churn 0.3` the longest then took 7.8, and no process that had held a lease was evicted.
+
+## What failed, and what was not built
+
+- **1,000 nodes on 10 cores with `hour` = 400s**, to get a profile, collapsed and did not recover in 5 minutes of load: 56 nodes voted. The monitor thread took 11%, the collector 17%, handshakes 25%, and checks of stalled sockets 5%. It had the slack of 1 ms.
+- **Stopped timers** still wake a process when they would have expired. Timers cause 12 of a node's 56 wake-ups a second. Removing them needs knowledge of the runtime's heap.
+- **A further partial round of heartbeats** in place of the full one would save about 0.9 calls per node and second, and delay the lease of a node that is cut off.
+- **Saving only nearby evictions before a summary** would save about 4% of the syncs, and changes a safety rule.
+- **Direct writes** bypass the throttle, but the inode and the flush do not.
