@@ -3,6 +3,7 @@ package prune
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
@@ -119,8 +120,7 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 	}
 	local := readRequest{peer: r.challenge.Pruner, nonce: nonce, byteCount: byteCount}
 	s.startLocalRead(r, local, current.entries, addDigests(prepared.digests, nonce, current.goodCopies))
-	r.collectProofs()
-	s.queue.cancel(local)
+	s.runRound(r, local)
 	if r.isLocalCopyDamaged {
 		return auditResult{reason: "local copies are damaged", hasProgressed: true}
 	}
@@ -152,6 +152,24 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 		s.readDigests(s.queue.enqueueLocal(local), newDigestSet(nonce, keys), true)
 	}
 	return result
+}
+
+// runRound collects the proofs of r. Those of a small audit then wait briefly for others.
+func (s *Service) runRound(r *round, local readRequest) {
+	if r.isUnsurveyed {
+		s.barrier.beginRound()
+		defer func() { s.barrier.endRound(s.Runtime, s.computeCommitDelay(r)) }()
+	}
+	r.collectProofs()
+	s.queue.cancel(local)
+}
+
+// computeCommitDelay is zero unless r has proofs that can spare the time.
+func (s *Service) computeCommitDelay(r *round) time.Duration {
+	if len(r.listProofs()) < quorum.Proof {
+		return 0
+	}
+	return min(s.getMaxCommitDelay(), max(r.deadline.Sub(s.Runtime.Now()), 0))
 }
 
 // reserveLog also creates the next file of the log if one is due, whose syncs would otherwise age the proofs.

@@ -314,9 +314,10 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 		state.surveyAt = now.Add(sched.AddJitter(service.Runtime, service.Network.ProofLifetime()))
 		return
 	}
-	// A cell's further audits only have to keep the queues from running empty.
+	// A cell's further audits only have to keep the queues from running empty. Its last one must not start after that.
 	maxDelay := service.getMaxQueueDelay() / 2
-	if state.runningCount > 0 {
+	_, remainingBytes, _ := s.findNextRange(state)
+	if state.runningCount > 0 && remainingBytes > int64(s.computeBatchBytes(surveyed)>>state.halvingCount) {
 		maxDelay = min(maxDelay, surveyed.getQuorumTime((*prover).getReadTime)+2*surveyed.roundTrip+minQueueTime)
 	}
 	if excess := surveyed.getQuorumTime((*prover).getDelay) - maxDelay; excess > 0 {
@@ -355,13 +356,18 @@ func (s *scheduler) takeBatch(state *cellState, maxBytes int) ([]record.Entry, [
 	return entries[:len(keys)], keys
 }
 
+// computeBatchBytes returns the limit of a batch before any halving.
+func (s *scheduler) computeBatchBytes(surveyed *survey) int {
+	maxBytes := s.service.getAssumedBatchBytes()
+	if !surveyed.isSkipped {
+		maxBytes = surveyed.computeBatchBytes(s.service.getBatchTime())
+	}
+	return min(maxBytes, s.service.Options.BatchBytes)
+}
+
 func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 	service := s.service
-	maxBytes := service.getAssumedBatchBytes()
-	if !surveyed.isSkipped {
-		maxBytes = surveyed.computeBatchBytes(service.getBatchTime())
-	}
-	entries, keys := s.takeBatch(state, min(maxBytes, service.Options.BatchBytes))
+	entries, keys := s.takeBatch(state, s.computeBatchBytes(surveyed))
 	if len(keys) == 0 {
 		return
 	}
@@ -370,7 +376,9 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
 	}
 	if state.runningCount++; surveyed.isSkipped {
-		s.unsurveyedCount++
+		if s.unsurveyedCount++; s.unsurveyedCount > minWindowCount {
+			service.Store.DeferHoles(service.getBatchTime())
+		}
 		s.window.addAudit(current, service.Runtime.Now())
 	}
 	s.startTask(func() func() {

@@ -56,6 +56,7 @@ type recordStore interface {
 	GetSyncLatency() time.Duration
 	CheckDeviceReads() error
 	Remove(keys []record.Key) *store.Removal
+	DeferHoles(delay time.Duration)
 	EndRemovals()
 }
 
@@ -90,6 +91,7 @@ type Service struct {
 	queue       readQueue
 	challenges  outbox[wire.Challenge]
 	queries     outbox[wire.QueryProver]
+	barrier     commitBarrier
 	prepared    preparedAudits
 	sharedReads sharedReads
 	pruners     prunerList
@@ -122,6 +124,9 @@ func (s *Service) getMaxQueueDelay() time.Duration { return s.Network.ProofLifet
 func (s *Service) getAssumedBatchBytes() int {
 	return min(int(assumedBytesPerSecond*s.getBatchTime().Seconds()), maxChallengeBytes)
 }
+
+// getMaxCommitDelay returns how long the proofs of a small audit wait for those of others.
+func (s *Service) getMaxCommitDelay() time.Duration { return s.Network.ProofLifetime() / 128 }
 
 // getMaxRoundTimeout leaves an eighth of the proof lifetime for logging the intent.
 func (s *Service) getMaxRoundTimeout() time.Duration { return s.Network.ProofLifetime() * 7 / 8 }

@@ -130,3 +130,30 @@ func TestRecoveryTruncatesWithTheReserve(t *testing.T) {
 		f.checkContent(records)
 	})
 }
+
+func TestDeferredRemovalsShareAHole(t *testing.T) {
+	const delay = time.Minute
+	for name, finish := range map[string]func(*fixture){
+		"end of removals": func(f *fixture) { f.EndRemovals() },
+		"end of the first delay": func(f *fixture) {
+			f.DeferHoles(time.Hour)
+			f.sleep(delay)
+		},
+	} {
+		runWithStore(t, Options{ArrivalOrder: true}, 1<<30, func(f *fixture) {
+			records := makeEqualRecords(1, 6, 100_000)
+			f.putEach(records)
+			counts := f.countOperations()
+			f.DeferHoles(delay)
+			for index := 1; index < 4; index++ {
+				f.remove(records[index : index+1])
+				f.sleep(time.Second)
+			}
+			finish(f)
+			f.sleep(time.Second)
+			if count, bytes := counts[memfs.OperationPunchHole], f.GetStats().UnreclaimedBytes; count != 1 || bytes != 0 {
+				t.Errorf("%s: %d holes leave %d unreclaimed bytes, expected 1 and 0", name, count, bytes)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -37,8 +38,9 @@ func (s *Store) runReclaimer() {
 	s.runTask(s.reclaimSignal, func() (time.Duration, error) {
 		err := s.flushTombstones()
 		s.sealSegments()
-		err = errors.Join(err, s.freeSegments(), s.removeLeftovers(), s.syncFreedSpace(), s.checkpointLog())
-		return s.salvageSegments(), err
+		holeDelay := s.takeHoleDelay()
+		err = errors.Join(err, s.freeSegments(holeDelay == 0), s.removeLeftovers(), s.syncFreedSpace(), s.checkpointLog())
+		return min(s.salvageSegments(), cmp.Or(holeDelay, sched.Forever)), err
 	})
 }
 
@@ -66,13 +68,13 @@ func (s *Store) sealSegments() {
 	}
 }
 
-func (s *Store) freeSegments() (err error) {
+func (s *Store) freeSegments(mayPunch bool) (err error) {
 	var dead, sparse []*segment
 	s.mutex.RLock()
 	for _, current := range s.segments {
 		if current.state == stateSealed && current.isDead() {
 			dead = append(dead, current)
-		} else if s.needsHoles(current) {
+		} else if mayPunch && s.needsHoles(current) {
 			sparse = append(sparse, current)
 		}
 	}

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
@@ -53,12 +55,33 @@ func (r *Removal) Commit() error {
 	return nil
 }
 
+// DeferHoles tells the store that more removals will follow within delay. Until then, or until EndRemovals, it punches no
+// holes, because adjacent removals then share one. A call during that time has no effect.
+func (s *Store) DeferHoles(delay time.Duration) {
+	now := s.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.holesDueAt = cmp.Or(s.holesDueAt, now.Add(delay))
+}
+
+// takeHoleDelay returns the time until holes may be punched, or zero. In that case DeferHoles has an effect again.
+func (s *Store) takeHoleDelay() time.Duration {
+	now := s.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now >= s.holesDueAt {
+		s.holesDueAt = 0
+	}
+	return max(s.holesDueAt.Sub(now), 0)
+}
+
 // EndRemovals tells the store that no further removal is expected soon, so that compactions need not wait for a pause.
 func (s *Store) EndRemovals() {
 	now := s.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.removalsEndedAt = now
+	s.removalsEndedAt, s.holesDueAt = now, 0
+	s.reclaimSignal.Notify()
 	s.rewriteSignal.Notify()
 }
 

@@ -122,6 +122,8 @@ type Store struct {
 	ancestors []uint64
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
+	// holesDueAt, unless zero, is the end of DeferHoles.
+	holesDueAt sched.Instant
 	activity        activity
 	ranges          keyRanges
 	// getOutgoingKeys returns the keys that are surplus or about to be. It is nil before SetFutureRanges.
