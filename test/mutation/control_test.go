@@ -16,7 +16,10 @@ var controls = map[string][]edit{
 		{"protocol/prune/scheduler.go", "s.countSurveyed() < maxAuditCount", "s.runningCount < 1"},
 		{"protocol/prune/survey.go", "s.Client.GetHealth(member).IsStalled", "false"},
 		{"protocol/prune/service.go", "s.Network.ProofLifetime() * 7 / 8", "30 * time.Second"},
-		{"protocol/prune/audit.go", "r.collectProofs()", "r.challengedCount, r.requiredCount = quorum.GroupSize, quorum.GroupSize\nr.collectProofs()"},
+		{"protocol/prune/audit.go", "r.collectProofs()", "r.challengedCount = quorum.GroupSize\nr.collectProofs()"},
+		{"protocol/prune/round.go", "len(proofs) >= quorum.Proof", "len(proofs) >= quorum.GroupSize"},
+		{"protocol/prune/round.go", "stateReplied }) >= quorum.Proof", "stateReplied }) >= quorum.GroupSize"},
+		{"protocol/prune/round.go", "possibleCount < quorum.Proof", "possibleCount < 0"},
 	},
 	// Every attempt starts at the lowest key.
 	"fixed-order": {

@@ -29,6 +29,9 @@ func init() {
 		{"blocked cells repeat their surveys", detectByTest("protocol/prune", "TestBlockedCellsWaitInOneRequestPerMember"), []edit{
 			{"protocol/prune/scheduler.go", "state.waitForQuorum(now)", ""},
 		}},
+		{"a queued challenge is polled", detectByTest("protocol/prune", "TestQueuedChallengeIsNotPolled"), []edit{
+			{"protocol/prune/prover.go", "request.HoldTime > 0", "false"},
+		}},
 		{"a member that can prove again waits for the timeout", detectByTest("protocol/prune", "TestBlockedCellsWaitInOneRequestPerMember"), []edit{
 			{"protocol/prune/await.go", "s.pruners.forwardNotifications(source)", "_ = source"},
 		}},

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSplitRepliesInvertsJoinReplies(t *testing.T) {
-	proof, busy := Encode(StatusOK, &ChallengeReply{MayGiveReceipt: true}), StatusBusy.NewReply()
+	proof, busy := Encode(StatusOK, &ChallengeReply{Held: []byte{1}}), StatusBusy.NewReply()
 	for name, testCase := range map[string]struct {
 		replies        []transport.Message
 		expectedStatus Status

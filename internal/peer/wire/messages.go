@@ -387,10 +387,8 @@ type Challenge struct {
 
 // ChallengeReply is a possession proof.
 type ChallengeReply struct {
-	_         struct{} `cbor:",toarray"`
-	Held      proof.Bitmap
-	Signature identity.Signature
-	// MayGiveReceipt reports that the prover would also acknowledge a write of the keys.
-	MayGiveReceipt bool
-	Checkpoints    []proof.NotaryCheckpoint
+	_           struct{} `cbor:",toarray"`
+	Held        proof.Bitmap
+	Signature   identity.Signature
+	Checkpoints []proof.NotaryCheckpoint
 }

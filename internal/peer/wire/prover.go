@@ -55,6 +55,11 @@ type QueryProver struct {
 	IsBlocked bool
 	// Keys, which may be empty, are looked up in the index.
 	Keys KeyList
+	// HoldTime, if positive, is how long the member holds its reply while it has no news. With AwaitedStart, the news is
+	// that it could start a challenge within a limit that falls from that to zero during HoldTime. Without, it is that
+	// the challenge has left the queue, or that the member expects its proof after HoldTime, or the end of its queue
+	// outside of MinBacklog to MaxBacklog. All times are from the arrival of the query.
+	HoldTime, AwaitedStart, MinBacklog, MaxBacklog time.Duration
 }
 
 // ProverStatus only steers challenges. It is no evidence of possession.

@@ -93,15 +93,21 @@ func (o *outbox[Header]) sendItems(items ...outgoingItem[Header]) {
 	})
 }
 
-// sendQuery never blocks. Only a query that steers a challenge has priority.
+// sendQuery never blocks. A query whose reply may be held delays no other.
 func (s *Service) sendQuery(member *identity.Member, query wire.QueryProver, timeout time.Duration, deliver func(rpc.Reply)) {
-	s.queries.addItem(outgoingItem[wire.QueryProver]{
+	item := outgoingItem[wire.QueryProver]{
 		member: member, class: getQueryClass(query), header: query, keyCount: len(query.Keys), timeout: timeout, deliver: deliver,
-	})
+	}
+	if query.HoldTime > 0 {
+		s.queries.sendItems(item)
+	} else {
+		s.queries.addItem(item)
+	}
 }
 
+// getQueryClass gives priority only to a query whose prompt reply steers a challenge.
 func getQueryClass(query wire.QueryProver) transport.Class {
-	if len(query.Keys) > 0 || query.Cancel {
+	if len(query.Keys) > 0 || query.Cancel || query.HoldTime > 0 {
 		return transport.ClassAudit
 	}
 	return transport.ClassControl

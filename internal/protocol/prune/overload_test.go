@@ -118,3 +118,27 @@ func TestAuditStartsOnlyIfItsSyncsFitTheProofLifetime(t *testing.T) {
 		})
 	}
 }
+
+func TestQueuedChallengeIsNotPolled(t *testing.T) {
+	const queueTime = 15 * time.Second
+	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	n.addCellSurplus(5)
+	for _, node := range n.nodes[:quorum.GroupSize] {
+		node.process.Go(func() { // Each member reads at the assumed speed for queueTime.
+			job := node.queue.enqueueLocal(readRequest{byteCount: int(assumedBytesPerSecond * queueTime.Seconds())})
+			node.queue.run(job, func(addProgress func(int) bool) {
+				for range queueTime / time.Millisecond / 10 {
+					sched.Sleep(node.Runtime, 10*time.Millisecond)
+					addProgress(assumedBytesPerSecond / 100)
+				}
+			})
+		})
+	}
+	n.scheduler.RunFor(time.Second)
+	n.startPruning()
+	n.waitForSurplus(0, queueTime+time.Second)
+	// After the survey, a challenged member gets a first and a held query. The spare is asked once its queue may be empty.
+	if count, limit := n.countCalls("query_prover"), int64(quorum.GroupSize+2*quorum.Proof+2); count > limit {
+		t.Errorf("the audit sent %d queries, expected at most %d", count, limit)
+	}
+}

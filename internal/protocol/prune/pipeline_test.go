@@ -58,8 +58,8 @@ func TestReturn(t *testing.T) {
 				auditCount, failedCount = auditCount+node.auditCount.Load(), failedCount+node.failedAuditCount.Load()
 			}
 			readsPerRecord := float64(n.countReads()) / float64(*returnScale*8e9/modeledRecordSize)
-			t.Logf("%v; lower bound %.1f s; busiest disk %.1f s; returner %.1f s; %.2f reads per record; %d audits, %d failed",
-				elapsed, bound.Seconds(), busiestSeconds, float64(n.nodes[0].disk.readCount)*modeledRecordSize/diskBytesPerSecond, readsPerRecord, auditCount, failedCount)
+			t.Logf("%v; lower bound %.1f s; busiest disk %.1f s; returner %.1f s; %.2f reads per record; %d audits, %d failed; %d queries",
+				elapsed, bound.Seconds(), busiestSeconds, float64(n.nodes[0].disk.readCount)*modeledRecordSize/diskBytesPerSecond, readsPerRecord, auditCount, failedCount, n.countCalls("query_prover"))
 			if readsPerRecord > 7.2 {
 				t.Errorf("%.2f reads per record, expected at most 7.2", readsPerRecord)
 			}

@@ -37,10 +37,6 @@ type prover struct {
 	// isIncomplete marks a member that lacks some of the keys or has given an invalid proof.
 	isIncomplete bool
 	isStalled    bool
-	// hasOtherView reports that the member's latest refusal showed another member table.
-	hasOtherView bool
-	// isUnfinished reports that the member was busy or did not finish in time.
-	isUnfinished bool
 
 	// rank orders the members with equal estimates. The last one is the spare.
 	rank int
@@ -56,6 +52,10 @@ type prover struct {
 	movableUntil, idleAt sched.Instant
 	// queryAt is when a challenged member is asked for its estimate, unless it is zero. A spare one is asked no earlier.
 	queryAt sched.Instant
+	// A challenged member reports at once if it expects to finish after maxFinishAt, or to be idle after maxIdleAt.
+	maxFinishAt, maxIdleAt sched.Instant
+	// awaitedStart, unless zero, is the delay that a spare member will report once it has that or less.
+	awaitedStart time.Duration
 	// hasConfirmed reports that the member has the challenge in its queue.
 	hasConfirmed bool
 	wasCanceled  bool
@@ -87,6 +87,11 @@ func (p *prover) getReadTime() time.Duration {
 func (p *prover) getSyncTime() time.Duration { return min(max(p.status.SyncTime, 0), maxEstimate) }
 
 func (p *prover) getEstimate() time.Duration { return p.getDelay() + p.getReadTime() }
+
+// computeMaxDelay returns the wait up to which spare is worth replacing slowest. margin is the time that a change takes.
+func computeMaxDelay(slowest, spare *prover, now sched.Instant, margin time.Duration) time.Duration {
+	return (slowest.getRemainingTime(now)-margin)/100*replacementPercent - spare.getReadTime()
+}
 
 // getRemainingTime returns the wait that a replacement of the member would shorten, or the time by which it is overdue.
 func (p *prover) getRemainingTime(now sched.Instant) time.Duration {
@@ -154,7 +159,7 @@ func chooseAction(provers []*prover, challengedCount int, now sched.Instant, mar
 	case excessCount < 0 && len(spares) > 0:
 		return action{kind: actionChallenge, target: spares[0]}
 	case excessCount == 0 && len(spares) > 0 && len(pending) > 0 && !spares[0].isIncomplete:
-		maxDelay := (pending[0].getRemainingTime(now)-margin)/100*replacementPercent - spares[0].getReadTime()
+		maxDelay := computeMaxDelay(pending[0], spares[0], now, margin)
 		if spares[0].getDelay() < maxDelay {
 			return action{kind: actionChallenge, target: spares[0], maxDelay: maxDelay}
 		}

@@ -110,9 +110,7 @@ func (s *Service) signProof(sender *identity.Member, challenge *acceptedChalleng
 		Network: s.Network.Authority, Pruner: sender.Position(), Group: challenge.group, Nonce: challenge.Nonce, Keys: challenge.Keys,
 	}
 	signed := proof.Sign(content, standing.Self.Position(), s.Key, held, challenge.result.digests, checkpoints...)
-	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{
-		Held: held, Signature: signed.Signature, Checkpoints: checkpoints, MayGiveReceipt: standing.MayGiveReceipt(s.Runtime.Now(), keys),
-	})
+	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{Held: held, Signature: signed.Signature, Checkpoints: checkpoints})
 }
 
 // checkStanding returns the group of keys if it is the group id and this node may give proofs in it.
@@ -200,7 +198,7 @@ func (s *Service) isFetching(keys record.Range) bool {
 	return !state.IsCompared() && (!state.IsDeferred() || ledger.ListDueKeys(s.Runtime.Now()).Covers(keys))
 }
 
-// HandleQueryProver answers one item of wire.MethodQueryProver. It never blocks.
+// HandleQueryProver answers one item of wire.MethodQueryProver. It blocks only for request.HoldTime.
 func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.QueryProver) transport.Message {
 	if !request.Range.IsValid() {
 		return wire.StatusMalformed.NewReply()
@@ -214,6 +212,9 @@ func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.Query
 			s.NoteRefusedChallenge(request.Range)
 		}
 		return code.NewReply()
+	}
+	if request.HoldTime > 0 {
+		s.queue.holdQuery(described, request)
 	}
 	status := s.queue.getStatus(described)
 	status.Held, status.Fetching = proof.NewBitmap(len(request.Keys)), s.isFetching(request.Range)

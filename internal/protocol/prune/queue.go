@@ -90,6 +90,7 @@ type readQueue struct {
 	mutex        sync.Mutex // protects the fields below
 	small, large readLane
 	meter        speedMeter
+	heldQueries  []heldQuery
 }
 
 func (q *readQueue) getLane(request readRequest) *readLane {
@@ -147,6 +148,7 @@ func (q *readQueue) enqueue(request readRequest, maxDelay time.Duration) *readJo
 	}
 	job := &readJob{readRequest: request, deadline: q.runtime.Now().Add(q.timeout), signal: q.runtime.NewSignal(), remainingBytes: request.byteCount}
 	lane.jobs = append(lane.jobs, job)
+	q.notifyHeldQueries()
 	q.startJobs(lane)
 	return job
 }
@@ -203,6 +205,7 @@ func (q *readQueue) run(job *readJob, read func(addProgress func(byteCount int) 
 		q.meter.addSample(q.runtime.Now(), seekBytes, true)
 	}
 	lane := q.getLane(job.readRequest)
+	q.notifyHeldQueries()
 	lane.jobs = slices.DeleteFunc(lane.jobs, func(other *readJob) bool { return other == job })
 	q.startJobs(lane)
 	return isFinished

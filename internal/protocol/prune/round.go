@@ -35,8 +35,8 @@ type round struct {
 	challenge proof.Challenge
 	query     wire.QueryProver
 	provers   []*prover // parallel to challenge.Group
-	// The round keeps challengedCount members challenged, until requiredCount have replied and every key has a quorum.
-	challengedCount, requiredCount int
+	// The round keeps challengedCount members challenged, until every key has a quorum.
+	challengedCount int
 	// events has the results of other tasks, which the owner applies.
 	events *sched.Queue[func()]
 
@@ -61,7 +61,7 @@ func (s *Service) newRound(surveyed *survey, nonce proof.Nonce, keys []record.Ke
 		service:         s,
 		challenge:       proof.Challenge{Network: s.Network.Authority, Pruner: surveyed.self, Group: surveyed.group, Nonce: nonce, Keys: keys},
 		query:           wire.QueryProver{Group: surveyed.group.ComputeID(), Range: record.Span(keys...), Bytes: uint32(byteCount), Nonce: nonce},
-		challengedCount: quorum.Proof, requiredCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.isSkipped,
+		challengedCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.isSkipped,
 		startedAt: now, deadline: now.Add(timeout), margin: margin, lastActiveAt: now,
 	}
 	for _, known := range surveyed.provers {
@@ -128,7 +128,7 @@ func (r *round) withdrawChallenges() {
 	now := r.service.Runtime.Now()
 	for _, current := range r.provers {
 		isLate := current.state == stateChallenged && max(now, current.finishAt) >= r.deadline
-		if current.isUnfinished = current.isUnfinished || isLate; current.reason == "" && current.state != stateReplied && (isLate || current.isStalled) {
+		if current.reason == "" && current.state != stateReplied && (isLate || current.isStalled) {
 			current.reason = wire.StatusNoReply.String()
 		}
 		if current.state == stateChallenged && !current.hasInvalidProof { // After an invalid proof, the member must still find its bad copy.
@@ -153,16 +153,16 @@ func (p *prover) getProof() proof.Proof {
 
 func (r *round) isProved() bool {
 	keyCount, proofs := len(r.challenge.Keys), r.listProofs()
-	return len(proofs) >= r.requiredCount && proof.FindProvedKeys(keyCount, proofs).Count() == keyCount
+	return len(proofs) >= quorum.Proof && proof.FindProvedKeys(keyCount, proofs).Count() == keyCount
 }
 
 // canImproveResult reports whether the result of the round may still improve in reasonable time.
 func (r *round) canImproveResult(now sched.Instant) bool {
 	possibleCount := countProvers(r.provers, func(p *prover) bool { return p.state != stateFailed && (p.state != stateSpare || !p.isStalled) })
-	if r.requiredCount == quorum.Proof && possibleCount < quorum.Proof {
+	if possibleCount < quorum.Proof {
 		return false
 	}
-	hasResult := countProvers(r.provers, func(p *prover) bool { return p.state == stateReplied }) >= r.requiredCount
+	hasResult := countProvers(r.provers, func(p *prover) bool { return p.state == stateReplied }) >= quorum.Proof
 	if hasResult && r.digests == nil || slices.ContainsFunc(r.provers, func(p *prover) bool {
 		isInTime := p.finishAt.Sub(now) < 2*r.deadline.Sub(now) && (!hasResult || now < p.dueAt)
 		return !p.isStalled && (p.state == stateChallenged && isInTime || p.state == stateSpare && !hasResult)
@@ -203,6 +203,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 	}
 	target.state, target.status, target.hasConfirmed, target.attempt = stateChallenged, nil, false, target.attempt+1
 	target.challengedAt, target.finishAt, target.dueAt, target.movableUntil = now, now.Add(estimate), now.Add(2*(estimate+r.margin)), 0
+	target.queryAt, target.maxFinishAt, target.maxIdleAt, target.awaitedStart = 0, 0, 0, 0
 	switch {
 	case r.isUnsurveyed: // Its reads take less than a query.
 	case maxDelay > 0:
@@ -231,11 +232,9 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 
 func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Status) {
 	target.state, target.reason, target.failureCount = stateFailed, status.String(), target.failureCount+1
-	hasTimedOut := status == wire.StatusNoReply && r.service.Runtime.Now() >= r.deadline
-	target.isUnfinished = target.isUnfinished || status == wire.StatusBusy || hasTimedOut
 	// A member with another view has probably not seen the latest change yet. The other members' work need not be repeated.
-	target.hasOtherView = r.service.Membership.SyncTableOnMismatch(message) != nil
-	isTransient := status == wire.StatusBusy && !r.isUnsurveyed || target.hasOtherView && r.isGroupCurrent()
+	hasOtherView := r.service.Membership.SyncTableOnMismatch(message) != nil
+	isTransient := status == wire.StatusBusy && !r.isUnsurveyed || hasOtherView && r.isGroupCurrent()
 	if isTransient && target.failureCount < maxFailureCount {
 		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*retryDelay)
 	}
@@ -282,54 +281,70 @@ func (r *round) cancelChallenge(target *prover) {
 	}
 }
 
-// queryLateProvers asks each member whose queryAt has passed when it will finish, and the spare one when it could.
-// It returns the time of the next query.
+// queryLateProvers asks each challenged member whose queryAt has passed for its estimate. One that has given an
+// estimate holds the query until it has a worse one. queryLateProvers returns the time of the next query.
 func (r *round) queryLateProvers(now sched.Instant) sched.Instant {
-	nextQueryAt, hasLateProver := r.deadline, false
-	for _, target := range selectProvers(r.provers, func(p *prover) bool { return p.state == stateChallenged && !p.isStalled && p.queryAt != 0 }) {
-		if now < target.queryAt {
+	nextQueryAt := r.deadline
+	pending := selectProvers(r.provers, func(p *prover) bool { return p.state == stateChallenged && !p.isStalled })
+	for _, target := range pending {
+		if target.queryAt > now {
 			nextQueryAt = min(nextQueryAt, target.queryAt)
-			continue
+		} else if target.queryAt != 0 {
+			query := r.query
+			target.queryAt, query.HoldTime, query.MaxBacklog = 0, max(target.maxFinishAt.Sub(now), 0), target.maxIdleAt.Sub(now)
+			query.MinBacklog = target.idleAt.Sub(now)*3/4 - r.margin
+			r.queryProver(target, query)
 		}
-		target.queryAt, hasLateProver = 0, true
-		r.queryProver(target)
 	}
-	for _, target := range r.provers {
-		if hasLateProver && target.state == stateSpare && !target.isStalled && now >= target.queryAt {
-			target.queryAt = now.Add(r.margin)
-			r.queryProver(target)
+	for _, spare := range r.provers {
+		if !r.isUnsurveyed && spare.state == stateSpare && !spare.isStalled && now >= spare.queryAt {
+			r.awaitSpare(spare, pending, now)
 		}
 	}
 	return nextQueryAt
 }
 
-func (r *round) queryProver(target *prover) {
+// awaitSpare asks spare to reply once it would be worth replacing one of pending, unless it holds such a query.
+func (r *round) awaitSpare(spare *prover, pending []*prover, now sched.Instant) {
+	query := r.query
+	for _, slow := range pending {
+		query.AwaitedStart = max(query.AwaitedStart, computeMaxDelay(slow, spare, now, r.margin))
+	}
+	if query.AwaitedStart > spare.awaitedStart*5/4 {
+		query.HoldTime = query.AwaitedStart / replacementPercent * 100
+		spare.awaitedStart, spare.queryAt = query.AwaitedStart, now.Add(r.margin)
+		r.queryProver(spare, query)
+	}
+}
+
+func (r *round) queryProver(target *prover, query wire.QueryProver) {
 	deliver := r.expectReply(target, func(message rpc.Reply, isCurrent bool) {
 		if status, _ := rpc.Decode[wire.ProverStatus](message); status != nil && isCurrent {
 			r.applyStatus(target, status)
 		}
 	})
-	r.service.sendQuery(target.member, r.query, r.deadline.Sub(r.startedAt), deliver)
+	r.service.sendQuery(target.member, query, r.deadline.Sub(r.startedAt), deliver)
 }
 
-// applyStatus also schedules the next query of a challenged member. One that is reading is asked again only once it is overdue.
+// applyStatus also schedules the next query of a challenged member, which it holds until its estimate has grown.
 func (r *round) applyStatus(target *prover, status *wire.ProverStatus) {
-	if target.state == stateSpare {
-		target.status = status
-	}
-	if target.state != stateChallenged {
-		return
-	}
 	now, reported := r.service.Runtime.Now(), prover{status: status}
-	target.queryAt = now.Add(max(r.margin, now.Sub(target.challengedAt)))
-	if !status.HasChallenge {
+	switch {
+	case target.state == stateSpare:
+		target.status, target.awaitedStart = status, 0
+		return
+	case target.state != stateChallenged || !status.HasChallenge && target.hasConfirmed: // In that case the reads have ended.
+		return
+	case !status.HasChallenge: // The query may have overtaken the challenge.
+		target.queryAt = now.Add(max(r.margin, now.Sub(target.challengedAt)))
 		return
 	}
 	estimate := reported.getEstimate()
-	if delay := reported.getDelay(); delay > r.margin { // Later challenges may make it worth moving this one before it starts.
-		target.queryAt = min(target.queryAt, now.Add(max(r.margin, delay/2)))
-	} else {
-		target.queryAt = max(target.queryAt, now.Add(estimate+r.margin))
+	target.queryAt = now.Add(r.margin)
+	slack := r.margin + now.Sub(target.challengedAt)/4
+	target.maxFinishAt, target.maxIdleAt = now.Add(estimate*9/8+slack), now.Add(min(max(status.Backlog, estimate), maxEstimate)*5/4+slack)
+	if reported.getDelay() <= r.margin { // It is too late to move a challenge that ends as announced.
+		target.queryAt = target.queryAt.Add(estimate)
 	}
 	target.movableUntil, target.idleAt = now.Add(reported.getDelay()-r.margin), now.Add(min(max(status.Backlog, 0), maxEstimate))
 	if target.finishAt = now.Add(estimate); !target.hasConfirmed {

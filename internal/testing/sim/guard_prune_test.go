@@ -120,7 +120,10 @@ func TestEachAuditDrawsNewNonce(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "retry after expiry", guardMemberCount, func(f *guardFixture) {
 		pruner := f.nearest[groupSize-1]
-		release := f.blockDisk(pruner, prunelog.Directory, func() { f.joinAtKey() }, memfs.OperationSync)
+		f.limitResponders(wire.MethodChallenge, pruner) // The first sync then is that of an intent, not of a new file.
+		f.joinAtKey()
+		f.sleep(settleDuration)
+		release := f.blockDisk(pruner, prunelog.Directory, f.removeFilters, memfs.OperationSync)
 		f.sleep(f.networkFile.ProofLifetime())
 		nonceCount := len(f.challenges)
 		release()
