@@ -31,9 +31,10 @@ type cellState struct {
 	halvingCount int
 	// needsInventory is set from a failed audit until a pass without one.
 	needsInventory bool
-	// isSmall reports that the latest batch needed no survey. No such batch starts before smallAuditAt.
-	isSmall      bool
-	smallAuditAt sched.Instant
+	// isSmall reports that the latest batch needed no survey.
+	isSmall bool
+	// foundAt is when the scheduler found the cell with its present group.
+	foundAt sched.Instant
 
 	// survey is set from the end of a survey until the scheduler acts on it. The next one starts no earlier than surveyAt.
 	survey      *survey

@@ -29,8 +29,6 @@ const (
 	maxSmallAuditBytes = qos.TurnBytes
 	// From maxUnsurveyedRoundTrip on, disks and links limit pruning instead of the CPU, and a survey keeps challenges away from a returning node.
 	maxUnsurveyedRoundTrip = 10 * time.Millisecond
-	// takeOverDelay, less two round trips, keeps small audits from competing with the gossip and the confirmation of a take-over, for which writes wait.
-	takeOverDelay = 100 * time.Millisecond
 	// minQueueTime is the work, beyond one batch and two round trips, that a cell's audits keep queued.
 	minQueueTime = 50 * time.Millisecond
 	// minSurveyInterval is the least time between two surveys of a cell that start no audit.
@@ -66,9 +64,8 @@ type scheduler struct {
 	// While audits run, the cells are listed only for a new view and once per idleScanInterval. A listing per audit would be quadratic.
 	scannedView *membership.View
 	scannedAt   sched.Instant
-	// viewChangedAt ignores the changes within 2*takeOverDelay after it, so that they cannot postpone audits for ever.
-	latestView    *membership.View
-	viewChangedAt sched.Instant
+	latestView  *membership.View
+	viewChanges changeBurst
 	// hasDeleted reports a deletion since the node last had no surplus that it could prune.
 	hasDeleted  bool
 	window      auditWindow
@@ -84,8 +81,8 @@ func (s *scheduler) run() {
 			apply()
 		}
 		timeout, view, now := holdScanInterval, s.service.Membership.GetStanding().View, s.service.Runtime.Now()
-		if view != s.latestView && now.Sub(s.viewChangedAt) >= 2*takeOverDelay {
-			s.viewChangedAt = now
+		if view != s.latestView {
+			s.viewChanges.addChange(now, quietTime-2*s.service.Client.GetBaseRoundTrip(), s.service.Network.ProofLifetime()/64)
 		}
 		s.latestView = view
 		if !s.isHeld() {
@@ -151,7 +148,7 @@ func (s *scheduler) findCells(view *membership.View) {
 func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cellState {
 	state := &cellState{cell: cell, groupID: cell.Group.ComputeID(), remainder: record.RangeSet{cell.Range}, halvingCount: firstHalvingCount}
 	state.backoff = sched.Backoff{First: firstBackoff, Max: max(s.service.Network.Scale(15*time.Second), 250*time.Millisecond)}
-	state.smallAuditAt = s.viewChangedAt.Add(takeOverDelay - 2*s.service.Client.GetBaseRoundTrip())
+	state.foundAt = s.service.Runtime.Now()
 	if isAboutToChange {
 		state.retryAt = s.service.Runtime.Now().Add(max(s.service.Network.Scale(settleDelay), minSettleDelay))
 	}
@@ -225,7 +222,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	// An overload lengthens the round trip too, but then a survey does not help.
 	isOverloaded := service.Client.IsOverloaded()
 	isDistant := service.Client.GetBaseRoundTrip() >= maxUnsurveyedRoundTrip && !isOverloaded
-	smallAuditDelay := state.smallAuditAt.Sub(now)
+	smallAuditDelay := s.viewChanges.getDelay(state.foundAt, now)
 	if isOverloaded && !s.window.hasRoom(now, 0) || !s.window.hasRoom(now, service.computeWindowBytes()) {
 		smallAuditDelay = min(idleScanInterval, s.window.lifetime)
 	}

@@ -143,3 +143,17 @@ func TestPrunersOfACellShareReads(t *testing.T) {
 		t.Errorf("%d bytes were pruned and %d proved, expected %d and at most %d", prunedBytes, provedBytes, prunerCount*distinctBytes, limit)
 	}
 }
+
+func TestBurstOfChangesDelaysAuditsForABoundedTime(t *testing.T) {
+	const maxDuration = 10 * quietTime
+	var burst changeBurst
+	foundAt, delayedTime := sched.Instant(1), time.Duration(0)
+	for now := foundAt; now < foundAt.Add(3*maxDuration); now = now.Add(quietTime / 2) {
+		if burst.addChange(now, quietTime, maxDuration); burst.getDelay(foundAt, now) > 0 {
+			delayedTime += quietTime / 2
+		}
+	}
+	if delayedTime != maxDuration {
+		t.Errorf("continuous changes delay an audit for %v, expected %v", delayedTime, maxDuration)
+	}
+}

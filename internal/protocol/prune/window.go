@@ -17,9 +17,31 @@ const (
 	minChargedRecordBytes = 1 << 10
 	// Up to minWindowCount audits run whatever their size, and no more during an overload.
 	minWindowCount = 2
+	// quietTime, less two round trips, without a change of view ends a burst of changes.
+	quietTime = 150 * time.Millisecond
 	// A member that was late is left out for lateMemberLifetime. It gets no challenge that would show its recovery.
 	lateMemberLifetime = 2 * time.Second
 )
+
+// changeBurst is the latest series of changes of view. Its small audits wait for its end, so that they start together, and
+// do not compete with the gossip and the confirmations of the take-overs, for which writes wait.
+type changeBurst struct{ startedAt, endsAt sched.Instant }
+
+// addChange has the burst end delay after now, but extends it to no more than maxDuration.
+func (b *changeBurst) addChange(now sched.Instant, delay, maxDuration time.Duration) {
+	if now >= b.endsAt {
+		b.startedAt = now
+	}
+	b.endsAt = min(now.Add(delay), b.startedAt.Add(max(delay, maxDuration)))
+}
+
+// getDelay returns the time from now until the audits of a cell from foundAt may start. It is not positive if they may.
+func (b *changeBurst) getDelay(foundAt, now sched.Instant) time.Duration {
+	if foundAt < b.startedAt {
+		return 0
+	}
+	return b.endsAt.Sub(now)
+}
 
 // auditWindow bounds the running audits without a survey by the work that they give a disk. It is wide, so that all
 // pruners of a cell challenge it at the same time and one read serves them. See journal/decisions/grouped-audits.md.
