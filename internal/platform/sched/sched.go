@@ -36,8 +36,6 @@ type Runtime interface {
 	// Go starts task concurrently.
 	Go(task func())
 	NewSignal() Signal
-	// IsOverloaded reports whether the machine has so many runnable threads that one that wakes up would wait long.
-	IsOverloaded() bool
 	// FillRandom fills buffer with bytes that peers cannot predict.
 	FillRandom(buffer []byte)
 }

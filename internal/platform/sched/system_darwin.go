@@ -9,9 +9,6 @@ import (
 // On macOS, CLOCK_MONOTONIC continues while the system is suspended.
 const suspendAwareClock = unix.CLOCK_MONOTONIC
 
-// IsOverloaded implements Runtime. macOS reports only averages of the load, which react too slowly.
-func (System) IsOverloaded() bool { return false }
-
 func readSuspendAwareClock() int64 {
 	var reading unix.Timespec
 	if err := unix.ClockGettime(suspendAwareClock, &reading); err != nil {

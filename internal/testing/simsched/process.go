@@ -61,9 +61,6 @@ func (p *Process) Post(callback func()) { p.enqueue(step{callback: callback}) }
 // NewSignal implements sched.Runtime.
 func (p *Process) NewSignal() sched.Signal { return &signal{scheduler: p.scheduler} }
 
-// IsOverloaded implements sched.Runtime. Simulated computation takes no time.
-func (p *Process) IsOverloaded() bool { return false }
-
 // FillRandom implements sched.Runtime.
 func (p *Process) FillRandom(buffer []byte) {
 	var word [8]byte
