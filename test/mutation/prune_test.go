@@ -42,7 +42,7 @@ func init() {
 			{"protocol/prune/commit.go", " && !c.retained.Contains(c.keys[index])", ""},
 		}},
 		{"proof cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a proof"), []edit{
-			{"protocol/prune/sharedreads.go", "guard.CancelAudits(keys...)", ""},
+			{"protocol/prune/prover.go", "s.Guard.CancelAudits(keys...)", ""},
 		}},
 		{"receipt cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a receipt"), []edit{
 			{"protocol/replication/writebatch.go", "s.CancelAudits(keys...)\n\tcreditBytes,", "creditBytes,"},

@@ -7,10 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// On Linux, CLOCK_MONOTONIC stops while the system is suspended, which would extend a lease.
-	suspendAwareClock = unix.CLOCK_BOOTTIME
-)
+// On Linux, CLOCK_MONOTONIC stops while the system is suspended, which would extend a lease.
+const suspendAwareClock = unix.CLOCK_BOOTTIME
 
 // readSuspendAwareClock makes a raw system call, because an ordinary one would wake the runtime's monitor thread at nearly every message.
 func readSuspendAwareClock() int64 {

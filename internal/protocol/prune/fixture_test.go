@@ -53,6 +53,9 @@ type modeledStore struct {
 	syncLatency    time.Duration
 }
 
+// ListScattered reports no record, because each counts as large.
+func (s *modeledStore) ListScattered([]record.Key) []record.Key { return nil }
+
 func (s *modeledStore) GetSyncLatency() time.Duration { return s.syncLatency }
 
 func (s *modeledStore) AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry {

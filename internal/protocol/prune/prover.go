@@ -90,8 +90,11 @@ func (s *Service) acceptChallenge(sender *identity.Member, challenge *acceptedCh
 	}
 	challenge.job.deadline = min(challenge.job.deadline, s.Runtime.Now().Add(timeout))
 	challenge.result = newDigestSet(challenge.Nonce, challenge.Keys)
+	if challenge.IsUnsurveyed {
+		challenge.result.scattered = s.Store.ListScattered(challenge.Keys)
+	}
 	if !challenge.VerifyHashes {
-		s.sharedReads.addChallenge(challenge.result)
+		s.sharedReads.addChallenge(challenge.result, s.Runtime.Now())
 	}
 	return wire.StatusOK
 }
@@ -156,39 +159,71 @@ func (s *Service) measureRecords(keys []record.Key) int {
 func (s *Service) readDigests(job *readJob, result *digestSet, shouldVerifyHashes bool) (isFinished bool) {
 	defer s.sharedReads.removeChallenge(result)
 	return s.queue.run(job, func(addProgress func(int) bool) {
+		if job.isProof {
+			keys, recipients := s.sharedReads.takeScattered(s.Runtime.Now())
+			if !s.readFromDevice(keys, recipients, addProgress, func([]int, [][]byte) {}) {
+				return
+			}
+		}
 		s.sharedReads.removeChallenge(result)
 		keys, resultIndexes := result.listUnread()
 		if len(keys) == 0 {
 			return
 		}
-		// A pruner's own digests only verify proofs, so they need not come from the device.
-		readChunks, recipients := s.Store.ReadCachedChunks, []*digestSet(nil)
-		if job.isProof {
-			readChunks, recipients = s.Store.ReadChunks, s.sharedReads.beginRead(s.Guard, keys)
-		}
-		hasher, readStart := batchhash.NewHMAC(job.nonce), s.Runtime.Now()
-		readChunks(keys, func(indexes []int, contents [][]byte) bool {
-			byteCount, readEnd := 0, s.Runtime.Now()
+		hasher := batchhash.NewHMAC(job.nonce)
+		computeDigests := func(indexes []int, contents [][]byte) {
 			for position, digest := range hasher.ComputeSums(contents) {
-				index, data := indexes[position], contents[position]
-				if byteCount += len(data); shouldVerifyHashes && record.ComputeKey(data) != keys[index] {
+				index := indexes[position]
+				if shouldVerifyHashes && record.ComputeKey(contents[position]) != keys[index] {
 					s.Store.VerifyBatch(keys[index : index+1])
 					continue
 				}
 				result.setDigest(resultIndexes[index], digest)
 			}
-			for _, recipient := range recipients {
-				s.sharedReads.shareRecords(recipient, keys, indexes, contents)
-			}
-			if job.isProof {
-				s.provedBytes.Add(int64(byteCount))
-			}
-			s.Governor.ObserveBackgroundRead(readEnd, byteCount, readEnd.Sub(readStart))
-			shouldContinue := addProgress(byteCount * cmp.Or(s.sizeMultiplier, 1))
-			readStart = s.Runtime.Now()
-			return shouldContinue
-		})
+		}
+		if job.isProof {
+			s.readFromDevice(keys, s.sharedReads.listRecipients(keys), addProgress, computeDigests)
+		} else { // A pruner's own digests only verify proofs, so they need not come from the device.
+			s.Store.ReadCachedChunks(keys, s.meterChunks(addProgress, computeDigests))
+		}
 	})
+}
+
+// readFromDevice is the only read behind a proof. It cancels the node's audits of keys, and then passes each chunk to visit
+// and to recipients, which must have arrived before the call. It returns false if addProgress has stopped it.
+func (s *Service) readFromDevice(keys []record.Key, recipients []*digestSet, addProgress func(int) bool, visit func([]int, [][]byte)) bool {
+	if len(keys) == 0 {
+		return true
+	}
+	s.Guard.CancelAudits(keys...)
+	shouldContinue := true
+	s.Store.ReadChunks(keys, s.meterChunks(func(byteCount int) bool {
+		s.provedBytes.Add(int64(byteCount))
+		shouldContinue = addProgress(byteCount)
+		return shouldContinue
+	}, func(indexes []int, contents [][]byte) {
+		visit(indexes, contents)
+		for _, recipient := range recipients {
+			s.sharedReads.shareRecords(recipient, keys, indexes, contents)
+		}
+	}))
+	return shouldContinue
+}
+
+// meterChunks returns the visitor of a read that starts now. It calls visit, and reports to the governor and to addProgress.
+func (s *Service) meterChunks(addProgress func(int) bool, visit func([]int, [][]byte)) func([]int, [][]byte) bool {
+	readStart := s.Runtime.Now()
+	return func(indexes []int, contents [][]byte) bool {
+		byteCount, readEnd := 0, s.Runtime.Now()
+		visit(indexes, contents)
+		for _, data := range contents {
+			byteCount += len(data)
+		}
+		s.Governor.ObserveBackgroundRead(readEnd, byteCount, readEnd.Sub(readStart))
+		shouldContinue := addProgress(byteCount * cmp.Or(s.sizeMultiplier, 1))
+		readStart = s.Runtime.Now()
+		return shouldContinue
+	}
 }
 
 // isFetching reports whether the node is about to fetch keys by itself. In a deferred cell it is not, until a push or the deadline starts the copy.

@@ -47,6 +47,7 @@ type Options struct {
 type recordStore interface {
 	AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry
 	CountRange(bounds record.Range) (count, bytes int64)
+	ListScattered(keys []record.Key) []record.Key
 	ReadBatch(keys []record.Key, visit func(index int, data []byte))
 	ReadCachedChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool)
 	ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool)

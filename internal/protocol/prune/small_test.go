@@ -136,7 +136,7 @@ func TestPrunersOfACellShareReads(t *testing.T) {
 	n.scheduler.RunFor(10 * time.Second)
 	var prunedBytes, provedBytes int64
 	for _, node := range n.nodes {
-		prunedBytes, provedBytes = prunedBytes+node.prunedBytes.Load(), provedBytes+node.provedBytes.Load()*modeledRecordSize/8
+		prunedBytes, provedBytes = prunedBytes+node.prunedBytes.Load(), provedBytes+node.provedBytes.Load()
 	}
 	const distinctBytes = recordCount * modeledRecordSize
 	if limit := int64((quorum.Proof + 1) * distinctBytes); prunedBytes != prunerCount*distinctBytes || provedBytes > limit {
