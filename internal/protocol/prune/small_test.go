@@ -144,16 +144,19 @@ func TestPrunersOfACellShareReads(t *testing.T) {
 	}
 }
 
-func TestBurstOfChangesDelaysAuditsForABoundedTime(t *testing.T) {
-	const maxDuration = 10 * quietTime
+func TestContinuousChangesDelayAuditsForHalfOfTheTime(t *testing.T) {
+	const maxDuration, interval = 10 * quietTime, quietTime / 2
 	var burst changeBurst
-	foundAt, delayedTime := sched.Instant(1), time.Duration(0)
-	for now := foundAt; now < foundAt.Add(3*maxDuration); now = now.Add(quietTime / 2) {
-		if burst.addChange(now, quietTime, maxDuration); burst.getDelay(foundAt, now) > 0 {
-			delayedTime += quietTime / 2
+	var oldCellDelay, newCellDelay time.Duration
+	for start, now := sched.Instant(1), sched.Instant(1); now < start.Add(6*maxDuration); now = now.Add(interval) {
+		if burst.addChange(now, quietTime, maxDuration); burst.getDelay(start, now) > 0 {
+			oldCellDelay += interval
+		}
+		if burst.getDelay(now, now) > 0 {
+			newCellDelay += interval
 		}
 	}
-	if delayedTime != maxDuration {
-		t.Errorf("continuous changes delay an audit for %v, expected %v", delayedTime, maxDuration)
+	if oldCellDelay != maxDuration || newCellDelay != 3*maxDuration {
+		t.Errorf("the first cell waited for %v and new ones for %v, expected %v and %v", oldCellDelay, newCellDelay, maxDuration, 3*maxDuration)
 	}
 }

@@ -25,14 +25,25 @@ const (
 
 // changeBurst is the latest series of changes of view. Its small audits wait for its end, so that they start together, and
 // do not compete with the gossip and the confirmations of the take-overs, for which writes wait.
-type changeBurst struct{ startedAt, endsAt sched.Instant }
+type changeBurst struct {
+	startedAt, endsAt sched.Instant
+	// Changes before ignoredUntil delay nothing.
+	ignoredUntil sched.Instant
+}
 
-// addChange has the burst end delay after now, but extends it to no more than maxDuration.
+// addChange has the burst end delay after now, but extends it to no more than maxDuration. After a burst of that
+// duration, changes are ignored for as long, because each replaces its cells, which would otherwise never start.
 func (b *changeBurst) addChange(now sched.Instant, delay, maxDuration time.Duration) {
+	if now < b.ignoredUntil {
+		return
+	}
 	if now >= b.endsAt {
 		b.startedAt = now
 	}
-	b.endsAt = min(now.Add(delay), b.startedAt.Add(max(delay, maxDuration)))
+	maxDuration = max(delay, maxDuration)
+	if b.endsAt = now.Add(delay); b.endsAt.Sub(b.startedAt) > maxDuration {
+		b.endsAt, b.ignoredUntil = b.startedAt.Add(maxDuration), b.startedAt.Add(2*maxDuration)
+	}
 }
 
 // getDelay returns the time from now until the audits of a cell from foundAt may start. It is not positive if they may.
