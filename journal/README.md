@@ -76,6 +76,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Sorts during a return](decisions/sorts-during-returns.md)
 - [The kernel's readahead](decisions/readahead.md)
 - [Long direct reads, shared among challenges](decisions/direct-reads.md)
+- [Audits that start, travel and commit together](decisions/grouped-audits.md)
 - [Who reads what in a join](decisions/join-reads.md)
 - [Compaction during a join, without holes](decisions/join-without-holes.md)
 - [The disk's part in a join wave](decisions/disk-operations.md)

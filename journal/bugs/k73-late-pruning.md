@@ -30,5 +30,7 @@ The proofs must be synced before the deletion (P5), and the deletion must come w
 `TestKnownBugSlowLogSyncBlocksPruning` is expected to fail, and requires that pruning resumes with the disk.
 `pruning_blocked` blamed other nodes for it. It now names the slow log, which that test requires too.
 
+Such audits [no longer start](../decisions/grouped-audits.md#slow-fsyncs) while the latest fsyncs were slow.
+
 Each such attempt leaves an intent without a deletion in the log, and on a full node that uses the reserve. This was read, not measured: at most 32 audits run at a time, each waits for 2 fsyncs, and their batches halve after each failure.
 A disk whose fsync takes over 20 s also counts as hung meanwhile.

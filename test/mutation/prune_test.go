@@ -66,7 +66,7 @@ func init() {
 			{"protocol/prune/audit.go", "s.prepared.takeAudit(", "s.prepared.findAudit("},
 		}},
 		{"no recheck after the read for a proof", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/proof, voter leaves the group"), []edit{
-			{"protocol/prune/prover.go", "status := s.checkVote(standing, keys);", "status := wire.StatusOK;"},
+			{"protocol/prune/prover.go", "status := s.checkVote(standing, keys);", "status := wire.StatusOK; keys.IsValid() &&"},
 		}},
 	})
 }

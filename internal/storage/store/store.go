@@ -124,8 +124,8 @@ type Store struct {
 	removalsEndedAt sched.Instant
 	// holesDueAt, unless zero, is the end of DeferHoles.
 	holesDueAt sched.Instant
-	activity        activity
-	ranges          keyRanges
+	activity   activity
+	ranges     keyRanges
 	// getOutgoingKeys returns the keys that are surplus or about to be. It is nil before SetFutureRanges.
 	getOutgoingKeys func() record.RangeSet
 	// layoutVersion changes whenever a rewrite adds a segment or the reclaimer frees space.
