@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -52,7 +53,11 @@ type Mirror struct {
 	// markers has the markers that existed then.
 	markers map[placement.Position][]marker
 
-	mutex  sync.Mutex // protects result and the directory
+	downloadSlots *semaphore.Weighted
+	// chainLocks protects the files of each chain, by its ID modulo their number. Several nodes may use one ID.
+	chainLocks [256]sync.Mutex
+
+	mutex  sync.Mutex // protects result
 	result FetchResult
 }
 
@@ -61,7 +66,10 @@ func OpenMirror(directory string) (*Mirror, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	m := &Mirror{directory: directory, earlierPaths: map[placement.Position]map[prunelog.FileID]string{}, markers: map[placement.Position][]marker{}}
+	m := &Mirror{
+		directory: directory, earlierPaths: map[placement.Position]map[prunelog.FileID]string{},
+		markers: map[placement.Position][]marker{}, downloadSlots: semaphore.NewWeighted(downloadConcurrency),
+	}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if parsed, ok := parseMarker(entry.Name()); ok {
@@ -131,8 +139,8 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 			m.addResult(FetchResult{UnchangedCount: 1})
 			continue
 		}
-		download := limitedBuffer{maxSize: prunelog.MaxFileSize}
-		if err := remote.DownloadPruneLogFile(ctx, file.Name, &download); errors.Is(err, errSuperseded) {
+		content, err := m.downloadFile(ctx, remote, file.Name)
+		if errors.Is(err, errSuperseded) {
 			isSuperseded[id.Chain], servedIDs = true, servedIDs[:len(servedIDs)-1]
 			continue
 		} else if err != nil {
@@ -144,13 +152,23 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 			continue
 		}
 		failureCount = 0
-		err := m.saveCopy(position, id, download.content)
+		err = m.saveCopy(position, id, content)
 		mayBeForked[id.Chain] = hasDigest && (errors.Is(err, ErrRewritten) || m.earlierPaths[position][id] == "")
 		if conflicts = errors.Join(conflicts, err); err != nil && !errors.Is(err, ErrRewritten) {
 			return conflicts
 		}
 	}
 	return errors.Join(conflicts, checkContinuation(slices.Collect(maps.Keys(m.earlierPaths[position])), servedIDs))
+}
+
+func (m *Mirror) downloadFile(ctx context.Context, remote Remote, name string) ([]byte, error) {
+	if err := m.downloadSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer m.downloadSlots.Release(1)
+	download := limitedBuffer{maxSize: prunelog.MaxFileSize}
+	err := remote.DownloadPruneLogFile(ctx, name, &download)
+	return download.content, err
 }
 
 // matchesListing reports whether path has the size of listed, and its digest if it has one. A restored node that repeats its deletions
@@ -186,10 +204,10 @@ const conflictInfix = ".conflict-"
 
 // saveCopy writes content as the file id of the node at position, unless that would discard a committed entry.
 func (m *Mirror) saveCopy(position placement.Position, id prunelog.FileID, content []byte) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.result.DownloadedCount++
-	m.result.DownloadedBytes += int64(len(content))
+	m.addResult(FetchResult{DownloadedCount: 1, DownloadedBytes: int64(len(content))})
+	lock := &m.chainLocks[uint64(id.Chain)%uint64(len(m.chainLocks))]
+	lock.Lock()
+	defer lock.Unlock()
 	path := m.findPath(position, id)
 	local, err := prunelog.ReadContent(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

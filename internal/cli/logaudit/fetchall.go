@@ -27,8 +27,12 @@ var ErrIncomplete = errors.New("the log was not handed over completely")
 var ErrNoManifest = errors.New("the log was handed over by an earlier version, without a manifest, so its copies may be incomplete; " +
 	"verify the prune-log directory on the disk of the node")
 
-// memberConcurrency is the number of members that FetchAll reads at a time.
-const memberConcurrency = 32
+const (
+	// memberConcurrency is the number of members that FetchAll asks at a time. A stalled one takes a slot for 25 s.
+	memberConcurrency = 256
+	// downloadConcurrency of them send a file at a time, which a gateway relays without refusals.
+	downloadConcurrency = 32
+)
 
 // maxListingRoundCount ends the requests of FetchAll if the gateway's table grows during each round of them.
 const maxListingRoundCount = 8

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
@@ -25,19 +26,24 @@ const notaryConcurrency = 3
 // fetchNetworkLogs copies the network logs of those of members that have any, and returns the number of those members.
 // It must precede the fetch of the prune logs, which then have every recorded head.
 func (m *Mirror) fetchNetworkLogs(ctx context.Context, gateway *client.Client, members []*listedMember, report func(error)) (notaryCount int) {
+	notaries := slices.DeleteFunc(slices.Clone(members), func(member *listedMember) bool { return len(member.listing.NetworkLogs) == 0 })
+	// The first listings made the members report their heads, so only a second one has them all. The notaries are
+	// listed together, or one could witness a checkpoint that follows the listing of another.
+	listings, listErrors := make([]client.PruneLogListing, len(notaries)), make([]error, len(notaries))
+	var listers sync.WaitGroup
+	for index, notary := range notaries {
+		listers.Go(func() {
+			listings[index], listErrors[index] = gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: notary.Position})
+		})
+	}
+	listers.Wait()
 	var group errgroup.Group
 	group.SetLimit(notaryConcurrency)
-	for _, member := range members {
-		if len(member.listing.NetworkLogs) == 0 {
-			continue
-		}
-		notaryCount++
+	for index, notary := range notaries {
 		group.Go(func() error {
-			// The first listings made the members report their heads, so only a second one has them all.
-			listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: member.Position})
-			failureCount := 0
-			for _, file := range slices.Backward(listing.NetworkLogs) {
-				if fileErr := m.fetchNetworkLog(ctx, gateway, member.Position, file); fileErr != nil {
+			err, failureCount := listErrors[index], 0
+			for _, file := range slices.Backward(listings[index].NetworkLogs) {
+				if fileErr := m.fetchNetworkLog(ctx, gateway, notary.Position, file); fileErr != nil {
 					err, failureCount = errors.Join(err, fmt.Errorf("%s: %w", file.Name, fileErr)), failureCount+1
 				}
 				if failureCount == maxDownloadFailureCount {
@@ -45,13 +51,13 @@ func (m *Mirror) fetchNetworkLogs(ctx context.Context, gateway *client.Client, m
 				}
 			}
 			if err != nil {
-				report(fmt.Errorf("notary %s: %w", member.Position, err))
+				report(fmt.Errorf("notary %s: %w", notary.Position, err))
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // The tasks return no error.
-	return notaryCount
+	return len(notaries)
 }
 
 // fetchNetworkLog downloads the bytes of listed that the mirror lacks. If they do not continue its copy, it keeps that,

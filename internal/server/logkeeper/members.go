@@ -38,11 +38,30 @@ func selectBucket(member *identity.Member, digest uint64) (bucket uint64, isComp
 	return 0, len(member.Evictions) > 0
 }
 
-// listAuditedMembers returns the present members, and the prunelog.MaxEvictedCount that were evicted last.
-func (s *Service) listAuditedMembers() []*identity.Member {
+// digestCache has the bucket digests of the member table records.
+type digestCache struct {
+	mutex   sync.Mutex // protects the fields below
+	records []*identity.Member
+	digests []uint64
+}
+
+// getMemberDigests hashes the table only if it has changed, because a gateway needs the result for each member of an
+// audit. The caller must not modify it.
+func (s *Service) getMemberDigests() []uint64 {
+	cache := &s.digests
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if records := s.ListMembers(); cache.digests == nil || !slices.Equal(cache.records, records) {
+		cache.records, cache.digests = records, computeBucketDigests(s.selectAuditedMembers(records))
+	}
+	return cache.digests
+}
+
+// selectAuditedMembers returns the present members of records, and the prunelog.MaxEvictedCount that were evicted last.
+func (s *Service) selectAuditedMembers(records []*identity.Member) []*identity.Member {
 	var present, evicted []*identity.Member
 	ages := map[*identity.Member]time.Duration{}
-	for _, member := range s.ListMembers() {
+	for _, member := range records {
 		if member.IsPresent() {
 			present = append(present, member)
 		} else if len(member.Evictions) > 0 {
@@ -68,6 +87,9 @@ func computeBucketDigests(members []*identity.Member) []uint64 {
 // listDifferingMembers returns the present and evicted members of each bucket whose digest differs from that in otherDigests.
 func listDifferingMembers(members []*identity.Member, otherDigests []uint64) (differing []api.MemberID) {
 	digests := computeBucketDigests(members)
+	if slices.Equal(digests, otherDigests) {
+		return nil
+	}
 	for _, member := range members {
 		if bucket, isCompared := selectBucket(member, computeMemberDigest(member)); isCompared && digests[bucket] != otherDigests[bucket] {
 			differing = append(differing, api.MemberID{Position: member.Position(), Incarnation: member.Incarnation, IsEvicted: !member.IsPresent()})

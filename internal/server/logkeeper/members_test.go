@@ -52,12 +52,38 @@ func TestListingComparesOnlyTheLatestEvictions(t *testing.T) {
 		members = append(members, &identity.Member{Certificate: certificate, State: identity.StateActive, Evictions: []identity.EvictionVote{{}}})
 	}
 	s := Service{Config: Config{
-		ListMembers: func() []*identity.Member { return members },
 		GetRecordAge: func(position placement.Position) time.Duration {
 			return time.Hour - time.Duration(position[0])*time.Minute
 		},
 	}}
-	if actual := s.listAuditedMembers(); !slices.Equal(actual, slices.Concat(members[:1], members[2:])) {
-		t.Errorf("listAuditedMembers returned %d of %d members, expected all but the oldest eviction", len(actual), len(members))
+	if actual := s.selectAuditedMembers(members); !slices.Equal(actual, slices.Concat(members[:1], members[2:])) {
+		t.Errorf("selectAuditedMembers returned %d of %d members, expected all but the oldest eviction", len(actual), len(members))
+	}
+}
+
+func TestMemberDigestsFollowTheTable(t *testing.T) {
+	members := []*identity.Member{{State: identity.StateActive}}
+	s := Service{Config: Config{ListMembers: func() []*identity.Member { return slices.Clone(members) }}}
+	for incarnation := range uint64(2) {
+		members[0] = &identity.Member{State: identity.StateActive, Incarnation: incarnation}
+		if !slices.Equal(s.getMemberDigests(), computeBucketDigests(members)) {
+			t.Errorf("getMemberDigests() does not match the table with incarnation %d", incarnation)
+		}
+	}
+}
+
+// BenchmarkDigestMembers times a gateway's work for each listing of an audit of 40,000 members, of which one changes
+// after every 100 listings.
+func BenchmarkDigestMembers(b *testing.B) {
+	var members []*identity.Member
+	for _, position := range placement.SpreadPositions(40_000) {
+		members = append(members, &identity.Member{Certificate: identity.Certificate{Position: position}, State: identity.StateActive})
+	}
+	s := Service{Config: Config{ListMembers: func() []*identity.Member { return slices.Clone(members) }}}
+	for index := 0; b.Loop(); index++ {
+		if index%100 == 0 {
+			members[0] = new(*members[0])
+		}
+		s.getMemberDigests()
 	}
 }

@@ -78,6 +78,7 @@ type Service struct {
 	writeLock sched.Mutex // protects the changes under Directory
 	ages      ageCache
 	evicted   evictedCache
+	digests   digestCache
 }
 
 // Start returns a service, and starts the task that removes expired logs.
@@ -233,7 +234,7 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 		return classifyError(err).NewReply()
 	}
 	if len(request.MemberDigests) > 0 {
-		listing.UnknownMembers = listDifferingMembers(s.listAuditedMembers(), request.MemberDigests)
+		listing.UnknownMembers = listDifferingMembers(s.selectAuditedMembers(s.ListMembers()), request.MemberDigests)
 	}
 	return wire.Encode(wire.StatusOK, &listing)
 }
@@ -252,7 +253,7 @@ func (s *Service) HandleRead(chunk *wire.LogChunk) transport.Message {
 func (s *Service) ListPruneLog(address api.PruneLogAddress) (api.PruneLogListing, error) {
 	request := &wire.ListLog{Log: address.Kept}
 	if address.Kept == nil {
-		request.MemberDigests = computeBucketDigests(s.listAuditedMembers())
+		request.MemberDigests = s.getMemberDigests()
 	}
 	reply, err := s.callMember(address, wire.Encode(wire.MethodListLog, request), func() transport.Message { return s.HandleList(request) })
 	if err != nil {
