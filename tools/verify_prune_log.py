@@ -32,6 +32,8 @@ MAX_NETWORK_LOG_BYTES = 512 << 20
 MAX_RECORD_SIZE = 4 << 20
 GROUP_SIZE, PROOF_QUORUM = 7, 6
 DELEGATION_SIZE = 129
+HEAD_SIZE = 24
+RECENT_NANOSECONDS = 25 * 24 * 3600 * 10**9
 RING_SIZE = 2**256
 ABSENT, JOINING, ACTIVE, LEAVING = range(4)
 VERIFIED, UNVERIFIED, CONTRADICTED = "verified", "unverified", "contradicted"
@@ -45,6 +47,9 @@ Batch = collections.namedtuple("Batch", "location pruner intent deleted_keys del
 Checkpoint = collections.namedtuple("Checkpoint", "notary started_at size time root signature")
 CHECKPOINT_FORMAT = struct.Struct(">32sqQq32s64s")
 Head = collections.namedtuple("Head", "time deletion_count hash_prefix")
+# takeovers has the (time, first, last) of each range that the member took over before its next entry.
+MemberEntry = collections.namedtuple("MemberEntry", "time state takeovers")
+Witness = collections.namedtuple("Witness", "time position checkpoint")
 
 
 class InvalidLog(Exception):
@@ -233,7 +238,7 @@ class LogFile:
         fields = Fields(entry[4:-68])
         entry_type = fields.read_bytes(1)
         require(fields.read_integer(4) == number, "the entry has another number")
-        fields.read_bytes(16)
+        written_at, _ = fields.read_integer(8, signed=True), fields.read_bytes(8)
         previous_hash = fields.read_bytes(32)
         require(entry_type in (b"IOS" if number else b"H"), f"unexpected type {entry_type!r}")
         require(not self.is_sealed, "the entry follows a seal")
@@ -241,6 +246,7 @@ class LogFile:
         if entry_type == b"H":
             require(fields.read_bytes(32) == self.authority, "the log belongs to another network")
             self.pruner, self.previous_hash = fields.read_certificate(self.authority, self.version), previous_hash
+            self.created_at = written_at
             self.chain, self.index, self.deletion_count = fields.read_integer(8), fields.read_integer(4), fields.read_integer(8)
         elif entry_type == b"I":
             self.open_intents[number] = self.verify_intent(fields)
@@ -400,7 +406,7 @@ def split_signed_entries(content, authority):
     offset, unsigned_entries = 0, []
     while True:
         length, entry_type = int.from_bytes(content[offset : offset + 4], "big"), content[offset + 4 : offset + 5]
-        if not 5 <= length <= len(content) - offset or entry_type not in b"HMPC":
+        if not 5 <= length <= len(content) - offset or entry_type not in b"HMRPWC":
             return
         entry = content[offset : offset + length]
         unsigned_entries.append(entry)
@@ -420,7 +426,8 @@ class NetworkLog:
         self.path, self.network, self.tree = path, network, MerkleTree()
         self.checkpoints, self.checkpoint_times, self.last_checkpoint = set(), [], None
         self.position_by_index = {}  # index of a member entry: position
-        self.states = {}  # position: (time, state) of each of its entries
+        self.states = {}  # position: its MemberEntry values
+        self.witnesses = []
         self.ring_prefixes = {}  # position: the prefixes of its first entry
         self.heads = {}  # position: its heads in the order of the log
         self.sorted_rings = {}  # ring index: the result of get_sorted_ring
@@ -436,14 +443,20 @@ class NetworkLog:
 
     def verify_entry(self, index, entry, entry_time):
         entry_type, fields = entry[4:5], Fields(entry[5:])
-        require(entry_type in (b"MPC" if index else b"H"), f"unexpected type {entry_type!r}")
+        require(entry_type in (b"MRPWC" if index else b"H"), f"unexpected type {entry_type!r}")
         if entry_type == b"H":
             self.verify_header(fields)
         elif entry_type == b"M":
             self.verify_member(fields, index, entry_time)
+        elif entry_type == b"R":
+            self.verify_takeover(fields, entry_time)
         elif entry_type == b"P":
-            for _ in range(5, len(entry), 28):
+            for _ in range(5, len(entry), HEAD_SIZE):
                 self.verify_head(fields, entry_time)
+        elif entry_type == b"W":
+            position, checkpoint = self.read_member(fields), decode_checkpoint(fields.read_bytes(CHECKPOINT_FORMAT.size))
+            require(has_valid_signature(checkpoint, self.network.authority), "the witnessed checkpoint has an invalid signature")
+            self.witnesses.append(Witness(entry_time, position, checkpoint))
         else:
             self.verify_checkpoint(decode_checkpoint(fields.read()), index)
         require(not fields.read(), "the body is too long")
@@ -466,13 +479,26 @@ class NetworkLog:
         if self.network.ring_count > 1:
             self.ring_prefixes.setdefault(position, fields.read_bytes(4 * self.network.ring_count))
         self.position_by_index[index] = position
-        self.states.setdefault(position, []).append((entry_time, state))
+        self.states.setdefault(position, []).append(MemberEntry(entry_time, state, []))
+
+    def read_member(self, fields):
+        """Returns the position of the member that the next field names."""
+        member_index = fields.read_integer(3)
+        require(member_index in self.position_by_index, f"the member is entry {member_index}, expected an earlier member entry")
+        return self.position_by_index[member_index]
+
+    def verify_takeover(self, fields, entry_time):
+        latest, ranges = self.states[self.read_member(fields)][-1], fields.read()
+        require(latest.state == JOINING, f"the member of a takeover has the state {latest.state}, expected {JOINING}")
+        require(ranges and len(ranges) % 8 == 0, f"the ranges of a takeover have {len(ranges)} bytes, expected a positive multiple of 8")
+        for first, last in struct.iter_unpack(">4s4s", ranges):
+            require(first <= last, f"a takeover has the range from {first.hex()} to {last.hex()}")
+            latest.takeovers.append((entry_time, first, last))
 
     def verify_head(self, fields, entry_time):
-        member_index, count, hash_prefix = fields.read_integer(4), fields.read_integer(8), fields.read_bytes(16)
-        require(member_index in self.position_by_index, f"a head names entry {member_index}, expected an earlier member entry")
-        require(1 <= count <= 2**40, f"a head has the count {count}, expected 1 to 2^40")
-        self.heads.setdefault(self.position_by_index[member_index], []).append(Head(entry_time, count, hash_prefix))
+        position, count, hash_prefix = self.read_member(fields), fields.read_integer(5), fields.read_bytes(16)
+        require(count >= 1, "a head has the count 0, expected at least 1")
+        self.heads.setdefault(position, []).append(Head(entry_time, count, hash_prefix))
 
     def verify_checkpoint(self, checkpoint, index):
         require((checkpoint.notary, checkpoint.started_at) == self.identity, "the checkpoint belongs to another log")
@@ -483,17 +509,26 @@ class NetworkLog:
         self.checkpoint_times.append(checkpoint.time)
         self.last_checkpoint = checkpoint
 
-    def list_states(self, position, start_time, end_time):
-        """Returns the member's state at start_time, followed by those of its later entries up to end_time."""
-        entries = self.states.get(position, [])
-        earlier_states = [ABSENT] + [state for entry_time, state in entries if entry_time <= start_time]
-        return earlier_states[-1:] + [state for entry_time, state in entries if start_time < entry_time <= end_time]
+    def compute_date(self, entry_time):
+        return self.last_checkpoint.started_at + entry_time
 
-    def must_count(self, position, start_time, end_time):
-        return self.list_states(position, start_time, end_time) == [ACTIVE]
+    def select_entries(self, position, start_time, end_time):
+        """Returns the member's current entry at start_time, and the states of its changes up to end_time."""
+        entries = self.states.get(position, [])
+        earlier_entries = [MemberEntry(0, ABSENT, [])] + [entry for entry in entries if entry.time <= start_time]
+        return earlier_entries[-1], [entry.state for entry in entries if start_time < entry.time <= end_time]
+
+    def must_count(self, position, keys, start_time, end_time):
+        """Returns whether the member must count for one of keys."""
+        current, changes = self.select_entries(position, start_time, end_time)
+        if current.state == ACTIVE:
+            return not changes
+        ranges = [(first, last) for takeover_time, first, last in current.takeovers if takeover_time <= start_time]
+        return changes in ([], [ACTIVE]) and any(first <= key[:4] <= last for first, last in ranges for key in keys)
 
     def may_count(self, position, start_time, end_time):
-        return any(state in (JOINING, ACTIVE) for state in self.list_states(position, start_time, end_time))
+        current, changes = self.select_entries(position, start_time, end_time)
+        return any(state in (JOINING, ACTIVE) for state in (current.state, *changes))
 
     def compute_point(self, position, ring_index):
         """Returns None if the member is not on the ring."""
@@ -510,8 +545,8 @@ class NetworkLog:
         return self.sorted_rings[ring_index]
 
     def find_nearer_members(self, group, keys):
-        """Returns the positions outside group, in any state, that are nearer to one of keys than a member of group."""
-        nearer = set()
+        """Returns, for each position outside group in any state, those of keys to which it is nearer than a member of group."""
+        keys_by_position = collections.defaultdict(set)
         for key in keys:
             ring_index, key_point = divmod(int.from_bytes(key, "big") * self.network.ring_count, RING_SIZE)
             ring = self.get_sorted_ring(ring_index)
@@ -522,8 +557,9 @@ class NetworkLog:
                     point, position = ring[(successor_index + offset) % len(ring)]
                     if rank_point(point, key_point) >= farthest_rank:
                         break
-                    nearer.add(position)
-        return nearer.difference(group)
+                    if position not in group:
+                        keys_by_position[position].add(key)
+        return keys_by_position
 
 
 def rank_point(point, key_point):
@@ -540,6 +576,7 @@ def select_network_logs(copies, files, network):
         if copy.last_checkpoint.notary not in network.revoked_notaries:
             logs[copy.identity] = copy
     sources = [(copy.path, copy.checkpoints) for copy in copies] + [(file.path, file.cited_checkpoints) for file in files]
+    sources += [(log.path, [witness.checkpoint for witness in log.witnesses]) for log in logs.values()]
     for path, checkpoints in sources:
         for checkpoint in checkpoints:
             log = logs.get((checkpoint.notary, checkpoint.started_at))
@@ -561,29 +598,73 @@ def is_found(head, pruner_heads):
     return (head.deletion_count, head.hash_prefix) in pruner_heads
 
 
-def verify_heads(logs, heads_by_pruner):
-    """Verifies that no present member withholds a head of logs. Returns the lost deletion counts by position."""
+class LastLog:
+    """Tells which dates are recent and which members are present."""
+
+    def __init__(self, logs):
+        self.log = max(logs, key=lambda log: (log.compute_date(log.last_checkpoint.time), CHECKPOINT_FORMAT.pack(*log.last_checkpoint)))
+
+    def is_recent(self, date):
+        return date >= self.log.compute_date(self.log.last_checkpoint.time) - RECENT_NANOSECONDS
+
+    def is_present(self, position):
+        return position in self.log.states and self.log.states[position][-1].state != ABSENT
+
+
+def count_lost_deletions(position, logs, last_log, pruner_heads):
+    """Verifies that each head of the member at position is found, has expired or is lost."""
+    counts = [count for count, _ in pruner_heads] or [0]
+    first_count, last_count, is_present, lost_count = min(counts), max(counts), last_log.is_present(position), 0
+    for log in logs:
+        for head in log.heads.get(position, []):
+            is_required = is_present and last_log.is_recent(log.compute_date(head.time))
+            if is_found(head, pruner_heads) or (head.deletion_count <= first_count and not is_required):
+                continue
+            require(
+                not is_present and head.deletion_count >= last_count,
+                f"node {position.hex()} has removed, shortened or forked its log: its files have the counts "
+                f"{first_count} to {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
+            )
+            lost_count = max(lost_count, head.deletion_count - last_count)
+    return lost_count
+
+
+def verify_first_files(files, last_log):
+    """Verifies that no present member lacks files that cannot have expired."""
+    first_files = {file.pruner[1]: file for file in sorted(files, key=lambda file: -file.index)}
+    for position, file in first_files.items():
+        require(
+            file.deletion_count == 0 or not last_log.is_present(position) or not last_log.is_recent(file.created_at),
+            f"node {position.hex()} has removed, shortened or forked its log: "
+            f"{file.path} is recent, and the {file.deletion_count} deletions before it are missing",
+        )
+
+
+def verify_witnesses(logs_by_identity, last_log):
+    """Verifies that no present notary withholds a checkpoint that another has witnessed."""
+    for log in logs_by_identity.values():
+        for witness_time, position, checkpoint in log.witnesses:
+            witnessed_log = logs_by_identity.get((checkpoint.notary, checkpoint.started_at))
+            require(
+                (witnessed_log and checkpoint in witnessed_log.checkpoints)
+                or checkpoint.notary in log.network.revoked_notaries
+                or not last_log.is_present(position)
+                or not last_log.is_recent(log.compute_date(witness_time))
+                or witness_time > log.last_checkpoint.time - log.network.departure_timeout,
+                f"notary {position.hex()} has withheld a network log: {log.path} has witnessed its checkpoint {checkpoint.size}",
+            )
+
+
+def verify_completeness(files, logs_by_identity, heads_by_pruner):
+    """Verifies that nothing is withheld, and returns the number of lost deletions."""
+    logs = logs_by_identity.values()
     if not logs:
-        return {}
-    latest = max(logs, key=lambda log: (log.last_checkpoint.started_at + log.last_checkpoint.time, CHECKPOINT_FORMAT.pack(*log.last_checkpoint)))
-    end_time, lost_counts = latest.last_checkpoint.time, {}
-    for position in sorted({position for log in logs for position in log.heads}):
-        pruner_heads = heads_by_pruner[position]
-        counts = [count for count, _ in pruner_heads] or [0]
-        first_count, last_count = min(counts), max(counts)
-        is_absent = latest.list_states(position, end_time, end_time) == [ABSENT]
-        for log in logs:
-            for head in log.heads.get(position, []):
-                if is_found(head, pruner_heads) or head.deletion_count <= first_count:
-                    continue
-                require(
-                    is_absent and head.deletion_count >= last_count,
-                    f"node {position.hex()} has removed, shortened or forked its log: "
-                    f"its files end at the count {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
-                )
-                if head.deletion_count - last_count > lost_counts.get(position, 0):
-                    lost_counts[position] = head.deletion_count - last_count
-    return lost_counts
+        return 0
+    last_log, positions = LastLog(logs), sorted({position for log in logs for position in log.heads})
+    lost_count = sum(count_lost_deletions(position, logs, last_log, heads_by_pruner[position]) for position in positions)
+    verify_first_files(files, last_log)
+    verify_witnesses(logs_by_identity, last_log)
+    return lost_count
 
 
 def evaluate_group(log, batch, pruner_heads):
@@ -593,18 +674,18 @@ def evaluate_group(log, batch, pruner_heads):
     cited_times = [checkpoint.time for cited in cited_by_proof for checkpoint in cited]
     later_heads = (head for head in log.heads.get(batch.pruner, []) if head.deletion_count >= batch.deletion_count)
     head_time = next((head.time for head in later_heads if is_found(head, pruner_heads)), None)
-    if not cited_times or head_time is None or not all(member in log.states for member in group):
+    if not all(cited_by_proof) or head_time is None or not all(member in log.states for member in group):
         return False, []
     oldest_time, newest_time, end_time = min(cited_times), max(cited_times), log.last_checkpoint.time
-    next_index = bisect.bisect_right(log.checkpoint_times, newest_time)
-    if newest_time < end_time and log.checkpoint_times[next_index] < head_time - 3 * timeout:
+    next_index = bisect.bisect_right(log.checkpoint_times, oldest_time)
+    if oldest_time < end_time and log.checkpoint_times[next_index] < head_time - 3 * timeout:
         return False, []
     nearer = log.find_nearer_members(group, batch.deleted_keys)
     period = max(newest_time - timeout, head_time - 4 * timeout, 0), head_time + timeout
-    if not any(log.must_count(member, *period) for member in nearer):
+    if not any(log.must_count(member, keys, *period) for member, keys in nearer.items()):
         return all(log.may_count(member, *period) for member in group), []
-    if all(cited_by_proof) and end_time >= head_time + timeout:
-        return False, [member for member in nearer if log.must_count(member, oldest_time - timeout, end_time)]
+    if end_time >= head_time + timeout:
+        return False, [member for member, keys in nearer.items() if log.must_count(member, keys, oldest_time - timeout, end_time)]
     return False, []
 
 
@@ -698,7 +779,7 @@ def main():
         files = verify_chains([LogFile(path, network.authority, network.ring_count) for path in paths if path.suffix != ".netlog"])
         logs = select_network_logs([NetworkLog(path, network) for path in paths if path.suffix == ".netlog"], files, network)
         heads_by_pruner = collect_heads(files)
-        lost_count = sum(verify_heads(logs.values(), heads_by_pruner).values())
+        lost_count = verify_completeness(files, logs, heads_by_pruner)
         group_counts, problems = verify_groups(files, logs, heads_by_pruner, arguments.strict)
         confirmed = [deletion for file in files for deletion in file.deletions]
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]
