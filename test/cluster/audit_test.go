@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -97,6 +98,8 @@ func TestFirstAuditVerifiesGroupsAndFindsAWithheldLog(t *testing.T) {
 		t.Fatalf("%d of %d deletions are verified", report.VerifiedGroupCount, report.DeletionCount)
 	}
 
+	checkSecondVerifier(t, fetchLogs(), true, fmt.Sprintf("%d deletions verified, 0 unverified", report.DeletionCount))
+
 	pruner := members[slices.IndexFunc(members, func(node devnet.Node) bool {
 		return runCommand(t, "prune-log", "show", filepath.Join(node.DataDirectory, "prune-log")) != ""
 	})]
@@ -105,5 +108,21 @@ func TestFirstAuditVerifiesGroupsAndFindsAWithheldLog(t *testing.T) {
 	cluster.runDevnet("kill", pruner.Name)
 	requireNoError(t, errors.Join(os.RemoveAll(ownLog), os.RemoveAll(filepath.Join(pruner.DataDirectory, "prune-totals"))))
 	cluster.runDevnet("restart", pruner.Name)
-	requireFailure(t, fmt.Sprintf("node %s has removed, shortened or forked its log", pruner.Position), fetchLogs()...)
+	arguments, reason := fetchLogs(), fmt.Sprintf("node %s has removed, shortened or forked its log", pruner.Position)
+	requireFailure(t, reason, arguments...)
+	checkSecondVerifier(t, arguments, false, reason)
+}
+
+// checkSecondVerifier gives the Python verifier the arguments of a "prune-log verify" command.
+func checkSecondVerifier(t *testing.T, arguments []string, isValid bool, expected string) {
+	t.Helper()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Log("skipping the second verifier:", err)
+		return
+	}
+	arguments = append([]string{"../../tools/verify_prune_log.py"}, arguments[2:]...)
+	output, err := exec.CommandContext(t.Context(), "python3", arguments...).CombinedOutput()
+	if (err == nil) != isValid || !strings.Contains(string(output), expected) {
+		t.Errorf("the second verifier returned %v and %q, expected validity %t and %q", err, output, isValid, expected)
+	}
 }

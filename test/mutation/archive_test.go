@@ -9,7 +9,7 @@ func init() {
 			{"server/gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},
 		}},
 		{"a second chain is valid", detectByTest("cli/logaudit", "TestFetchAndVerifyNameNodeThatDiscardsItsLog"), []edit{
-			{"storage/prunelog/chain.go", "v.chainStarts[position] = file.name", ""},
+			{"storage/prunelog/chain.go", "chainStarts[position] = file.name", ""},
 		}},
 	})
 }

@@ -1,18 +1,41 @@
 package mutation
 
 func init() {
-	const groups, parse, notarized = "storage/networklog/groups.go", "storage/networklog/parse.go", "storage/prunelog/notarized.go"
+	const groups, parse, withheld = "storage/networklog/groups.go", "storage/networklog/parse.go", "storage/prunelog/withheld.go"
 	byAudit := detectByTest("storage/prunelog", "TestVerifyNotarizedLog")
+	byRecorder := detectByTest("server/notary", "TestNotaryAcceptsOnlyGenuineRecentHeads")
 	registerMutations("notaries", []mutation{
-		{"stale checkpoint is verified", byAudit, []edit{{groups, "l.checkpoints[newestIndex+1].Time < earliestTime", "false"}}},
-		{"an old view is verified", byAudit, []edit{{groups, "max(l.checkpoints[newestIndex].Time, earliestTime)", "l.checkpoints[newestIndex].Time"}}},
+		{"stale checkpoint is verified", byAudit, []edit{{groups, "l.checkpoints[oldestIndex+1].Time < earliestTime", "false"}}},
+		{"an old view is verified", byAudit, []edit{{groups, "max(newestTime, earliestTime)", "newestTime"}}},
 		{"departed member is verified", byAudit, []edit{{groups, "!l.members[position].mayCount(proved)", "false"}}},
-		{"undated prover is accused", byAudit, []edit{{groups, "len(cited) < len(batch.Proofs) ||", ""}}},
-		{"stopped notary accuses", byAudit, []edit{{groups, "|| observed.end < proved.end", ""}}},
-		{"newest checkpoint accuses", byAudit, []edit{{groups, "slices.Min(cited)", "newestIndex"}}},
+		{"one fresh proof dates the others", byAudit, []edit{{groups, "oldestIndex, earliestTime := slices.Min(cited)", "oldestIndex, earliestTime := slices.Max(cited)"}}},
+		{"takeover counts at once", byAudit, []edit{{groups, "step.time <= during.start &&", ""}}},
+		{"takeover counts for all keys", byAudit, []edit{{groups, "&& step.overlaps(keys)", ""}}},
+		{"takeover outlasts a leave", byAudit, []edit{{groups, "&& changes[1].state == StateActive", ""}}},
+		{"takeover outlasts a missed step back", detectByTest("server/notary", "TestTakeoversContinueOnlyWithoutAGap"), []edit{
+			{"server/notary/openlog.go", "next.GetStateSequence()-previous.GetStateSequence() >= 3 ||", ""},
+		}},
+		{"distant keys are judged by their ends", detectByTest("storage/networklog", "TestEndsOfABatchDecideAsAllItsKeysDo"), []edit{
+			{groups, "isWithinHalfRing(span, l.ring.GetRingCount()) &&", ""},
+		}},
+		{"recent head expires", byAudit, []edit{{withheld, "isPresent && !p.latestEarlier.date.Before(recentDate)", "false"}}},
+		{"recent file expires", byAudit, []edit{{withheld, "&& !p.files[0].createdAt.Before(recentDate)", "&& false"}}},
+		{"network log may be withheld", byAudit, []edit{{withheld, "(!isGiven || !log.HasCheckpoint(checkpoint))", "isGiven && !log.HasCheckpoint(checkpoint)"}}},
+		{"unfetched network log is required", byAudit, []edit{{withheld, "&& witness.IsSettled(witnessed.Time)", ""}}},
+		{"notary witnesses nothing", detectByTest("testing/sim", "TestWithheldNetworkLogFailsAFirstAudit"), []edit{
+			{"server/notary/openlog.go", "range witnessed {", "range witnessed[:0] {"},
+		}},
+		{"checkpoint overtakes the table", detectByTest("server/notary", "TestCheckpointAfterAGapWaitsForTheTable"), []edit{
+			{"server/notary/cache.go", "case syncTable == nil ||", "case syncTable != nil ||"},
+		}},
+		{"collector forges a head", byRecorder, []edit{{"server/notary/recorder.go", "if signed.Verify(r.config.Network.Authority) {", "if signed.Head.IsValid() {"}}},
+		{"collector replays an old head", byRecorder, []edit{{"server/notary/recorder.go", "&& signed.LogStartedAt >= logStartedAt-int64(maxRelayedAge)", ""}}},
+		{"undated prover counts", byAudit, []edit{{groups, "len(cited) < len(batch.Proofs) ||", ""}}},
+		{"stopped notary accuses", byAudit, []edit{{groups, "observed.end < proved.end", "false"}}},
+		{"newest checkpoint accuses", byAudit, []edit{{groups, "l.checkpoints[oldestIndex].Time - l.tolerance", "newestTime - l.tolerance"}}},
 		{"tree hash is ignored", byAudit, []edit{{parse, "|| checkpoint.Root != tree.computeRoot()", ""}}},
 		{"anyone is a notary", byAudit, []edit{{parse, "!isAppointed(network, first.id.Notary, first.delegation)", "false"}}},
-		{"withheld log counts as lost", byAudit, []edit{{notarized, "&& !isPresent:", "|| isPresent:"}}},
+		{"withheld log counts as lost", byAudit, []edit{{withheld, "isPresent || p.lowestLater.count < last", "p.lowestLater.count < last"}}},
 		{"lost head is not repeated", detectByTest("testing/sim", "TestWithheldLogFailsAFirstAudit"), []edit{
 			{"server/notary/reporter.go", "&& !last.isRecorded", "&& false"},
 		}},

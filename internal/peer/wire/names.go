@@ -16,7 +16,8 @@ var methodNames = map[Method]string{
 	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
 	MethodReserveExit: "reserve_exit", MethodConfirmRetirement: "confirm_retirement", MethodListUncoveredKeys: "list_uncovered_keys",
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
-	MethodRecordHead: "record_head", MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
+	MethodRecordHeads: "record_heads", MethodRelayHead: "relay_head", MethodAnnounceCheckpoint: "announce_checkpoint",
+	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
 	MethodListLog: "list_log", MethodReadLog: "read_log", MethodKeepLog: "keep_log", MethodOfferLog: "offer_log",
 }
 

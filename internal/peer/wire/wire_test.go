@@ -38,6 +38,7 @@ func FuzzDecode(f *testing.F) {
 		for _, check := range []func(*testing.T, transport.Message){
 			checkStable[Heartbeat], checkStable[HeartbeatReply], checkStable[Gossip], checkStable[CompareMembers], checkStable[CompareMembersReply],
 			checkStable[WritePart], checkStable[GatherPart], checkStable[ReadPart], checkStable[DigestParts], checkStable[RecordSize], checkStable[StagedBatch], checkStable[FetchPart],
+			checkStable[RecordHeads], checkStable[RecordHeadsReply], checkStable[RelayHead], checkStable[RelayHeadReply],
 			checkStable[Evict], checkStable[Write], checkStable[ForwardReply], checkStable[Read], checkStable[Summarize], checkStable[SummarizeReply],
 			checkStable[EntryList], checkStable[ListReply], checkStable[Fetch], checkStable[List[Challenge]], checkStable[List[itemReply]], checkStable[ChallengeReply], checkStable[List[QueryProver]], checkStable[AwaitProver], checkStable[AwaitProverReply], checkStable[ProverStatus],
 		} {

@@ -235,7 +235,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 			continue // Its table and its lease say nothing about this generation.
 		}
 		s.features.NoteDigest(message.Peer, reply.StatementDigest)
-		s.notaries.MergeCheckpoints(reply.NotaryCheckpoints)
+		s.passNotaryCheckpoints(message.Peer, reply)
 		// Only full rounds collect enough reports of a duplicate process.
 		if !reply.DiskFailed && (!isPartial || !reply.IsInterleaved) {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })

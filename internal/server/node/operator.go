@@ -5,7 +5,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -26,7 +25,7 @@ func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.C
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
 		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange,
 	}, n.log, n.isStoreEmpty())
-	retention := cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention)
+	retention := max(cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention), prunelog.MinRetention)
 	n.log.SetRetention(retention)
 	n.notary = notary.New(notary.Config{
 		Runtime: n.runtime, FS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network,
@@ -110,8 +109,12 @@ func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.
 		return n.monitor.HandleProbe()
 	case wire.MethodSurvey:
 		return wire.Handle(request, n.monitor.HandleSurvey)
-	case wire.MethodRecordHead:
-		return wire.Handle(request, func(head *proof.LogHead) transport.Message { return n.notary.Recorder.HandleHead(sender, head) })
+	case wire.MethodRecordHeads:
+		return wire.Handle(request, func(heads *wire.RecordHeads) transport.Message { return n.notary.Recorder.HandleHeads(sender, heads) })
+	case wire.MethodRelayHead:
+		return wire.Handle(request, func(head *wire.RelayHead) transport.Message { return n.notary.Collector.HandleRelay(sender, head) })
+	case wire.MethodAnnounceCheckpoint:
+		return wire.Handle(request, n.notary.Cache.HandleAnnouncement)
 	case wire.MethodListLog:
 		return wire.Handle(request, n.logKeeper.HandleList)
 	case wire.MethodReadLog:

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
@@ -46,13 +48,28 @@ func (l *openLog) recordMembers(table []*identity.Member) {
 		if len(recorded) > 0 && recorded[0].Position() == member.Position() {
 			previous, recorded = recorded[0], recorded[1:]
 		}
-		if previous == nil || hasChangedState(previous, member) {
-			l.encoder.AddMember(member.Certificate, loggedStates[member.State])
+		if previous != member {
+			l.recordChange(previous, member)
 		}
 	}
 	for _, member := range recorded {
 		l.encoder.AddMember(member.Certificate, networklog.StateAbsent)
 	}
+}
+
+// recordChange adds the entries that lead from previous, which is nil for an absent member, to next.
+func (l *openLog) recordChange(previous, next *identity.Member) {
+	var recordedReach record.RangeSet
+	isInterrupted := previous != nil && mayHaveLostReach(previous, next)
+	if isInterrupted && next.State == identity.StateActive { // An activation alone would continue the takeovers.
+		l.encoder.AddMember(next.Certificate, networklog.StateJoining)
+	}
+	if previous == nil || isInterrupted || hasChangedState(previous, next) {
+		l.encoder.AddMember(next.Certificate, loggedStates[next.State])
+	} else {
+		recordedReach = previous.Reach
+	}
+	l.encoder.AddTakeover(next.Certificate, recordedReach, next.Reach)
 }
 
 // hasChangedState reports whether the member has left the state of previous, even if next has it again.
@@ -62,9 +79,24 @@ func hasChangedState(previous, next *identity.Member) bool {
 		next.State != identity.StateJoining && previous.GetStateSequence() != next.GetStateSequence()
 }
 
+// mayHaveLostReach reports whether the member may have given up keys of the reach of previous on its way to next.
+// To regain them takes at least 3 records, such as an activation, a step back and a takeover.
+func mayHaveLostReach(previous, next *identity.Member) bool {
+	return len(previous.Reach) > 0 && (previous.Incarnation != next.Incarnation ||
+		next.GetStateSequence()-previous.GetStateSequence() >= 3 ||
+		next.State == identity.StateJoining && len(previous.Reach.Subtract(next.Reach)) > 0)
+}
+
+// witnessedCheckpoint is the latest checkpoint that has spread of notary.
+type witnessedCheckpoint struct {
+	notary     identity.Certificate
+	checkpoint proof.NotaryCheckpoint
+}
+
 // signIfDue signs a checkpoint after any change, and one more once that change is older than tolerance. That one shows
 // that nothing has followed, and a prover that cites it must know of the change. An idle network gets no further one.
-func (l *openLog) signIfDue(now sched.Instant, tolerance time.Duration) (_ networklog.Update, isDue bool) {
+// witnessed is recorded with a checkpoint but causes none, or notaries would answer each other for ever.
+func (l *openLog) signIfDue(now sched.Instant, tolerance time.Duration, witnessed []witnessedCheckpoint) (_ networklog.Update, isDue bool) {
 	l.observedAt = now
 	logTime, settledTime := now.Sub(l.startedAt), l.changeTime+tolerance
 	if l.size > 0 {
@@ -74,6 +106,9 @@ func (l *openLog) signIfDue(now sched.Instant, tolerance time.Duration) (_ netwo
 		l.changeTime = logTime
 	} else if l.checkpointTime >= settledTime || logTime < settledTime {
 		return networklog.Update{}, false
+	}
+	for _, other := range witnessed {
+		l.encoder.AddWitnessed(other.notary, other.checkpoint)
 	}
 	l.checkpointTime = logTime
 	return l.encoder.SignCheckpoint(logTime), true

@@ -1,12 +1,13 @@
 package notary
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
@@ -26,7 +27,7 @@ func newOpenLog() *openLog {
 // observeTable is the part of Recorder.updateLog without I/O. It reports whether it has signed a checkpoint.
 func (l *openLog) observeTable(elapsed time.Duration, table ...*identity.Member) bool {
 	l.recordMembers(slices.Clone(table))
-	update, isDue := l.signIfDue(sched.Instant(elapsed), testTolerance)
+	update, isDue := l.signIfDue(sched.Instant(elapsed), testTolerance, nil)
 	l.size += int64(len(update.Content))
 	return isDue
 }
@@ -48,6 +49,43 @@ func TestOnlyChangesOfStateAreRecorded(t *testing.T) {
 		log.observeTable(0, &testCase.previous)
 		if actual := log.observeTable(time.Minute, &testCase.next); actual != testCase.isExpected {
 			t.Errorf("%s: a checkpoint is due = %t, expected %t", name, actual, testCase.isExpected)
+		}
+	}
+}
+
+func TestTakeoversContinueOnlyWithoutAGap(t *testing.T) {
+	join := func(sequence uint64, stepCount int) identity.Member {
+		return identity.Member{State: identity.StateJoining, Sequence: sequence, Reach: buildReach(stepCount)}
+	}
+	returned := join(2, 2)
+	returned.Incarnation++
+	for name, testCase := range map[string]struct {
+		next identity.Member
+		// expected has the type of each entry, with the state of a member or the number of ranges per ring.
+		expected string
+	}{
+		"step":                 {join(2, 3), "R1"},
+		"two steps":            {join(3, 4), "R2"},
+		"three records":        {join(4, 3), "M1R3"},
+		"smaller reach":        {join(2, 1), "M1R1"},
+		"missed eviction":      {returned, "M1R2"},
+		"activation":           {identity.Member{State: identity.StateActive, Sequence: 3}, "M2"},
+		"possible second join": {identity.Member{State: identity.StateActive, Sequence: 4}, "M1M2"},
+	} {
+		log, actual := newOpenLog(), ""
+		log.observeTable(0, new(join(1, 2)))
+		log.recordMembers([]*identity.Member{&testCase.next})
+		for content := log.encoder.SignCheckpoint(1).Content; content[4] != 'C'; {
+			size := binary.BigEndian.Uint32(content)
+			if content[4] == 'M' {
+				actual += fmt.Sprint("M", content[size-1])
+			} else {
+				actual += fmt.Sprint("R", size/8/32)
+			}
+			content = content[size:]
+		}
+		if actual != testCase.expected {
+			t.Errorf("%s: the entries are %q, expected %q", name, actual, testCase.expected)
 		}
 	}
 }
@@ -75,51 +113,44 @@ func (presentMembership) FindSender(key identity.PublicKey) *identity.Member {
 }
 
 func TestCacheKeepsTheLatestGenuineCheckpoint(t *testing.T) {
-	cache := &Cache{observeCheckpoint: func(proof.NotaryCheckpoint) {}, config: &Config{
-		Network:    &identity.Network{Founders: []identity.Member{*presentMembership{}.FindSender(testKey.Public())}},
-		Membership: presentMembership{}, GetStatements: func() *identity.StatementSet { return identity.NewStatementSet(nil) },
-	}}
+	cache := &Cache{observeCheckpoint: func(proof.NotaryCheckpoint) {}, config: newTestConfig()}
 	otherKey := identity.DeriveKey(identity.Seed{2})
 	sign := func(notary, signer identity.PrivateKey, startedAt, entryCount int64) []proof.NotaryCheckpoint {
 		checkpoint := proof.NotaryCheckpoint{Log: proof.NetworkLogID{Notary: notary.Public(), StartedAt: startedAt}, EntryCount: entryCount}
 		return []proof.NotaryCheckpoint{checkpoint.Sign(identity.PublicKey{}, signer)}
 	}
 	expected := sign(testKey, testKey, 2, 5)
-	cache.MergeCheckpoints(sign(testKey, testKey, 1, 9))
-	cache.MergeCheckpoints(expected)
+	cache.adoptCheckpoints(sign(testKey, testKey, 1, 9))
+	cache.adoptCheckpoints(expected)
 	for name, received := range map[string][]proof.NotaryCheckpoint{
 		"earlier entry": sign(testKey, testKey, 2, 4), "earlier log": sign(testKey, testKey, 1, 10),
 		"forged": sign(testKey, otherKey, 3, 1), "no notary": sign(otherKey, otherKey, 3, 1),
 	} {
-		cache.MergeCheckpoints(received)
+		cache.adoptCheckpoints(received)
 		if actual := cache.ListCheckpoints(); !slices.Equal(actual, expected) {
 			t.Fatalf("%s: the cache has %v, expected %v", name, actual, expected)
 		}
 	}
 }
 
-// BenchmarkRecordDay records 40,000 members on 32 rings, with 4,000 changes of state an hour, of which each reports a
-// head as often as it may.
-func BenchmarkRecordDay(b *testing.B) {
-	const memberCount, interval = 40_000, testTolerance / 4
-	var table []*identity.Member
-	for _, position := range placement.SpreadPositions(memberCount) {
-		certificate := identity.Certificate{Position: position, RingPrefixes: placement.NewRingPrefixes(make([]uint32, 32))}
-		table = append(table, &identity.Member{Certificate: certificate, State: identity.StateActive})
+func TestCheckpointAfterAGapWaitsForTheTable(t *testing.T) {
+	adopted := make(chan proof.NotaryCheckpoint, 3)
+	cache := &Cache{config: newTestConfig(), observeCheckpoint: func(checkpoint proof.NotaryCheckpoint) { adopted <- checkpoint }}
+	sign := func(logTime time.Duration) []proof.NotaryCheckpoint {
+		checkpoint := proof.NotaryCheckpoint{Log: proof.NetworkLogID{Notary: testKey.Public(), StartedAt: 1}, EntryCount: int64(logTime), Time: logTime}
+		return []proof.NotaryCheckpoint{checkpoint.Sign(identity.PublicKey{}, testKey)}
 	}
-	for b.Loop() {
-		log := newOpenLog()
-		for step := range int(rotationAge / interval) {
-			for index := range int(4000 * interval / time.Hour) {
-				changed := *table[index]
-				changed.Incarnation++
-				table[index] = &changed
-			}
-			log.observeTable(time.Duration(step)*interval, table...)
-			for index := step % 4; index < memberCount; index += 4 {
-				log.encoder.AddHead(table[index].Certificate, proof.LogHead{DeletionCount: 1})
-			}
-		}
-		b.ReportMetric(float64(log.size)/1e6, "MB/day")
+	synchronized := sched.System{}.NewSignal()
+	syncTable := func() sched.Signal { return synchronized }
+	cache.MergeCheckpoints(sign(time.Hour), nil)
+	cache.MergeCheckpoints(sign(time.Hour+testTolerance/2), syncTable)
+	expected := sign(time.Hour + testTolerance + 1)
+	cache.MergeCheckpoints(expected, syncTable)
+	if len(adopted) != 2 {
+		t.Fatalf("the cache adopted %d checkpoints before the exchange of tables, expected all but the last of 3", len(adopted))
+	}
+	synchronized.Notify()
+	if _, _, actual := <-adopted, <-adopted, <-adopted; actual != expected[0] {
+		t.Errorf("the cache adopted %v after the exchange, expected %v", actual, expected[0])
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -23,6 +24,11 @@ const (
 	capacityDivisor = 20
 	// maxAuditInterval caps the time between two checkpoints that auditors ask for.
 	maxAuditInterval = 2 * time.Second
+	// announcementCount members get the first checkpoint of a log at once.
+	announcementCount = 16
+	// maxRelayedAge is by how much the latest log that a relayed head's member knew may precede the notary's present one.
+	// A collector that passed on a head whose file has expired would make an honest member fail audits.
+	maxRelayedAge = 2 * rotationAge
 )
 
 // Recorder keeps the network log while the node is a notary and has a lease.
@@ -44,14 +50,15 @@ type Recorder struct {
 }
 
 type receivedHead struct {
-	sender *identity.Member
+	member *identity.Member
 	head   proof.LogHead
 }
 
 func newRecorder(config *Config, cache *Cache) *Recorder {
 	return &Recorder{
 		config: config, cache: cache, writeLock: sched.NewMutex(config.Runtime), heads: map[placement.Position]receivedHead{},
-		store: networklog.Store{FS: config.FS, Account: config.Account, Notary: config.Key.Public()},
+		store:   networklog.Store{FS: config.FS, Account: config.Account, Notary: config.Key.Public()},
+		receipt: wire.HeadReceipt{Notary: config.Key.Public()},
 	}
 }
 
@@ -78,17 +85,36 @@ func (r *Recorder) run() {
 	}
 }
 
-// HandleHead answers wire.MethodRecordHead. It never waits for the disk.
-func (r *Recorder) HandleHead(sender *identity.Member, head *proof.LogHead) transport.Message {
-	if !r.isNotary() || !head.IsValid() {
+// HandleHeads answers wire.MethodRecordHeads. It never waits for the disk.
+func (r *Recorder) HandleHeads(sender *identity.Member, request *wire.RecordHeads) transport.Message {
+	if !r.isNotary() || len(request.Heads) > wire.MaxHeadCount {
 		return wire.StatusRefused.NewReply()
+	}
+	members := make([]*identity.Member, len(request.Heads))
+	for index, signed := range request.Heads {
+		if signed.Verify(r.config.Network.Authority) {
+			members[index] = r.config.Membership.FindSender(signed.Member)
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if head.DeletionCount >= r.heads[sender.Position()].head.DeletionCount { // Requests can overtake each other.
-		r.heads[sender.Position()] = receivedHead{sender, *head}
+	reply := wire.RecordHeadsReply{Receipt: r.receipt, Accepted: proof.NewBitmap(len(request.Heads))}
+	for index, signed := range request.Heads {
+		if members[index] == nil || signed.Member != sender.Certificate.PublicKey && !isRecent(signed, r.receipt.StartedAt) {
+			continue
+		}
+		reply.Accepted.Set(index)
+		position := members[index].Position()
+		if signed.Head.DeletionCount >= r.heads[position].head.DeletionCount { // Requests can overtake each other.
+			r.heads[position] = receivedHead{members[index], signed.Head}
+		}
 	}
-	return wire.Encode(wire.StatusOK, &r.receipt)
+	return wire.Encode(wire.StatusOK, &reply)
+}
+
+// isRecent reports whether signed cannot be much older than the notary's log with logStartedAt, which is 0 if it has none.
+func isRecent(signed proof.SignedHead, logStartedAt int64) bool {
+	return logStartedAt != 0 && signed.LogStartedAt >= logStartedAt-int64(maxRelayedAge)
 }
 
 // listLogs returns the node's logs, each with the size of its durable checkpoints.
@@ -126,23 +152,45 @@ func (r *Recorder) updateLog() (hasLease bool) {
 		r.current, r.hasWarned = nil, true
 		return true
 	}
+	if r.current.size == 0 {
+		r.announceCheckpoint(update.Checkpoint)
+	}
 	r.current.size += int64(len(update.Content))
 	r.hasWarned = false
-	r.cache.MergeCheckpoints([]proof.NotaryCheckpoint{update.Checkpoint})
+	r.cache.adoptCheckpoints([]proof.NotaryCheckpoint{update.Checkpoint})
 	return true
+}
+
+// announceCheckpoint sends the first checkpoint of a log to a few members. Deletions are unverified until their provers
+// have it, and heartbeats take several rounds to reach even those.
+func (r *Recorder) announceCheckpoint(checkpoint proof.NotaryCheckpoint) {
+	view, sentCount := r.config.Membership.GetStanding().View, 0
+	for position := range view.Ring.WalkNearestByIdentity(checkpoint.Root) {
+		request := wire.Encode(wire.MethodAnnounceCheckpoint, &checkpoint)
+		r.config.Client.Send(view.GetMember(position), transport.ClassAudit, request, reportTimeout, func(rpc.Reply) {})
+		if sentCount++; sentCount == announcementCount {
+			return
+		}
+	}
 }
 
 // signUpdate adds the received heads to the current log, and signs a checkpoint if one is due.
 func (r *Recorder) signUpdate(now sched.Instant, tolerance time.Duration) (networklog.Update, bool) {
+	var witnessed []witnessedCheckpoint
+	for _, notary := range r.config.listPresentNotaries() {
+		if checkpoint, isKnown := findByNotary(r.cache.ListCheckpoints(), notary.Certificate.PublicKey); isKnown {
+			witnessed = append(witnessed, witnessedCheckpoint{notary.Certificate, checkpoint})
+		}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, position := range slices.SortedFunc(maps.Keys(r.heads), placement.Position.Compare) {
-		r.current.encoder.AddHead(r.heads[position].sender.Certificate, r.heads[position].head)
+		r.current.encoder.AddHead(r.heads[position].member.Certificate, r.heads[position].head)
 	}
 	clear(r.heads)
-	update, isDue := r.current.signIfDue(now, tolerance)
+	update, isDue := r.current.signIfDue(now, tolerance, witnessed)
 	if isDue {
-		r.receipt = wire.HeadReceipt{StartedAt: update.Checkpoint.Log.StartedAt, EntryCount: update.Checkpoint.EntryCount}
+		r.receipt.StartedAt, r.receipt.EntryCount = update.Checkpoint.Log.StartedAt, update.Checkpoint.EntryCount
 	}
 	return update, isDue
 }

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -16,13 +17,18 @@ const (
 	reportTimeout = 10 * time.Second
 	// flushTimeout is how long an auditor's request or a departure waits for a notary.
 	flushTimeout = time.Second
+	// maxCollectorCount is the number of collectors that one report tries in turn.
+	maxCollectorCount = 3
 )
 
 // Reporter sends each new head of the node's prune log to the notaries. It is safe for concurrent use.
 type Reporter struct {
 	config *Config
+	cache  *Cache
 
-	mutex sync.Mutex // protects reports
+	mutex sync.Mutex // protects the fields below
+	// collector has passed the previous report on to every notary. It is nil after a failure.
+	collector *identity.Member
 	// reports has the last head that each notary has accepted.
 	reports map[identity.PublicKey]report
 }
@@ -45,52 +51,116 @@ func (r *Reporter) run() {
 		// The deletions after one change of the table share a report, and their pruners do not all connect at once.
 		delay := sched.AddJitter(runtime, period/2)
 		sched.Sleep(runtime, delay)
-		r.sendHead(func() {})
+		r.startReport(false)
 		sched.Sleep(runtime, period-delay)
 	}
 }
 
 // Flush reports the present head, and waits for the notaries for at most flushTimeout.
-func (r *Reporter) Flush() {
-	runtime := r.config.Runtime
-	replies, deadline := sched.NewQueue[struct{}](runtime), runtime.Now().Add(flushTimeout)
-	for range r.sendHead(func() { replies.Push(struct{}{}) }) {
-		replies.Pop(max(0, deadline.Sub(runtime.Now())))
-	}
-}
+func (r *Reporter) Flush() { r.startReport(true).Wait(flushTimeout) }
 
-// sendHead sends the head to each notary that lacks it, and calls onReply at the end of each of those requests.
-func (r *Reporter) sendHead(onReply func()) (requestCount int) {
-	head := r.config.PruneLog.GetHead()
-	for _, notary := range r.config.listPresentNotaries() {
-		key := notary.Certificate.PublicKey
-		if !head.IsValid() || r.hasReported(key, head) {
-			continue
+// startReport sends the head to each notary that lacks it, and then notifies the returned signal.
+func (r *Reporter) startReport(isUrgent bool) sched.Signal {
+	done, head := r.config.Runtime.NewSignal(), r.config.PruneLog.GetHead()
+	if len(r.listLacking(head)) == 0 {
+		done.Notify()
+		return done
+	}
+	var logStartedAt int64
+	for _, checkpoint := range r.cache.ListCheckpoints() {
+		logStartedAt = max(logStartedAt, checkpoint.Log.StartedAt)
+	}
+	r.config.Runtime.Go(func() {
+		r.sendHead(proof.SignHead(r.config.Network.Authority, r.config.Key, head, logStartedAt), isUrgent)
+		if len(r.listLacking(head)) > 0 {
+			r.config.PruneLog.GetHeadSignal().Notify()
 		}
-		requestCount++
-		r.config.Client.Send(notary, transport.ClassAudit, wire.Encode(wire.MethodRecordHead, &head), reportTimeout, func(reply rpc.Reply) {
-			r.applyReply(key, head, reply)
-			onReply()
-		})
+		done.Notify()
+	})
+	return done
+}
+
+// listLacking returns the present notaries that have accepted neither head nor a later one.
+func (r *Reporter) listLacking(head proof.LogHead) []*identity.Member {
+	notaries := r.config.listPresentNotaries()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(notaries, func(notary *identity.Member) bool {
+		return !head.IsValid() || r.reports[notary.Certificate.PublicKey].head.DeletionCount >= head.DeletionCount
+	})
+}
+
+// sendHead returns once a collector, or in a small network each notary, has answered or timed out.
+func (r *Reporter) sendHead(signed proof.SignedHead, isUrgent bool) {
+	for range maxCollectorCount {
+		collector := r.selectCollector()
+		if collector == nil {
+			r.sendDirectly(signed)
+			return
+		}
+		if r.sendThrough(collector, signed, isUrgent) {
+			return
+		}
 	}
-	return requestCount
 }
 
-func (r *Reporter) hasReported(notary identity.PublicKey, head proof.LogHead) bool {
+// selectCollector keeps a collector while that saves a handshake. It returns nil if the network needs none.
+func (r *Reporter) selectCollector() *identity.Member {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.reports[notary].head == head
+	previous := r.collector
+	r.mutex.Unlock()
+	view := r.config.Membership.GetStanding().View
+	if previous != nil && view.GetMember(previous.Position()) == previous && r.config.Client.IsConnected(previous) {
+		return previous
+	}
+	return drawCollector(r.config.Runtime, view)
 }
 
-// applyReply repeats an unanswered report. One that was refused is repeated after the notary's next checkpoint.
-func (r *Reporter) applyReply(notary identity.PublicKey, head proof.LogHead, reply rpc.Reply) {
+// sendThrough reports whether collector has answered.
+func (r *Reporter) sendThrough(collector *identity.Member, signed proof.SignedHead, isUrgent bool) bool {
+	request := wire.RelayHead{Head: signed, IsUrgent: isUrgent}
+	for _, notary := range r.listLacking(signed.Head) {
+		request.Notaries = append(request.Notaries, notary.Certificate.PublicKey)
+	}
+	timeout := r.config.getBatchDelay() + r.config.getForwardTimeout()*3/2
+	reply, _ := rpc.Decode[wire.RelayHeadReply](
+		r.config.Client.Call(collector, transport.ClassAudit, wire.Encode(wire.MethodRelayHead, &request), timeout))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch receipt, status := rpc.Decode[wire.HeadReceipt](reply); {
-	case receipt != nil && head.DeletionCount > r.reports[notary].head.DeletionCount:
-		r.reports[notary] = report{head: head, receipt: *receipt}
-	case receipt == nil && status != wire.StatusRefused:
-		r.config.PruneLog.GetHeadSignal().Notify()
+	r.collector = nil
+	if reply == nil {
+		return false
+	}
+	if len(reply.Receipts) == len(request.Notaries) {
+		r.collector = collector
+	}
+	for _, receipt := range reply.Receipts {
+		if slices.Contains(request.Notaries, receipt.Notary) {
+			r.addReceipt(signed.Head, receipt)
+		}
+	}
+	return true
+}
+
+func (r *Reporter) sendDirectly(signed proof.SignedHead) {
+	fanout := r.config.Client.NewFanout(transport.ClassAudit, reportTimeout)
+	for _, notary := range r.listLacking(signed.Head) {
+		fanout.Send(notary, wire.Encode(wire.MethodRecordHeads, &wire.RecordHeads{Heads: []proof.SignedHead{signed}}))
+	}
+	for message, hasReply := fanout.Receive(sched.Forever); hasReply; message, hasReply = fanout.Receive(sched.Forever) {
+		reply, _ := rpc.Decode[wire.RecordHeadsReply](message)
+		if reply != nil && reply.Accepted.Get(0) && reply.Receipt.Notary == message.Peer.Certificate.PublicKey {
+			r.mutex.Lock()
+			r.addReceipt(signed.Head, reply.Receipt)
+			r.mutex.Unlock()
+		}
+	}
+}
+
+// addReceipt requires mutex.
+func (r *Reporter) addReceipt(head proof.LogHead, receipt wire.HeadReceipt) {
+	if head.DeletionCount > r.reports[receipt.Notary].head.DeletionCount { // Replies can overtake each other.
+		r.reports[receipt.Notary] = report{head: head, receipt: receipt}
 	}
 }
 
@@ -106,7 +176,7 @@ func (r *Reporter) observeCheckpoint(checkpoint proof.NotaryCheckpoint) {
 		last = report{}
 	}
 	r.reports[checkpoint.Log.Notary] = last
-	if head.IsValid() && last.head != head {
+	if head.IsValid() && last.head.DeletionCount < head.DeletionCount {
 		r.config.PruneLog.GetHeadSignal().Notify()
 	}
 }

@@ -1,7 +1,8 @@
 // Package notary gives auditors independent evidence about groups and prune logs. docs/prune-log.md says how they use it.
 //
-// Every node has a Cache of the notaries' checkpoints, which its proofs cite, and a Reporter of its prune log's head.
-// The Recorder of a notary keeps the network log. No vote, repair or deletion waits for any of them.
+// Every node has a Cache of the notaries' checkpoints, which its proofs cite, a Reporter of its prune log's head, and a
+// Collector, which batches the reports of others. The Recorder of a notary keeps the network log.
+// No vote, repair or deletion waits for any of them.
 package notary
 
 import (
@@ -60,14 +61,18 @@ func (c *Config) listPresentNotaries() (notaries []*identity.Member) {
 
 // Service is one node's part in notarization.
 type Service struct {
-	Cache    *Cache
-	Reporter *Reporter
-	Recorder *Recorder
+	Cache     *Cache
+	Reporter  *Reporter
+	Collector *Collector
+	Recorder  *Recorder
 }
 
 // New returns a service whose tasks have not started. It takes over cache, which must be empty and not yet in use.
 func New(config Config, cache *Cache) *Service {
-	s := &Service{Reporter: &Reporter{config: &config, reports: map[identity.PublicKey]report{}}}
+	s := &Service{
+		Reporter:  &Reporter{config: &config, cache: cache, reports: map[identity.PublicKey]report{}},
+		Collector: &Collector{config: &config},
+	}
 	s.Cache, cache.config, cache.observeCheckpoint = cache, &config, s.Reporter.observeCheckpoint
 	s.Recorder = newRecorder(&config, s.Cache)
 	return s

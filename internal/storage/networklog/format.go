@@ -18,6 +18,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
 const (
@@ -32,13 +33,18 @@ const (
 	formatVersion = 1
 
 	entryPrefixSize = 4 + 1
-	headRowSize     = 4 + 8 + len(proof.LogHead{}.Hash)
+	// referenceSize bytes have the index of a member entry. A file of MaxFileSize has fewer than 2^24 of those.
+	referenceSize = 3
+	countSize     = 5
+	headRowSize   = referenceSize + countSize + len(proof.LogHead{}.Hash)
 )
 
 const (
 	kindHeader     = 'H'
 	kindMember     = 'M'
+	kindTakeover   = 'R'
 	kindHeads      = 'P'
+	kindWitnessed  = 'W'
 	kindCheckpoint = 'C'
 )
 
@@ -110,6 +116,8 @@ type Encoder struct {
 	entryIndexes map[placement.Position]uint32
 	// entries and headRows have what was added since the last checkpoint.
 	entries, headRows []byte
+	// witnessed has the latest checkpoint of each notary that the log has.
+	witnessed map[identity.PublicKey]proof.NotaryCheckpoint
 }
 
 // Update is the bytes that one checkpoint adds to a log.
@@ -126,7 +134,7 @@ const checkpointEntrySize = entryPrefixSize + proof.NotaryCheckpointSize
 func NewEncoder(authority identity.PublicKey, key identity.PrivateKey, delegation identity.Delegation, startedAt int64) *Encoder {
 	e := &Encoder{
 		authority: authority, key: key, id: proof.NetworkLogID{Notary: key.Public(), StartedAt: startedAt},
-		entryIndexes: map[placement.Position]uint32{},
+		entryIndexes: map[placement.Position]uint32{}, witnessed: map[identity.PublicKey]proof.NotaryCheckpoint{},
 	}
 	body := slices.Concat(byteOrder.AppendUint32([]byte(magic), formatVersion), authority[:], e.id.Notary[:])
 	body = byteOrder.AppendUint64(body, uint64(startedAt))
@@ -150,13 +158,46 @@ func (e *Encoder) AddMember(certificate identity.Certificate, state State) {
 	e.addEntry(kindMember, slices.Concat(certificate.Position[:], []byte{byte(state)}, []byte(certificate.RingPrefixes)))
 }
 
-// AddHead records the head of the prune log of the member with certificate.
-func (e *Encoder) AddHead(certificate identity.Certificate, head proof.LogHead) {
+// appendReference appends the index of the latest entry of the member with certificate, which it adds if there is none.
+func (e *Encoder) appendReference(data []byte, certificate identity.Certificate) []byte {
 	if e.entryIndexes[certificate.Position] == 0 {
 		e.AddMember(certificate, StateAbsent)
 	}
-	e.headRows = byteOrder.AppendUint32(e.headRows, e.entryIndexes[certificate.Position])
-	e.headRows = append(byteOrder.AppendUint64(e.headRows, uint64(head.DeletionCount)), head.Hash[:]...)
+	return appendUnsigned(data, uint64(e.entryIndexes[certificate.Position]), referenceSize)
+}
+
+// appendUnsigned appends the size low bytes of value, in big-endian order.
+func appendUnsigned(data []byte, value uint64, size int) []byte {
+	return append(data, byteOrder.AppendUint64(make([]byte, 0, 8), value)[8-size:]...)
+}
+
+// decodeUnsigned is the inverse of appendUnsigned.
+func decodeUnsigned(data []byte) (value uint64) {
+	for _, next := range data {
+		value = value<<8 | uint64(next)
+	}
+	return value
+}
+
+// AddTakeover records that the joining member with certificate has extended its reach from previous to reach.
+func (e *Encoder) AddTakeover(certificate identity.Certificate, previous, reach record.RangeSet) {
+	if ranges := encodeAddedKeys(previous, reach); len(ranges) > 0 {
+		e.addEntry(kindTakeover, append(e.appendReference(nil, certificate), ranges...))
+	}
+}
+
+// AddHead records the head of the prune log of the member with certificate.
+func (e *Encoder) AddHead(certificate identity.Certificate, head proof.LogHead) {
+	e.headRows = appendUnsigned(e.appendReference(e.headRows, certificate), uint64(head.DeletionCount), countSize)
+	e.headRows = append(e.headRows, head.Hash[:]...)
+}
+
+// AddWitnessed records a checkpoint of the notary with certificate, unless it is of this log or was recorded last.
+func (e *Encoder) AddWitnessed(certificate identity.Certificate, checkpoint proof.NotaryCheckpoint) {
+	if checkpoint.Log != e.id && e.witnessed[checkpoint.Log.Notary] != checkpoint {
+		e.witnessed[checkpoint.Log.Notary] = checkpoint
+		e.addEntry(kindWitnessed, append(e.appendReference(nil, certificate), checkpoint.Encode()...))
+	}
 }
 
 // HasChanges reports whether anything was added since the last checkpoint.

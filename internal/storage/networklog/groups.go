@@ -17,7 +17,8 @@ const staleFactor = 3
 // Batch is the deletions of one audit.
 type Batch struct {
 	// Group is the one that the provers signed.
-	Group  placement.Group
+	Group placement.Group
+	// Keys are ascending.
 	Keys   []record.Key
 	Proofs []proof.Proof
 	// HeadTime is the time of the log's first head of the pruner that includes the deletions, which so precede it.
@@ -40,21 +41,23 @@ type period struct{ start, end time.Duration }
 func (l *Log) CheckGroup(batch Batch) Finding {
 	cited := l.findCitedIndexes(batch.Proofs)
 	isUnknown := func(position placement.Position) bool { return l.members[position] == nil }
-	if len(cited) == 0 || slices.ContainsFunc(batch.Group, isUnknown) {
+	if len(cited) == 0 || len(cited) < len(batch.Proofs) || slices.ContainsFunc(batch.Group, isUnknown) {
 		return Finding{}
 	}
-	newestIndex, earliestTime := slices.Max(cited), batch.HeadTime-staleFactor*l.tolerance
-	if isStale := newestIndex+1 < len(l.checkpoints) && l.checkpoints[newestIndex+1].Time < earliestTime; isStale {
+	// A pruner can keep proofs for any time, so each has to be fresh by itself.
+	oldestIndex, earliestTime := slices.Min(cited), batch.HeadTime-staleFactor*l.tolerance
+	if oldestIndex+1 < len(l.checkpoints) && l.checkpoints[oldestIndex+1].Time < earliestTime {
 		return Finding{}
 	}
-	proved := period{max(max(l.checkpoints[newestIndex].Time, earliestTime)-l.tolerance, 0), batch.HeadTime + l.tolerance}
+	newestTime := l.checkpoints[slices.Max(cited)].Time
+	proved := period{max(max(newestTime, earliestTime)-l.tolerance, 0), batch.HeadTime + l.tolerance}
 	if len(l.findOmitted(batch, proved).Omitted) == 0 {
 		isIneligible := func(position placement.Position) bool { return !l.members[position].mayCount(proved) }
 		return Finding{IsConfirmed: !slices.ContainsFunc(batch.Group, isIneligible)}
 	}
 	// An accusation needs a member of which every prover must have known, and whose departure the notary would have seen.
-	observed := period{l.checkpoints[slices.Min(cited)].Time - l.tolerance, l.GetLastCheckpoint().Time}
-	if len(cited) < len(batch.Proofs) || observed.end < proved.end {
+	observed := period{l.checkpoints[oldestIndex].Time - l.tolerance, l.GetLastCheckpoint().Time}
+	if observed.end < proved.end {
 		return Finding{}
 	}
 	return l.findOmitted(batch, observed)
@@ -74,25 +77,46 @@ func (l *Log) findCitedIndexes(proofs []proof.Proof) (indexes []int) {
 
 // findOmitted returns the first key of batch for which the group leaves out nearer members that must count during.
 func (l *Log) findOmitted(batch Batch, during period) Finding {
-	ring := l.getRing()
+	if len(batch.Keys) == 0 {
+		return Finding{}
+	}
+	// Within half a ring, a member that is nearer to any key than one of the group is so for the first or the last.
+	if span := record.Span(batch.Keys...); isWithinHalfRing(span, l.ring.GetRingCount()) &&
+		len(l.listOmitted(batch.Group, span.First, span, during))+len(l.listOmitted(batch.Group, span.Last, span, during)) == 0 {
+		return Finding{}
+	}
+	return l.findOmittedByKey(batch, during)
+}
+
+func (l *Log) findOmittedByKey(batch Batch, during period) Finding {
 	for _, key := range batch.Keys {
-		var omitted []placement.Position
-		remainingCount := len(batch.Group)
-		for position := range ring.WalkNearest(key) {
-			if batch.Group.Contains(position) {
-				remainingCount--
-			} else if l.members[position].mustCount(during) {
-				omitted = append(omitted, position)
-			}
-			if remainingCount == 0 || len(omitted) == quorum.GroupSize {
-				break
-			}
-		}
-		if len(omitted) > 0 {
+		if omitted := l.listOmitted(batch.Group, key, record.Span(key), during); len(omitted) > 0 {
 			return Finding{Omitted: omitted, Key: key}
 		}
 	}
 	return Finding{}
+}
+
+func isWithinHalfRing(keys record.Range, ringCount int) bool {
+	return placement.FindRingIndex(keys.First, ringCount) == placement.FindRingIndex(keys.Last, ringCount) &&
+		uint64(byteOrder.Uint32(keys.Last[:])-byteOrder.Uint32(keys.First[:])) < 1<<31/uint64(ringCount)
+}
+
+// listOmitted returns up to quorum.GroupSize members outside group that are nearer to point than one of it, and must
+// count for any of keys.
+func (l *Log) listOmitted(group placement.Group, point record.Key, keys record.Range, during period) (omitted []placement.Position) {
+	remainingCount := len(group)
+	for position := range l.ring.WalkNearest(point) {
+		if group.Contains(position) {
+			remainingCount--
+		} else if l.members[position].mustCount(keys, during) {
+			omitted = append(omitted, position)
+		}
+		if remainingCount == 0 || len(omitted) == quorum.GroupSize {
+			break
+		}
+	}
+	return omitted
 }
 
 // listChanges returns the change that is in effect at the start of during, if any, and those within it.
@@ -110,9 +134,18 @@ func (m *memberHistory) mayCount(during period) bool {
 	})
 }
 
-// mustCount reports whether the member was active throughout during. A second entry with the same state stands for
-// changes that the notary has missed.
-func (m *memberHistory) mustCount(during period) bool {
+// mustCount reports whether the member was eligible for the group of one of keys throughout during. A second entry with the
+// same state stands for changes that the notary has missed.
+func (m *memberHistory) mustCount(keys record.Range, during period) bool {
 	changes := m.listChanges(during)
-	return len(changes) == 1 && changes[0].time <= during.start && changes[0].state == StateActive
+	if len(changes) == 0 || changes[0].time > during.start {
+		return false
+	}
+	if changes[0].state == StateActive {
+		return len(changes) == 1
+	}
+	isUninterrupted := len(changes) == 1 || len(changes) == 2 && changes[1].state == StateActive
+	return isUninterrupted && slices.ContainsFunc(changes[0].takeovers, func(step takeover) bool {
+		return step.time <= during.start && step.overlaps(keys)
+	})
 }

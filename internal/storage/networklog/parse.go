@@ -2,11 +2,10 @@ package networklog
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -16,18 +15,13 @@ import (
 
 // Log is a verified network log. It is immutable.
 type Log struct {
-	ID proof.NetworkLogID
+	*Outline
 	// UnsignedSize is the number of ignored bytes after the last checkpoint.
 	UnsignedSize int
-	// Heads has the heads of each member's prune log, in order of time.
-	Heads map[placement.Position][]RecordedHead
 
-	// tolerance is the time that a change of the member table may take to spread.
-	tolerance   time.Duration
-	checkpoints []proof.NotaryCheckpoint
-	members     map[placement.Position]*memberHistory
-	// getRing returns the ring of every member that the log names.
-	getRing func() *placement.Ring
+	members map[placement.Position]*memberHistory
+	// ring has every member that the log names.
+	ring *placement.Ring
 }
 
 // RecordedHead is a head with the time of the checkpoint that follows it.
@@ -38,20 +32,24 @@ type RecordedHead struct {
 
 type memberHistory struct {
 	holder placement.Holder
-	// changes are in order of time.
+	// changes and heads are in order of time.
 	changes []stateChange
+	heads   []RecordedHead
 }
 
 type stateChange struct {
 	time  time.Duration
 	state State
+	// takeovers has those up to the next change.
+	takeovers []takeover
 }
 
 // splitEntries returns the entries of content up to the first that is torn or of an unknown type.
 func splitEntries(content []byte) (entries [][]byte) {
 	for len(content) >= entryPrefixSize {
 		size, kind := int(byteOrder.Uint32(content)), getKind(content)
-		isKnown := kind == kindHeader || kind == kindMember || kind == kindHeads || kind == kindCheckpoint && size == checkpointEntrySize
+		isKnown := slices.Contains([]byte{kindHeader, kindMember, kindTakeover, kindHeads, kindWitnessed}, kind) ||
+			kind == kindCheckpoint && size == checkpointEntrySize
 		if !isKnown || size < entryPrefixSize || size > len(content) {
 			break
 		}
@@ -90,6 +88,15 @@ func decodeHeader(entries [][]byte) (decoded header, err error) {
 		err = decoded.delegation.UnmarshalBinary(body[fixedSize:])
 	}
 	return decoded, err
+}
+
+// MaxHeaderSize bounds the first entry of a valid log.
+const MaxHeaderSize = 512
+
+// Identify returns the ID in the header at the start of content. It verifies nothing.
+func Identify(content []byte) (proof.NetworkLogID, error) {
+	first, err := decodeHeader(splitEntries(content))
+	return first.id, err
 }
 
 // walkUpdates passes each verified checkpoint to visit, with the entries since the previous one or the header.
@@ -146,30 +153,35 @@ func Parse(content []byte, network *identity.Network) (*Log, error) {
 		return nil, fmt.Errorf("%s is not a notary of this network", first.id.Notary)
 	}
 	log := &Log{
-		ID: first.id, tolerance: network.DepartureTimeout(),
-		Heads: map[placement.Position][]RecordedHead{}, members: map[placement.Position]*memberHistory{},
+		Outline: &Outline{ID: first.id, tolerance: network.DepartureTimeout()},
+		members: map[placement.Position]*memberHistory{},
 	}
-	log.getRing = sync.OnceValue(func() *placement.Ring {
-		holders := make([]placement.Holder, 0, len(log.members))
-		for _, member := range log.members {
-			holders = append(holders, member.holder)
-		}
-		return placement.NewRings(network.GetRingCount(), holders)
-	})
-	state := parser{log: log, ringCount: network.GetRingCount(), positions: map[uint32]placement.Position{}}
+	state := parser{log: log, network: network, references: make([]*memberHistory, len(entries))}
 	signedSize, err := first.walkUpdates(entries, state.applyUpdate)
 	if err != nil {
 		return nil, err
 	}
-	log.UnsignedSize = len(content) - signedSize
+	holders := make([]placement.Holder, 0, len(log.members))
+	for _, member := range log.members {
+		holders = append(holders, member.holder)
+	}
+	log.UnsignedSize, log.ring = len(content)-signedSize, placement.NewRings(network.GetRingCount(), holders)
 	return log, nil
 }
 
 type parser struct {
-	log       *Log
-	ringCount int
-	// positions has the member of each member entry, by the index of the entry.
-	positions map[uint32]placement.Position
+	log     *Log
+	network *identity.Network
+	// references has the member of each member entry so far, by the index of the entry.
+	references []*memberHistory
+}
+
+// splitReference returns the member that body starts with, or nil if there is none, and the rest of body.
+func (p *parser) splitReference(body []byte) (*memberHistory, []byte) {
+	if len(body) < referenceSize || decodeUnsigned(body[:referenceSize]) >= uint64(len(p.references)) {
+		return nil, nil
+	}
+	return p.references[decodeUnsigned(body[:referenceSize])], body[referenceSize:]
 }
 
 func (p *parser) applyUpdate(checkpoint proof.NotaryCheckpoint, entries [][]byte) (err error) {
@@ -181,7 +193,11 @@ func (p *parser) applyUpdate(checkpoint proof.NotaryCheckpoint, entries [][]byte
 	for offset, entry := range entries {
 		switch body := entry[entryPrefixSize:]; getKind(entry) {
 		case kindMember:
-			err = p.applyMember(body, uint32(int(checkpoint.EntryCount)-len(entries)+offset), checkpoint.Time)
+			err = p.applyMember(body, int(checkpoint.EntryCount)-len(entries)+offset, checkpoint.Time)
+		case kindTakeover:
+			err = p.applyTakeover(body, checkpoint.Time)
+		case kindWitnessed:
+			err = p.applyWitnessed(body, checkpoint.Time)
 		case kindHeads:
 			err = p.applyHeads(body, checkpoint.Time)
 		default:
@@ -194,11 +210,11 @@ func (p *parser) applyUpdate(checkpoint proof.NotaryCheckpoint, entries [][]byte
 	return nil
 }
 
-func (p *parser) applyMember(body []byte, entryIndex uint32, logTime time.Duration) error {
+func (p *parser) applyMember(body []byte, entryIndex int, logTime time.Duration) error {
 	const stateOffset = len(placement.Position{})
 	expectedSize := stateOffset + 1
-	if p.ringCount > 1 {
-		expectedSize += 4 * p.ringCount
+	if p.network.GetRingCount() > 1 {
+		expectedSize += 4 * p.network.GetRingCount()
 	}
 	if len(body) != expectedSize || State(body[stateOffset]) > StateLeaving {
 		return fmt.Errorf("member entry has %d bytes, expected %d with a state from 0 to %d", len(body), expectedSize, StateLeaving)
@@ -209,8 +225,30 @@ func (p *parser) applyMember(body []byte, entryIndex uint32, logTime time.Durati
 		member = &memberHistory{holder: placement.Holder{Position: position, Prefixes: placement.RingPrefixes(body[stateOffset+1:])}}
 		p.log.members[position] = member
 	}
-	member.changes = append(member.changes, stateChange{logTime, State(body[stateOffset])})
-	p.positions[entryIndex] = position
+	member.changes = append(member.changes, stateChange{time: logTime, state: State(body[stateOffset])})
+	p.references[entryIndex] = member
+	return nil
+}
+
+func (m *memberHistory) getLastChange() *stateChange { return &m.changes[len(m.changes)-1] }
+
+func (p *parser) applyTakeover(body []byte, logTime time.Duration) error {
+	member, ranges := p.splitReference(body)
+	if member == nil || member.getLastChange().state != StateJoining || !areValidRanges(ranges) {
+		return fmt.Errorf("takeover of %d bytes is malformed, expected a joining member and 1 or more ranges", len(body))
+	}
+	change := member.getLastChange()
+	change.takeovers = append(change.takeovers, takeover{logTime, slices.Clone(ranges)})
+	return nil
+}
+
+func (p *parser) applyWitnessed(body []byte, logTime time.Duration) error {
+	var checkpoint proof.NotaryCheckpoint
+	notary, encoded := p.splitReference(body)
+	if notary == nil || checkpoint.UnmarshalBinary(encoded) != nil || !checkpoint.Verify(p.network.Authority) {
+		return fmt.Errorf("witnessed checkpoint of %d bytes is malformed, expected a member and a valid signature", len(body))
+	}
+	p.log.Witnessed = append(p.log.Witnessed, WitnessedCheckpoint{checkpoint, notary.holder.Position, logTime})
 	return nil
 }
 
@@ -219,42 +257,31 @@ func (p *parser) applyHeads(body []byte, logTime time.Duration) error {
 		return fmt.Errorf("entry of heads has %d bytes, expected a multiple of %d", len(body), headRowSize)
 	}
 	for row := range slices.Chunk(body, headRowSize) {
-		position, isMember := p.positions[byteOrder.Uint32(row)]
-		head := proof.LogHead{DeletionCount: int64(byteOrder.Uint64(row[4:])), Hash: proof.HeadHash(row[12:])}
-		if !isMember || !head.IsValid() {
-			return fmt.Errorf("head names entry %d and %d deletions, expected an earlier member entry and 1 to 2^40",
-				byteOrder.Uint32(row), head.DeletionCount)
+		member, fields := p.splitReference(row)
+		if member == nil || decodeUnsigned(fields[:countSize]) == 0 {
+			return fmt.Errorf("head %x is malformed, expected an earlier member entry and at least 1 deletion", row)
 		}
-		p.log.Heads[position] = append(p.log.Heads[position], RecordedHead{head, logTime})
+		head := proof.LogHead{DeletionCount: int64(decodeUnsigned(fields[:countSize])), Hash: proof.HeadHash(fields[countSize:])}
+		member.heads = append(member.heads, RecordedHead{head, logTime})
 	}
 	return nil
 }
 
-// GetLastCheckpoint returns the checkpoint that ends l.
-func (l *Log) GetLastCheckpoint() proof.NotaryCheckpoint { return l.checkpoints[len(l.checkpoints)-1] }
-
-// GetEndTime returns the time of the last checkpoint, by the notary's clock.
-func (l *Log) GetEndTime() time.Time {
-	return time.Unix(0, l.ID.StartedAt).Add(l.GetLastCheckpoint().Time)
+// ListHeads returns the heads of the member at position, in order of time. The caller must not modify them.
+func (l *Log) ListHeads(position placement.Position) []RecordedHead {
+	if member := l.members[position]; member != nil {
+		return member.heads
+	}
+	return nil
 }
 
-// findCheckpoint returns the index of checkpoint in l.checkpoints, and whether l has it.
-func (l *Log) findCheckpoint(checkpoint proof.NotaryCheckpoint) (int, bool) {
-	index, found := slices.BinarySearchFunc(l.checkpoints, checkpoint.EntryCount,
-		func(other proof.NotaryCheckpoint, entryCount int64) int {
-			return cmp.Compare(other.EntryCount, entryCount)
-		})
-	return index, found && l.checkpoints[index] == checkpoint
-}
-
-// IsForkedBy reports whether checkpoint is the notary's signature over another version of a prefix of l.
-func (l *Log) IsForkedBy(checkpoint proof.NotaryCheckpoint, authority identity.PublicKey) bool {
-	_, found := l.findCheckpoint(checkpoint)
-	return !found && checkpoint.Log == l.ID && checkpoint.EntryCount <= l.GetLastCheckpoint().EntryCount && checkpoint.Verify(authority)
-}
-
-// IsPresent reports whether the member at position is joining, active or leaving at the end of l.
-func (l *Log) IsPresent(position placement.Position) bool {
-	member := l.members[position]
-	return member != nil && member.changes[len(member.changes)-1].state != StateAbsent
+// WalkMembers yields each member that l names, in no order, and whether it is present at the end of l.
+func (l *Log) WalkMembers() iter.Seq2[placement.Position, bool] {
+	return func(yield func(placement.Position, bool) bool) {
+		for position, member := range l.members {
+			if !yield(position, member.getLastChange().state != StateAbsent) {
+				return
+			}
+		}
+	}
 }

@@ -82,11 +82,13 @@ func TestAppendRefusesAShortenedFile(t *testing.T) {
 // FuzzParseSignedEntry reaches the decoders of bodies, which signatures shield from arbitrary files.
 func FuzzParseSignedEntry(f *testing.F) {
 	f.Add(byte(kindMember), make([]byte, 33))
-	f.Add(byte(kindHeads), []byte{3: 1, 11: 1, headRowSize - 1: 0})
+	f.Add(byte(kindHeads), []byte{2: 1, 7: 1, headRowSize - 1: 0})
+	f.Add(byte(kindTakeover), []byte{2: 1, 10: 1})
+	f.Add(byte(kindWitnessed), []byte{2: 1, referenceSize + proof.NotaryCheckpointSize - 1: 0})
 	f.Add(byte(kindHeader), []byte(magic))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		encoder, member := newTestEncoder(0), placement.Position{1}
-		encoder.AddMember(identity.Certificate{Position: member}, StateActive)
+		encoder.AddMember(identity.Certificate{Position: member}, StateJoining)
 		encoder.addEntry(kind, body)
 		update := encoder.SignCheckpoint(0)
 		log, err := Parse(update.Content, testNetwork)
@@ -94,8 +96,8 @@ func FuzzParseSignedEntry(f *testing.F) {
 			return
 		}
 		log.CheckGroup(Batch{Group: placement.Group{member}, Proofs: []proof.Proof{{Checkpoints: []proof.NotaryCheckpoint{update.Checkpoint}}}})
-		for position, heads := range log.Heads {
-			if position != member || !heads[0].IsValid() {
+		for position := range log.WalkMembers() {
+			if heads := log.ListHeads(position); len(heads) > 0 && (position != member || !heads[0].IsValid()) {
 				t.Errorf("the log has the heads %v of %s, expected only valid ones of its member", heads, position)
 			}
 		}

@@ -3,14 +3,10 @@ package prunelog
 import (
 	"fmt"
 	"io"
-	"path/filepath"
-	"slices"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -52,39 +48,5 @@ func BenchmarkLog(b *testing.B) {
 				b.ReportMetric(float64(totalSize)/float64(len(intents)*keyCount), "B/deletion")
 			})
 		}
-	}
-}
-
-// BenchmarkVerifyGroups verifies 262,144 deletions against the logs of 3 notaries with 40,000 members each.
-func BenchmarkVerifyGroups(b *testing.B) {
-	const deletionCount = 1 << 18
-	for _, keyCount := range []int{64, 2048} {
-		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) {
-			f, distant := newAuditFixture(testNetwork), make([]testNode, 40_000)
-			for index := range distant {
-				distant[index].certificate.Position = placement.Position{0x80, byte(index >> 8), byte(index)}
-			}
-			var checkpoints []proof.NotaryCheckpoint
-			for index := range 3 {
-				checkpoints = append(checkpoints, f.startFounder(index, distant...).latest)
-			}
-			slices.SortFunc(checkpoints, proof.CompareCheckpoints)
-			log, directory := openOSLog(b)
-			for seed := range deletionCount / keyCount {
-				intent := newIntent(seed, keyCount)
-				for index := range intent.Proofs {
-					intent.Proofs[index] = signProof(&intent, testPruner, testGroup[index], newFullBitmap(keyCount), checkpoints...)
-				}
-				requireNoError(b, logBatch(log, intent))
-			}
-			for _, notary := range f.notaries {
-				notary.encoder.AddHead(testPruner.certificate, log.GetHead())
-				writeFile(b, filepath.Join(directory, networklog.FormatFileName(notary.latest.Log)), notary.signCheckpoint(1).content)
-			}
-			for b.Loop() {
-				must(Verify(b.Context(), []string{directory}, VerifyOptions{Network: &f.network, IsStrict: true}))
-			}
-			b.ReportMetric(float64(deletionCount*b.N)/b.Elapsed().Seconds(), "deletions/s")
-		})
 	}
 }

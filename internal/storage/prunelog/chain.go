@@ -1,22 +1,14 @@
 package prunelog
 
-import "errors"
+import (
+	"errors"
+	"fmt"
 
-// fileEnd is what the next file of a chain has to continue from.
-type fileEnd struct {
-	name          string
-	header        header
-	isSealed      bool
-	hash          entryHash
-	deletionCount int64
-	// unsealed is the problem to report if the file is not sealed and has a successor.
-	unsealed Problem
-}
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+)
 
-// checkChain checks the numbers, hashes and signatures of the entries of file, and its link to the previous file.
-// It returns the hashes.
-func (v *verification) checkChain(file *parsedFile) (hashes []entryHash) {
-	v.checkFileLink(file)
+// checkEntries checks the numbers, hashes and signatures of the entries of file.
+func (v *verification) checkEntries(file *parsedFile) {
 	var previousHash entryHash
 	for index := range file.entries {
 		item := &file.entries[index]
@@ -34,44 +26,50 @@ func (v *verification) checkChain(file *parsedFile) (hashes []entryHash) {
 			}
 			return nil
 		})
-		previousHash, hashes = hash, append(hashes, hash)
-	}
-	last := file.getLastEntry()
-	v.previous = &fileEnd{
-		name: file.name, header: file.header, isSealed: file.isSealed() && file.validSize == file.size,
-		hash: previousHash, deletionCount: file.countDeletions(),
-		unsealed: file.newProblem(last, "the file has a successor but does not end with a seal: it was truncated or extended"),
+		previousHash = hash
 	}
 	if file.validSize < file.size {
-		v.addNotice(NoticeTornTail, file.name, last.number+1, file.size-file.validSize)
+		v.notices.add(NoticeTornTail, file.name, file.getLastEntry().number+1, file.size-file.validSize)
 	}
-	return hashes
 }
 
-func (v *verification) checkFileLink(file *parsedFile) {
-	first, previous, id := &file.entries[0], v.previous, file.header.id
-	report := func(format string, arguments ...any) { v.problems.add(file.newProblem(first, format, arguments...)) }
-	switch {
-	case previous == nil || previous.header.id.Chain != id.Chain || previous.header.pruner != file.header.pruner:
-		v.checkGroups()
+// checkChains checks how each of files, which are in the order of their chains, starts one or continues the previous.
+func (v *verification) checkChains(files []*fileSummary) {
+	// chainStarts has the name of the first file of each pruner's chain.
+	chainStarts := map[placement.Position]string{}
+	for index, file := range files {
+		if index > 0 && files[index-1].header.id.Chain == file.header.id.Chain && files[index-1].header.pruner == file.header.pruner {
+			v.checkFileLink(files[index-1], file)
+			continue
+		}
 		v.report.ChainCount++
 		position := file.header.pruner.Position
-		if other, exists := v.chainStarts[position]; exists {
-			report("node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing", position, other)
+		if other, exists := chainStarts[position]; exists {
+			v.reportHeader(file, "node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing", position, other)
 		}
-		v.chainStarts[position] = file.name
-		if id.Index > 0 {
-			v.addNotice(NoticeEarlierFiles, file.name, 0, int(id.Index))
-		} else if first.previousHash != (entryHash{}) || file.header.deletionCount != 0 {
-			report("file 0 of a chain has previous hash %x and %d earlier deletions, expected zero", first.previousHash, file.header.deletionCount)
+		chainStarts[position] = file.name
+		if file.header.id.Index > 0 {
+			v.notices.add(NoticeEarlierFiles, file.name, 0, int(file.header.id.Index))
+		} else if file.previousHash != (entryHash{}) || file.header.deletionCount != 0 {
+			v.reportHeader(file, "file 0 of a chain has previous hash %x and %d earlier deletions, expected zero", file.previousHash, file.header.deletionCount)
 		}
-	case id.Index != previous.header.id.Index+1:
-		report("files %d to %d of the chain are missing after %s", previous.header.id.Index+1, id.Index-1, previous.name)
-	case !previous.isSealed:
-		v.problems.add(previous.unsealed)
-	case first.previousHash != previous.hash:
-		report("previous hash does not match the seal of %s: that file was altered", previous.name)
-	case file.header.deletionCount != previous.deletionCount:
-		report("header counts %d earlier deletions, expected %d from %s", file.header.deletionCount, previous.deletionCount, previous.name)
 	}
+}
+
+func (v *verification) checkFileLink(previous, file *fileSummary) {
+	switch index := file.header.id.Index; {
+	case index != previous.header.id.Index+1:
+		v.reportHeader(file, "files %d to %d of the chain are missing after %s", previous.header.id.Index+1, index-1, previous.name)
+	case !previous.isSealed:
+		v.problems.add(Problem{File: previous.name, Entry: previous.lastNumber, Offset: previous.lastOffset,
+			Reason: "the file has a successor but does not end with a seal: it was truncated or extended"})
+	case file.previousHash != previous.lastHash:
+		v.reportHeader(file, "previous hash does not match the seal of %s: that file was altered", previous.name)
+	case file.header.deletionCount != previous.lastCount:
+		v.reportHeader(file, "header counts %d earlier deletions, expected %d from %s", file.header.deletionCount, previous.lastCount, previous.name)
+	}
+}
+
+func (v *verification) reportHeader(file *fileSummary, format string, arguments ...any) {
+	v.problems.add(Problem{File: file.name, Offset: preambleSize, Reason: fmt.Sprintf(format, arguments...)})
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
@@ -13,19 +13,28 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
-// notarization is the part of a verification that compares prune logs with network logs.
-type notarization struct {
-	// logs is in ascending order of the end time.
-	logs     []namedNetworkLog
-	logsByID map[proof.NetworkLogID]namedNetworkLog
-	// pruners has what the visited files show of each pruner.
-	pruners map[placement.Position]*prunerSummary
-	// batches has the confirmed batches of the current chain. Their heads may be in its later files.
-	batches []confirmedBatch
-	// isForkReported has the logs for which a prover has cited another version.
-	isForkReported map[proof.NetworkLogID]bool
+// defaultWindowBytes bounds the network logs that are in memory together, unless one is larger.
+const defaultWindowBytes = 256 << 20
 
-	verifiedCount, contradictedCount atomic.Int64
+// notarization is the part of a verification that compares prune logs with network logs. It loads those one window at
+// a time, and reads again only the files that cite the window or can have one of its heads.
+type notarization struct {
+	*verification
+	pruners map[placement.Position]*prunerSummary
+	// outlines has each log that was loaded. last is the one that ends last, and isPresent has its present members.
+	outlines  map[proof.NetworkLogID]namedOutline
+	last      *networklog.Outline
+	isPresent map[placement.Position]bool
+
+	mutex sync.Mutex // protects the fields below
+	// accusations has the reason of each batch that a log contradicts. Another log may still confirm it.
+	accusations    map[batchLocation]string
+	isForkReported map[proof.NetworkLogID]bool
+}
+
+type namedOutline struct {
+	*networklog.Outline
+	name string
 }
 
 type namedNetworkLog struct {
@@ -33,224 +42,242 @@ type namedNetworkLog struct {
 	name string
 }
 
-type prunerSummary struct {
-	// isHeadFound has each recorded head, and whether it is an entry of the given files.
-	isHeadFound map[proof.LogHead]bool
-	// firstCount and lastCount are the deletion counts at the start and at the end of the given files.
-	firstCount, lastCount int64
+// sizedSource is a file with the size that it had before any prune log was read. A running notary may have added heads
+// since, which the prune logs would lack.
+type sizedSource struct {
+	source
+	size int64
 }
 
-type confirmedBatch struct {
-	networklog.Batch
-	pruner   placement.Position
-	location Problem
-	// deletionCount is that of the chain after the outcome.
-	deletionCount int64
-}
-
-// loadNetworkLogs verifies sources, and keeps the longest copy of each log.
-func (v *verification) loadNetworkLogs(sources []source) {
-	v.logsByID, v.isForkReported = map[proof.NetworkLogID]namedNetworkLog{}, map[proof.NetworkLogID]bool{}
-	v.pruners = map[placement.Position]*prunerSummary{}
+// listNetworkLogs returns the copies of each network log among sources, in the order of their starts.
+func (v *verification) listNetworkLogs(sources []source) (logs [][]sizedSource) {
+	copies := map[proof.NetworkLogID][]sizedSource{}
 	for _, current := range sources {
-		if !current.isNetworkLog() || v.isStopped() {
+		if !current.isNetworkLog() {
 			continue
 		}
-		if err := v.loadNetworkLog(current); err != nil {
+		size, sizeErr := current.measureSize()
+		prefix, readErr := current.readPrefix(networklog.MaxHeaderSize)
+		id, err := networklog.Identify(prefix)
+		if err = cmp.Or(sizeErr, readErr, err); err != nil {
 			v.problems.add(Problem{File: current.name, Reason: err.Error()})
+			continue
 		}
+		copies[id] = append(copies[id], sizedSource{current, min(size, networklog.MaxFileSize+1)})
 	}
-	v.logs = slices.SortedFunc(maps.Values(v.logsByID), func(a, b namedNetworkLog) int {
-		return cmp.Or(a.GetEndTime().Compare(b.GetEndTime()), proof.CompareCheckpoints(a.GetLastCheckpoint(), b.GetLastCheckpoint()))
-	})
-	v.report.NetworkLogCount = len(v.logs)
-}
-
-func (v *verification) loadNetworkLog(current source) error {
-	content, err := current.readPrefix(networklog.MaxFileSize + 1)
-	if err != nil {
-		return err
-	}
-	log, err := networklog.Parse(content, v.options.Network)
-	if err != nil {
-		return err
-	}
-	if networklog.IsRevoked(v.options.Network, log.ID.Notary) {
-		v.addNotice(NoticeRevokedNotary, current.name, 0, 1)
-		return nil
-	}
-	v.addNotice(NoticeTornTail, current.name, uint32(log.GetLastCheckpoint().EntryCount+1), log.UnsignedSize)
-	longer := namedNetworkLog{log, current.name}
-	shorter, hasCopy := v.logsByID[log.ID]
-	if hasCopy && shorter.GetLastCheckpoint().IsAfter(longer.GetLastCheckpoint()) {
-		longer, shorter = shorter, longer
-	}
-	v.logsByID[log.ID] = longer
-	if hasCopy && longer.IsForkedBy(shorter.GetLastCheckpoint(), v.options.Network.Authority) {
-		return fmt.Errorf("notary %s has forked its log: it has signed both %s and %s", log.ID.Notary, longer.name, shorter.name)
-	}
-	return nil
-}
-
-// summarizePruner returns the summary of the pruner of file, which the first of its files starts.
-func (v *verification) summarizePruner(file *parsedFile) *prunerSummary {
-	position := file.header.pruner.Position
-	if v.pruners[position] == nil {
-		summary := &prunerSummary{isHeadFound: map[proof.LogHead]bool{}, firstCount: file.header.deletionCount}
-		for _, log := range v.logs {
-			for _, head := range log.Heads[position] {
-				summary.isHeadFound[head.LogHead] = false
-			}
-		}
-		v.pruners[position] = summary
-	}
-	return v.pruners[position]
-}
-
-// compareWithNetworkLogs notes which recorded heads are entries of file, and queues its batches for checkGroups.
-func (v *verification) compareWithNetworkLogs(file *parsedFile, hashes []entryHash, batches []*batch) {
-	if len(v.logs) == 0 {
-		return
-	}
-	byOutcome := map[*entry]*batch{}
-	for _, current := range batches {
-		byOutcome[current.outcomeEntry] = current
-		v.checkCitations(current)
-	}
-	summary, deletionCount := v.summarizePruner(file), file.header.deletionCount
-	for index := range file.entries {
-		if current := byOutcome[&file.entries[index]]; current != nil {
-			deletionCount += int64(current.outcome.deleted.Count())
-			v.queueBatch(current, deletionCount)
-		}
-		head := newHead(deletionCount, hashes[index])
-		if _, isRecorded := summary.isHeadFound[head]; isRecorded {
-			summary.isHeadFound[head] = true
-		}
-	}
-	summary.lastCount = deletionCount
-}
-
-// checkCitations reports a notary that has shown a prover of current another log than the given one.
-func (v *verification) checkCitations(current *batch) {
-	for _, checkpoint := range current.intent.listCheckpoints() {
-		log, isGiven := v.logsByID[checkpoint.Log]
-		if isGiven && !v.isForkReported[log.ID] && log.IsForkedBy(checkpoint, v.options.Network.Authority) {
-			v.isForkReported[log.ID] = true
-			v.problems.add(Problem{File: log.name, Entry: uint32(checkpoint.EntryCount), Reason: fmt.Sprintf(
-				"notary %s has forked its log: entry %d of %s has its signature over another version",
-				log.ID.Notary, current.entry.number, current.file.name)})
-		}
-	}
-}
-
-// queueBatch copies what checkGroups needs, so that the file's content can be freed.
-func (v *verification) queueBatch(current *batch, deletionCount int64) {
-	queued := confirmedBatch{
-		Batch:  networklog.Batch{Group: current.intent.listPositions(), Keys: make([]record.Key, 0, current.outcome.deleted.Count())},
-		pruner: current.file.header.pruner.Position, location: current.file.newProblem(current.entry, ""), deletionCount: deletionCount,
-	}
-	for index, key := range current.intent.Keys {
-		if current.outcome.deleted.Get(index) {
-			queued.Keys = append(queued.Keys, key)
-		}
-	}
-	for _, item := range current.intent.Proofs {
-		queued.Proofs = append(queued.Proofs, proof.Proof{Checkpoints: item.Checkpoints})
-	}
-	v.batches = append(v.batches, queued)
-}
-
-// checkGroups starts the checks of the queued batches, whose chain has been visited whole.
-func (v *verification) checkGroups() {
-	for _, queued := range v.batches {
-		if v.isStopped() {
-			break
-		}
-		// The heads are selected here, because a second chain of the pruner would change its summary.
-		var logs []namedNetworkLog
-		var heads []networklog.RecordedHead
-		for _, log := range v.listCitedLogs(queued.Proofs) {
-			index := slices.IndexFunc(log.Heads[queued.pruner], func(head networklog.RecordedHead) bool {
-				return head.DeletionCount >= queued.deletionCount && v.pruners[queued.pruner].isHeadFound[head.LogHead]
-			})
-			if index >= 0 {
-				logs, heads = append(logs, log), append(heads, log.Heads[queued.pruner][index])
-			}
-		}
-		v.signatureWorkers.Go(func() error {
-			v.checkGroup(queued, logs, heads)
-			return nil
-		})
-	}
-	v.batches = nil
-}
-
-func (v *verification) listCitedLogs(proofs []proof.Proof) (logs []namedNetworkLog) {
-	for _, item := range proofs {
-		for _, checkpoint := range item.Checkpoints {
-			if log, isGiven := v.logsByID[checkpoint.Log]; isGiven && !slices.Contains(logs, log) {
-				logs = append(logs, log)
-			}
-		}
+	for _, id := range slices.SortedFunc(maps.Keys(copies), func(a, b proof.NetworkLogID) int {
+		return cmp.Or(cmp.Compare(a.StartedAt, b.StartedAt), slices.Compare(a.Notary[:], b.Notary[:]))
+	}) {
+		logs = append(logs, copies[id])
 	}
 	return logs
 }
 
-// checkGroup counts queued as verified or as contradicted if one of logs shows that, and none shows the opposite.
-// heads is parallel to logs.
-func (v *verification) checkGroup(queued confirmedBatch, logs []namedNetworkLog, heads []networklog.RecordedHead) {
-	isConfirmed, problem := false, queued.location
-	for index, log := range logs {
-		queued.HeadTime = heads[index].Time
-		finding := log.CheckGroup(queued.Batch)
-		isConfirmed = isConfirmed || finding.IsConfirmed
-		if len(finding.Omitted) > 0 {
-			problem.Reason = fmt.Sprintf("the provers were not the close group of key %s: the group leaves out the nearer members %s, which were active according to %s",
-				finding.Key, finding.Omitted, log.name)
+func newNotarization(v *verification, files []*fileSummary) *notarization {
+	n := &notarization{
+		verification: v, pruners: map[placement.Position]*prunerSummary{}, outlines: map[proof.NetworkLogID]namedOutline{},
+		accusations: map[batchLocation]string{}, isForkReported: map[proof.NetworkLogID]bool{},
+	}
+	for _, file := range files {
+		pruner := n.getPruner(file.header.pruner.Position)
+		pruner.files = append(pruner.files, file)
+	}
+	return n
+}
+
+func (n *notarization) getPruner(position placement.Position) *prunerSummary {
+	if n.pruners[position] == nil {
+		n.pruners[position] = &prunerSummary{position: position}
+	}
+	return n.pruners[position]
+}
+
+// checkNetworkLogs gives the batches their verdicts, and reports what logs, each with its copies, show to be withheld.
+func (n *notarization) checkNetworkLogs(logs [][]sizedSource) {
+	for len(logs) > 0 && !n.isStopped() {
+		count, totalBytes := 1, logs[0][0].size
+		for ; count < len(logs) && totalBytes+logs[count][0].size <= cmp.Or(n.options.windowBytes, defaultWindowBytes); count++ {
+			totalBytes += logs[count][0].size
+		}
+		window := n.loadWindow(logs[:count])
+		pruners := slices.Collect(maps.Values(n.pruners))
+		n.runInParallel(len(pruners), func(index int) { n.comparePruner(pruners[index], window) })
+		logs = logs[count:]
+	}
+	n.report.NetworkLogCount = len(n.outlines)
+	for location, reason := range n.accusations {
+		if !location.batch.isConfirmed {
+			n.problems.add(location.newProblem(reason))
 		}
 	}
-	switch isContradicted := problem.Reason != ""; {
-	case isConfirmed && !isContradicted:
-		v.verifiedCount.Add(int64(len(queued.Keys)))
-	case isContradicted && !isConfirmed:
-		v.contradictedCount.Add(int64(len(queued.Keys)))
-		v.problems.add(problem)
+	if n.last != nil && !n.isStopped() {
+		n.checkWithholding()
 	}
 }
 
-// checkHeads reports each member with a recorded head that its log lacks, unless the files with that head have
-// expired or have gone with a departed member. It counts the latter as lost.
-func (v *verification) checkHeads() {
-	isReported := map[placement.Position]bool{}
-	expiredCounts, lostCounts := map[placement.Position]int64{}, map[placement.Position]int64{}
-	for _, log := range slices.Backward(v.logs) {
-		for _, position := range slices.SortedFunc(maps.Keys(log.Heads), placement.Position.Compare) {
-			summary, isPresent := cmp.Or(v.pruners[position], &prunerSummary{}), v.logs[len(v.logs)-1].IsPresent(position)
-			for _, head := range slices.Backward(log.Heads[position]) {
-				switch {
-				case summary.isHeadFound[head.LogHead] || isReported[position]:
-				case head.DeletionCount <= summary.firstCount:
-					addedCount := max(0, head.DeletionCount-expiredCounts[position])
-					expiredCounts[position] += addedCount
-					v.addNotice(NoticeExpiredHead, log.name, 0, int(addedCount))
-				case head.DeletionCount >= summary.lastCount && !isPresent:
-					addedCount := max(0, head.DeletionCount-summary.lastCount-lostCounts[position])
-					lostCounts[position] += addedCount
-					v.addNotice(NoticeLostLog, log.name, 0, int(addedCount))
-				default:
-					isReported[position] = true
-					v.problems.add(Problem{File: log.name, Reason: fmt.Sprintf(
-						"node %s has removed, shortened or forked its log: it reported a head with %d deletions, which is not in the given files with %d",
-						position, head.DeletionCount, summary.lastCount)})
-				}
+// loadWindow returns those of logs that are valid and not revoked, and keeps what later checks need of them.
+func (n *notarization) loadWindow(logs [][]sizedSource) []namedNetworkLog {
+	window := make([]namedNetworkLog, len(logs))
+	n.runInParallel(len(logs), func(index int) { window[index] = n.loadLongestCopy(logs[index]) })
+	window = slices.DeleteFunc(window, func(log namedNetworkLog) bool { return log.Log == nil })
+	for _, log := range window {
+		n.outlines[log.ID] = namedOutline{log.Outline, log.name}
+		if n.last == nil || networklog.CompareEnds(log.Outline, n.last) > 0 {
+			n.last, n.isPresent = log.Outline, maps.Collect(log.WalkMembers())
+		}
+		for position := range log.WalkMembers() {
+			if len(log.ListHeads(position)) > 0 {
+				n.getPruner(position)
 			}
 		}
 	}
-	for _, position := range slices.SortedFunc(maps.Keys(lostCounts), placement.Position.Compare) {
-		if count := lostCounts[position]; count > 0 {
-			v.report.LostLogs = append(v.report.LostLogs, LostLog{Pruner: position, DeletionCount: count})
-			v.report.LostDeletionCount += count
+	return window
+}
+
+// loadLongestCopy verifies the copies of one log. The result is zero if none is valid, or if the notary is revoked.
+func (n *notarization) loadLongestCopy(copies []sizedSource) (longest namedNetworkLog) {
+	for _, current := range copies {
+		log, err := n.parseNetworkLog(current)
+		if err != nil {
+			n.problems.add(Problem{File: current.name, Reason: err.Error()})
+			continue
+		}
+		if networklog.IsRevoked(n.options.Network, log.ID.Notary) {
+			n.notices.add(NoticeRevokedNotary, current.name, 0, 1)
+			continue
+		}
+		n.notices.add(NoticeTornTail, current.name, uint32(log.GetLastCheckpoint().EntryCount+1), log.UnsignedSize)
+		shorter := namedNetworkLog{log, current.name}
+		if longest.Log == nil || !longest.GetLastCheckpoint().IsAfter(log.GetLastCheckpoint()) {
+			longest, shorter = shorter, longest
+		}
+		if shorter.Log != nil {
+			n.checkFork(namedOutline{longest.Outline, longest.name}, shorter.GetLastCheckpoint(), shorter.name)
 		}
 	}
+	return longest
+}
+
+func (n *notarization) parseNetworkLog(current sizedSource) (*networklog.Log, error) {
+	content, err := current.readPrefix(int(current.size))
+	if err != nil {
+		return nil, err
+	}
+	return networklog.Parse(content, n.options.Network)
+}
+
+// checkFork reports, once for each log, that checkpoint, from the file origin, is of another version of log.
+func (n *notarization) checkFork(log namedOutline, checkpoint proof.NotaryCheckpoint, origin string) {
+	if !log.IsForkedBy(checkpoint, n.options.Network.Authority) {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.isForkReported[log.ID] {
+		n.isForkReported[log.ID] = true
+		n.problems.add(Problem{File: log.name, Entry: uint32(checkpoint.EntryCount), Reason: fmt.Sprintf(
+			"notary %s has forked its log: %s has its signature over another version", log.ID.Notary, origin)})
+	}
+}
+
+// prunerComparison compares the files of one pruner with one window.
+type prunerComparison struct {
+	*notarization
+	pruner placement.Position
+	window []namedNetworkLog
+	// isFound has each head that the window has of the pruner, and whether it is an entry of a file visited so far.
+	isFound map[proof.LogHead]bool
+}
+
+func (n *notarization) comparePruner(pruner *prunerSummary, window []namedNetworkLog) {
+	c := prunerComparison{notarization: n, pruner: pruner.position, window: window, isFound: map[proof.LogHead]bool{}}
+	var headCounts []int64
+	for _, log := range window {
+		for _, head := range log.ListHeads(pruner.position) {
+			c.isFound[head.LogHead], headCounts = false, append(headCounts, head.DeletionCount)
+		}
+	}
+	// The heads that date a batch are in its file or a later one.
+	for _, file := range slices.Backward(pruner.files) {
+		isInFile := func(count int64) bool { return file.header.deletionCount <= count && count <= file.lastCount }
+		isCited := func(log namedNetworkLog) bool { return slices.Contains(file.citedLogs, log.ID) }
+		if slices.ContainsFunc(headCounts, isInFile) || slices.ContainsFunc(window, isCited) {
+			c.compareFile(file)
+		}
+	}
+	for _, log := range window {
+		for _, head := range log.ListHeads(pruner.position) {
+			if !c.isFound[head.LogHead] {
+				pruner.addMissingHead(missingHead{head.DeletionCount, log.ToDate(head.Time), log.name})
+			}
+		}
+	}
+}
+
+func (c *prunerComparison) compareFile(summary *fileSummary) {
+	file, batches, err := summary.readAgain()
+	if err != nil {
+		c.problems.add(Problem{File: summary.name, Reason: err.Error()})
+		return
+	}
+	batchIndexes := map[*entry]int{}
+	for index, current := range batches {
+		batchIndexes[current.outcomeEntry] = index
+	}
+	deletionCount, outcomeCounts := file.header.deletionCount, make([]int64, len(batches))
+	for index := range file.entries {
+		if batchIndex, isOutcome := batchIndexes[&file.entries[index]]; isOutcome {
+			deletionCount += int64(summary.batches[batchIndex].count)
+			outcomeCounts[batchIndex] = deletionCount
+		}
+		head := newHead(deletionCount, file.entries[index].computeHash())
+		if _, isRecorded := c.isFound[head]; isRecorded {
+			c.isFound[head] = true
+		}
+	}
+	for index, current := range batches {
+		for _, checkpoint := range current.intent.listCheckpoints() {
+			for _, log := range c.window {
+				c.checkFork(namedOutline{log.Outline, log.name}, checkpoint, summary.name)
+			}
+		}
+		if current.outcome != nil {
+			c.checkGroup(current, batchLocation{summary, &summary.batches[index]}, outcomeCounts[index])
+		}
+	}
+}
+
+// checkGroup notes what each log of the window shows about current. deletionCount is the count at its outcome.
+func (c *prunerComparison) checkGroup(current *batch, location batchLocation, deletionCount int64) {
+	checked := networklog.Batch{
+		Group: current.intent.listPositions(), Proofs: current.intent.Proofs, Keys: make([]record.Key, 0, location.batch.count),
+	}
+	for index, key := range current.intent.Keys {
+		if current.outcome.deleted.Get(index) {
+			checked.Keys = append(checked.Keys, key)
+		}
+	}
+	for _, log := range c.window {
+		heads := log.ListHeads(c.pruner)
+		index := slices.IndexFunc(heads, func(head networklog.RecordedHead) bool {
+			return head.DeletionCount >= deletionCount && c.isFound[head.LogHead]
+		})
+		if index < 0 {
+			continue
+		}
+		checked.HeadTime = heads[index].Time
+		finding := log.CheckGroup(checked)
+		location.batch.isConfirmed = location.batch.isConfirmed || finding.IsConfirmed
+		if len(finding.Omitted) > 0 {
+			c.addAccusation(location, fmt.Sprintf(
+				"the provers were not the close group of key %s: the group leaves out the nearer members %s, which counted according to %s",
+				finding.Key, finding.Omitted, log.name))
+		}
+	}
+}
+
+func (n *notarization) addAccusation(location batchLocation, reason string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	location.batch.isContradicted, n.accusations[location] = true, reason
 }

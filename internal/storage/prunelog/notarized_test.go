@@ -13,10 +13,15 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
-const draftDeletionCount = 9 * draftKeyCount
+const (
+	draftDeletionCount = 9 * draftKeyCount
+	// recentMinutes is recentAge in the unit of a testNotary.
+	recentMinutes = recentAge / time.Minute
+)
 
 var (
 	// The first three of testFounders are notaries. All are far from the test keys.
@@ -102,6 +107,19 @@ func (n *testNotary) recordHead(minutes time.Duration) *testNotary {
 	return n.signCheckpoint(minutes)
 }
 
+// recordTakeover has node take over the keys from the first byte firstByte on.
+func (n *testNotary) recordTakeover(minutes time.Duration, node testNode, firstByte byte) *testNotary {
+	reach := record.RangeSet{{First: record.Key{firstByte}, Last: record.FullRange.Last}}
+	n.encoder.AddTakeover(n.fixture.addRings(node.certificate), nil, reach)
+	return n.signCheckpoint(minutes)
+}
+
+// witnessFounder records the latest checkpoint of other, a log of the founder with index.
+func (n *testNotary) witnessFounder(minutes time.Duration, index int, other *testNotary) *testNotary {
+	n.encoder.AddWitnessed(n.fixture.addRings(testFounders[index].certificate), other.latest)
+	return n.signCheckpoint(minutes)
+}
+
 // signProofs makes the first proverCount proofs of every intent cite the latest checkpoint of each notary.
 func (n *testNotary) signProofs(proverCount int) *testNotary {
 	var checkpoints []proof.NotaryCheckpoint
@@ -148,7 +166,13 @@ func listGroupCases() []auditCase {
 		{"no network log", unverifiedVerdict, func(*auditFixture) {}},
 		{"no checkpoint", unverifiedVerdict, func(f *auditFixture) { f.startFounder(0).recordHead(5) }},
 		{"no head", unverifiedVerdict, func(f *auditFixture) { f.startFounder(0).signProofs(6).signCheckpoint(10) }},
-		{"one prover has a checkpoint", verifiedVerdict, func(f *auditFixture) { f.startFounder(0).signProofs(1).recordHead(5) }},
+		{"one prover has no checkpoint", unverifiedVerdict, func(f *auditFixture) { f.startFounder(0).signProofs(5).recordHead(5) }},
+		{"five backdated proofs and a fresh one", unverifiedVerdict, func(f *auditFixture) {
+			f.startFounder(0).signProofs(6).signCheckpoint(10).signCheckpoint(1000).signProofs(1).recordHead(1005)
+		}},
+		{"proofs with different fresh checkpoints", verifiedVerdict, func(f *auditFixture) {
+			f.startFounder(0).signProofs(6).signCheckpoint(10).signProofs(1).recordHead(15)
+		}},
 		{"old checkpoint of an idle network", verifiedVerdict, func(f *auditFixture) { f.startFounder(0).signProofs(6).recordHead(1000) }},
 		{"checkpoint that is almost stale", verifiedVerdict, func(f *auditFixture) { f.startFounder(0).signProofs(6).signCheckpoint(10).recordHead(40) }},
 		{"stale checkpoint", unverifiedVerdict, func(f *auditFixture) { f.startFounder(0).signProofs(6).signCheckpoint(10).recordHead(41) }},
@@ -195,7 +219,7 @@ func listGroupCases() []auditCase {
 			f.startFounder(0, testNearer).signCheckpoint(100).signProofs(5).recordHead(105).signCheckpoint(115)
 		}},
 		{"one prover has a checkpoint from before the activation", unverifiedVerdict, func(f *auditFixture) {
-			f.startFounder(0).signCheckpoint(10).signProofs(6).recordState(20, active, testNearer).signCheckpoint(100).signProofs(5).recordHead(105).signCheckpoint(115)
+			f.startFounder(0).signCheckpoint(80).signProofs(6).recordState(85, active, testNearer).signCheckpoint(100).signProofs(5).recordHead(105).signCheckpoint(115)
 		}},
 		{"notaries disagree", unverifiedVerdict, func(f *auditFixture) {
 			other := f.startFounder(1).signCheckpoint(100)
@@ -206,6 +230,99 @@ func listGroupCases() []auditCase {
 			f.startFounder(1, testNearer).signCheckpoint(10)
 			f.startFounder(2).recordDeletions(100)
 		}},
+	}
+}
+
+// listJoinCases has the cases in which testNearer is joining from minute 1.
+func listJoinCases() []auditCase {
+	const joining, active, leaving = networklog.StateJoining, networklog.StateActive, networklog.StateLeaving
+	contradicted := auditVerdict{Reason: "leaves out the nearer members [" + testNearer.certificate.Position.String() + "]"}
+	join := func(continueLog func(*testNotary)) func(*auditFixture) {
+		return func(f *auditFixture) { continueLog(f.startFounder(0).recordState(1, joining, testNearer)) }
+	}
+	return []auditCase{
+		{"group omits a takeover", contradicted, join(func(n *testNotary) { n.recordTakeover(90, testNearer, 0).recordDeletions(100) })},
+		{"group omits a takeover of some keys", contradicted, join(func(n *testNotary) {
+			n.recordTakeover(80, testNearer, 0x80).recordTakeover(90, testNearer, 0x20).recordDeletions(100)
+		})},
+		{"takeover of other keys", verifiedVerdict, join(func(n *testNotary) { n.recordTakeover(90, testNearer, 0x40).recordDeletions(100) })},
+		{"takeover that is still spreading", verifiedVerdict, join(func(n *testNotary) { n.recordTakeover(91, testNearer, 0).recordDeletions(100) })},
+		{"activation after a takeover", contradicted, join(func(n *testNotary) {
+			n.recordTakeover(90, testNearer, 0).recordState(95, active, testNearer).recordDeletions(100)
+		})},
+		{"missed changes before an activation", verifiedVerdict, join(func(n *testNotary) {
+			n.recordTakeover(90, testNearer, 0).recordState(94, joining, testNearer).recordState(95, active, testNearer).recordDeletions(100)
+		})},
+		{"leave after a takeover", verifiedVerdict, join(func(n *testNotary) {
+			n.recordTakeover(90, testNearer, 0).recordState(95, leaving, testNearer).recordDeletions(100)
+		})},
+		{"takeover of an earlier join", verifiedVerdict, join(func(n *testNotary) {
+			n.recordTakeover(10, testNearer, 0).recordState(20, joining, testNearer).recordDeletions(100)
+		})},
+		{"takeover by an active member", auditVerdict{Reason: "takeover"}, join(func(n *testNotary) { n.recordTakeover(10, testGroup[0], 0) })},
+	}
+}
+
+// listExpiryCases has the cases in which the pruner's first file is missing.
+func listExpiryCases() []auditCase {
+	withheld := auditVerdict{Reason: "node " + testPruner.certificate.Position.String() + " has removed, shortened or forked its log"}
+	rest := auditVerdict{VerifiedCount: 6 * draftKeyCount}
+	expire := func(continueLog func(*testNotary)) func(*auditFixture) {
+		return func(f *auditFixture) {
+			continueLog(f.startFounder(0).recordDeletions(100))
+			f.alterSigned = func(log signedLog) { log[0] = nil }
+		}
+	}
+	addHead := func(n *testNotary) *testNotary {
+		n.encoder.AddHead(testPruner.certificate, proof.LogHead{DeletionCount: 3 * draftKeyCount})
+		return n.signCheckpoint(200)
+	}
+	return []auditCase{
+		{"recent file", withheld, expire(func(n *testNotary) { n.signCheckpoint(recentMinutes) })},
+		{"expired file", rest, expire(func(n *testNotary) { n.signCheckpoint(recentMinutes + 1) })},
+		{"backdated file with a recent head", withheld, expire(func(n *testNotary) { addHead(n).signCheckpoint(recentMinutes + 200) })},
+		{"expired file with a head", rest, expire(func(n *testNotary) { addHead(n).signCheckpoint(recentMinutes + 201) })},
+		{"recent file of a lost node", rest, expire(func(n *testNotary) { addHead(n).recordState(300, networklog.StateAbsent, testPruner) })},
+	}
+}
+
+// listWitnessCases has the cases in which founder 1 has witnessed the log of founder 0 at minute 200.
+func listWitnessCases() []auditCase {
+	withheld := auditVerdict{Reason: "notary " + testFounders[0].certificate.Position.String() + " has withheld a network log"}
+	witness := func(end time.Duration, alter func(f *auditFixture, first, second *testNotary)) func(*auditFixture) {
+		return func(f *auditFixture) {
+			first := f.startFounder(0).recordDeletions(100)
+			second := f.startFounder(1, testFounders[0]).witnessFounder(200, 0, first).signCheckpoint(end)
+			alter(f, first, second)
+		}
+	}
+	withhold := func(f *auditFixture, _, _ *testNotary) {
+		f.notaries, f.alterSigned = f.notaries[1:], func(log signedLog) { clear(log) }
+	}
+	return []auditCase{
+		{"witnessed network log", verifiedVerdict, witness(210, func(*auditFixture, *testNotary, *testNotary) {})},
+		{"withheld network log", withheld, witness(210, withhold)},
+		{"withheld network log that is almost expired", withheld, witness(recentMinutes+200, withhold)},
+		{"expired network log", unverifiedVerdict, witness(recentMinutes+201, withhold)},
+		{"network log that began during the fetch", unverifiedVerdict, witness(209, withhold)},
+		{"shortened network log", withheld, witness(210, func(_ *auditFixture, first, _ *testNotary) {
+			first.content = first.content[:len(first.content)-1]
+		})},
+		{"network log of a lost notary", unverifiedVerdict, witness(210, func(f *auditFixture, first, second *testNotary) {
+			withhold(f, first, second.recordState(220, networklog.StateAbsent, testFounders[0]))
+		})},
+		{"network log of a revoked notary", unverifiedVerdict, witness(210, func(f *auditFixture, first, second *testNotary) {
+			withhold(f, first, second)
+			f.network.Revocations = []identity.Member{identity.NewRevocation(testAuthority, f.network.Founders[0].Certificate, identity.RevocationStolen)}
+		})},
+		{"witness saw another version of a network log", auditVerdict{Reason: "has forked its log"}, witness(201, func(f *auditFixture, _, _ *testNotary) {
+			f.notaries = f.notaries[1:]
+			f.startFounder(0, testOutsider).recordDeletions(100)
+		})},
+		{"forged witnessed checkpoint", auditVerdict{Reason: "witnessed"}, witness(210, func(_ *auditFixture, first, second *testNotary) {
+			first.latest.EntryCount++
+			second.witnessFounder(220, 0, first)
+		})},
 	}
 }
 
@@ -224,14 +341,6 @@ func listHeadCases() []auditCase {
 		{"forked log", withheld, func(f *auditFixture) {
 			f.startFounder(0).recordDeletions(100)
 			f.draft.getEntry(2).outcome.decidedAt = testTime.Add(time.Second)
-		}},
-		{"expired file", auditVerdict{VerifiedCount: 6 * draftKeyCount}, alter(networklog.StateActive, func(log signedLog) { log[0] = nil })},
-		{"expired file with a head", unverifiedVerdict, func(f *auditFixture) {
-			f.draft.files[2] = nil
-			notary := f.startFounder(0)
-			notary.encoder.AddHead(f.addRings(testPruner.certificate), proof.LogHead{DeletionCount: 6 * draftKeyCount})
-			notary.signCheckpoint(1)
-			f.alterSigned = func(log signedLog) { clear(log[:2]) }
 		}},
 		{"log of a lost node", auditVerdict{LostCount: draftDeletionCount}, alter(networklog.StateAbsent, remove)},
 		{"outdated copy of the log of a lost node", auditVerdict{LostCount: draftKeyCount}, alter(networklog.StateAbsent, shorten)},
@@ -317,7 +426,7 @@ func checkSecondVerdict(t *testing.T, network *identity.Network, directory strin
 }
 
 func TestVerifyNotarizedLog(t *testing.T) {
-	for _, testCase := range slices.Concat(listGroupCases(), listHeadCases(), listNotaryCases()) {
+	for _, testCase := range slices.Concat(listGroupCases(), listJoinCases(), listHeadCases(), listExpiryCases(), listWitnessCases(), listNotaryCases()) {
 		for _, network := range []*identity.Network{testNetwork, twoRingNetwork} {
 			name, expected := fmt.Sprintf("%s rings %d", testCase.name, network.GetRingCount()), testCase.expected
 			t.Run(name, func(t *testing.T) {
@@ -331,26 +440,32 @@ func TestVerifyNotarizedLog(t *testing.T) {
 				}
 				directory := f.writeTo(t, t.TempDir())
 				t.Run("second verifier", func(t *testing.T) { checkSecondVerdict(t, &f.network, directory, expected) })
-				report, err := Verify(t.Context(), []string{directory}, VerifyOptions{Network: &f.network, IsStrict: true})
-				if expected.Reason != "" {
-					if len(report.Problems) == 0 || !strings.Contains(err.Error(), expected.Reason) {
-						t.Errorf("Verify() = %v, expected %q", err, expected.Reason)
-					}
-					return
-				}
-				actual := auditVerdict{VerifiedCount: report.VerifiedGroupCount, LostCount: report.LostDeletionCount}
-				if len(report.Problems) > 0 || actual != expected || errors.Is(err, ErrUnverifiedGroups) != (actual.VerifiedCount < report.DeletionCount) {
-					t.Errorf("Verify() = %+v, %v, expected %+v", report, err, expected)
-				}
+				checkVerdict(t, VerifyOptions{Network: &f.network, IsStrict: true}, directory, expected)
+				checkVerdict(t, VerifyOptions{Network: &f.network, IsStrict: true, windowBytes: 1}, directory, expected)
 			})
 		}
+	}
+}
+
+func checkVerdict(t *testing.T, options VerifyOptions, directory string, expected auditVerdict) {
+	report, err := Verify(t.Context(), []string{directory}, options)
+	if expected.Reason != "" {
+		if len(report.Problems) == 0 || !strings.Contains(err.Error(), expected.Reason) {
+			t.Errorf("Verify(%+v) = %v, expected %q", options, err, expected.Reason)
+		}
+		return
+	}
+	actual := auditVerdict{VerifiedCount: report.VerifiedGroupCount, LostCount: report.LostDeletionCount}
+	if len(report.Problems) > 0 || actual != expected || errors.Is(err, ErrUnverifiedGroups) != (actual.VerifiedCount < report.DeletionCount) {
+		t.Errorf("Verify(%+v) = %+v, %v, expected %+v", options, report, err, expected)
 	}
 }
 
 // FuzzVerifyNetworkLog checks that arbitrary bytes cause no panic, and cannot accuse an honest pruner.
 func FuzzVerifyNetworkLog(f *testing.F) {
 	fixture := newAuditFixture(testNetwork)
-	f.Add(fixture.startFounder(0).recordDeletions(100).content)
+	notary := fixture.startFounder(0).recordState(1, networklog.StateJoining, testOutsider).recordTakeover(2, testOutsider, 0)
+	f.Add(notary.recordDeletions(100).witnessFounder(200, 1, fixture.startFounder(1)).content)
 	var pruneLog []source
 	for _, parts := range fixture.draft.sign() {
 		pruneLog = append(pruneLog, newMemorySource(bytes.Join(parts, nil)))
@@ -370,7 +485,7 @@ func TestDeletionsBeforeTheGivenFilesAreCounted(t *testing.T) {
 	for index := range 2 {
 		notary := f.startFounder(index)
 		notary.encoder.AddHead(testPruner.certificate, proof.LogHead{DeletionCount: int64(index+1) * draftKeyCount})
-		notary.signCheckpoint(1)
+		notary.signCheckpoint(1).signCheckpoint(recentMinutes + 2)
 	}
 	f.alterSigned = func(log signedLog) { log[0] = nil }
 	report := must(Verify(t.Context(), []string{f.writeTo(t, t.TempDir())}, VerifyOptions{Network: &f.network}))

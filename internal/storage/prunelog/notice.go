@@ -1,8 +1,10 @@
 package prunelog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -31,7 +33,7 @@ var noticeDescriptions = map[NoticeKind]string{
 	NoticeRevokedProver: "deletions are in batches with a prover that the network file now lists as revoked",
 	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime",
 	NoticeLostLog:       "deletions that departed members reported to a notary are in none of the given logs",
-	NoticeExpiredHead:   "deletions that members reported to a notary precede their given files, which may have expired or been archived or withheld",
+	NoticeExpiredHead:   "deletions that members reported to a notary precede their given files, which may have expired or been archived",
 	NoticeRevokedNotary: "network logs were ignored, because the network file revokes their notary",
 }
 
@@ -48,24 +50,49 @@ func (n Notice) String() string {
 	return fmt.Sprintf("%d %s (first in %s, entry %d)", n.Count, noticeDescriptions[n.Kind], n.File, n.Entry)
 }
 
-func (v *verification) addNotice(kind NoticeKind, file string, number uint32, count int) {
-	if index := slices.IndexFunc(v.report.Notices, func(notice Notice) bool { return notice.Kind == kind }); index >= 0 {
-		v.report.Notices[index].Count += int64(count)
-	} else if count > 0 {
-		v.report.Notices = append(v.report.Notices, Notice{Kind: kind, Count: int64(count), File: file, Entry: number})
+// noticeList sums the notices by kind. It is safe for concurrent use.
+type noticeList struct {
+	mutex sync.Mutex // protects items
+	items []Notice
+}
+
+func (n *noticeList) add(kind NoticeKind, file string, number uint32, count int) {
+	if count == 0 {
+		return
 	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	added := Notice{Kind: kind, Count: int64(count), File: file, Entry: number}
+	index := slices.IndexFunc(n.items, func(notice Notice) bool { return notice.Kind == kind })
+	if index < 0 {
+		n.items = append(n.items, added)
+		return
+	}
+	total := n.items[index].Count + added.Count
+	n.items[index] = slices.MinFunc([]Notice{n.items[index], added}, compareNotices)
+	n.items[index].Count = total
+}
+
+func compareNotices(a, b Notice) int {
+	return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Entry, b.Entry), cmp.Compare(a.Kind, b.Kind))
+}
+
+// sort returns the notices in the order of their locations, and never nil. No call of add may be in progress.
+func (n *noticeList) sort() []Notice {
+	slices.SortFunc(n.items, compareNotices)
+	return append([]Notice{}, n.items...)
 }
 
 // noteIrregularities adds the notices for the deleted keys of current. parties are its group and its pruner, with their rings.
 func (v *verification) noteIrregularities(current *batch, parties []identity.Certificate) {
 	file, number, intent, deleted := current.file.name, current.entry.number, current.intent, current.findDeleted()
-	v.addNotice(NoticeNearerPruner, file, number, current.countNearerDeletions(parties))
+	v.notices.add(NoticeNearerPruner, file, number, current.countNearerDeletions(parties))
 	if slices.ContainsFunc(intent.Proofs, func(item proof.Proof) bool { return v.revokedPositions[item.Prover] }) {
-		v.addNotice(NoticeRevokedProver, file, number, deleted.Count())
+		v.notices.add(NoticeRevokedProver, file, number, deleted.Count())
 	}
 	if current.outcome != nil {
 		if age := current.outcome.decidedAt.Sub(intent.ChallengedAt); age < 0 || age > v.options.Network.ProofLifetime() {
-			v.addNotice(NoticeLateDecision, file, number, deleted.Count())
+			v.notices.add(NoticeLateDecision, file, number, deleted.Count())
 		}
 	}
 }

@@ -151,8 +151,11 @@ func ReadDeletionsFS(filesystem vfs.FS, visit func(Deletion) error) error {
 
 func readDeletions(sources []source, visit func(Deletion) error) error {
 	var problems problemList
-	var visitErr error
-	walkFiles(sources, problems.add, func(file *parsedFile, others []*parsedFile) bool {
+	for _, copies := range groupCopies(sources, problems.add) {
+		file, others := readCopies(copies, problems.add)
+		if file == nil {
+			continue
+		}
 		batches, malformed := file.decodeBatches()
 		for _, problem := range malformed {
 			problems.add(problem)
@@ -161,14 +164,10 @@ func readDeletions(sources []source, visit func(Deletion) error) error {
 			batches = appendOtherBatches(batches, other)
 		}
 		for _, current := range batches {
-			if visitErr = current.visitDeletions(visit); visitErr != nil {
-				return false
+			if err := current.visitDeletions(visit); err != nil {
+				return err
 			}
 		}
-		return true
-	})
-	if visitErr != nil {
-		return visitErr
 	}
 	return problems.join()
 }

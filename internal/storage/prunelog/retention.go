@@ -8,8 +8,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
-// DefaultRetention is for how long a sealed file is kept, unless SetRetention is called.
-const DefaultRetention = 90 * 24 * time.Hour
+const (
+	// DefaultRetention is for how long a sealed file is kept, unless SetRetention is called.
+	DefaultRetention = 90 * 24 * time.Hour
+	// MinRetention is the least with which a node passes every audit. Its margin over recentAge covers clock errors,
+	// and the time for which a notary accepts a relayed head.
+	MinRetention = 30 * 24 * time.Hour
+)
 
 // SetRetention sets for how long a sealed file is kept. That is measured on the uptime clock, not on the wall clock.
 func (l *Log) SetRetention(retention time.Duration) { l.retention.Store(int64(retention)) }

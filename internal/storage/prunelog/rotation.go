@@ -141,6 +141,7 @@ func (l *Log) createFile() error {
 	l.tail = tail{file: file, id: l.tail.id, createdUptime: first.uptime, nextNumber: 1, hash: hash, isStated: map[identity.Signature]bool{}}
 	l.setSize(int64(len(content)))
 	l.admittedSize = l.tail.size
+	l.publishHead() // A notary may be sent the head long after the earlier files have expired.
 	return nil
 }
 

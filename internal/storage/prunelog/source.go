@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
@@ -76,6 +76,14 @@ func (s source) readPrefix(limit int) ([]byte, error) {
 		err = nil // A running node has just removed a torn tail.
 	}
 	return content[:count], errors.Join(err, file.Close())
+}
+
+func (s source) measureSize() (int64, error) {
+	file, size, err := s.open()
+	if err != nil {
+		return 0, err
+	}
+	return size, file.Close()
 }
 
 func (s source) readHeader() (entry, header, error) {
@@ -161,16 +169,15 @@ func findOSSources(paths []string) ([]source, error) {
 	return sources, nil
 }
 
-// walkFiles parses the prune logs among sources one at a time in the order of their chains. Of several copies of a file it visits the longest, and passes the others along.
-// It reports each file that is unreadable or that contradicts another copy, and stops when visit returns false.
-func walkFiles(sources []source, report func(Problem), visit func(longest *parsedFile, others []*parsedFile) bool) {
+// groupCopies returns the copies of each file of the prune logs among sources, in the order of their chains.
+// It reports each file without a valid header.
+func groupCopies(sources []source, report func(Problem)) (files [][]source) {
 	// A chain belongs to its pruner, so that a node cannot invalidate another's log by copying its chain ID.
 	type ownedID struct {
-		pruner identity.Certificate
+		pruner string
 		FileID
 	}
 	copies := map[ownedID][]source{}
-	var ids []ownedID
 	for _, current := range sources {
 		if current.isNetworkLog() {
 			continue
@@ -180,38 +187,38 @@ func walkFiles(sources []source, report func(Problem), visit func(longest *parse
 			report(Problem{File: current.name, Reason: err.Error()})
 			continue
 		}
-		id := ownedID{decoded.pruner, decoded.id}
-		if copies[id] = append(copies[id], current); len(copies[id]) == 1 {
-			ids = append(ids, id)
+		id := ownedID{string(appendCertificate(nil, decoded.pruner)), decoded.id}
+		copies[id] = append(copies[id], current)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(copies), func(a, b ownedID) int {
+		return cmp.Or(cmp.Compare(a.Chain, b.Chain), cmp.Compare(a.pruner, b.pruner), cmp.Compare(a.Index, b.Index))
+	}) {
+		files = append(files, copies[id])
+	}
+	return files
+}
+
+// readCopies parses the copies of one file, and returns the longest, or nil, and the others.
+// It reports each that is unreadable or that contradicts another.
+func readCopies(copies []source, report func(Problem)) (longest *parsedFile, others []*parsedFile) {
+	for _, current := range copies {
+		file, err := current.readFile()
+		if err != nil {
+			report(Problem{File: current.name, Reason: err.Error()})
+			continue
+		}
+		for _, problem := range file.damage {
+			report(problem)
+		}
+		if longest == nil || len(file.entries) > len(longest.entries) {
+			longest, file = file, longest
+		}
+		if file != nil {
+			others = append(others, file)
+			compareCopies(file, longest, report)
 		}
 	}
-	slices.SortFunc(ids, func(a, b ownedID) int {
-		return cmp.Or(cmp.Compare(a.Chain, b.Chain), slices.Compare(appendCertificate(nil, a.pruner), appendCertificate(nil, b.pruner)), cmp.Compare(a.Index, b.Index))
-	})
-	for _, id := range ids {
-		var longest *parsedFile
-		var others []*parsedFile
-		for _, current := range copies[id] {
-			file, err := current.readFile()
-			if err != nil {
-				report(Problem{File: current.name, Reason: err.Error()})
-				continue
-			}
-			for _, problem := range file.damage {
-				report(problem)
-			}
-			if longest == nil || len(file.entries) > len(longest.entries) {
-				longest, file = file, longest
-			}
-			if file != nil {
-				others = append(others, file)
-				compareCopies(file, longest, report)
-			}
-		}
-		if longest != nil && !visit(longest, others) {
-			return
-		}
-	}
+	return longest, others
 }
 
 // compareCopies reports the first entry of shorter that differs in longer.

@@ -8,6 +8,7 @@ import (
 	"path"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -20,8 +21,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
-// fetchConcurrency is the number of concurrent calls of VerifyOptions.FetchRecord.
-const fetchConcurrency = 32
+const (
+	// fetchConcurrency is the number of concurrent calls of VerifyOptions.FetchRecord.
+	fetchConcurrency        = 32
+	maxUnverifiedBatchCount = 10_000
+)
 
 // VerifyOptions are the inputs of a verification.
 type VerifyOptions struct {
@@ -32,6 +36,9 @@ type VerifyOptions struct {
 	// FetchRecord, if it is not nil, returns the bytes of a deleted record, from which its digest is recomputed.
 	// It is called concurrently.
 	FetchRecord func(ctx context.Context, key record.Key) ([]byte, error)
+
+	// windowBytes replaces defaultWindowBytes, unless it is zero.
+	windowBytes int64
 }
 
 // Report is the result of a verification.
@@ -48,6 +55,8 @@ type Report struct {
 	UnverifiedGroupCount   int64 `json:"unverified_group_count"`
 	ContradictedGroupCount int64 `json:"contradicted_group_count"`
 	NetworkLogCount        int   `json:"network_log_count"`
+	// UnverifiedBatches has up to maxUnverifiedBatchCount of the batches that UnverifiedGroupCount sums.
+	UnverifiedBatches []UnverifiedBatch `json:"unverified_batches,omitempty"`
 	// LostDeletionCount is the sum over LostLogs.
 	LostDeletionCount int64     `json:"lost_deletion_count"`
 	LostLogs          []LostLog `json:"lost_logs,omitempty"`
@@ -65,31 +74,32 @@ type LostLog struct {
 	DeletionCount int64              `json:"deletion_count"`
 }
 
+// UnverifiedBatch locates the intent of deletions whose group no network log verifies.
+type UnverifiedBatch struct {
+	File          string      `json:"file"`
+	Entry         uint32      `json:"entry"`
+	Nonce         proof.Nonce `json:"nonce"`
+	DeletionCount int64       `json:"deletion_count"`
+}
+
 // ErrUnverifiedGroups is the error of a strict verification of logs that are otherwise valid.
 var ErrUnverifiedGroups = errors.New("the network logs do not verify every group")
 
-// verification is the state of one call of Verify. Only problems and the atomic counts are shared with the workers.
+// verification is the state of one call of Verify. It first checks each file by itself, in parallel, and keeps only a
+// fileSummary. The chains are checked on those, and then a notarization compares the files with the network logs.
 type verification struct {
 	ctx     context.Context
 	options VerifyOptions
-	report  Report
-	notarization
-	// previous is the end of the file that was visited last.
-	previous         *fileEnd
-	certificates     map[identity.Certificate]error
-	nonceLocations   map[proof.Nonce]entryLocation
+	// report belongs to the calling goroutine.
+	report           Report
 	revokedPositions map[placement.Position]bool
-	// chainStarts has the name of the first file of each pruner's chain.
-	chainStarts map[placement.Position]string
+	// certificates maps an identity.Certificate to a func() error that verifies it once.
+	certificates sync.Map
 
 	signatureWorkers, fetchWorkers errgroup.Group
 	problems                       problemList
+	notices                        noticeList
 	recomputedCount                atomic.Int64
-}
-
-type entryLocation struct {
-	file   string
-	number uint32
 }
 
 // Verify checks the logs in paths, which are log files or directories of them, of any number of nodes.
@@ -134,31 +144,19 @@ func VerifyNetworkFS(ctx context.Context, filesystems []vfs.FS, options VerifyOp
 }
 
 func verifySources(ctx context.Context, sources []source, options VerifyOptions) (Report, error) {
-	v := &verification{
-		ctx: ctx, options: options, report: Report{Notices: []Notice{}},
-		certificates:     map[identity.Certificate]error{},
-		nonceLocations:   map[proof.Nonce]entryLocation{},
-		chainStarts:      map[placement.Position]string{},
-		revokedPositions: map[placement.Position]bool{},
-	}
+	v := &verification{ctx: ctx, options: options, revokedPositions: map[placement.Position]bool{}}
 	for _, revocation := range options.Network.Revocations {
 		v.revokedPositions[revocation.Position()] = true
 	}
 	v.signatureWorkers.SetLimit(runtime.GOMAXPROCS(0))
 	v.fetchWorkers.SetLimit(fetchConcurrency)
-	v.loadNetworkLogs(sources)
-	walkFiles(sources, v.problems.add, func(file *parsedFile, _ []*parsedFile) bool {
-		v.checkFile(file)
-		return !v.isStopped()
-	})
-	v.checkGroups()
-	// The workers report through v.problems and return no error.
-	_, _ = v.signatureWorkers.Wait(), v.fetchWorkers.Wait()
-	if !v.isStopped() {
-		v.checkHeads()
-	}
-	v.report.VerifiedGroupCount, v.report.ContradictedGroupCount = v.verifiedCount.Load(), v.contradictedCount.Load()
-	v.report.UnverifiedGroupCount = v.report.DeletionCount - v.report.VerifiedGroupCount - v.report.ContradictedGroupCount
+	networkLogs := v.listNetworkLogs(sources)
+	files := v.checkFiles(groupCopies(sources, v.problems.add))
+	v.checkChains(files)
+	v.checkNonces(files)
+	newNotarization(v, files).checkNetworkLogs(networkLogs)
+	v.countDeletions(files)
+	v.report.Notices = v.notices.sort()
 	v.report.RecomputedCount = v.recomputedCount.Load()
 	v.report.Problems = append([]Problem{}, v.problems.sort()...)
 	if err := ctx.Err(); err != nil {
@@ -169,6 +167,34 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 			ErrUnverifiedGroups, count, v.report.DeletionCount, v.report.NetworkLogCount)
 	}
 	return v.report, v.problems.join()
+}
+
+// checkFiles returns the summaries of those of files, each with its copies, that are readable and of this network.
+func (v *verification) checkFiles(files [][]source) []*fileSummary {
+	summaries := make([]*fileSummary, len(files))
+	v.runInParallel(len(files), func(index int) {
+		file, _ := readCopies(files[index], v.problems.add)
+		if file != nil && v.checkNetwork(file) {
+			isLongest := func(other source) bool { return other.name == file.name }
+			summaries[index] = summarizeFile(files[index][slices.IndexFunc(files[index], isLongest)], file, v.checkFile(file))
+		}
+	})
+	// The workers report through v.problems and return no error.
+	_, _ = v.signatureWorkers.Wait(), v.fetchWorkers.Wait()
+	return slices.DeleteFunc(summaries, func(summary *fileSummary) bool { return summary == nil })
+}
+
+// runInParallel calls visit for each index below count, until the verification is stopped.
+func (v *verification) runInParallel(count int, visit func(index int)) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for index := 0; index < count && !v.isStopped(); index++ {
+		workers.Go(func() error {
+			visit(index)
+			return nil
+		})
+	}
+	_ = workers.Wait() // The workers return no error.
 }
 
 func (v *verification) isStopped() bool { return v.problems.isFull() || v.ctx.Err() != nil }
@@ -187,34 +213,39 @@ func (v *verification) startCheck(workers *errgroup.Group, file *parsedFile, ite
 }
 
 func (v *verification) checkCertificate(certificate identity.Certificate) error {
-	err, ok := v.certificates[certificate]
-	if !ok {
-		err = certificate.Verify(v.options.Network.Authority)
-		v.certificates[certificate] = err
+	verify, isKnown := v.certificates.Load(certificate)
+	if !isKnown {
+		verify, _ = v.certificates.LoadOrStore(certificate,
+			sync.OnceValue(func() error { return certificate.Verify(v.options.Network.Authority) }))
 	}
-	return err
+	return verify.(func() error)()
 }
 
-func (v *verification) checkFile(file *parsedFile) {
-	v.report.FileCount++
-	v.report.EntryCount += int64(len(file.entries))
-	if authority := v.options.Network.Authority; file.header.network != authority {
+// checkNetwork reports whether the header of file fits the network file.
+func (v *verification) checkNetwork(file *parsedFile) bool {
+	authority, ringCount := v.options.Network.Authority, v.options.Network.GetRingCount()
+	switch version := file.header.version; {
+	case file.header.network != authority:
 		v.problems.add(file.newProblem(&file.entries[0], "the log belongs to network %s, expected %s", file.header.network, authority))
-		return
+	case version < notaryVersion && version != selectEarlierVersion(ringCount):
+		v.problems.add(file.newProblem(&file.entries[0], "the file has format version %d, expected %d with ring_count %d",
+			version, selectEarlierVersion(ringCount), ringCount))
+	default:
+		return true
 	}
-	if ringCount := v.options.Network.GetRingCount(); file.header.version < notaryVersion && file.header.version != selectEarlierVersion(ringCount) {
-		v.problems.add(file.newProblem(&file.entries[0], "the file has format version %d, expected %d with ring_count %d", file.header.version, selectEarlierVersion(ringCount), ringCount))
-		return
-	}
+	return false
+}
+
+// checkFile checks the rules that need no other file, and returns the well-formed batches.
+func (v *verification) checkFile(file *parsedFile) []*batch {
 	if err := v.checkCertificate(file.header.pruner); err != nil {
 		v.problems.add(file.newProblem(&file.entries[0], "pruner: %v", err))
 	}
-	hashes := v.checkChain(file)
+	v.checkEntries(file)
 	batches, malformed := file.decodeBatches()
 	for _, problem := range malformed {
 		v.problems.add(problem)
 	}
-	v.compareWithNetworkLogs(file, hashes, batches)
 	stated := map[identity.Certificate]identity.Certificate{}
 	for _, current := range batches {
 		v.checkBatch(current)
@@ -224,15 +255,11 @@ func (v *verification) checkFile(file *parsedFile) {
 			v.noteIrregularities(current, parties)
 		}
 	}
+	return batches
 }
 
 func (v *verification) checkBatch(current *batch) {
 	file, item, intent := current.file, current.entry, current.intent
-	if first, ok := v.nonceLocations[intent.Nonce]; ok {
-		v.problems.add(file.newProblem(item, "nonce %s was already used in entry %d of %s", intent.Nonce, first.number, first.file))
-	} else {
-		v.nonceLocations[intent.Nonce] = entryLocation{file: file.name, number: item.number}
-	}
 	for index, member := range intent.Group {
 		if err := v.checkCertificate(member); err != nil {
 			v.problems.add(file.newProblem(item, "group member %d: %v", index, err))
@@ -241,12 +268,6 @@ func (v *verification) checkBatch(current *batch) {
 	v.startCheck(&v.signatureWorkers, file, item, current.verifyProofs)
 
 	deleted := current.findDeleted()
-	v.report.BatchCount++
-	if current.outcome != nil {
-		v.report.DeletionCount += int64(deleted.Count())
-	} else {
-		v.report.UnconfirmedCount += int64(deleted.Count())
-	}
 	for index := range intent.Keys {
 		if v.options.FetchRecord != nil && deleted.Get(index) {
 			v.startCheck(&v.fetchWorkers, file, item, func() error { return v.recomputeDigest(intent, index) })

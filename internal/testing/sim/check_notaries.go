@@ -24,8 +24,7 @@ func (s *simulation) verifyAllLogs() prunelog.Report {
 	return report
 }
 
-// checkAccusations checks that the notaries contradict no deletion, and name only members that have lost a part of their log
-// or have reported a false head.
+// checkAccusations checks that the notaries contradict no deletion, and name only members that have lost a part of a log.
 func (s *simulation) checkAccusations() prunelog.Report {
 	s.inspectSyncedDisks()
 	if s.counts["deletions"] == 0 {
@@ -34,7 +33,9 @@ func (s *simulation) checkAccusations() prunelog.Report {
 	report := s.verifyAllLogs()
 	for _, problem := range report.Problems {
 		excused := s.selectMembers(func(m *member) bool {
-			return strings.HasPrefix(problem.Reason, "node "+m.certificate.Position.String()) && (m.hasSentFalseHead || hasLostOutcomes(m))
+			position := m.certificate.Position.String()
+			return strings.HasPrefix(problem.Reason, "node "+position) && hasLostOutcomes(m) ||
+				strings.HasPrefix(problem.Reason, "notary "+position+" has withheld") && (m.disk.isReplaced || m.disk.hasDamagedLog)
 		})
 		if len(excused) == 0 {
 			s.fail(CheckNoAccusation, "%v", problem)

@@ -39,6 +39,8 @@ type disk struct {
 	// Each value is the highest tombstoneSyncCount at which a discard of the other copy is excused.
 	lostDuplicates     map[record.Key]int
 	tombstoneSyncCount int
+	// isReplaced is set once the member was given an empty or an old disk.
+	isReplaced bool
 	// hasDamagedLog is set once a fault has changed the prune log.
 	hasDamagedLog              bool
 	isStoreSynced, isLogSynced bool

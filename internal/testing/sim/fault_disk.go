@@ -44,7 +44,7 @@ func (s *simulation) claimSomeLosses() []*member {
 func (s *simulation) replaceDisk(m *member, replacement *memfs.FS) {
 	s.stopNode(m, false)
 	s.destroyData(m, func() {
-		m.disk.fs = replacement
+		m.disk.fs, m.disk.isReplaced = replacement, true
 		clear(m.disk.intents)
 		s.inspectLog(m, replacement.CloneDurable())
 	})

@@ -257,7 +257,6 @@ func (s *simulation) sendMalformedRequests() {
 			return
 		}
 		run, peer, request := sender.run, s.membersByKey[packet.To].getPeer(), s.corruptMessage(packet.Message)
-		sender.hasSentFalseHead = sender.hasSentFalseHead || wire.Method(request.Kind) == wire.MethodRecordHead
 		run.process.Post(func() {
 			run.transport.Call(peer, packet.Class, request, time.Second, func(transport.Message, error) {})
 		})

@@ -23,8 +23,6 @@ const defaultCapacityBytes = 16 << 20
 type member struct {
 	// confirmedNonces identifies the confirmed batches that any disk of the member has had.
 	confirmedNonces []proof.Nonce
-	// hasSentFalseHead is set once a fault has made the member report a head that is not of its prune log.
-	hasSentFalseHead bool
 
 	index         int
 	key           identity.PrivateKey

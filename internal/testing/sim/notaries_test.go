@@ -113,7 +113,7 @@ func TestIdleNetworkHasNoNotaryTraffic(t *testing.T) {
 	runGuardTest(t, "after a deletion", guardMemberCount, func(f *guardFixture) {
 		headCount, checkpointCount := 0, 0
 		f.dropPackets(func(packet *simnet.Packet, _, _ *member) bool {
-			if getMethod(packet) == wire.MethodRecordHead && packet.Request == nil {
+			if getMethod(packet) == wire.MethodRecordHeads && packet.Request == nil {
 				headCount++
 			} else if reply, err := wire.Decode[wire.HeartbeatReply](packet.Message); getMethod(packet) == wire.MethodHeartbeat && err == nil {
 				checkpointCount += len(reply.NotaryCheckpoints)
@@ -141,7 +141,7 @@ func TestWithheldLogFailsAFirstAudit(t *testing.T) {
 		f.revokeNotaries(slices.Delete(others, index, index+1))
 		isAccepted := false
 		f.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
-			isAccepted = isAccepted || getMethod(packet) == wire.MethodRecordHead && sender == notary && receiver == pruner
+			isAccepted = isAccepted || getMethod(packet) == wire.MethodRecordHeads && sender == notary && receiver == pruner
 			return false
 		})
 		f.joinAtKey()
@@ -158,5 +158,50 @@ func TestWithheldLogFailsAFirstAudit(t *testing.T) {
 		f.require(slices.ContainsFunc(problems, func(problem prunelog.Problem) bool {
 			return strings.Contains(problem.Reason, pruner.certificate.Position.String())
 		}), "the audit has the problems %v, expected the log of %v", problems, pruner)
+	})
+}
+
+func TestWithheldNetworkLogFailsAFirstAudit(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "whole log", guardMemberCount, func(f *guardFixture) {
+		f.requireVerifiedPruning()
+		notary := f.members[0]
+		f.stopNode(notary, false)
+		for _, name := range listFiles(notary.disk.fs.CloneDurable(), networklog.Directory) {
+			notary.disk.fs.LoseFile(name)
+		}
+		notary.disk.isReplaced = true
+		f.startNode(notary)
+		f.sleep(f.networkFile.DepartureTimeout())
+		problems, expected := f.verifyAllLogs().Problems, "notary "+notary.certificate.Position.String()+" has withheld a network log"
+		f.require(len(problems) == 1 && strings.HasPrefix(problems[0].Reason, expected), "the problems are %v, expected %q", problems, expected)
+	})
+}
+
+func TestCollectorsPassHeadsOn(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "the first is silent", 64, func(f *guardFixture) {
+		var silent *member
+		var relayingCount, directCount int
+		f.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+			if packet.Request != nil {
+				return false
+			}
+			if request, err := wire.Decode[wire.RecordHeads](packet.Message); getMethod(packet) == wire.MethodRecordHeads && err == nil {
+				if request.Heads[0].Member == sender.certificate.PublicKey {
+					directCount++
+				} else {
+					relayingCount++
+				}
+			}
+			if getMethod(packet) == wire.MethodRelayHead && silent == nil {
+				silent = receiver
+				return true
+			}
+			return false
+		})
+		f.requireVerifiedPruning()
+		f.require(silent != nil && relayingCount == notaryCount && directCount == 0,
+			"the notaries got %d requests from collectors and %d from the pruner, expected %d and 0", relayingCount, directCount, notaryCount)
 	})
 }
