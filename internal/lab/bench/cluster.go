@@ -60,6 +60,8 @@ type cluster struct {
 	states map[*node]devnet.ProcessState
 	// killedUsage is what killed processes had consumed.
 	killedUsage ProcessUsage
+	// killed has each node that was ever stopped.
+	killed []*node
 }
 
 // runOnCluster starts a cluster with a new workload, calls measure, verifies the final state, and removes the cluster.
@@ -188,8 +190,15 @@ func (c *cluster) setState(current *node, state devnet.ProcessState) {
 	if state == devnet.ProcessStopped {
 		usage, _ := ReadProcessUsage([]int{current.pid}) // a process that has already exited is noticed by waitUntil
 		c.killedUsage, current.pid = c.killedUsage.add(usage, 1), 0
+		c.killed = append(c.killed, current)
 	}
 	c.states[current] = state
+}
+
+func (c *cluster) listKilled() []*node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.killed)
 }
 
 func (c *cluster) getStates() map[*node]devnet.ProcessState {

@@ -126,10 +126,15 @@ func (c *cluster) verifyFinalState(ctx context.Context) error {
 	s.printProgress("settled in %.1f s; verifying %d records on the disks, and the prune logs", time.Since(startedAt).Seconds(), len(expected.entries))
 	s.report.AddViolation(s.checkFinalSpace(ctx, members, expected))
 	network, err := readNetwork(c.devnet.GetNetworkPath())
-	if err := errors.Join(err, c.checker.applyAction("stop", c.killNodes, members...)); err != nil {
+	if err != nil {
 		return err
 	}
-	s.report.AddViolation(s.checkLoggedGroups(ctx, network, slices.Concat(members, departed)))
+	requestHeads(ctx, network, members)
+	killed := c.listKilled()
+	if err := c.checker.applyAction("stop", c.killNodes, members...); err != nil {
+		return err
+	}
+	s.report.AddViolation(s.checkLoggedGroups(ctx, network, slices.Concat(members, departed), killed))
 	return visitNodes(slices.Concat(members, departed), runtime.NumCPU(), func(index int, current *node) error {
 		heldKeys, err := listIntactKeys(current.dataDirectory)
 		if err != nil {

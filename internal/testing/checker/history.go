@@ -192,6 +192,7 @@ type event struct {
 	Inventory  *Inventory  `json:"inventory,omitempty"`
 	Settlement *Settlement `json:"settlement,omitempty"`
 	Incident   *Incident   `json:"incident,omitempty"`
+	GroupAudit *GroupAudit `json:"group_audit,omitempty"`
 }
 
 // History is everything that one run recorded.
@@ -204,6 +205,7 @@ type History struct {
 	Inventories []Inventory
 	Settlement  *Settlement
 	Incidents   []Incident
+	GroupAudit  *GroupAudit
 }
 
 // ReadHistory reads a history file. It ignores an incomplete last line, which a killed recorder leaves.
@@ -247,6 +249,8 @@ func (h *History) addEvent(next event) {
 		h.Inventories = append(h.Inventories, *next.Inventory)
 	case next.Settlement != nil:
 		h.Settlement = next.Settlement
+	case next.GroupAudit != nil:
+		h.GroupAudit = next.GroupAudit
 	case next.Incident != nil:
 		h.Incidents = append(h.Incidents, *next.Incident)
 	}

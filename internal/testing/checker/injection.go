@@ -180,6 +180,11 @@ func (i *injection) restartNodes(ctx context.Context, downtime time.Duration, al
 
 // restartWithLoss is restartNodes for a fault that destroys records. It archives the logs before alterDisk runs.
 func (i *injection) restartWithLoss(ctx context.Context, downtime time.Duration, alterDisk func(process) error, flags ...string) error {
+	if replacesDisk(i.spec.Kind) {
+		i.mutex.Lock()
+		i.replacedDisks = append(i.replacedDisks, listPositions(i.nodes)...)
+		i.mutex.Unlock()
+	}
 	var lostAt time.Time
 	err := i.restartNodes(ctx, downtime, func(node process) error {
 		if lostAt.IsZero() {

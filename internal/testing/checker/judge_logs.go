@@ -53,6 +53,7 @@ func (j *judge) checkLogs(logs []PruneLog) {
 		}
 	}
 	j.report.addNote("deletions: %d in %d audits, of which %d have no outcome", confirmedCount, len(audits), unconfirmedCount)
+	j.checkVerifiedShare(audits)
 }
 
 // addInterruption lets audit, which has no outcome, account for a deletion of its key at index, if that deletion would satisfy P4.

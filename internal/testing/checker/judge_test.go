@@ -38,6 +38,12 @@ func (r *testRun) addFault(effect Effect, start, end float64, nodes ...Hash) {
 	r.Faults = append(r.Faults, Fault{Interval: getTestInterval(start, end), Certain: getTestInterval(start, end), Effect: effect, Nodes: nodes})
 }
 
+// auditGroups makes nodes[8] the notary, and the deletion unverified.
+func (r *testRun) auditGroups() *GroupAudit {
+	r.GroupAudit = &GroupAudit{End: getTestTime(100), Nodes: r.nodes, Notaries: r.nodes[8:9], VerifiedCount: 1, Unverified: []Hash{r.getAudit().Nonce}}
+	return r.GroupAudit
+}
+
 // failReadAfterJoins makes nodes[3:] the group that saved the record, and fails the read while downCount of them, 2 in the current group, are stopped.
 func (r *testRun) failReadAfterJoins(downCount int) {
 	r.Nodes[1].JoinedAt, r.Nodes[2].JoinedAt = r.Nodes[0].JoinedAt, r.Nodes[0].JoinedAt
@@ -125,6 +131,12 @@ func TestJudge(t *testing.T) {
 		expected string // the violated promises
 	}{
 		{"correct run", func(*testRun) {}, ""},
+
+		{"verified group", func(r *testRun) { r.auditGroups().Unverified = nil }, ""},
+		{"unverified group", func(r *testRun) { r.auditGroups() }, "P5"},
+		{"no verified group", func(r *testRun) { audit := r.auditGroups(); audit.VerifiedCount, audit.Unverified = 0, nil }, "P5"},
+		{"unverified group with a cut-off notary", func(r *testRun) { r.auditGroups(); r.addFault(EffectPartitioned, 50, 55, r.nodes[8]) }, ""},
+		{"unverified group of a killed pruner", func(r *testRun) { r.auditGroups(); r.addFault(EffectStopped, 45, 50, r.nodes[7]) }, ""},
 
 		{"4 replicas", func(r *testRun) { r.getWrite().Replicas = r.nodes[1:5] }, "P1"},
 		{"duplicate replica", func(r *testRun) { r.getWrite().Replicas[0] = r.nodes[2] }, "P1"},

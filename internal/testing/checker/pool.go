@@ -13,7 +13,8 @@ import (
 type pool struct {
 	mutex     sync.Mutex // protects all fields
 	processes map[Hash]process
-	founders  map[Hash]bool
+	// founders and notaries never change.
+	founders, notaries map[Hash]bool
 	// reserved nodes have a fault or are recovering from one.
 	reserved map[Hash]bool
 	// departed nodes have left or were destroyed.
@@ -22,6 +23,7 @@ type pool struct {
 
 func newPool(founders []process) *pool {
 	p := &pool{processes: map[Hash]process{}, founders: makeSet(listPositions(founders)), reserved: map[Hash]bool{}, departed: map[Hash]bool{}}
+	p.notaries = makeSet(listPositions(founders[:min(len(founders), notaryCount)]))
 	for _, node := range founders {
 		p.processes[node.Position] = node
 	}
@@ -118,7 +120,8 @@ func (p *pool) reserveNodes(spec FaultSpec, point Hash, random *rand.Rand) (node
 	}
 	isSpread := spec.Select == "" || spec.Select == selectSpread
 	for _, position := range members {
-		if p.reserved[position] || p.departed[position] || spec.Select == selectFounders && !p.founders[position] || isSpread && p.isCrowded(position) {
+		isExcluded := spec.Select == selectFounders && !p.founders[position] || spec.Select == selectNotaries && !p.notaries[position]
+		if p.reserved[position] || p.departed[position] || isExcluded || isSpread && p.isCrowded(position) {
 			continue
 		}
 		p.reserved[position] = true

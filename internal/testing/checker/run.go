@@ -57,6 +57,8 @@ type harness struct {
 	mutex   sync.Mutex // protects the fields below
 	leavers []process
 	volumes []*volume
+	// replacedDisks has the nodes that were given an empty or an old disk.
+	replacedDisks []Hash
 }
 
 // Run executes scenario with the fenwick binary, keeps all evidence in directory, and judges it.

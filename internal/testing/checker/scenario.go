@@ -29,6 +29,7 @@ const (
 	selectRandom   = "random"   // random nodes
 	selectAdjacent = "adjacent" // the nodes nearest to a key
 	selectFounders = "founders" // random founders
+	selectNotaries = "notaries" // random ones of the first three founders
 	selectAll      = "all"
 )
 
@@ -142,7 +143,7 @@ func (s Scenario) validateFields() error {
 		return fmt.Errorf("node_count is %d, hour %v and mean_gap %v; expected at least %d nodes and positive durations", s.NodeCount, s.Hour, s.Random.MeanGap, groupSize)
 	}
 	for index, spec := range s.Faults {
-		selections := []string{selectSpread, selectRandom, selectAdjacent, selectFounders, selectAll}
+		selections := []string{selectSpread, selectRandom, selectAdjacent, selectFounders, selectNotaries, selectAll}
 		if spec.Select != "" && !slices.Contains(selections, spec.Select) {
 			return fmt.Errorf("fault %d: select is %q, expected one of %q", index+1, spec.Select, selections)
 		}

@@ -106,13 +106,17 @@ func (h *harness) inspectCluster(ctx context.Context, settlement Settlement) err
 		}
 	}
 	nodes := slices.Concat(members, h.leavers)
+	hasAllHeads := h.requestHeads(ctx, members[0], settlement.Start.Add(h.header.getReclaimTimeout()))
 	settlement.End = time.Now()
+	audit := GroupAudit{End: settlement.End, HasAllHeads: hasAllHeads}
 	h.recorder.appendEvent(event{Settlement: &settlement})
 	h.logger.Printf("stopping all nodes for the final inventories, %v after the last fault", settlement.End.Sub(settlement.Start).Round(time.Millisecond))
 	final := &injection{harness: h, spec: FaultSpec{Kind: "final-restart"}, nodes: members}
 	if err := final.applyFault(EffectStopped,
 		func() error { return h.killNodes(ctx, nodes) },
-		func() error { return errors.Join(h.recordDisks(ctx, nodes, true), h.checkLoggedGroups(ctx, nodes)) },
+		func() error {
+			return errors.Join(h.recordDisks(ctx, nodes, true), h.checkLoggedGroups(ctx, nodes, audit))
+		},
 		func() error { return final.startNodes(ctx) },
 	); err != nil {
 		h.recordIncident(ctx, err)
