@@ -6,7 +6,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Proofs and pruning
 
 - [Proofs and the prune log](decisions/proofs.md)
-- [Notaries](decisions/notaries.md)
+- [Notaries](decisions/notaries.md), and [their review and cost](decisions/notary-review.md)
 - [The second verifier checks network logs from the specification alone](decisions/second-verifier-network-logs.md)
 - [Pruning at the limit of hard disks](decisions/prune-pipeline.md)
 - [Size of an audit, and how many members it challenges](decisions/audit-batches.md)

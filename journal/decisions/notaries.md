@@ -43,7 +43,6 @@ Sending each head to one notary in turn would divide that by 3. The verifier als
 - The check of the seeds first ran only until convergence. Most runs end before their heads are recorded (5,200 of 13,959 deletions verified), so it could rarely have seen a contradiction.
 - 2 of 300 seeds named a member with an intact log. A fault had made it replay another member's report as its own, so the audit was right and the check was wrong.
 
-## Open
+## Later
 
-The author of the second verifier, a model that had not read the Go code, noted that a present member can hide a contradicted batch by removing its oldest files early. That now gives the notice `expired_head`, with the number of deletions, but passes `--strict`,
-because each operator may set the retention and archive files. A minimum retention for the whole network would let a recent head without its file fail the audit.
+The [review](notary-review.md) replaced the rules for joining members, expired files and withheld network logs, and measured the connections.

@@ -26,7 +26,7 @@ func init() {
 			{"server/notary/openlog.go", "range witnessed {", "range witnessed[:0] {"},
 		}},
 		{"checkpoint overtakes the table", detectByTest("server/notary", "TestCheckpointAfterAGapWaitsForTheTable"), []edit{
-			{"server/notary/cache.go", "case syncTable == nil ||", "case syncTable != nil ||"},
+			{"server/notary/cache.go", "!slices.ContainsFunc(received, c.followsGap)", "true"},
 		}},
 		{"collector forges a head", byRecorder, []edit{{"server/notary/recorder.go", "if signed.Verify(r.config.Network.Authority) {", "if signed.Head.IsValid() {"}}},
 		{"collector replays an old head", byRecorder, []edit{{"server/notary/recorder.go", "&& signed.LogStartedAt >= logStartedAt-int64(maxRelayedAge)", ""}}},

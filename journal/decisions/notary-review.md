@@ -1,0 +1,64 @@
+# Review of the notaries, and their cost at 40,000 members
+
+A model that had written none of [the notaries](notaries.md) read their rules, and tried to get an honest deletion accused or a dishonest one verified. *T* is the departure timeout.
+
+## Wrong answers
+
+| Found | How | Rule now |
+| --- | --- | --- |
+| Five proofs of any age were verified together with one fresh proof, or with no checkpoint at all. A prover does not know how old a nonce is, so a pruner can collect proofs for weeks. | Reading. A test even expected it. | Each proof cites the log, and the oldest decides staleness. |
+| A group could omit a joining member, which is the one that a deletion usually depends on. | Known | The log has each takeover. A joiner must count for those keys from *T* later. |
+| A member could remove recent files as if they had expired. | Known | Nodes keep 30 days. An audit requires 25, by the heads' dates and by the first header's time, which a recorded head commits to. |
+| A notary could withhold a whole log. | Known | Logs witness the checkpoints of other logs, and of their own predecessors. |
+| After a partition, a checkpoint could reach all provers before the member table did, and so accuse the pruner. At 40,000 members a checkpoint takes 10 s per hop, and a table up to 2 minutes. | Reading; not reproduced on processes | After a gap of *T*/2, a node exchanges tables before it adopts a checkpoint. It adopts it even if that exchange fails. |
+
+On 24 processes, with partitions of 28 s, leaves and joins on both sides and a one-way cut of the notaries, none of 4,883 deletions was contradicted.
+But the first rule cost 1,954 of them their verification, all within 1.5 s of a heal: the blocked audits start at once, before the cut-off provers' next heartbeat. So a challenge now carries the pruner's checkpoints, and a prover cites the later ones.
+The pruner reads them before it checks that the challenged group is still its own, or it could accuse itself. RERUN
+
+Options that were rejected, by reasoning:
+
+- **Whole reaches in the log**, at about 290 MB a day. Only the added ranges, rounded inward to 4 bytes, take 25 MB.
+- **Takeovers that continue over any number of missed records.** Three records can be an activation, a step back and a takeover, so the notary then starts the member's history again.
+- **The uptime field as a file's age.** It needs no clock, but a member can inflate it in a new entry.
+- **Carrying all heads into each new log.** It hides nothing more from colluding notaries, and detects nothing.
+- **A missing network log as a notice.** A first audit would still pass. The price is that a notary with a replaced disk fails audits, as a member does.
+- **Naming only the reach in "may count".** An audit just after a step would be unverified, and a joiner's proof shows possession anyway.
+
+## The budget of a notary
+
+`BenchmarkReceiveHeads` sends the 67 heads a second of 40,000 members over real connections. Its CPU time includes the senders', and it ran on a busy machine.
+
+| Design | Share of a core | Mbit/s |
+| --- | --- | --- |
+| A connection per head | 23.5% | 1.93 |
+| 66 collectors that batch signed heads for 4 s | 2.3% | 0.16 |
+| Target | 5% | 1 |
+
+Sending each head to one notary in turn would divide the first row by 3 at best, and leave a third of the deletions unverified when one fails.
+A collector stores nothing and returns the notaries' receipts. The signature keeps it from forging a head, and the start of the latest known log in it from replaying one whose file has expired.
+It can drop heads and invent receipts. That delays a head until the member's next deletion, for which it usually draws another collector.
+
+`BenchmarkRecordDay` gives 182 MB and 10 s of CPU a day, with a head of every member every *T* and 1,000 joins an hour. Heads shrank from 28 to 24 bytes to make room for the takeovers.
+A join with more than about 200 separate ranges would exceed 200 MB.
+
+## Verification
+
+The verifier kept all network logs and checked one file at a time. It now checks files in parallel and keeps 48 bytes per batch. Then it loads 256 MiB of network logs at a time, and rereads only the files that concern them.
+Spilling heads to a temporary file would have left the member tables in memory, at about 45 MB per log.
+
+`BenchmarkAudit` has 8 million deletions per day, and 3 logs of 145 MB.
+
+AUDIT
+
+Walking the ring for every key and log took 0.8 µs each. Within half a ring, the first and the last key of a batch find every omitted member, so the others are walked only to name one.
+Small batches are bound by their 8 signatures.
+
+## `fetch --all`
+
+| At 40,000 members | Before | After |
+| --- | --- | --- |
+| The gateway's work per listing (`BenchmarkDigestMembers`), of which an audit has 80,000 | 11.6 ms | 0.65 ms, by hashing the table only when it has changed |
+| One file from each, 80 ms away, through a stand-in for the gateway (`BenchmarkFetchAll`) | 316 s | 153 s, with 256 listings at a time and no lock around the fsync |
+
+100 s of the rest are the 32 downloads at a time, of the 64 that a gateway relays. Only the last 256 evicted members are asked, which is 15 minutes of churn; the others' deletions count as lost until they return.
