@@ -28,6 +28,9 @@ func init() {
 		{"checkpoint overtakes the table", detectByTest("server/notary", "TestCheckpointAfterAGapWaitsForTheTable"), []edit{
 			{"server/notary/cache.go", "!slices.ContainsFunc(received, c.followsGap)", "true"},
 		}},
+		{"pruner offers no checkpoints", detectByTest("testing/sim", "TestProversCiteTheCheckpointsOfThePruner"), []edit{
+			{"protocol/prune/checkpoints.go", "return checkpoints", "return checkpoints[:0]"},
+		}},
 		{"collector forges a head", byRecorder, []edit{{"server/notary/recorder.go", "if signed.Verify(r.config.Network.Authority) {", "if signed.Head.IsValid() {"}}},
 		{"collector replays an old head", byRecorder, []edit{{"server/notary/recorder.go", "&& signed.LogStartedAt >= logStartedAt-int64(maxRelayedAge)", ""}}},
 		{"undated prover counts", byAudit, []edit{{groups, "len(cited) < len(batch.Proofs) ||", ""}}},

@@ -91,7 +91,12 @@ func (c *NotaryCheckpoint) UnmarshalBinary(data []byte) error {
 
 // IsAfter reports whether c supersedes other, a checkpoint of the same notary.
 func (c NotaryCheckpoint) IsAfter(other NotaryCheckpoint) bool {
-	return cmp.Or(cmp.Compare(c.Log.StartedAt, other.Log.StartedAt), cmp.Compare(c.EntryCount, other.EntryCount)) > 0
+	return compareAges(c, other) < 0
+}
+
+// compareAges orders the checkpoints of one notary, latest first.
+func compareAges(a, b NotaryCheckpoint) int {
+	return cmp.Or(cmp.Compare(b.Log.StartedAt, a.Log.StartedAt), cmp.Compare(b.EntryCount, a.EntryCount))
 }
 
 // CompareCheckpoints orders checkpoints by their binary form, and so first by notary.
@@ -106,4 +111,21 @@ func AreCitable(checkpoints []NotaryCheckpoint) bool {
 		}
 	}
 	return len(checkpoints) <= MaxCheckpointCount
+}
+
+// SelectLatest returns the latest checkpoint of each notary in own or offered, or own if one proof cannot cite those.
+// It verifies nothing: a false checkpoint only leaves the deletions of the pruner that offered it unverified.
+func SelectLatest(own, offered []NotaryCheckpoint) []NotaryCheckpoint {
+	if !AreCitable(offered) || slices.Equal(own, offered) {
+		return own
+	}
+	latest := slices.Concat(own, offered)
+	slices.SortFunc(latest, func(a, b NotaryCheckpoint) int {
+		return cmp.Or(bytes.Compare(a.Log.Notary[:], b.Log.Notary[:]), compareAges(a, b))
+	})
+	latest = slices.CompactFunc(latest, func(a, b NotaryCheckpoint) bool { return a.Log.Notary == b.Log.Notary })
+	if !AreCitable(latest) {
+		return own
+	}
+	return latest
 }

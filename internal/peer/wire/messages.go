@@ -383,6 +383,8 @@ type Challenge struct {
 	IsUnsurveyed bool
 	// Timeout, if positive, is the time after which the pruner has no use for the proof.
 	Timeout time.Duration
+	// Checkpoints are the pruner's. The proof cites those that are later than the prover's own.
+	Checkpoints []proof.NotaryCheckpoint
 }
 
 // ChallengeReply is a possession proof.

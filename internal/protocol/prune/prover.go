@@ -60,7 +60,7 @@ func (s *Service) HandleChallenges(sender *identity.Member, challenges []wire.Ch
 		if isDiskFailed {
 			replies[current.index] = wire.StatusDiskFailed.NewReply()
 		} else {
-			replies[current.index] = s.signProof(sender, current, checkpoints)
+			replies[current.index] = s.signProof(sender, current, proof.SelectLatest(checkpoints, current.Checkpoints))
 		}
 	}
 	return replies

@@ -213,7 +213,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 	}
 	request := wire.Challenge{
 		Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof,
-		MaxDelay: maxDelay, IsUnsurveyed: r.isUnsurveyed, Timeout: r.deadline.Sub(now),
+		MaxDelay: maxDelay, IsUnsurveyed: r.isUnsurveyed, Timeout: r.deadline.Sub(now), Checkpoints: r.listOfferedCheckpoints(),
 	}
 	deliver := r.expectReply(target, func(message rpc.Reply, isCurrent bool) {
 		switch reply, status := rpc.Decode[wire.ChallengeReply](message); {

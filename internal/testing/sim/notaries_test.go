@@ -205,3 +205,21 @@ func TestCollectorsPassHeadsOn(t *testing.T) {
 			"the notaries got %d requests from collectors and %d from the pruner, expected %d and 0", relayingCount, directCount, notaryCount)
 	})
 }
+
+// A prover that has just been reconnected has no recent checkpoint until its next heartbeat.
+func TestProversCiteTheCheckpointsOfThePruner(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "two provers get none", guardMemberCount, func(f *guardFixture) {
+		uninformed := slices.DeleteFunc(slices.Clone(f.nearest[:groupSize-1]), func(m *member) bool { return m.index < notaryCount })[:2]
+		f.dropPackets(func(packet *simnet.Packet, _, receiver *member) bool {
+			reply, err := wire.Decode[wire.HeartbeatReply](packet.Message)
+			if getMethod(packet) == wire.MethodHeartbeat && packet.Request != nil && err == nil && slices.Contains(uninformed, receiver) {
+				reply.NotaryCheckpoints = nil
+				packet.Message = wire.Encode(wire.Status(packet.Message.Kind), reply)
+			}
+			return false
+		})
+		f.sleep(4 * f.networkFile.DepartureTimeout())
+		f.requireVerifiedPruning()
+	})
+}
