@@ -14,7 +14,7 @@ A model that had written none of [the notaries](notaries.md) read their rules, a
 
 On 24 processes, with partitions of 28 s, leaves and joins on both sides and a one-way cut of the notaries, none of 4,883 deletions was contradicted.
 But the first rule cost 1,954 of them their verification, all within 1.5 s of a heal: the blocked audits start at once, before the cut-off provers' next heartbeat. So a challenge now carries the pruner's checkpoints, and a prover cites the later ones.
-The pruner reads them before it checks that the challenged group is still its own, or it could accuse itself. RERUN
+The pruner reads them before it checks that the challenged group is still its own, or it could accuse itself. In the same scenario, `partitioned-changes`, 181 of 4,818 then stayed unverified, and none with a reachable notary.
 
 Options that were rejected, by reasoning:
 
@@ -49,7 +49,11 @@ Spilling heads to a temporary file would have left the member tables in memory, 
 
 `BenchmarkAudit` has 8 million deletions per day, and 3 logs of 145 MB.
 
-AUDIT
+| Keys per batch | Deletions per CPU-second | Per second, on 8 cores that other jobs shared | Peak memory |
+| --- | --- | --- | --- |
+| 2,048 | 416,000 | 309,000 and, before the shortcut below but with less contention, 665,000 | 1,083 MiB |
+| 2,048, for 3 days | 461,000 | 783,000 | 1,109 MiB |
+| 64 | 66,000 | 84,000 and 201,000 | 1,188 MiB |
 
 Walking the ring for every key and log took 0.8 µs each. Within half a ring, the first and the last key of a batch find every omitted member, so the others are walked only to name one.
 Small batches are bound by their 8 signatures.
