@@ -16,6 +16,8 @@ On 24 processes, with partitions of 28 s, leaves and joins on both sides and a o
 But the first rule cost 1,954 of them their verification, all within 1.5 s of a heal: the blocked audits start at once, before the cut-off provers' next heartbeat. So a challenge now carries the pruner's checkpoints, and a prover cites the later ones.
 The pruner reads them before it checks that the challenged group is still its own, or it could accuse itself. In the same scenario, `partitioned-changes`, 181 of 4,818 then stayed unverified, and none with a reachable notary.
 
+In all 32 scenarios, each of the 155,052 deletions with a reachable notary was verified. `bench churn --nodes 100 --hour 1m --churn 0.1`, void by read latency on an overloaded machine, verified 99.6% of 7,554 through collectors.
+
 Options that were rejected, by reasoning:
 
 - **Whole reaches in the log**, at about 290 MB a day. Only the added ranges, rounded inward to 4 bytes, take 25 MB.
@@ -51,9 +53,9 @@ Spilling heads to a temporary file would have left the member tables in memory, 
 
 | Keys per batch | Deletions per CPU-second | Per second, on 8 cores that other jobs shared | Peak memory |
 | --- | --- | --- | --- |
-| 2,048 | 416,000 | 309,000 and, before the shortcut below but with less contention, 665,000 | 1,083 MiB |
+| 2,048 | 416,000 | 309,000 and 1,097,000; 665,000 before the shortcut below | 1,120 MiB |
 | 2,048, for 3 days | 461,000 | 783,000 | 1,109 MiB |
-| 64 | 66,000 | 84,000 and 201,000 | 1,188 MiB |
+| 64 | 66,000 | 84,000 and 282,000 | 1,188 MiB |
 
 Walking the ring for every key and log took 0.8 µs each. Within half a ring, the first and the last key of a batch find every omitted member, so the others are walked only to name one.
 Small batches are bound by their 8 signatures.
