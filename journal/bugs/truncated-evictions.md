@@ -6,4 +6,5 @@
 - **Rejected.** A mark alone would end rule 3 in every old cell. A new field would change the size of every report, so the digest is the last element of `Returned`.
 - **Other bounded lists.** Truncated former holders or unfetchable keys already make the source suspect. Omitted checkpoints and partial history only withhold evidence.
 - **Test.** `TestTruncatedEvictionsHideNoHolder`, on the rules alone. One of its two mutations restores the silent truncation.
-- **Open.** A digest proves equality, not inclusion, so tables that differ in the omitted part stall rule 3 (`TestKnownBugTruncatedSubsetBlocksCompletion`). A request for the omitted pages would end that. How often tables differ was not measured.
+- **Replaced.** A digest proves equality, not inclusion, so tables that differed in the omitted part stalled rule 3. A report now omits a list of over 256 and says so, which blocks rule 3. The asker then repeats that query alone, with room for 32,768.
+  The tests are `TestOmittedEvictionsHideNoHolder`, with the same cases, and `TestLongListOfEvictionsIsRequestedApart`.

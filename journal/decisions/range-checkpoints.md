@@ -70,7 +70,32 @@ That case is K99, and `TestKnownBugRestartWithOneMemberMissing`. Such cases also
 
 The rules (`voting` and `cellreport`) had 1,622 lines before, 1,772 with checkpoints and samples, and 1,748 after these deletions.
 
-## Open
+## Second attempt, after clean stops
 
-- A report names at most 256 nearby evictions, and omits the rest without notice. Retirement of old evictions must keep a cell below that.
-- Retirement needs to know that the members near an eviction cover it. `Log.ListCoverage` has that for one node, and nothing collects it yet.
+Each rule was switched off by itself.
+
+| Rule | Without it | Result |
+| --- | --- | --- |
+| The digest of a truncated list of evictions | A [request for the whole list](../bugs/truncated-evictions.md) replaces it. | Deleted, 86 lines |
+| A join's copy | 2 of the 16 runs of `TestNewcomersRaiseNoAlarmForOldEvictions` keep an alarm. | Kept |
+| The asker's history | 19 of 1,000 seeds need a revocation, against 18. Of the scripts about evictions, restarts and upgrades, the 2 that upgrade a network with an old eviction fail. | Kept |
+| Evictions that no ledger names | Its mutation gives a wrong verdict in the model. It is what makes a checkpoint necessary. | Kept |
+| Overflow | Not tried: it bounds the list of a node that never completes, and so has no checkpoint. | Kept |
+
+A migration could turn a saved history into checkpoints at the first start. It would need the same conditions as the history rule, and so delete almost nothing. A power loss within a departure timeout of a repair would also stall, which it does not now.
+A history is in effect a checkpoint whose key list is "this store at that generation", and which costs no write.
+
+`voting` and `cellreport` had 1,848 lines before this work and 1,870 after it, of which 70 are the sealed ledger and about 27 retirement. `cleanstop` adds 224.
+
+## Why seeds still need the authority
+
+Seeds 1 to 1,000 with the same faults. A seed's class counts the whole network, not one group.
+
+| Code | Seeds with a revocation | With 5 or more destroyed or restarted members |
+| --- | --- | --- |
+| Before clean stops | 22 | Not counted |
+| With clean stops and first seals | 18 | 16 |
+| The same, with SIGTERM in place of the crashes of the faults that stop several members | 13 | 12 |
+
+The first difference is within the noise of about 4.5. The last row still has the restarts that follow wiped disks, I/O errors, changed quotas and crashes at a disk operation.
+So what remains is almost all [K74](../bugs/k74-undecided-cells.md#after-clean-stops): a member that was never resolved, beside crashes. No checkpoint covers such a member.
