@@ -14,7 +14,7 @@ A founder's first start was suspect too, so a founder that never started had the
 | Each grantor saves the nonce that followed a seal, before it grants | Not built. It needs an fsync on 16 nodes per start, and misses a process in between that ran on an empty disk and so named no seal. |
 | **Each grantor remembers the last processes that it has heard, in memory and in its own seal** | Chosen. A grantor that has crashed may have been restored, and so cannot confirm whatever it has saved. |
 
-A stop rewrites the table, as before, and adds one small file, which the next start removes. Heartbeats grow by at most 10 bytes.
+A stop rewrites the table, as before, and adds one small file, which the next start removes. A heartbeat and its reply grow by at most 19 bytes.
 The seal has a digest of the keys and not the store's generation, so it does not rely on the store's own detection of losses. A stop in the middle of a deletion is therefore not clean.
 The digest takes 40 to 45 ms for a million keys, at the stop and at the start.
 
@@ -40,6 +40,11 @@ It was written with the rules, and before any of their callers. `test/mutation` 
 `TestConfirmedRestartReportsWhatALapseDoes` checks the other half: a sealed ledger gives the report of a node whose lease has lapsed. That needed the entrants and the former holders of keys outside the range, which a suspect node could forget.
 
 The model assumes what evictions assume: a lease rests on the member's present panel. It also assumes that the panel of a restored witness exposes it.
+
+## A process that reached only 2/3 of its panel
+
+The first version needed witnesses that had heard the sealed process itself. Seeds that stopped a network a second after its start, and lost one member, then stayed unconfirmed: the slowest starters had had no heartbeat yet.
+A witness whose last process is the one before has granted nothing since either, so a claim now names both.
 
 ## What gets weaker
 

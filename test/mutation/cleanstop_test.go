@@ -15,8 +15,10 @@ func init() {
 		{"the keys may differ", byModel("subject"), []edit{{rules, "keys != seal.Keys", "false"}}},
 		{"one third confirms", byModel("subject"), []edit{{rules, "quorum.TwoThirds(", "quorum.OneThird("}}},
 		{"one witness counts twice", byModel("subject"), []edit{{rules, " && !slices.Contains(t.confirmers, from.Position)", ""}}},
-		{"a process in between is ignored", byModel("subject"), []edit{{witness, "predecessorIndex == len(", "predecessorIndex <= len("}}},
-		{"a witness confirms an unknown predecessor", byModel("witness"), []edit{{witness, "return TestimonyNone", "return TestimonyConfirms"}}},
+		{"a process in between is ignored", byModel("subject"), []edit{{witness, "lastID == claim.PredecessorID", "slices.Contains(earlierIDs, claim.PredecessorID)"}}},
+		{"a witness confirms an unknown predecessor", byModel("witness"), []edit{{witness, "lastID == claim.EarlierID", "true"}}},
+		{"a process after the earlier one is ignored", byModel("subject"), []edit{{witness, "lastID == claim.EarlierID", "slices.Contains(earlierIDs, claim.EarlierID)"}}},
+		{"a witness that knows no process confirms", byModel("witness"), []edit{{witness, "== 0 {\n\t\treturn TestimonyNone", "== 0 {\nreturn TestimonyConfirms"}}},
 		{"a witness has not heard its own panel", byModel("witness"), []edit{{rules, " || t.leasedRoundCount == 0", ""}}},
 		{"a refuted witness keeps its knowledge", byModel("witness"), []edit{{rules, "nil, false, t.witness.selectOwn()", "nil, false, t.witness"}}},
 		{"a seal passes on unconfirmed knowledge", byModel("witness"), []edit{{rules, "\tif t.IsPending() {", "\tif false {"}}},
@@ -37,7 +39,7 @@ func init() {
 		{"a confirmation undoes an expiry", byLedger, []edit{{"rules/voting/seal.go", "l.sealed != nil && len(keys) > 0", "false"}}},
 		{"a confirmation undoes a later loss", byLedger, []edit{{"rules/voting/ledger.go", "\tl.sealed = nil\n", ""}}},
 		{"an earlier process does not refute a first start", detectByTest("rules/cleanstop", "TestAnyEarlierProcessRefutesAFirstStart"), []edit{
-			{"rules/cleanstop/witness.go", "len(subject.ProcessIDs) > 1", "false"},
+			{"rules/cleanstop/witness.go", " || claim.PredecessorID == firstStartID", ""},
 		}},
 		{"a founder has no first seal", detectByTest("testing/sim", "TestFounderThatNeverStartsRaisesNoAlarm"), []edit{
 			{"protocol/membership/cleanstop.go", "state.Authority == nil && ", "false && "},

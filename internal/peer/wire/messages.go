@@ -33,8 +33,8 @@ type Heartbeat struct {
 	MaxFeatureLevel identity.FeatureLevel
 	// NotaryDigest covers the notary checkpoints that the sender has.
 	NotaryDigest uint32
-	// PredecessorID, unless zero, is the process whose clean stop the sender has started from.
-	PredecessorID uint64
+	// PredecessorID and EarlierID are the sender's cleanstop.Claim.
+	PredecessorID, EarlierID uint64
 }
 
 // HeartbeatReply answers a Heartbeat.

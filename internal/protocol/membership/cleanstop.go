@@ -154,7 +154,7 @@ func (s *Sealer) updatePanelsLocked() {
 // addTestimony requires the mutex of service.
 func (s *Sealer) addTestimony(from lease.MemberID, testimony cleanstop.Testimony) {
 	restarts := &s.service.leases.restarts
-	if testimony == cleanstop.TestimonyRefutes && restarts.GetPredecessorID() != 0 {
+	if testimony == cleanstop.TestimonyRefutes && restarts.GetClaim().PredecessorID != 0 {
 		s.service.logger.Warn("another process has run with this key since the disk's last stop", "witness", from.Position)
 	}
 	if restarts.AddTestimony(from, testimony) {
@@ -171,11 +171,10 @@ func (s *Sealer) finishRound() {
 	s.publishAwaited()
 }
 
-// getPredecessorID returns wire.Heartbeat.PredecessorID.
-func (s *Sealer) getPredecessorID() uint64 {
+func (s *Sealer) getClaim() cleanstop.Claim {
 	s.service.mutex.RLock()
 	defer s.service.mutex.RUnlock()
-	return s.service.leases.restarts.GetPredecessorID()
+	return s.service.leases.restarts.GetClaim()
 }
 
 // publishAwaited updates Standing.IsAwaitingTestimony. The caller holds the mutex of service.

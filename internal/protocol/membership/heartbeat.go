@@ -185,9 +185,10 @@ func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (sil
 }
 
 func (h *heartbeater) buildRequest(self *identity.Member, panel []*identity.Member) transport.Message {
-	s := h.service
+	s, claim := h.service, h.service.sealer.getClaim()
 	return wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
-		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID, PredecessorID: s.sealer.getPredecessorID(),
+		Sender: *self, DiskFailed: s.isDiskFailed(), PanelSize: uint8(len(panel)), ProcessID: h.processID,
+		PredecessorID: claim.PredecessorID, EarlierID: claim.EarlierID,
 		RevocationDigest: s.getRevocationDigest(), FullDigest: s.computeFullDigest(), NotaryDigest: s.notaries.ComputeDigest(), MaxFeatureLevel: s.features.maxLevel,
 	})
 }

@@ -218,7 +218,8 @@ func (s *Service) handleHeartbeat(senderKey identity.PublicKey, request *wire.He
 		s.recordGrantee(request)
 		s.leases.exits.NoteHeartbeat(request.Sender.Position(), now)
 		if position := request.Sender.Position(); s.leases.grantor.FindGrantee(position) != nil {
-			reply.Testimony = uint8(s.leases.restarts.AddHeartbeat(position, request.ProcessID, request.PredecessorID, reply.Leased))
+			claim := cleanstop.Claim{PredecessorID: request.PredecessorID, EarlierID: request.EarlierID}
+			reply.Testimony = uint8(s.leases.restarts.AddHeartbeat(position, request.ProcessID, claim, reply.Leased))
 		}
 		reply.IsInterleaved, known.processID = known.processID != 0 && known.processID != request.ProcessID, request.ProcessID
 		isFit := !request.DiskFailed && s.features.allowsBuild(request.MaxFeatureLevel) && s.checkNotVoid(known.member, nil) == nil

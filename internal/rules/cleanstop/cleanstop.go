@@ -30,7 +30,13 @@ type Seal struct {
 	// Panel is that of the node's last lease.
 	Panel   []lease.MemberID `cbor:"3,keyasint"`
 	Witness Witness          `cbor:"4,keyasint"`
+	// PredecessorID is that of the process's own Claim.
+	PredecessorID uint64 `cbor:"5,keyasint"`
 }
+
+// Claim names the process whose seal another has opened, and that one's predecessor. Either is zero if there is none.
+// A witness that a short process has not reached still remembers the earlier one.
+type Claim struct{ PredecessorID, EarlierID uint64 }
 
 // firstStartID stands for the predecessor of a founder's first process. No process has it.
 const firstStartID = math.MaxUint64
@@ -67,12 +73,12 @@ func (t *Tracker) OpenSeal(seal Seal, keys KeyDigest) bool {
 	return true
 }
 
-// GetPredecessorID returns the process that this one claims to succeed, or zero.
-func (t *Tracker) GetPredecessorID() uint64 {
+// GetClaim returns what the node's heartbeats claim.
+func (t *Tracker) GetClaim() Claim {
 	if t.claim == nil {
-		return 0
+		return Claim{}
 	}
-	return t.claim.ProcessID
+	return Claim{PredecessorID: t.claim.ProcessID, EarlierID: t.claim.PredecessorID}
 }
 
 // IsPending reports whether the claim is neither confirmed nor refuted.
@@ -114,8 +120,8 @@ func (t *Tracker) DropClaim() {
 
 // AddHeartbeat must precede each grant to subject, on whose panel the node is. It returns the testimony about the sender's claim.
 // A node without a lease may have been replaced on that panel, and one that has not heard its own may have an old disk.
-func (t *Tracker) AddHeartbeat(subject placement.Position, processID, predecessorID uint64, hasLease bool) Testimony {
-	testimony := t.witness.addHeartbeat(subject, processID, predecessorID)
+func (t *Tracker) AddHeartbeat(subject placement.Position, processID uint64, claim Claim, hasLease bool) Testimony {
+	testimony := t.witness.addHeartbeat(subject, processID, claim)
 	if testimony == TestimonyConfirms && (!hasLease || t.leasedRoundCount == 0) {
 		return TestimonyNone
 	}
@@ -138,5 +144,5 @@ func (t *Tracker) BuildSeal(processID uint64, keys KeyDigest, panel []lease.Memb
 	if t.IsPending() {
 		witness = t.witness.selectOwn()
 	}
-	return Seal{ProcessID: processID, Keys: keys, Panel: panel, Witness: witness}
+	return Seal{ProcessID: processID, Keys: keys, Panel: panel, Witness: witness, PredecessorID: t.GetClaim().PredecessorID}
 }

@@ -156,13 +156,13 @@ func (m *model) sendHeartbeats(indexes ...int) {
 		} else if !witness.isUnawareOfEviction {
 			continue
 		}
-		testimony := witness.tracker.AddHeartbeat(getPosition(subjectIndex), subject.processID, subject.tracker.GetPredecessorID(), witness.hasLease)
+		testimony := witness.tracker.AddHeartbeat(getPosition(subjectIndex), subject.processID, subject.tracker.GetClaim(), witness.hasLease)
 		subject.tracker.AddTestimony(m.getMemberID(index), testimony)
 	}
 	subject.hasLease = subject.hasLease || grantCount >= quorum.OverOneThird(len(m.panel))
 	// A process that was not confirmed has sealed its suspicion, so only the records since the claimed process matter.
 	isConfirmed := subject.tracker.FinishRound(subject.hasLease)
-	if isConfirmed && (m.votes&^subject.disk.records)>>getSequence(subject.tracker.GetPredecessorID()) != 0 {
+	if isConfirmed && (m.votes&^subject.disk.records)>>getSequence(subject.tracker.GetClaim().PredecessorID) != 0 {
 		m.violation = fmt.Sprintf("process %d is confirmed with the records %b, expected %b", subject.processID, subject.disk.records, m.votes)
 	}
 	if subject.hasLease {
@@ -176,7 +176,7 @@ func (m *model) acquireLease(index int) {
 	if member.isUnawareOfEviction {
 		return
 	}
-	if predecessorID := member.tracker.GetPredecessorID(); member.tracker.IsPending() {
+	if predecessorID := member.tracker.GetClaim().PredecessorID; member.tracker.IsPending() {
 		testimony := TestimonyConfirms
 		if getSequence(predecessorID) < member.lastLeasedID && member.lastLeasedID != member.processID {
 			testimony = TestimonyRefutes
@@ -318,6 +318,16 @@ func TestRestartOfEveryMemberIsConfirmed(t *testing.T) {
 	}
 }
 
+func TestWitnessThatMissedOneProcessConfirms(t *testing.T) {
+	m := newModel()
+	for _, reached := range [][]int{{1, 2}, {1, 3}} {
+		restartCleanly(subjectIndex)(m)
+		if m.sendHeartbeats(reached...); !m.members[subjectIndex].tracker.isConfirmed {
+			t.Errorf("isConfirmed = false after heartbeats to %v, expected true", reached)
+		}
+	}
+}
+
 // Member 1 lies, so only member 2 can expose the restore.
 func TestOneRefutationOutweighsAQuorum(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
@@ -331,7 +341,7 @@ func TestOneRefutationOutweighsAQuorum(t *testing.T) {
 		if isLate {
 			subject.tracker.FinishRound(true)
 		}
-		testimony := m.members[2].tracker.AddHeartbeat(getPosition(subjectIndex), subject.processID, subject.tracker.GetPredecessorID(), false)
+		testimony := m.members[2].tracker.AddHeartbeat(getPosition(subjectIndex), subject.processID, subject.tracker.GetClaim(), false)
 		isRetracted := subject.tracker.AddTestimony(m.getMemberID(2), testimony)
 		if isConfirmed := subject.tracker.FinishRound(true); isConfirmed || isRetracted != isLate {
 			t.Errorf("with isLate = %t, isConfirmed = %t and isRetracted = %t, expected false and %[1]t", isLate, isConfirmed, isRetracted)
@@ -343,9 +353,9 @@ func TestOneRefutationOutweighsAQuorum(t *testing.T) {
 func TestProcessThatOutlivesTheSealedOneRefutes(t *testing.T) {
 	var witness Witness
 	for _, processID := range []uint64{1, 2, 1} {
-		witness.addHeartbeat(getPosition(subjectIndex), processID, 0)
+		witness.addHeartbeat(getPosition(subjectIndex), processID, Claim{})
 	}
-	if actual := witness.addHeartbeat(getPosition(subjectIndex), 3, 2); actual != TestimonyRefutes {
+	if actual := witness.addHeartbeat(getPosition(subjectIndex), 3, Claim{PredecessorID: 2, EarlierID: 1}); actual != TestimonyRefutes {
 		t.Errorf("the testimony is %d, expected %d", actual, TestimonyRefutes)
 	}
 }
@@ -354,7 +364,7 @@ func TestProcessThatOutlivesTheSealedOneRefutes(t *testing.T) {
 func TestAnyEarlierProcessRefutesAFirstStart(t *testing.T) {
 	var witness Witness
 	for index, expected := range []Testimony{TestimonyNone, TestimonyRefutes} {
-		if actual := witness.addHeartbeat(getPosition(subjectIndex), uint64(index+1), firstStartID); actual != expected {
+		if actual := witness.addHeartbeat(getPosition(subjectIndex), uint64(index+1), Claim{PredecessorID: firstStartID}); actual != expected {
 			t.Errorf("the testimony about process %d is %d, expected %d", index+1, actual, expected)
 		}
 	}

@@ -36,22 +36,26 @@ type Subject struct {
 	ownCount int
 }
 
-func (w *Witness) addHeartbeat(position placement.Position, processID, predecessorID uint64) Testimony {
+func (w *Witness) addHeartbeat(position placement.Position, processID uint64, claim Claim) Testimony {
 	index := slices.IndexFunc(w.Subjects, func(known Subject) bool { return known.Position == position })
 	if index < 0 {
 		index, w.Subjects = len(w.Subjects), append(w.Subjects, Subject{Position: position})
 	}
 	subject := &w.Subjects[index]
 	subject.moveToEnd(processID)
-	predecessorIndex := slices.Index(subject.ProcessIDs, predecessorID)
-	switch {
-	case predecessorIndex < 0 && predecessorID == firstStartID && len(subject.ProcessIDs) > 1:
-	case predecessorIndex < 0:
+	earlierIDs := subject.ProcessIDs[:len(subject.ProcessIDs)-1]
+	if len(earlierIDs) == 0 || claim.PredecessorID == 0 {
 		return TestimonyNone
-	case predecessorIndex == len(subject.ProcessIDs)-2:
+	}
+	switch lastID := earlierIDs[len(earlierIDs)-1]; {
+	case lastID == claim.PredecessorID:
+		return TestimonyConfirms
+	case slices.Contains(earlierIDs, claim.PredecessorID) || claim.PredecessorID == firstStartID:
+		return TestimonyRefutes
+	case lastID == claim.EarlierID:
 		return TestimonyConfirms
 	}
-	return TestimonyRefutes
+	return TestimonyNone
 }
 
 func (s *Subject) moveToEnd(processID uint64) {
