@@ -64,9 +64,9 @@ type passOutcome struct {
 // isBlocked reports that the latest survey or pass has failed.
 func (c *cellState) isBlocked() bool { return c.unavailableSince != 0 || c.needsInventory }
 
-// isFailing reports that the cell is blocked, and has not just deleted a record.
+// isFailing reports that the cell is blocked or waits for faster syncs, and has not just deleted a record.
 func (c *cellState) isFailing() bool {
-	return c.unavailableSince != 0 || c.needsInventory && c.failureCount > 0
+	return c.unavailableSince != 0 || c.reason == reasonSlowSyncs || c.needsInventory && c.failureCount > 0
 }
 
 func (c *cellState) backOff(runtime sched.Runtime) {
