@@ -58,7 +58,11 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 	for _, revocation := range a.network.Revocations {
 		isKeyRevoked[revocation.Certificate.PublicKey], isUsed[revocation.Position()] = true, true
 	}
-	for _, certificate := range a.ledger.Certificates {
+	archived, err := a.searchArchive(applicants)
+	if err != nil {
+		return nil, err
+	}
+	for _, certificate := range slices.Concat(archived, a.ledger.Certificates) {
 		issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
 	}
 	updated := a.ledger

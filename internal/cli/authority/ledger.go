@@ -26,6 +26,8 @@ const (
 type ledger struct {
 	Version      int                    `json:"version"`
 	Certificates []identity.Certificate `json:"certificates"`
+	// ArchiveFiles have the certificates of retired members.
+	ArchiveFiles []string `json:"archive_files,omitempty"`
 	// Contacts are from the latest member table.
 	Contacts []identity.Contact `json:"contacts,omitempty"`
 	// ReturnDeadlines has the end of each evicted member's ReturnPeriod, because the table of a large network lists a departure for a shorter time.
@@ -39,8 +41,8 @@ func (a *Authority) loadLedger() error {
 		a.ledger.Version = ledgerFormatVersion
 	case err != nil:
 		return err
-	case a.ledger.Version != ledgerFormatVersion:
-		return fmt.Errorf("%s: %s has format version %d, this build supports %d", a.directory, ledgerFile, a.ledger.Version, ledgerFormatVersion)
+	case a.ledger.Version != ledgerFormatVersion && a.ledger.Version != archiveLedgerVersion:
+		return fmt.Errorf("%s: %s has format version %d, this build supports up to %d", a.directory, ledgerFile, a.ledger.Version, archiveLedgerVersion)
 	}
 	return nil
 }
@@ -97,6 +99,9 @@ func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err 
 	}
 	if contacts := drawContacts(members); len(contacts) > 0 {
 		updated.Contacts = contacts
+	}
+	if err := a.archiveRetired(&updated, members); err != nil {
+		return 0, err
 	}
 	a.members = members
 	return restoredCount + len(revocations), errors.Join(a.saveLedger(updated), a.saveRevocations(revocations))

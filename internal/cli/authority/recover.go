@@ -30,8 +30,12 @@ func (a *Authority) Recover(members []api.Member, reports []api.ProcessReport, o
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return plan, nil, err
 	}
+	certificates, err := a.listCertificates()
+	if err != nil {
+		return plan, nil, err
+	}
 	plan, err = PlanRecovery(RecoveryInput{
-		RecoveryOptions: options, Network: a.network, Certificates: a.ledger.Certificates,
+		RecoveryOptions: options, Network: a.network, Certificates: certificates,
 		Members: members, Reports: reports, LastSnapshot: last, Now: time.Now(),
 	})
 	if err != nil {

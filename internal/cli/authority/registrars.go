@@ -24,8 +24,12 @@ func (a *Authority) PlanRegistrarRevocation(
 	for _, name := range exceptions {
 		matchCounts[strings.ToLower(name)] = 0
 	}
+	certificates, err := a.listCertificates()
+	if err != nil {
+		return statement, nil, err
+	}
 	var kept []identity.Certificate
-	for _, certificate := range a.ledger.Certificates {
+	for _, certificate := range certificates {
 		if certificate.GetIssuer(a.network.Authority) != registrar {
 			continue
 		}
@@ -56,9 +60,13 @@ func (a *Authority) PlanRegistrarRevocation(
 
 // ImportCertificates verifies those of certificates whose positions the ledger lacks, and adds them.
 func (a *Authority) ImportCertificates(certificates []identity.Certificate) error {
+	known, err := a.listCertificates()
+	if err != nil {
+		return err
+	}
 	updated, isListed := a.ledger, map[placement.Position]bool{}
 	updated.Certificates = slices.Clone(updated.Certificates)
-	for _, certificate := range updated.Certificates {
+	for _, certificate := range known {
 		isListed[certificate.Position] = true
 	}
 	for _, certificate := range certificates {
@@ -79,9 +87,13 @@ func (a *Authority) ImportCertificates(certificates []identity.Certificate) erro
 // checkLedger returns an error wrapping ErrOutdatedLedger if the ledger and members together may lack a certificate.
 // Each registrar's report or imported ledger must account for its own. For any other issuer, one member that the ledger lacks suggests further ones.
 func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessReport) error {
-	keys := make(map[placement.Position]identity.PublicKey, len(a.ledger.Certificates))
+	certificates, err := a.listCertificates()
+	if err != nil {
+		return err
+	}
+	keys := make(map[placement.Position]identity.PublicKey, len(certificates))
 	knownCounts, unlistedCounts := map[identity.PublicKey]int64{}, map[identity.PublicKey]int64{}
-	for _, certificate := range a.ledger.Certificates {
+	for _, certificate := range certificates {
 		keys[certificate.Position] = certificate.PublicKey
 		knownCounts[certificate.GetIssuer(a.network.Authority)]++
 	}

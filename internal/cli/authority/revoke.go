@@ -24,9 +24,13 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 	if err := a.requireLedger(); err != nil {
 		return nil, err
 	}
+	all, err := a.listCertificates()
+	if err != nil {
+		return nil, err
+	}
 	// A key that was admitted again from an old ledger has several certificates.
 	issued := map[string][]identity.Certificate{}
-	for _, certificate := range a.ledger.Certificates {
+	for _, certificate := range all {
 		for _, name := range []string{certificate.Position.String(), certificate.PublicKey.String()} {
 			issued[name] = append(issued[name], certificate)
 		}

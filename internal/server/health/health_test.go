@@ -224,3 +224,29 @@ func TestTrackerLimitsFollowUps(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkEvaluateNetwork judges a survey of 40,000 members on 32 rings, of which 5% are unreachable.
+func BenchmarkEvaluateNetwork(b *testing.B) {
+	const memberCount, ringCount = 40_000, 32
+	random, prefixes, holders := rand.New(rand.NewPCG(1, 1)), make([]uint32, ringCount), make([]placement.Holder, memberCount)
+	var members []*identity.Member
+	for index, position := range placement.SpreadPositions(memberCount) {
+		for ringIndex := range prefixes {
+			prefixes[ringIndex] = random.Uint32() | 1
+		}
+		certificate := identity.Certificate{Position: position, RingPrefixes: placement.NewRingPrefixes(prefixes)}
+		members, holders[index] = append(members, &identity.Member{Certificate: certificate, State: identity.StateActive}), certificate.ToHolder()
+	}
+	ring, reports := placement.NewRings(ringCount, holders), make([]wire.Report, memberCount)
+	for index, member := range members {
+		reports[index].Position = member.Position()
+		if index%20 > 0 {
+			reports[index].Health, reports[index].Held = api.HealthOK, NewSpans(ring.FindResponsibility(member.Position())).Pack()
+		}
+	}
+	for b.Loop() {
+		if status := EvaluateNetwork(ring, members, reports); status.UnreachableCount != memberCount/20 {
+			b.Fatalf("%d members are unreachable, expected %d", status.UnreachableCount, memberCount/20)
+		}
+	}
+}
