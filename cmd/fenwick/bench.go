@@ -218,6 +218,7 @@ func addBenchMembersFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var members bench.Members
 	flags.IntVar(&members.MemberCount, "members", 40_000, "active members")
 	flags.IntVar(&members.DepartureCount, "departures", 9000, "evicted members that are not retired; the default is those that will return, and 2 days of the others")
+	flags.Float64Var(&members.ReturnFraction, "returns", 0.9, "fraction of the joins that are returns of evicted members")
 	flags.IntVar(&members.DayCount, "days", 365, "the network's age in daily snapshots")
 	flags.Float64Var(&members.ChurnFraction, "churn", 0.05, "fraction of the members that joins or leaves in each hour")
 	flags.DurationVar(&members.Duration, "duration", 5*time.Minute, "real time under churn")

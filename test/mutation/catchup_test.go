@@ -17,7 +17,7 @@ func init() {
 			{"rules/voting/saved.go", "l.DistrustDisk(record.RangeSet{record.FullRange})", ""},
 		}},
 		{"leaver counts as having handed everything over", detectByTest("testing/sim", "TestLeaveAfterALossDoesNotHideStoppedHolders"), []edit{
-			{"protocol/membership/ledger.go", "case known.hasLeft:\n\t\treturn voting.PresenceGone", "case known.hasLeft:\nreturn voting.PresenceResolved"},
+			{"protocol/membership/ledger.go", "// It has finished a leave.\n\t\treturn voting.PresenceGone", "\nreturn voting.PresenceResolved"},
 		}},
 		{"no check for a silent newcomer", detectByTest("testing/sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
 			{"rules/voting/verdict.go", "s.IsNearbyCovered && ", ""},

@@ -27,7 +27,7 @@ func init() {
 			{"protocol/membership/service.go", "if s.isDiskFailed() {", "if false {"},
 		}},
 		{"a returned founder is taken for a newcomer", detectByTest("protocol/membership", "TestReturnedFounderIsListedAsReturning"), []edit{
-			{"protocol/membership/publish.go", " || member.GetRelativeIncarnation() == 1 && s.isFounder[member.Position()]", ""},
+			{"protocol/membership/publish.go", " || incarnation == 1 && s.isFounder[member.Position()]", ""},
 		}},
 		{"the network file's addresses are not dialed", detectByTest("peer/rpc", "TestStableAddressesAreDialedToo"), []edit{
 			{"peer/rpc/client.go", "c.listAddresses(peer)", "peer.Addresses"},

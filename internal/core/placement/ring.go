@@ -114,9 +114,35 @@ func (r *Ring) WithoutHolder(position Position) *Ring { return r.Derive(r.listOt
 
 // WithHolder returns a copy of r in which the member at position, with prefixes, is eligible for every key.
 func (r *Ring) WithHolder(position Position, prefixes RingPrefixes) *Ring {
+	slot, isIndexed := slices.BinarySearchFunc(r.index.positions, position, Position.Compare)
+	if isIndexed && r.index.prefixes[slot] == prefixes {
+		return r.mapReaches(func(other int, reachIndex int32) int32 {
+			if other == slot {
+				return unlimitedReach
+			}
+			return reachIndex
+		})
+	}
 	holders, added := r.listOtherHolders(position), Holder{Position: position, Prefixes: prefixes}
 	index, _ := slices.BinarySearchFunc(holders, added, compareHolders)
 	return r.Derive(slices.Insert(holders, index, added))
+}
+
+// WithoutLimitedHolders returns a copy of r with only the holders that are eligible for every key.
+func (r *Ring) WithoutLimitedHolders() *Ring {
+	return r.mapReaches(func(_ int, reachIndex int32) int32 { return min(reachIndex, notHolder) })
+}
+
+// mapReaches returns a ring with the index of r, and the elements of reachIndexes that change returns.
+func (r *Ring) mapReaches(change func(slot int, reachIndex int32) int32) *Ring {
+	changed := &Ring{index: r.index, reachIndexes: make([]int32, len(r.reachIndexes)), reaches: r.reaches}
+	for slot, reachIndex := range r.reachIndexes {
+		changed.reachIndexes[slot] = change(slot, reachIndex)
+		if changed.reachIndexes[slot] != notHolder {
+			changed.holderCount++
+		}
+	}
+	return changed
 }
 
 // Len returns the number of holders.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -262,5 +263,23 @@ func TestChoosePositionBalancesChurn(t *testing.T) {
 	}
 	if t.Logf("fullest member / mean = %.3f", fullest); fullest > 1.3 {
 		t.Errorf("the fullest member holds %.2f times the mean, expected at most 1.3", fullest)
+	}
+}
+
+func TestRingsThatShareAnIndex(t *testing.T) {
+	active, joining, absent := Holder{Position: Position{1}}, Holder{Position: Position{2}}, Holder{Position: Position{3}}
+	joining.Reach = record.RangeSet{record.Span(record.Key{2})}
+	ring := NewRing([]Holder{active, joining, absent}).Derive([]Holder{active, joining})
+	for name, testCase := range map[string]struct {
+		ring     *Ring
+		expected []Holder
+	}{
+		"without limited holders": {ring.WithoutLimitedHolders(), []Holder{active}},
+		"with a former holder":    {ring.WithHolder(absent.Position, ""), []Holder{active, joining, absent}},
+		"with a limited holder":   {ring.WithHolder(joining.Position, ""), []Holder{active, {Position: joining.Position}}},
+	} {
+		if actual := testCase.ring.listOtherHolders(Position{}); !reflect.DeepEqual(actual, testCase.expected) || testCase.ring.Len() != len(actual) {
+			t.Errorf("%s: the ring has %v and length %d, expected %v", name, actual, testCase.ring.Len(), testCase.expected)
+		}
 	}
 }

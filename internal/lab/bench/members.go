@@ -37,21 +37,22 @@ type Members struct {
 	// DepartureCount members have departed and are not yet retired. DayCount is the age of the network.
 	MemberCount, DepartureCount, DayCount int
 	// ChurnFraction of the members joins or leaves per hour, during Duration.
-	ChurnFraction float64
-	Duration      time.Duration
+	// ReturnFraction of the joins are returns.
+	ChurnFraction, ReturnFraction float64
+	Duration                      time.Duration
 }
 
 // Validate implements Benchmark.
 func (m Members) Validate() error {
 	return errors.Join(checkAtLeast("members", m.MemberCount, 100), checkAtLeast("departures", m.DepartureCount, 0),
-		checkAtLeast("days", m.DayCount, 2), checkAtLeast("churn", m.ChurnFraction, 0.001), checkAtLeast("duration", m.Duration, time.Millisecond))
+		checkAtLeast("days", m.DayCount, 2), checkAtLeast("returns", m.ReturnFraction, 0), checkAtLeast("churn", m.ChurnFraction, 0.001), checkAtLeast("duration", m.Duration, time.Millisecond))
 }
 
 func (m Members) run(ctx context.Context, s *session) error {
 	s.printProgress("signing the records of %d members and %d departures", m.MemberCount, m.DepartureCount)
 	others, err := population.Start(population.Config{
 		Seed: s.options.Seed, RingCount: cmp.Or(s.options.RingCount, placement.DefaultRingCount),
-		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount, SnapshotCount: m.DayCount,
+		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount, SnapshotCount: m.DayCount, ReturnFraction: m.ReturnFraction,
 	})
 	if err != nil {
 		return err

@@ -68,7 +68,7 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"deposit", Deposit{NodeCount: 8, FileCount: 300, FilesPerDirectory: 100, FileSize: 1000, LargeFileSize: 1 << 20, ChangedFraction: 0.01, Steps: DepositSteps},
 			[]string{"import_seconds", "export_seconds", "restore_seconds", "check_seconds", "parent_import_ratio", "rerun_import_ratio"}},
 		{"deep", Deep{RecordCount: 1000, SurplusCount: 200, RecordSize: 1 << 10, ScaleFactor: 2}, []string{"deletion_count", "peak_resident_mib_growth"}},
-		{"members", Members{MemberCount: 500, DepartureCount: 500, DayCount: 365, ChurnFraction: 20, Duration: time.Second}, []string{"first_table_seconds", "start_seconds", "download_mb"}},
+		{"members", Members{MemberCount: 500, DepartureCount: 500, DayCount: 365, ReturnFraction: 0.5, ChurnFraction: 20, Duration: time.Second}, []string{"first_table_seconds", "start_seconds", "download_mb"}},
 		{"events", Events{NodeCount: 8, RecordCount: 100, RoundCount: 1, Hour: 12 * time.Second, IdleDuration: 200 * time.Millisecond},
 			[]string{"start_handshakes", "start_cpu_seconds", "join_gossip_calls", "eviction_evict_calls", "final_pss_mib"}},
 		{"churn", Churn{

@@ -175,7 +175,7 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	case known.member.State == identity.StateRevoked && !known.member.IsPendingRevocation():
 		return voting.PresenceGone
 	case known.member.Incarnation < tenure.Incarnation:
-	case known.hasLeft:
+	case known.member.State == identity.StateDeparted: // It has finished a leave.
 		return voting.PresenceGone
 	case isDiskReadable && !slices.Contains(s.departures, known.member) && s.GetStanding().Ledger.HasResolved(keys, tenure.Position):
 		return voting.PresenceResolved

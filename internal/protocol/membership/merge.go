@@ -49,7 +49,7 @@ func (s *Service) storeMember(member *identity.Member) bool {
 		s.state.requestSave()
 	}
 	s.gossip.recent.noteReceived(member)
-	if !s.table.entries[member.Position()].hasLeft && (previous == nil || previous.State != identity.StateRevoked) {
+	if member.State != identity.StateDeparted && (previous == nil || previous.State != identity.StateRevoked) {
 		s.noteDeparture(member)
 	}
 	if len(member.Evictions) > 0 && !s.hasLease() {

@@ -163,7 +163,7 @@ func New(config Config) (*Service, error) {
 		s.intent = lifecycle.IntentStayOut
 	}
 	s.repairSelf()
-	view := s.beginViewChange().buildView(placement.NewRings(s.network.GetRingCount(), nil))
+	view := s.beginViewChange().buildView(s.table.buildIndexRing(s.network.GetRingCount()))
 	ledger := s.restoreLedger(saved, view, own != nil)
 	if err := s.sealer.load(&saved, view, &ledger); err != nil {
 		return nil, err

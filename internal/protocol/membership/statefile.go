@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -87,9 +88,15 @@ type savedMember struct {
 
 // encodeState returns a version byte, state in CBOR, and the big-endian CRC-32 of both.
 func encodeState(state savedState) ([]byte, error) {
-	encoded, err := cbor.Marshal(state)
-	content := append([]byte{stateFormatVersion}, encoded...)
-	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), err
+	// A buffer that grows by doubling would allocate several times the size of a large table.
+	const memberBytes, voteBytes = 640, 104
+	estimatedBytes := bytes.MinRead
+	for _, saved := range state.Members {
+		estimatedBytes += memberBytes + voteBytes*len(saved.Member.Evictions)
+	}
+	buffer := bytes.NewBuffer(append(make([]byte, 0, estimatedBytes), stateFormatVersion))
+	err := cbor.MarshalToBuffer(state, buffer)
+	return binary.BigEndian.AppendUint32(buffer.Bytes(), crc32.ChecksumIEEE(buffer.Bytes())), err
 }
 
 func decodeState(content []byte) (state savedState, err error) {

@@ -57,8 +57,6 @@ type entry struct {
 	storedAt    time.Time
 	// processID is from the latest heartbeat, or zero.
 	processID uint64
-	// hasLeft reports that this incarnation has finished a leave.
-	hasLeft bool
 }
 
 func searchVersion(bucket []*entry, version wire.Version) (int, bool) {
@@ -103,7 +101,7 @@ func (t *table) storeMember(member *identity.Member, now sched.Instant, wallTime
 	if !t.generation.Includes(member.Incarnation) {
 		return false
 	}
-	position, stored := member.Position(), &entry{member: member, lastHeardAt: now, hasLeft: member.State == identity.StateDeparted}
+	position, stored := member.Position(), &entry{member: member, lastHeardAt: now}
 	if known := t.entries[position]; known != nil {
 		if member.State == identity.StateRevoked {
 			t.keepRevokedRecord(known.member)
@@ -143,6 +141,17 @@ func (t *table) setStoredAt(position placement.Position, storedAt time.Time) {
 	if known.version == 0 && (t.firstDepartureAt.IsZero() || storedAt.Before(t.firstDepartureAt)) {
 		t.firstDepartureAt = storedAt
 	}
+}
+
+// buildIndexRing returns the base of a first view. It includes the evicted members, so that their returns rebuild no position index.
+func (t *table) buildIndexRing(ringCount int) *placement.Ring {
+	holders := make([]placement.Holder, 0, len(t.members))
+	for _, member := range t.members {
+		if member.IsPresent() || len(member.Evictions) > 0 {
+			holders = append(holders, member.Certificate.ToHolder())
+		}
+	}
+	return placement.NewRings(ringCount, holders)
 }
 
 // takeUnsaved returns every record, or those that were stored since the previous call.

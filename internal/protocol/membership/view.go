@@ -1,9 +1,11 @@
 package membership
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -66,27 +68,37 @@ type matchedCell struct {
 	isWholeRange bool
 }
 
+// spareHolders is the temporary slice of newView, which would be most of the garbage of a view. A sync.Pool would keep one per core.
+var spareHolders atomic.Pointer[[]placement.Holder]
+
 // newView returns the view of members, which are present and ascending. base is any ring of the network, preferably a recent presentRing.
 func newView(self *identity.Member, members []*identity.Member, base *placement.Ring) *View {
 	view := &View{Self: self, members: members, retirement: &retirementState{}, panels: new(memo[placement.Position, []placement.Position])}
-	holders := make([]placement.Holder, len(members))
+	// One pass reads each record, because the records are scattered in memory.
+	buffer := cmp.Or(spareHolders.Swap(nil), new([]placement.Holder))
+	defer spareHolders.Store(buffer)
+	*buffer = slices.Grow((*buffer)[:0], len(members))
+	holders := (*buffer)[:len(members)]
+	var inactive []int
 	for index, member := range members {
-		switch holders[index] = member.Certificate.ToHolder(); member.State {
-		case identity.StateActive:
-			view.ActiveCount++
-		case identity.StateJoining:
+		holders[index] = member.Certificate.ToHolder()
+		if member.State != identity.StateActive {
+			inactive = append(inactive, index)
+		}
+		if member.State == identity.StateJoining {
 			view.JoiningCount++
 		}
 	}
-	view.presentRing, holders = base.Derive(holders), holders[:0]
-	for _, member := range members {
-		if holder, isHolder := toHolder(member); isHolder {
-			holders = append(holders, holder)
+	view.ActiveCount, view.presentRing = len(members)-len(inactive), base.Derive(holders)
+	view.Ring = view.presentRing.Derive(limitHolders(holders, members, inactive))
+	view.GetFutureRing = sync.OnceValue(view.buildFutureRing)
+	view.getActiveRing = sync.OnceValue(func() *placement.Ring {
+		active := view.Ring.WithoutLimitedHolders()
+		if self.IsPresent() {
+			return active.WithHolder(self.Position(), self.Certificate.RingPrefixes)
 		}
-	}
-	view.Ring = view.presentRing.Derive(holders)
-	view.GetFutureRing = view.deferRing(func(member *identity.Member) bool { return member.State == identity.StateJoining })
-	view.getActiveRing = view.deferRing(func(member *identity.Member) bool { return member == self })
+		return active
+	})
 	view.getNeighborhood = sync.OnceValue(func() placement.Neighborhood {
 		return view.getActiveRing().FindNeighborhood(self.Certificate.GetRingPositions(), neighborhoodSize)
 	})
@@ -113,20 +125,29 @@ func toHolder(member *identity.Member) (placement.Holder, bool) {
 	return holder, len(member.Reach) > 0
 }
 
-// deferRing returns a function that builds, once, the ring of the active members and of those for which isAdded is true.
-func (v *View) deferRing(isAdded func(*identity.Member) bool) func() *placement.Ring {
-	return sync.OnceValue(func() *placement.Ring {
-		if v.ActiveCount == len(v.members) {
-			return v.Ring
+// limitHolders gives the holders at the ascending indexes of inactive the reach of their members, and removes those without one.
+func limitHolders(holders []placement.Holder, members []*identity.Member, inactive []int) []placement.Holder {
+	limited, start := holders[:0], 0
+	for _, index := range inactive {
+		limited, start = append(limited, holders[start:index]...), index+1
+		if holder, isHolder := toHolder(members[index]); isHolder {
+			limited = append(limited, holder)
 		}
-		holders := make([]placement.Holder, 0, len(v.members))
-		for _, member := range v.members {
-			if member.State == identity.StateActive || isAdded(member) {
-				holders = append(holders, member.Certificate.ToHolder())
-			}
+	}
+	return append(limited, holders[start:]...)
+}
+
+func (v *View) buildFutureRing() *placement.Ring {
+	if v.JoiningCount == 0 {
+		return v.Ring
+	}
+	holders := make([]placement.Holder, 0, len(v.members))
+	for _, member := range v.members {
+		if member.State != identity.StateLeaving {
+			holders = append(holders, member.Certificate.ToHolder())
 		}
-		return v.presentRing.Derive(holders)
-	})
+	}
+	return v.presentRing.Derive(holders)
 }
 
 func searchMembers(members []*identity.Member, position placement.Position) (int, bool) {

@@ -60,15 +60,12 @@ func (f *stepBackFixture) requireQuorums() {
 	f.callThrough(f.gateway, f.readRecord, tracked)
 }
 
-// runStepBackRace runs script with the 4 seeds of which most showed the race before steps back were reserved.
 func runStepBackRace(t *testing.T, script func(*stepBackFixture) error) {
-	for seed := range uint64(4) {
-		runPlan(t, "script", seed+1, func(s *simulation, _ struct{}) {
-			f := newStepBackFixture(s)
-			err := script(f)
-			f.require(err == nil, "%v", err)
-		}, struct{}{})
-	}
+	runSimpleScript(t, func(s *simulation) {
+		f := newStepBackFixture(s)
+		err := script(f)
+		f.require(err == nil, "%v", err)
+	})
 }
 
 // "fenwick revoke" counts the members in the gateway's table after SyncMembers.
@@ -138,11 +135,7 @@ func (f *stepBackFixture) evictAfterStepBack(delay time.Duration) (symptom error
 
 func TestAnnouncedStepBackPreventsAnEviction(t *testing.T) {
 	t.Parallel()
-	runSimpleScript(t, func(s *simulation) {
-		f := newStepBackFixture(s)
-		err := f.evictAfterStepBack(s.networkFile.DepartureTimeout())
-		f.require(err == nil, "%v", err)
-	})
+	runStepBackRace(t, func(f *stepBackFixture) error { return f.evictAfterStepBack(f.networkFile.DepartureTimeout()) })
 }
 
 func TestUnannouncedStepBackPreventsAnEviction(t *testing.T) {

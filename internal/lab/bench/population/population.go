@@ -32,6 +32,8 @@ type Config struct {
 	RingCount, ActiveCount int
 	// DepartedCount members are evicted and not yet retired. The founders are retired.
 	DepartedCount int
+	// ReturnFraction of the joins are returns of departed members.
+	ReturnFraction float64
 	// SnapshotCount is the age of the network in daily snapshots, at least 2.
 	SnapshotCount int
 }
@@ -52,6 +54,9 @@ type Population struct {
 	serials    map[placement.Position]uint64
 	activeRing *placement.Ring
 	lastSerial uint64
+	// absent has the departed members that have not returned, in random order.
+	absent         []*identity.Member
+	dueReturnCount float64
 	// floor is that of the latest snapshot.
 	floor uint64
 }
@@ -83,6 +88,7 @@ func Start(config Config) (*Population, error) {
 		p.Network.Founders = append(p.Network.Founders, identity.NewFounder(p.authority, founder.Certificate, p.hosts.silentAddresses))
 	}
 	all := slices.Concat(departed, active)
+	p.absent = departed
 	runInParallel(len(all), func(index int) {
 		p.signMember(all[index])
 		if index < len(departed) {
@@ -169,10 +175,10 @@ func (p *Population) listHeartbeatTargets() []placement.Position {
 	return append(membership.SelectPanel(p.activeRing, position), p.activeRing.ListNeighbors(placement.NewRingPositions(position, ""), 1)...)
 }
 
-// ReplaceMember pushes to the node the eviction of a member without a transport, and then each record of a newcomer's join.
+// ReplaceMember pushes to the node the eviction of a member without a transport, and then each record of a join or a return.
 // It calls pause after each of those RecordsPerReplacement records.
 func (p *Population) ReplaceMember(pause func() error) error {
-	records, newcomer := []*identity.Member{p.evictMember()}, p.admitMembers(1)[0]
+	records, newcomer := []*identity.Member{p.evictMember()}, p.drawJoiner()
 	joining := *newcomer
 	joining.State = identity.StateJoining
 	for step := range joinStepCount + 1 {
@@ -182,7 +188,7 @@ func (p *Population) ReplaceMember(pause func() error) error {
 		}
 		records = append(records, new(joining))
 	}
-	p.serials[newcomer.Position()], p.activeRing = p.lastSerial, p.activeRing.WithHolder(newcomer.Position(), "")
+	p.serials[newcomer.Position()], p.activeRing = newcomer.Certificate.GetSerial(), p.activeRing.WithHolder(newcomer.Position(), "")
 	for index, member := range append(records, newcomer) {
 		if index > 0 {
 			p.signMember(member)
@@ -196,6 +202,18 @@ func (p *Population) ReplaceMember(pause func() error) error {
 		}
 	}
 	return nil
+}
+
+// drawJoiner returns the unsigned, active record of a returner or a newcomer. Returns are evenly spaced, so that a short run has their share.
+func (p *Population) drawJoiner() *identity.Member {
+	p.dueReturnCount += p.config.ReturnFraction
+	if p.dueReturnCount < 1 || len(p.absent) == 0 {
+		return p.admitMembers(1)[0]
+	}
+	returner := *p.absent[0]
+	p.absent, p.dueReturnCount = p.absent[1:], p.dueReturnCount-1
+	returner.Incarnation, returner.Evictions = p.floor, nil
+	return &returner
 }
 
 // RecordsPerReplacement is the number of member records in one call of ReplaceMember.
