@@ -62,4 +62,4 @@ It ran on 3 cores of a busy AMD EPYC and an ext4 in memory, so a real disk adds 
 Nearly all of that is placement, which depends on the members and not on the ledger. Keeping the planner between
 admissions would save a third, at the price of tracking the table. The whole `join` command took 46-55 ms among 30 local nodes.
 
-`admit` is as slow as before, because of its JSON ledger, and `admit --file` took 46 s for 8,000 keys, against 50 s.
+`admit` was as slow as before, until [its ledger was divided](old-member-table.md#the-authoritys-commands). `admit --file` took 46 s for 8,000 keys, against 50 s.

@@ -34,12 +34,33 @@ The 89 MB and the 158% of the first column suggest that its last save missed the
 One view alone made the first table take over 10 minutes. With 7 founders a node retains every key, so the step to 40,000 members compared the groups of 1.3 million cells, with a linear search for each exit.
 The 209 small steps had hidden that, and a [recovery](network-recovery.md) would have met it too. Keys that a node loses are now compared by member, and a test checks that against the comparison by cell.
 
-## What still grows with age
+## With retirement
 
-Disk and a newcomer's download grow by about 580 and 720 bytes per departure. Memory grows by 24 bytes, and by a whole record for the 3% that are nearby. Only [retirement](retirement.md) ends that.
-Two costs that the benchmark does not reach were found by reading:
+Disk and a newcomer's download grew by about 580 and 720 bytes per departure, until [retirement](retirement.md) replaced the archive. The benchmark now has the largest table between two daily snapshots:
+4,000 members that will return, and 2 days of the others, each with 16 votes. So its figures do not depend on the age by construction, and it checks only that a snapshot empties that part: 48 MB on disk become 19, for 0.4 CPU-s.
+That the table stays bounded through repeated snapshots is shown by `TestAgedSeeds`.
 
-- A newcomer that completes a cell before its pull ends takes each later nearby tombstone for a new former holder, and builds a ring for it.
-- A report names at most 256 nearby evictions, which the average cell exceeds after about 10 months. Rule 3 does not wait for the others.
+One run each, on a machine with a load average of 200 to 2,900. Each row adds to the previous one.
 
-Of the 6% of a core, views take 23%, garbage collection 21%, the first save 13%, and dials to the benchmark's silent members 14%. None of those depends much on age.
+| Change | Duration | CPU under churn | Memory |
+| --- | --- | --- | --- |
+| Retirement | 1 min | 4.2% | 217 MiB |
+| A view reads each record once; the active ring is a filtered copy; a save sizes its buffer | 2 min | 2.2% | 192 MiB |
+| 90% of the joins are returns, as in the design, where all had been newcomers. Evicted members stay in the position index, and a view reuses its temporary slice. | 2 min | 1.8% | 171 MiB |
+| Distant changes wait 8 s, not 2 s; one spare slice in place of a pool | 5 min | 1.4% | 127 MiB |
+
+The third row changes the workload: a newcomer rebuilds the position index, with 18 MB of garbage, and a returner does not. `--returns 0` gives the earlier one.
+Memory follows the garbage, because the collector's headroom is 30 s of allocation. A lower limit on that headroom was not tried: it would cost small, busy nodes more collections.
+
+The first table takes 4.6 to 5.8 s at that load, of which 120,000 signatures are most. The benchmark still lacks the NAT code's member cache, which needs public addresses and so a network namespace.
+
+## The authority's commands
+
+| At 40,000 members | Before | After |
+| --- | --- | --- |
+| Offline `admit` with a million certificates (`BenchmarkOfflineAdmission`) | 23 s, 11.9 GB allocated | 1.7 s, 0.8 GB |
+| `network status`: the survey, in the simulator with round trips of 80 ms (`-survey.members 40000`) | 0.4 s, or 1.1 s with 45% down; 15 MB to the gateway | Unchanged |
+| `network status`: its evaluation on 32 rings (`BenchmarkEvaluateNetwork`) | 0.4 s | Unchanged |
+
+Certificates that a gateway's table lacks move to immutable files of 4,096. An admission searches their bytes for its key, and `revoke` and `network recover` decode them. An offline admission also stops counting those members for balance.
+An append-only ledger of all certificates would have kept that error. A survey of 60,000 members also reaches all of them, with a fourth level and up to 455 requests from one node.

@@ -45,3 +45,9 @@ The model assumes that a snapshot reaches the group before the next is planned. 
 - The tombstone archive is gone, so a network whose snapshots are overdue grows by 2 kB of memory per departure, and no longer by 24 bytes.
 - A recovery still lists every certificate. A retired member may have returned since the last snapshot, and only the lost tables knew.
 - [The revival of forgotten members](../bugs/outdated-view.md) and [returners that skip the join](../bugs/returners-with-forgotten-signers.md) end with the second snapshot. Before it, no node has the evidence.
+
+## Results
+
+`test/faults/turnover.toml` ran once on 100 processes and 32 rings, with 20 writes and 100 reads a second and 5 nodes paused at a time. 75 founders were destroyed or left, and 4 snapshots retired 45 departures without `--force`.
+No node had an alarm, and 2,000 unwritten keys got 404, at three points: after the turnover, 7 s after 33 nodes had returned from a minute's outage, and after a clean restart of all.
+Nobody was revoked, and all 7 promises held over 17,583 writes, 80,756 reads and 84,819 deletions. The network logs verified the groups of only 9,849 of 77,555 deletions. All 3 notaries were among the departed founders; whether that is the whole cause was not examined.
