@@ -6,7 +6,7 @@ func init() {
 			{"server/node/operator.go", "compared.Subtract(n.replication.ListShortKeys())", "compared"},
 		}},
 		{"a refused write leaves the copy", detectByTest("testing/sim", "TestRefusedWriteEndsTheCopyAtOnce"), []edit{
-			{"protocol/replication/shortage.go", "s.requestComparison(keys)", ""},
+			{"protocol/replication/shortage.go", "s.comparisons.requestComparison(keys)", ""},
 		}},
 		{"a full member is a holder of a deferred cell", detectByTest("testing/sim", "TestFullMemberIsNoHolderOfADeferredCell"), []edit{
 			{"protocol/replication/summary.go", "answer.LacksSpace = s.ListShortKeys().Overlaps(query.Range)", ""},
