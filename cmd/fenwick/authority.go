@@ -132,6 +132,7 @@ func newAdmitCommand() *cobra.Command {
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
 	var capacity datadir.Size
 	command.Flags().Var(&capacity, "capacity", "capacity of the nodes; one below the network's standard capacity is put on fewer rings")
+	grant := addGrantFlags(command, &identity.Grant{UploadAllowanceBytes: identity.DefaultUploadAllowanceBytes})
 	var position *placement.Position
 	command.Flags().Func("position", "position in `hex`, instead of a balanced one", func(text string) error {
 		position = &placement.Position{}
@@ -147,7 +148,8 @@ func newAdmitCommand() *cobra.Command {
 		}
 		applicants := make([]authority.Applicant, len(arguments))
 		for index, argument := range arguments {
-			applicants[index] = authority.Applicant{Position: position, CapacityBytes: int64(capacity)}
+			applicants[index] = authority.Applicant{Position: position, CapacityBytes: int64(capacity), Grant: *grant}
+			applicants[index].RequiresAllowance = command.Flags().Changed(allowanceFlagName)
 			if err := applicants[index].PublicKey.UnmarshalText([]byte(argument)); err != nil {
 				return err
 			}

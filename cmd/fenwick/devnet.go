@@ -161,6 +161,7 @@ func (f *devnetFlags) newAddCommand() *cobra.Command {
 		return err
 	})
 	addNodeOptionFlags(command, &options.NodeOptions)
+	addGrantFlags(command, &options.Grant)
 	return command
 }
 

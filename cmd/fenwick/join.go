@@ -13,6 +13,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/cli/volunteer"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/invitation"
 	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
@@ -36,12 +37,13 @@ func newInviteCommand() *cobra.Command {
 	gateway := addNodeFlags(command).useLocalDefault(command)
 	var lifetime time.Duration
 	addExpiryFlag(command, &lifetime)
+	grant := addGrantFlags(command, &identity.Grant{UploadAllowanceBytes: identity.DefaultUploadAllowanceBytes})
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		connection, err := gateway.newAdminClient(command.Context(), os.Getenv("FENWICK_ADMIN_TOKEN"))
 		if err != nil {
 			return err
 		}
-		created, err := connection.CreateInvitation(command.Context(), lifetime)
+		created, err := connection.CreateInvitation(command.Context(), lifetime, *grant)
 		if err != nil {
 			return err
 		}
@@ -52,15 +54,17 @@ func newInviteCommand() *cobra.Command {
 
 func (f *devnetFlags) newInviteCommand() *cobra.Command {
 	var lifetime time.Duration
+	var grant identity.Grant
 	command := f.newCommand("invite", "Print a one-time code for \"fenwick join\", from the registrar node-0",
 		func(ctx context.Context, command *cobra.Command, cluster *devnet.Cluster, _ []string) error {
-			created, err := cluster.CreateInvitation(ctx, lifetime)
+			created, err := cluster.CreateInvitation(ctx, lifetime, grant)
 			if err != nil {
 				return err
 			}
 			return printInvitation(command, created)
 		})
 	addExpiryFlag(command, &lifetime)
+	addGrantFlags(command, &grant)
 	return command
 }
 

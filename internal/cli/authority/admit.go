@@ -24,6 +24,9 @@ type Applicant struct {
 	Prefixes placement.RingPrefixes
 	// CapacityBytes is the node's capacity. Zero means the standard capacity.
 	CapacityBytes int64
+	identity.Grant
+	// RequiresAllowance is false if UploadAllowanceBytes is a default, which an existing certificate need not have.
+	RequiresAllowance bool
 }
 
 // checkExisting returns an error if the applicant asks for anything that its certificate does not give.
@@ -31,11 +34,16 @@ func (a Applicant) checkExisting(network *identity.Network, certificate identity
 	if a.Position != nil && *a.Position != certificate.Position {
 		return fmt.Errorf("public key %s is already admitted at position %s", a.PublicKey, certificate.Position)
 	}
+	const remedy = "a certificate cannot be changed, so let the node leave and admit a new key"
+	fields, _ := certificate.Terms.Parse()
+	if a.Domain != "" && a.Domain != fields.Domain || a.RequiresAllowance && a.UploadAllowanceBytes != fields.UploadAllowanceBytes {
+		return fmt.Errorf("public key %s is already admitted with domain %q and an upload allowance of %d bytes (0 is no limit); %s",
+			a.PublicKey, fields.Domain, fields.UploadAllowanceBytes, remedy)
+	}
 	assignedCount, affordableCount := certificate.RingPrefixes.CountAssigned(), network.CountAffordableRings(a.CapacityBytes)
 	if a.CapacityBytes != 0 && affordableCount != assignedCount {
-		return fmt.Errorf("public key %s is already admitted on %d of %d rings, and a capacity of %s is for %d; "+
-			"a certificate cannot be changed, so let the node leave and admit a new key",
-			a.PublicKey, assignedCount, network.GetRingCount(), humanize.Bytes(uint64(a.CapacityBytes)), affordableCount)
+		return fmt.Errorf("public key %s is already admitted on %d of %d rings, and a capacity of %s is for %d; %s",
+			a.PublicKey, assignedCount, network.GetRingCount(), humanize.Bytes(uint64(a.CapacityBytes)), affordableCount, remedy)
 	}
 	return nil
 }
@@ -73,6 +81,9 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 	var admissions []identity.Admission
 	for _, applicant := range applicants {
 		certificate, isAdmitted := issued[applicant.PublicKey]
+		if err := applicant.Validate(); err != nil {
+			return nil, err
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("no key was admitted: %w", context.Cause(ctx))
@@ -125,7 +136,7 @@ func (a *Authority) issueCertificate(applicant Applicant, positions []placement.
 		}
 		prefixes = prefixes.WithKey(record.Key(*position))
 	}
-	return identity.NewRootIssuer(a.key).IssueCertificate(applicant.PublicKey, *position, cmp.Or(applicant.Prefixes, prefixes), terms)
+	return identity.NewRootIssuer(a.key).IssueCertificate(applicant.PublicKey, *position, cmp.Or(applicant.Prefixes, prefixes), terms.WithGrant(applicant.Grant))
 }
 
 // findReturnDeadlines returns those that are after now, from the imported table and, for members that it does not list, from the ledger.

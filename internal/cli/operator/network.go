@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -25,6 +26,7 @@ func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
 	}
 	table.addVersions(status)
 	table.addRow("Disks", "%s", formatUsage(status.UsedBytes, status.CapacityBytes))
+	table.addUploads(status.Uploads)
 	table.addRow("Surplus", "%s", formatSurplus(status.SurplusCount, status.SurplusBytes, status.SurplusAgeSeconds))
 	table.addRow("Blocked cells", "%d", status.BlockedCellCount)
 	linesByCode := map[api.ProblemCode][]string{}
@@ -63,4 +65,39 @@ func (t table) addVersions(status api.NetworkStatus) {
 	}
 	t.addRow("Versions", "%s", strings.Join(versions, ", "))
 	t.addRow("Feature level", "%d; members support up to %s", status.FeatureLevel, strings.Join(levels, ", "))
+}
+
+func (t table) addUploads(uploads api.Uploads) {
+	forecast := ""
+	if seconds := uploads.FullInSeconds; seconds != nil {
+		forecast = "; at that rate the archive is full in " + formatForecast(*seconds)
+	}
+	t.addRow("Uploads", "%s in the last day%s", formatBytes(uploads.UploadedBytes), forecast)
+	var lines []string
+	for _, uploader := range uploads.TopUploaders {
+		line := fmt.Sprintf("%.12s  %s", uploader.Position, formatAllowance(uploader.UploadedBytes, uploader.AllowanceBytes))
+		if uploader.Domain != "" {
+			line += ", domain " + escapeText(uploader.Domain)
+		}
+		if uploader.IsOverAllowance {
+			line += "; REFUSED, because its holders have counted far more"
+		}
+		lines = append(lines, line)
+	}
+	t.addLines("Top uploaders", lines)
+}
+
+func formatAllowance(uploadedBytes, allowanceBytes int64) string {
+	if allowanceBytes == 0 {
+		return formatBytes(uploadedBytes) + ", unlimited"
+	}
+	return formatBytes(uploadedBytes) + " of " + formatBytes(allowanceBytes)
+}
+
+func formatForecast(seconds int64) string {
+	const secondsPerDay = 24 * 60 * 60
+	if seconds >= 2*secondsPerDay {
+		return humanize.Comma(seconds/secondsPerDay) + " days"
+	}
+	return (time.Duration(seconds) * time.Second).String()
 }

@@ -33,6 +33,9 @@ func WriteStatus(output io.Writer, status api.Status) error {
 		table.addRow("Being freed", "%s", formatBytes(status.UnreclaimedBytes))
 	}
 	table.addRow("Disk", "%s", formatUsage(status.UsedBytes, status.CapacityBytes))
+	if status.UploadAllowanceBytes > 0 {
+		table.addRow("Uploaded", "%s in the last day", formatAllowance(status.UploadedBytes, status.UploadAllowanceBytes))
+	}
 	table.addRow("Records", "%s", formatRecords(status.RecordCount, status.RecordBytes))
 	if status.LiveCopyShares != (api.CopyShares{}) {
 		table.addRow("Live copies", "%s", formatCopyShares(status.LiveCopyShares))

@@ -97,6 +97,9 @@ type Member struct {
 	PublicKey     identity.PublicKey      `json:"public_key"`
 	Addresses     []string                `json:"addresses"`
 	Incarnation   uint64                  `json:"incarnation"`
+	// Domain is empty for a member that is a domain of its own, and UploadAllowanceBytes zero for one without a limit.
+	Domain               string `json:"domain"`
+	UploadAllowanceBytes int64  `json:"upload_allowance_bytes"`
 	// Reach is the keys for which a joining member already counts in close groups.
 	Reach record.RangeSet `json:"reach,omitempty"`
 	// EvictedSecondsAgo, for an evicted member, is the time since the node learned of the eviction.
@@ -163,6 +166,11 @@ type Status struct {
 	PendingRewriteBytes int64 `json:"pending_rewrite_bytes"`
 	// PendingWriteBytes is the records that are being written, and do not count in RecordBytes yet.
 	PendingWriteBytes int64 `json:"pending_write_bytes"`
+
+	// Domain and UploadAllowanceBytes are as in Member. UploadedBytes counts the last 24 scaled hours.
+	Domain               string `json:"domain"`
+	UploadAllowanceBytes int64  `json:"upload_allowance_bytes"`
+	UploadedBytes        int64  `json:"uploaded_bytes"`
 
 	Counters     Counters      `json:"counters"`
 	BlockedCells []BlockedCell `json:"blocked_cells"`

@@ -113,6 +113,7 @@ type NetworkStatus struct {
 	// FeatureLevel is the network's. MaxFeatureLevelCounts counts the members by the highest that they support.
 	FeatureLevel          identity.FeatureLevel         `json:"feature_level"`
 	MaxFeatureLevelCounts map[identity.FeatureLevel]int `json:"max_feature_level_counts"`
+	Uploads               Uploads                       `json:"uploads"`
 	// Nodes has the members that have a problem of their own, in ascending order of position.
 	Nodes []NodeSummary `json:"nodes"`
 }

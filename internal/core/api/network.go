@@ -25,7 +25,7 @@ type Network interface {
 	// PrepareSnapshot continues the check for the next membership snapshot, or returns ErrRefused.
 	PrepareSnapshot() (SnapshotDraft, error)
 	// CreateInvitation returns ErrRefused unless the node is a registrar that may admit another node.
-	CreateInvitation(lifetime time.Duration) (Invitation, error)
+	CreateInvitation(lifetime time.Duration, grant identity.Grant) (Invitation, error)
 	ListPruneLog(address PruneLogAddress) (PruneLogListing, error)
 	// ReadPruneLog returns the next bytes from offset in the file name, and none at its end.
 	ReadPruneLog(address PruneLogAddress, name string, offset int64) ([]byte, error)

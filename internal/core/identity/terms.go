@@ -10,6 +10,7 @@ const (
 	// MaxTermsSize bounds Terms, and MaxDomainLength the domain in them.
 	MaxTermsSize    = 512
 	MaxDomainLength = 255
+	allowanceOffset = 2 * 8
 	// domainOffset follows the serial, the time, the allowance and the length of the domain.
 	domainOffset = 3*8 + 1
 )
@@ -71,7 +72,7 @@ func (t Terms) Parse() (fields TermFields, err error) {
 	}
 	fields = TermFields{
 		Serial: binary.BigEndian.Uint64(data), IssuedAt: int64(binary.BigEndian.Uint64(data[8:])),
-		UploadAllowanceBytes: binary.BigEndian.Uint64(data[16:]), Domain: string(t[domainOffset:domainEnd]),
+		UploadAllowanceBytes: binary.BigEndian.Uint64(data[allowanceOffset:]), Domain: string(t[domainOffset:domainEnd]),
 	}
 	switch hasDelegation, remainder := data[domainEnd], data[domainEnd+1:]; {
 	case fields.Serial == 0 || hasDelegation > 1:

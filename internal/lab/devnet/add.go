@@ -12,6 +12,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -28,6 +29,8 @@ type AddOptions struct {
 	Positions []placement.Position
 	// Prefixes, unless empty, has the rings of each node, and overrides the balanced choice.
 	Prefixes []placement.RingPrefixes
+	// Grant has no limit by default, and the next of the cluster's domains.
+	Grant identity.Grant
 	NodeOptions
 }
 
@@ -64,7 +67,7 @@ func (c *Cluster) Add(ctx context.Context, options AddOptions) (nodes []Node, er
 }
 
 func (m *manifest) takeSpares(count int, options AddOptions) ([]*entry, error) {
-	if len(options.Positions) > 0 || !reflect.ValueOf(options.NodeOptions).IsZero() {
+	if len(options.Positions) > 0 || options.Grant != (identity.Grant{}) || !reflect.ValueOf(options.NodeOptions).IsZero() {
 		return nil, errors.New("the positions and options of a distributed cluster's spare nodes were fixed when it was created")
 	}
 	spares := m.listLocalEntries(true)
@@ -90,6 +93,8 @@ func (c *Cluster) createNodes(ctx context.Context, state *manifest, count int, o
 		if drafts[index], err = state.appendEntry(state.LocalHost, nodeOptions); err != nil {
 			return nil, err
 		}
+		drafts[index].uploadAllowanceBytes = options.Grant.UploadAllowanceBytes
+		drafts[index].Domain = cmp.Or(options.Grant.Domain, drafts[index].Domain)
 		if len(options.Positions) > 0 {
 			drafts[index].requestedPosition = &options.Positions[index]
 		}

@@ -60,6 +60,7 @@ type Node struct {
 	Position      placement.Position      `json:"position"`
 	RingPositions placement.RingPositions `json:"ring_positions"`
 	PublicKey     identity.PublicKey      `json:"public_key"`
+	Domain        string                  `json:"domain"`
 	// Gateway and Profiler are base URLs. Profiler serves /debug/pprof/ on loopback.
 	Gateway  string `json:"gateway"`
 	Profiler string `json:"profiler"`
@@ -105,6 +106,7 @@ type entry struct {
 	PublicKey    identity.PublicKey     `json:"public_key"`
 	Position     placement.Position     `json:"position"`
 	RingPrefixes placement.RingPrefixes `json:"ring_prefixes,omitzero"`
+	Domain       string                 `json:"domain,omitempty"`
 	PeerPort     int                    `json:"peer_port"`
 	GatewayPort  int                    `json:"gateway_port"`
 	ProfilerPort int                    `json:"profiler_port"`
@@ -231,7 +233,7 @@ func (c *Cluster) describeNodes(state *manifest, entries []*entry) []Node {
 	nodes := make([]Node, len(entries))
 	for index, source := range entries {
 		node := Node{
-			Name: source.Name, Position: source.Position, PublicKey: source.PublicKey, Token: state.Token,
+			Name: source.Name, Position: source.Position, PublicKey: source.PublicKey, Token: state.Token, Domain: source.Domain,
 			RingPositions: placement.NewRingPositions(source.Position, source.RingPrefixes),
 			Gateway:       "http://" + joinHostPort(source.Host, source.GatewayPort),
 			Profiler:      "http://" + state.formatProfilerAddress(source),

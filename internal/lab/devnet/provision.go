@@ -23,8 +23,9 @@ type draft struct {
 	*entry
 	key identity.PrivateKey
 	// requestedPosition and requestedPrefixes are zero for a balanced choice.
-	requestedPosition *placement.Position
-	requestedPrefixes placement.RingPrefixes
+	requestedPosition    *placement.Position
+	requestedPrefixes    placement.RingPrefixes
+	uploadAllowanceBytes uint64
 }
 
 // appendEntry adds a node with a new name, key and ports to m.
@@ -53,6 +54,7 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 	applicants := make([]authority.Applicant, len(drafts))
 	for index, node := range drafts {
 		applicants[index] = authority.Applicant{PublicKey: node.PublicKey, Position: node.requestedPosition, Prefixes: node.requestedPrefixes, CapacityBytes: node.CapacityBytes}
+		applicants[index].Grant = identity.Grant{UploadAllowanceBytes: node.uploadAllowanceBytes, Domain: node.Domain}
 	}
 	issued, err := issuer.Admit(ctx, applicants)
 	if err != nil {

@@ -28,13 +28,13 @@ func (c *Cluster) delegateRegistrar(publicKey identity.PublicKey) (*identity.Net
 }
 
 // CreateInvitation returns an invitation of the cluster's registrar, which must run on this machine.
-func (c *Cluster) CreateInvitation(ctx context.Context, lifetime time.Duration) (api.Invitation, error) {
+func (c *Cluster) CreateInvitation(ctx context.Context, lifetime time.Duration, grant identity.Grant) (api.Invitation, error) {
 	connection, err := operator.NewAdminClient(c.getPath(registrarName))
 	if err != nil {
 		return api.Invitation{}, err
 	}
 	defer connection.Close()
-	invitation, err := connection.CreateInvitation(ctx, lifetime)
+	invitation, err := connection.CreateInvitation(ctx, lifetime, grant)
 	if err != nil {
 		return invitation, fmt.Errorf("registrar %s: %w", registrarName, err)
 	}

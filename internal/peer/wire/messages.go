@@ -144,6 +144,8 @@ type Write struct {
 	Nonce uint64
 	// Scatter, unless zero, identifies the parts, and replaces the body.
 	Scatter Scatter
+	// Origin is nil unless the write is forwarded, and its uploader or a forwarder has an allowance.
+	Origin *Origin
 }
 
 // Scatter identifies one transfer of a record of Size bytes in parts of PartSize bytes.

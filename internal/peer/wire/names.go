@@ -18,6 +18,8 @@ var methodNames = map[Method]string{
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
 	MethodRecordHeads: "record_heads", MethodRelayHead: "relay_head", MethodAnnounceCheckpoint: "announce_checkpoint",
 	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
+	MethodFindCopies: "find_copies", MethodReportSample: "report_sample", MethodShareVerdict: "share_verdict",
+	MethodAnnounceExcess: "announce_excess", MethodListExcesses: "list_excesses",
 	MethodListLog: "list_log", MethodReadLog: "read_log", MethodKeepLog: "keep_log", MethodOfferLog: "offer_log",
 }
 

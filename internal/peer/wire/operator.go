@@ -41,6 +41,8 @@ type Report struct {
 	MaxFeatureLevel identity.FeatureLevel
 	// Extension has the fields that later releases add, so that older relays of a survey pass them on.
 	Extension []byte
+	// UploadedBytes is api.Status.UploadedBytes.
+	UploadedBytes int64
 }
 
 // Survey asks for the reports of the members with positions from First to Last, within Timeout.

@@ -41,6 +41,7 @@ func FuzzDecode(f *testing.F) {
 			checkStable[RecordHeads], checkStable[RecordHeadsReply], checkStable[RelayHead], checkStable[RelayHeadReply],
 			checkStable[Evict], checkStable[Write], checkStable[ForwardReply], checkStable[Read], checkStable[Summarize], checkStable[SummarizeReply],
 			checkStable[EntryList], checkStable[ListReply], checkStable[Fetch], checkStable[List[Challenge]], checkStable[List[itemReply]], checkStable[ChallengeReply], checkStable[List[QueryProver]], checkStable[AwaitProver], checkStable[AwaitProverReply], checkStable[ProverStatus],
+			checkStable[[]CopySource], checkStable[ReportSample], checkStable[[]Excess],
 		} {
 			check(t, message)
 		}

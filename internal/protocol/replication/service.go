@@ -18,6 +18,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
@@ -57,6 +58,8 @@ type Config struct {
 	CancelAudits func(keys ...record.Key)
 	// VerifyCoverage is checkpoint.Service.VerifyCoverage.
 	VerifyCoverage func(record.Range) cellreport.CoverageList
+	// SignOrigin is metering.Entry.SignOrigin.
+	SignOrigin func(key record.Key, forwarders []*identity.Member) *wire.Origin
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node.
 	CheckReachable func() error
 	// IsTooSmall reports that the capacity cannot hold the share of the certificate. A joining node then takes over nothing.

@@ -354,6 +354,7 @@ func (s *Service) forwardWrite(item record.Record, deadline sched.Instant) ([]wi
 		}
 		s.Stage.YieldUplink(len(item.Data))
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
+		header.Origin = s.SignOrigin(item.Key, members)
 		reply := s.callForwarders(members, buildWholeWrite(header, item.Data), ticket, deadline)
 		if reply.GetStatus() != wire.StatusNoReply {
 			ticket.Complete()

@@ -3,9 +3,11 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
@@ -15,7 +17,16 @@ func (g *Gateway) createInvitation(w http.ResponseWriter, r *http.Request) error
 	if err != nil || lifetime < time.Second || lifetime > api.MaxInvitationLifetime {
 		return newError(schema.CodeBadRequest, "expires_in is %.32q, expected a duration from 1s to %v", text, api.MaxInvitationLifetime)
 	}
-	invitation, err := g.network.CreateInvitation(lifetime)
+	grant := identity.Grant{UploadAllowanceBytes: identity.DefaultUploadAllowanceBytes, Domain: r.URL.Query().Get("domain")}
+	if text := r.URL.Query().Get("upload_allowance_bytes"); text != "" {
+		if grant.UploadAllowanceBytes, err = strconv.ParseUint(text, 10, 63); err != nil {
+			return newError(schema.CodeBadRequest, "upload_allowance_bytes is %.32q, expected a number of bytes, or 0 for no limit", text)
+		}
+	}
+	if err := grant.Validate(); err != nil {
+		return newError(schema.CodeBadRequest, "%v", err)
+	}
+	invitation, err := g.network.CreateInvitation(lifetime, grant)
 	if err != nil {
 		return err
 	}

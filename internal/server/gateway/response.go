@@ -67,15 +67,20 @@ func newDelayedError(code schema.Code, retryDelay time.Duration, format string, 
 
 // getRetrySeconds returns the Retry-After of the temporary refusal err.
 func getRetrySeconds(err error) int {
+	var delay time.Duration
 	if classified, ok := errors.AsType[*requestError](err); ok {
-		return max(1, int(math.Ceil(classified.retryDelay.Seconds())))
+		delay = classified.retryDelay
+	} else if refusal, ok := errors.AsType[*api.AllowanceError](err); ok {
+		delay = refusal.RetryDelay
 	}
-	return 1
+	return max(1, int(math.Ceil(delay.Seconds())))
 }
 
 func classifyError(err error) schema.Code {
 	if classified, ok := errors.AsType[*requestError](err); ok {
 		return classified.Code
+	} else if _, ok := errors.AsType[*api.AllowanceError](err); ok {
+		return schema.CodeQuotaExceeded
 	}
 	switch {
 	case errors.Is(err, api.ErrUnavailable), errors.Is(err, api.ErrMemberUnavailable), errors.Is(err, context.Canceled):

@@ -62,6 +62,8 @@ type Config struct {
 	// ListMembers returns the member table in ascending order of position, in a slice that the caller owns.
 	ListMembers func() []*identity.Member
 	CountRange  func(record.Range) (count, bytes int64)
+	// IsOverAllowance is metering.Service.IsOverAllowance.
+	IsOverAllowance func(placement.Position) bool
 }
 
 // Service is one node's monitor.

@@ -140,6 +140,7 @@ func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 		Held: health.NewSpans(snapshot.Held).Pack(), UsedBytes: status.UsedBytes, CapacityBytes: status.CapacityBytes,
 		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
 	}
+	report.UploadedBytes = status.UploadedBytes
 	_, report.HeldBytes = s.countRecords(snapshot.Held)
 	report.Problems = listProblemCodes(status.Problems)
 	for _, cell := range status.BlockedCells {

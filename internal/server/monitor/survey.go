@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/allowance"
 	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
 
@@ -30,7 +31,10 @@ const (
 // SurveyNetwork asks every present member for its report, through a tree of relays, and returns within surveyTimeout.
 func (s *Service) SurveyNetwork() api.NetworkStatus {
 	members := slices.DeleteFunc(s.ListMembers(), func(member *identity.Member) bool { return !member.IsPresent() })
-	return health.EvaluateNetwork(s.TakeSnapshot().View.Ring, members, s.collectReports(members, s.Runtime.Now().Add(surveyTimeout)))
+	ring, reports := s.TakeSnapshot().View.Ring, s.collectReports(members, s.Runtime.Now().Add(surveyTimeout))
+	status := health.EvaluateNetwork(ring, members, reports)
+	status.Uploads = health.SummarizeUploads(members, reports, s.IsOverAllowance, s.Network.Scale(allowance.Period))
+	return status
 }
 
 // HandleSurvey answers wire.MethodSurvey.

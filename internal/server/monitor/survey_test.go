@@ -54,6 +54,7 @@ func TestSurveyCoversNetwork(t *testing.T) {
 			root = service
 		}
 		root.TakeSnapshot = func() Snapshot { return Snapshot{View: &membership.View{Ring: placement.NewRings(1, nil)}} }
+		root.Network, root.IsOverAllowance = &identity.Network{}, func(placement.Position) bool { return false }
 		var status api.NetworkStatus
 		var elapsed time.Duration
 		root.Runtime.Go(func() { status, elapsed = root.SurveyNetwork(), scheduler.Now() })

@@ -7,7 +7,7 @@ import (
 
 // WriteRecords implements api.Batches.
 func (n *Node) WriteRecords(items []record.Record) []api.WriteOutcome {
-	outcomes := n.replication.WriteRecords(items)
+	outcomes := n.metering.Entry.WriteRecords(items, n.replication.WriteRecords)
 	for _, outcome := range outcomes {
 		n.monitor.RecordUpload(outcome.Err)
 	}

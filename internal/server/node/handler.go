@@ -38,11 +38,15 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		})
 	case wire.MethodWrite:
 		return wire.Handle(request, func(header *wire.Write) transport.Message {
-			return n.replication.HandleWrite(sender, header, request.Body)
+			return n.metering.Holder.MeterWrite(sender, header, len(request.Body), func() transport.Message {
+				return n.replication.HandleWrite(sender, header, request.Body)
+			})
 		})
 	case wire.MethodWriteBatch:
 		return wire.Handle(request, func(header *wire.WriteBatch) transport.Message {
-			return n.replication.HandleWriteBatch(sender, header, request.Body)
+			return n.metering.Holder.MeterBatch(sender, header, func() transport.Message {
+				return n.replication.HandleWriteBatch(sender, header, request.Body)
+			})
 		})
 	case wire.MethodReadBatch:
 		return wire.Handle(request, n.replication.HandleReadBatch)
@@ -83,7 +87,11 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodReadClock:
 		return n.replication.Stage.HandleReadClock()
 	case wire.MethodPush:
-		return wire.Handle(request, func(offered *wire.EntryList) transport.Message { return n.replication.HandlePush(sender, *offered) })
+		return wire.Handle(request, func(offered *wire.EntryList) transport.Message {
+			return n.metering.Holder.MeterPush(sender, *offered, func() transport.Message { return n.replication.HandlePush(sender, *offered) })
+		})
+	case wire.MethodFindCopies, wire.MethodReportSample, wire.MethodShareVerdict, wire.MethodAnnounceExcess, wire.MethodListExcesses:
+		return n.metering.HandleRequest(request)
 	case wire.MethodQueryProver:
 		return wire.HandleList(request, func(queries []wire.QueryProver) (replies []transport.Message) {
 			for _, query := range queries {

@@ -27,6 +27,7 @@ func (n *Node) describeMember(member *identity.Member) api.Member {
 	row := api.Member{
 		Position: member.Position(), RingPositions: member.Certificate.GetRingPositions(), State: member.GetState(), PublicKey: member.Certificate.PublicKey,
 		Addresses: append([]string{}, member.Addresses...), Incarnation: member.Incarnation, Certificate: member.Certificate,
+		Domain: member.Certificate.GetDomain(), UploadAllowanceBytes: member.Certificate.GetUploadAllowance(),
 	}
 	switch {
 	case member.IsPresent():

@@ -21,6 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/attest"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/metering"
 	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
 	"github.com/fenwick-commons/fenwick/internal/protocol/statements"
@@ -87,6 +88,7 @@ type Node struct {
 	membership  *membership.Service
 	replication *replication.Service
 	prune       *prune.Service
+	metering    *metering.Service
 	monitor     *monitor.Service
 	notary      *notary.Service
 	logKeeper   *logkeeper.Service
@@ -157,11 +159,13 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("discard the range checkpoints: %w", err)
 	}
+	n.metering = n.newMetering(fs)
 	guard := &prune.Guard{}
 	n.replication = replication.New(replication.Config{
 		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
 		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
 		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes, VerifyCoverage: checkpoints.VerifyCoverage,
+		SignOrigin: n.metering.Entry.SignOrigin,
 	})
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
@@ -201,7 +205,7 @@ func (n *Node) checkCapacity() error {
 
 // WriteRecord implements api.Node.
 func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
-	result, err := n.replication.WriteRecord(item)
+	result, err := n.metering.Entry.WriteRecord(item, n.replication.WriteRecord)
 	n.monitor.RecordUpload(err)
 	return result, err
 }

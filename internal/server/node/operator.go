@@ -23,7 +23,7 @@ var _ api.Network = (*Node)(nil)
 func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.Cache) {
 	n.monitor = monitor.New(monitor.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
-		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange,
+		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange, IsOverAllowance: n.metering.IsOverAllowance,
 	}, n.log, n.isStoreEmpty())
 	retention := max(cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention), prunelog.MinRetention)
 	n.log.SetRetention(retention)

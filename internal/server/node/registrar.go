@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/registrar"
 )
@@ -18,8 +19,8 @@ func (n *Node) newRegistrar(fs vfs.FS) *registrar.Service {
 }
 
 // CreateInvitation implements api.Network.
-func (n *Node) CreateInvitation(lifetime time.Duration) (api.Invitation, error) {
-	code, expiresAt, err := n.registrar.CreateInvitation(lifetime)
+func (n *Node) CreateInvitation(lifetime time.Duration, grant identity.Grant) (api.Invitation, error) {
+	code, expiresAt, err := n.registrar.CreateInvitation(lifetime, grant)
 	if err != nil {
 		return api.Invitation{}, fmt.Errorf("%w: %w", api.ErrRefused, err)
 	}

@@ -20,6 +20,8 @@ func (n *Node) collectStatus() api.Status {
 	}
 	status.FeatureLevel, status.MaxFeatureLevel = n.statements.GetSet().GetFeatureLevel(), identity.MaxFeatureLevel
 	status.VersionConflict = n.membership.DescribeVersionConflict()
+	status.UploadedBytes, status.UploadAllowanceBytes = n.metering.Entry.GetUploadedBytes(), n.config.Certificate.GetUploadAllowance()
+	status.Domain = n.config.Certificate.GetDomain()
 	status.Deferred = standing.Ledger.ListDeferredKeys()
 	status.LacksLease = !standing.HasLease(n.runtime.Now())
 	status.Voting = status.NotVotingReason == ""

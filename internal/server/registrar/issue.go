@@ -55,7 +55,7 @@ func (s *Service) prepareIssuance() (*issuance, error) {
 }
 
 // issueCertificate signs a certificate at a balanced position. The caller holds mutex.
-func (s *Service) issueCertificate(applicant identity.PublicKey, capacityBytes int64) (certificate identity.Certificate, _ error) {
+func (s *Service) issueCertificate(applicant identity.PublicKey, capacityBytes int64, grant identity.Grant) (certificate identity.Certificate, _ error) {
 	network := s.config.Network
 	if s.config.Table.FindSender(applicant) != nil || s.config.Table.IsKeyRevoked(applicant) {
 		return certificate, fmt.Errorf("public key %s is or was a member; use a new data directory", applicant)
@@ -69,7 +69,7 @@ func (s *Service) issueCertificate(applicant identity.PublicKey, capacityBytes i
 	planner.Share = next.share
 	issuer := identity.Issuer{Authority: network.Authority, Key: s.config.Key, Delegation: next.delegation}
 	certificate = issuer.IssueCertificate(applicant, position, planner.ChoosePrefixes(position, network.CountAffordableRings(capacityBytes)),
-		identity.TermFields{Serial: next.serial, IssuedAt: next.issuedAt.Unix()})
+		identity.TermFields{Serial: next.serial, IssuedAt: next.issuedAt.Unix()}.WithGrant(grant))
 	return certificate, network.CheckCapacity(certificate, capacityBytes)
 }
 

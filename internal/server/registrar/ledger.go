@@ -35,6 +35,15 @@ type savedInvitation struct {
 	TicketHash [sha256.Size]byte
 	// AdmissionIndex is written before that slot. The invitation is used only if the slot names it in turn.
 	AdmissionIndex int64
+	// These are the fields of an identity.Grant.
+	UploadAllowanceBytes uint64
+	Domain               string
+}
+
+func newSavedInvitation(ticketHash [sha256.Size]byte, admissionIndex int64, grant identity.Grant) *savedInvitation {
+	return &savedInvitation{
+		TicketHash: ticketHash, AdmissionIndex: admissionIndex, UploadAllowanceBytes: grant.UploadAllowanceBytes, Domain: grant.Domain,
+	}
 }
 
 type savedAdmission struct {
@@ -70,16 +79,17 @@ func openLedger(config Config) (*ledger, error) {
 }
 
 // addInvitation returns the encoded ticket of a new, durable invitation.
-func (l *ledger) addInvitation(expiresAt time.Time, secret [16]byte) ([]byte, error) {
+func (l *ledger) addInvitation(expiresAt time.Time, secret [16]byte, grant identity.Grant) ([]byte, error) {
 	index := l.invitations.slotCount
 	encoded := codec.Encode(&ticket{InvitationIndex: index, ExpiresAt: expiresAt.Unix(), Secret: secret})
-	return encoded, l.invitations.write(index, &savedInvitation{TicketHash: sha256.Sum256(encoded)})
+	return encoded, l.invitations.write(index, newSavedInvitation(sha256.Sum256(encoded), 0, grant))
 }
 
 // invitationState is an invitation whose ticket has been presented.
 type invitationState struct {
 	ticket
 	ticketHash [sha256.Size]byte
+	grant      identity.Grant
 	// certificate is nil unless the invitation is used.
 	certificate *identity.Certificate
 }
@@ -96,6 +106,7 @@ func (l *ledger) findInvitation(encodedTicket []byte) (invitationState, error) {
 	if invitation == nil || invitation.TicketHash != state.ticketHash {
 		return state, errUnknownTicket
 	}
+	state.grant = identity.Grant{UploadAllowanceBytes: invitation.UploadAllowanceBytes, Domain: invitation.Domain}
 	admission, err := l.admissions.read(invitation.AdmissionIndex)
 	if admission != nil && admission.TicketHash == state.ticketHash {
 		state.certificate = &admission.Certificate
@@ -106,7 +117,7 @@ func (l *ledger) findInvitation(encodedTicket []byte) (invitationState, error) {
 // addAdmission durably uses invitation for certificate. After a crash, it has done both or neither.
 func (l *ledger) addAdmission(invitation invitationState, certificate identity.Certificate) error {
 	index := l.admissions.slotCount
-	err := l.invitations.write(invitation.InvitationIndex, &savedInvitation{TicketHash: invitation.ticketHash, AdmissionIndex: index})
+	err := l.invitations.write(invitation.InvitationIndex, newSavedInvitation(invitation.ticketHash, index, invitation.grant))
 	if err != nil {
 		return err
 	}

@@ -69,9 +69,9 @@ func (s *Service) requireLedger() (err error) {
 	return err
 }
 
-// CreateInvitation returns a code that admits one node within lifetime, and when it expires. That is earlier if the
-// delegation does.
-func (s *Service) CreateInvitation(lifetime time.Duration) (code invitation.Code, expiresAt time.Time, _ error) {
+// CreateInvitation returns a code that admits one node with grant, which is valid, within lifetime, and when it expires.
+// That is earlier if the delegation does.
+func (s *Service) CreateInvitation(lifetime time.Duration, grant identity.Grant) (code invitation.Code, expiresAt time.Time, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.requireLedger(); err != nil {
@@ -88,7 +88,7 @@ func (s *Service) CreateInvitation(lifetime time.Duration) (code invitation.Code
 	var secret [16]byte
 	s.config.Runtime.FillRandom(secret[:])
 	expiresAt = time.Unix(min(next.issuedAt.Add(lifetime).Unix(), next.delegation.ExpiresAt), 0).UTC()
-	code.Ticket, err = s.ledger.addInvitation(expiresAt, secret)
+	code.Ticket, err = s.ledger.addInvitation(expiresAt, secret, grant)
 	return code, expiresAt, err
 }
 
@@ -142,7 +142,7 @@ func (s *Service) redeem(applicant identity.PublicKey, request *wire.RedeemInvit
 	case s.config.Runtime.WallTime().Unix() > state.ExpiresAt:
 		return certificate, fmt.Errorf("the invitation expired at %s", time.Unix(state.ExpiresAt, 0).UTC().Format(time.RFC3339))
 	}
-	certificate, err = s.issueCertificate(applicant, request.CapacityBytes)
+	certificate, err = s.issueCertificate(applicant, request.CapacityBytes, state.grant)
 	if err == nil {
 		err = s.ledger.addAdmission(state, certificate)
 	}

@@ -32,6 +32,8 @@ type fixture struct {
 	members    []*identity.Member
 	byKey      map[identity.PublicKey]*identity.Member
 	statements *identity.StatementSet
+	// grant is that of the next invitations.
+	grant identity.Grant
 }
 
 func (f *fixture) WallTime() time.Time                                { return f.now }
@@ -87,7 +89,7 @@ func (f *fixture) requireOutcome(err error, expectedText string) {
 
 func (f *fixture) createRequest(registrar *Service) *wire.RedeemInvitation {
 	f.t.Helper()
-	code, _, err := registrar.CreateInvitation(time.Hour)
+	code, _, err := registrar.CreateInvitation(time.Hour, f.grant)
 	f.requireOutcome(err, "")
 	return &wire.RedeemInvitation{Ticket: code.Ticket, CapacityBytes: standardBytes}
 }
@@ -133,7 +135,7 @@ func TestDelegationBoundsAdmissions(t *testing.T) {
 	first, second, third := f.createRequest(registrar), f.createRequest(registrar), f.createRequest(other)
 	f.members = append(f.members, &identity.Member{Certificate: f.redeem(registrar, 1, first, "")})
 	f.redeem(registrar, 2, second, "limited to 1 admissions")
-	_, _, err := f.startRegistrar(0, memfs.New(1)).CreateInvitation(time.Hour) // It has lost its ledger.
+	_, _, err := f.startRegistrar(0, memfs.New(1)).CreateInvitation(time.Hour, f.grant) // It has lost its ledger.
 	f.requireOutcome(err, "limited to 1 admissions")
 
 	valid := f.statements
@@ -141,7 +143,7 @@ func TestDelegationBoundsAdmissions(t *testing.T) {
 	f.statements = valid.Merge([]identity.Statement{revocation})
 	f.redeem(other, 3, third, "has revoked this registrar")
 	f.statements, f.now = valid, f.now.Add(11*time.Hour)
-	_, _, err = other.CreateInvitation(time.Hour)
+	_, _, err = other.CreateInvitation(time.Hour, f.grant)
 	f.requireOutcome(err, "expired")
 }
 

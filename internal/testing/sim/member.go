@@ -122,6 +122,10 @@ func (m *member) getIncarnation() uint64 {
 func (m *member) isStaying() bool { return !m.isLeaving && !m.isRetired }
 
 func (s *simulation) admitMember(position placement.Position) *member {
+	return s.admitWithGrant(position, identity.Grant{})
+}
+
+func (s *simulation) admitWithGrant(position placement.Position, grant identity.Grant) *member {
 	for s.membersByPosition[position] != nil {
 		next, _ := record.Key(position).Next()
 		position = placement.Position(next)
@@ -131,8 +135,9 @@ func (s *simulation) admitMember(position placement.Position) *member {
 		missingSince: map[record.Key]time.Duration{}, destroyedAt: map[record.Key]time.Duration{}, votes: map[record.Key][]interval{},
 		receiptForgedAt: map[record.Key]time.Duration{},
 	}
-	m.certificate, m.address, m.disk = identity.IssueCertificate(s.authority, m.key.Public(), position), s.drawAddress(), s.newDisk()
-	m.certificate = m.certificate.AssignRings(s.authority, s.drawPrefixes(position))
+	m.address, m.disk = s.drawAddress(), s.newDisk()
+	terms := identity.TermFields{Serial: uint64(m.index + 1)}.WithGrant(grant)
+	m.certificate = identity.NewRootIssuer(s.authority).IssueCertificate(m.key.Public(), position, s.drawPrefixes(position), terms)
 	if err := membership.CreateFirstStartFile(m.disk.fs, m.key); err != nil {
 		s.fail(CheckStart, "%v: %v", m, err)
 	}

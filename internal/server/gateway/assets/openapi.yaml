@@ -270,6 +270,8 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - {name: expires_in, in: query, description: A duration from 1s to 8760h., schema: {type: string, default: 168h}}
+        - {name: upload_allowance_bytes, in: query, description: "New bytes in 24 scaled hours, or 0 for no limit.", schema: {type: integer, minimum: 0, default: 10000000000}}
+        - {name: domain, in: query, description: The node's failure domain., schema: {type: string, maxLength: 255}}
       responses:
         "201":
           description: The registrar has saved the invitation.
@@ -438,6 +440,22 @@ paths:
                   surplus_bytes: *count
                   surplus_age_seconds: *count
                   blocked_cell_count: *count
+                  uploads:
+                    type: object
+                    description: The members' own counts of the last 24 scaled hours.
+                    properties:
+                      uploaded_bytes: *count
+                      full_in_seconds: {type: integer, nullable: true, description: The time until the disks are full at that rate.}
+                      top_uploaders:
+                        type: array
+                        items:
+                          type: object
+                          properties:
+                            position: *hex
+                            domain: &domain {type: string, description: The failure domain. Empty for a member that is a domain of its own.}
+                            uploaded_bytes: *count
+                            upload_allowance_bytes: &allowance {type: integer, description: "New bytes in 24 scaled hours, or 0 for no limit."}
+                            over_allowance: {type: boolean, description: "Holders have counted far more than its allowance, and refuse its new records."}
                   nodes:
                     type: array
                     description: The members that have a problem.
@@ -579,6 +597,8 @@ components:
             handed_over: {type: boolean}
         revocation_signature: {type: string, description: "The authority's signature of the revocation, if the member is revoked."}
         evicted_seconds_ago: *count
+        domain: *domain
+        upload_allowance_bytes: *allowance
         public_key: *hex
         addresses: {type: array, nullable: true, items: {type: string}}
         incarnation: *count
@@ -593,6 +613,9 @@ components:
         voting: {type: boolean}
         feature_level: *count
         max_feature_level: *count
+        domain: *domain
+        upload_allowance_bytes: *allowance
+        uploaded_bytes: *count
         version_conflict: {type: string, description: "How the node's version or network file keeps it from voting, if it does."}
         not_voting_reason: {type: string}
         lacks_lease: {type: boolean}

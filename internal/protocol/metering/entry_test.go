@@ -1,0 +1,104 @@
+package metering
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/allowance"
+)
+
+var largestData = make([]byte, record.MaxSize)
+
+// uploadRecord passes the record with key through the Entry of n. Its write returns writeErr.
+func (f *fleet) uploadRecord(runtime sched.Runtime, n *testNode, key record.Key, writeErr error) (err error) {
+	runInProcess(runtime, n, func() {
+		_, err = n.Entry.WriteRecord(record.Record{Key: key, Data: largestData}, func(record.Record) (api.WriteResult, error) {
+			if writeErr == nil {
+				f.findGroup(key)[0].sizes[key] = record.MaxSize
+			}
+			return api.WriteResult{}, writeErr
+		})
+	})
+	return err
+}
+
+// useAllowance uploads new records until one is refused, or maxCount are accepted.
+func (f *fleet) useAllowance(runtime sched.Runtime, n *testNode, maxCount int) (acceptedCount int, refusal *api.AllowanceError) {
+	for ; acceptedCount < maxCount; acceptedCount++ {
+		if errors.As(f.uploadRecord(runtime, n, f.drawKey(), nil), &refusal) {
+			break
+		}
+	}
+	return acceptedCount, refusal
+}
+
+func TestEntryChargesOnlyNewRecordsAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	runFleet(t, 10, func(f *fleet, runtime sched.Runtime) {
+		n, firstKey, allowedCount := f.nodes[0], f.drawKey(), int(f.allowanceBytes/record.MaxSize)
+		for _, writeErr := range []error{api.ErrBusy, nil, nil} {
+			if err := f.uploadRecord(runtime, n, firstKey, writeErr); !errors.Is(err, writeErr) {
+				t.Errorf("upload returned %v, expected %v", err, writeErr)
+			}
+		}
+		f.useAllowance(runtime, n, 9)
+		sched.Sleep(runtime, 10*time.Hour)
+		n.fs.Kill()
+		f.startNode(n)
+		acceptedCount, refusal := f.useAllowance(runtime, n, 2*allowedCount)
+		if acceptedCount != allowedCount-10 || (refusal.RetryDelay-14*time.Hour).Abs() > 5*time.Minute {
+			t.Errorf("accepted %d records before %v, expected %d and a delay of 14 hours", acceptedCount, refusal, allowedCount-10)
+			return
+		}
+		if err := f.uploadRecord(runtime, n, firstKey, nil); err != nil {
+			t.Errorf("a stored record got %v", err)
+		}
+		sched.Sleep(runtime, refusal.RetryDelay)
+		if acceptedCount, _ = f.useAllowance(runtime, n, allowedCount); acceptedCount != 10 {
+			t.Errorf("accepted %d records after the delay, expected 10", acceptedCount)
+		}
+		n.fs.Crash()
+		f.startNode(n)
+		if acceptedCount, _ = f.useAllowance(runtime, n, allowedCount); acceptedCount > allowedCount/unsyncedDivisor {
+			t.Errorf("accepted %d records after a power loss, expected at most %d", acceptedCount, allowedCount/unsyncedDivisor)
+		}
+	})
+}
+
+func TestUnlimitedEntrySendsAndWritesNothing(t *testing.T) {
+	t.Parallel()
+	runFleet(t, 10, func(f *fleet, runtime sched.Runtime) {
+		n := f.nodes[9]
+		before, _ := n.fs.List(".")
+		acceptedCount, _ := f.useAllowance(runtime, n, 500)
+		after, _ := n.fs.List(".")
+		if acceptedCount != 500 || n.Entry.GetUploadedBytes() != 500*record.MaxSize || f.requestCount > 0 || !slices.Equal(before, after) {
+			t.Errorf("accepted %d of 500 records and counted %d bytes, with %d requests and the files %v",
+				acceptedCount, n.Entry.GetUploadedBytes(), f.requestCount, after)
+		}
+	})
+}
+
+func TestFullestWindowFitsIntoItsFile(t *testing.T) {
+	expected := slices.Repeat([]allowance.Slot{{ChargedAt: math.MaxInt64, Bytes: math.MaxInt64}}, 26)
+	if actual, err := decodeSlots(encodeSlots(expected)); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("decodeSlots returned %v and error %v", actual, err)
+	}
+}
+
+func FuzzDecodeSlots(f *testing.F) {
+	f.Add(encodeSlots([]allowance.Slot{{ChargedAt: 1, Bytes: 2}}))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if slots, err := decodeSlots(content); err == nil {
+			if again, err := decodeSlots(encodeSlots(slots)); err != nil || !slices.Equal(again, slots) {
+				t.Errorf("slots %v changed to %v with error %v", slots, again, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+const (
+	maxTopUploaderCount = 10
+	maxFullInSeconds    = 1 << 53
+)
+
+// SummarizeUploads describes the uploads of members in the last period, from the reports of a survey.
+func SummarizeUploads(
+	members []*identity.Member, reports []wire.Report, isOverAllowance func(placement.Position) bool, period time.Duration,
+) api.Uploads {
+	uploads, uploadedBytes, freeBytes := api.Uploads{TopUploaders: []api.Uploader{}}, map[placement.Position]int64{}, 0.0
+	for _, report := range reports {
+		uploadedBytes[report.Position] = max(report.UploadedBytes, 0)
+		freeBytes += float64(report.CapacityBytes - report.UsedBytes + report.SurplusBytes)
+	}
+	for _, member := range members {
+		uploader := api.Uploader{
+			Position: member.Position(), Domain: member.Certificate.GetDomain(), UploadedBytes: uploadedBytes[member.Position()],
+			AllowanceBytes: member.Certificate.GetUploadAllowance(), IsOverAllowance: isOverAllowance(member.Position()),
+		}
+		if uploads.UploadedBytes += uploader.UploadedBytes; uploader.UploadedBytes > 0 || uploader.IsOverAllowance {
+			uploads.TopUploaders = append(uploads.TopUploaders, uploader)
+		}
+	}
+	slices.SortStableFunc(uploads.TopUploaders, func(a, b api.Uploader) int {
+		switch {
+		case a.IsOverAllowance == b.IsOverAllowance:
+			return cmp.Compare(b.UploadedBytes, a.UploadedBytes)
+		case a.IsOverAllowance:
+			return -1
+		}
+		return 1
+	})
+	uploads.TopUploaders = uploads.TopUploaders[:min(len(uploads.TopUploaders), maxTopUploaderCount)]
+	if uploads.UploadedBytes > 0 {
+		periodCount := max(freeBytes, 0) / (float64(uploads.UploadedBytes) * quorum.GroupSize)
+		uploads.FullInSeconds = new(int64(min(periodCount*period.Seconds(), maxFullInSeconds)))
+	}
+	return uploads
+}

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+const allowedRecordCount = 5
+
+// joinWithAllowance starts a newcomer that may upload allowedRecordCount records, and returns once it is active.
+func (f *guardFixture) joinWithAllowance(position placement.Position) *member {
+	newcomer := f.impair(f.admitWithGrant(position, identity.Grant{UploadAllowanceBytes: allowedRecordCount * guardRecordSize}))[0]
+	f.startNode(newcomer)
+	f.setActive(newcomer, true)
+	f.require(f.waitUntil(time.Minute, 10*time.Millisecond, newcomer.isVoting), "newcomer %v does not vote after a minute", newcomer)
+	f.sleep(settleDuration)
+	return newcomer
+}
+
+func (f *guardFixture) uploadThrough(entry *member, item record.Record) (err error) {
+	f.callInProcess(entry, func() { _, err = entry.run.node.WriteRecord(item) })
+	return err
+}
+
+func TestHoldersRefuseAModifiedNode(t *testing.T) {
+	t.Parallel()
+	buildWrite := func(mode wire.WriteMode) func(*guardFixture, record.Record) transport.Message {
+		return func(f *guardFixture, item record.Record) transport.Message {
+			request := wire.Encode(wire.MethodWrite, &wire.Write{Key: item.Key, Group: f.computeGroupID(), Mode: mode})
+			request.Body = item.Data
+			return request
+		}
+	}
+	for name, buildRequest := range map[string]func(*guardFixture, record.Record) transport.Message{
+		"direct": buildWrite(wire.WriteDirect), "signed": buildWrite(wire.WriteSigned), "batch": (*guardFixture).buildWriteBatch,
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			modified, acceptedCount := f.joinWithAllowance(placement.Position(f.saved.Key)), 0
+			holders := f.getGroup()[1:]
+			for index := range 10 * allowedRecordCount {
+				reply := f.callHandler(modified, holders[index%len(holders)], buildRequest(f, f.createRecordInGroup().Record))
+				if wire.Status(reply.Kind) != wire.StatusRefused {
+					acceptedCount++
+				}
+				f.sleep(20 * time.Millisecond)
+			}
+			f.require(acceptedCount > allowedRecordCount && acceptedCount < 5*allowedRecordCount, "holders accepted %d records", acceptedCount)
+			push := wire.Encode(wire.MethodPush, &wire.EntryList{{Key: f.createRecordInGroup().Key, Size: 1}})
+			status := wire.Status(f.callHandler(modified, holders[0], push).Kind)
+			f.require(status == wire.StatusRefused, "a push got status %q", status)
+			refusal, isRefused := errors.AsType[*api.AllowanceError](f.uploadThrough(modified, f.createRecordInGroup().Record))
+			f.require(isRefused && refusal.IsAnnounced, "the node's own upload got %v", refusal)
+			var top []api.Uploader
+			f.callInProcess(holders[0], func() { top = holders[0].run.node.SurveyNetwork().Uploads.TopUploaders })
+			f.require(len(top) > 0 && top[0].Position == modified.certificate.Position && top[0].IsOverAllowance, "top uploaders are %+v", top)
+		})
+	}
+}
+
+func TestForwardedWriteIsChargedToItsUploader(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "limited forwarder", guardMemberCount, func(f *guardFixture) {
+		forwarder := f.joinWithAllowance(placement.Position(f.saved.Key))
+		entry, meteringCount := f.getFarthest(), 0
+		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.restartAndSettle(entry)
+		var forwarded []transport.Message
+		f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, sender, _ *member) {
+			if packet.Request == nil && sender == entry {
+				forwarded, packet.IsDropped = append(forwarded, packet.Message), true
+			}
+		})
+		for _, method := range []wire.Method{wire.MethodFindCopies, wire.MethodReportSample, wire.MethodListExcesses} {
+			f.addFilter(method, func(*simnet.Packet, *member, *member) { meteringCount++ })
+		}
+		for range 4 * allowedRecordCount {
+			item := f.createRecordInGroup().Record
+			forwarded = nil
+			entry.run.process.Go(func() { _, _ = entry.run.node.WriteRecord(item) })
+			f.require(f.waitUntil(time.Minute, time.Millisecond, func() bool { return findRequest(forwarded, item) >= 0 }), "no write was forwarded")
+			receipts := decodeReply[wire.ForwardReply](f, f.callHandler(entry, forwarder, forwarded[findRequest(forwarded, item)])).Receipts
+			f.require(len(receipts) >= writeQuorum, "the forwarder got %d receipts", len(receipts))
+		}
+		f.require(meteringCount == 0, "the uploads of an unlimited member caused %d messages about allowances", meteringCount)
+
+		unsigned := wire.Encode(wire.MethodWrite, &wire.Write{Key: f.saved.Key, Group: f.computeGroupID(), Mode: wire.WriteForward})
+		unsigned.Body = f.saved.Data
+		status := wire.Status(f.callHandler(forwarder, f.nearest[1], unsigned).Kind)
+		f.require(status == wire.StatusRefused, "a limited member's request without an origin got status %q", status)
+	})
+}
+
+func findRequest(requests []transport.Message, item record.Record) int {
+	return slices.IndexFunc(requests, func(request transport.Message) bool { return slices.Equal(request.Body, item.Data) })
+}
+
+// A repair cannot tell a modified node's own records from the last copies of saved ones.
+func TestKnownBugRepairSpreadsAModifiedNodesRecords(t *testing.T) {
+	runKnownBug(t, "repair spreads uncharged records", guardMemberCount, func(f *guardFixture) error {
+		modified, neighbor := f.joinWithAllowance(placement.Position(f.saved.Key)), f.nearest[1]
+		countBefore := neighbor.run.node.GetStatus().RecordCount
+		for range 12 * allowedRecordCount {
+			f.callHandler(modified, modified, f.buildWriteBatch(f.createRecordInGroup().Record))
+		}
+		f.callHandler(modified, neighbor, wire.Encode(wire.MethodHintRepair, &record.RangeSet{record.FullRange}))
+		f.sleep(settleDuration)
+		if neighbor.run.node.GetStatus().RecordCount-countBefore > 10*allowedRecordCount {
+			return errors.New("a neighbor has fetched over 10 allowances")
+		}
+		return nil
+	})
+}
