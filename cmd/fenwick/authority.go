@@ -167,6 +167,7 @@ func newAdmitCommand() *cobra.Command {
 			return err
 		}
 		admissions, err := issuer.Admit(command.Context(), applicants)
+		printWarnings(command, issuer.ListWarnings())
 		areAllFounders := true
 		for _, admission := range admissions {
 			areAllFounders = areAllFounders && slices.ContainsFunc(issuer.GetNetwork().Founders,

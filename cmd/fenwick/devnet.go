@@ -82,6 +82,7 @@ func addClusterOptionFlags(command *cobra.Command, options *devnet.Options) {
 	options.CapacityBytes = devnet.DefaultCapacityBytes
 	command.Flags().IntVar(&options.NodeCount, "nodes", 12, "number of founders")
 	command.Flags().DurationVar(&options.Hour, "hour", devnet.DefaultHour, "length of the network's hour, which scales its policy timers")
+	command.Flags().IntVar(&options.DomainCount, "domains", 0, "`count` of failure domains, which founders and added nodes get in turn")
 	addPlacementFlags(command, &options.RingCount, &options.RepairDelayBytes)
 	addNodeOptionFlags(command, &options.NodeOptions)
 }
@@ -103,6 +104,7 @@ func (f *devnetFlags) newUpCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printWarnings(command, cluster.ListWarnings())
 		command.PrintErrf("%d nodes are voting after %.1f s. The gateway of %s is:\n", len(nodes), time.Since(startTime).Seconds(), nodes[0].Name)
 		_, err = fmt.Fprintln(command.OutOrStdout(), nodes[0].Gateway)
 		return err
@@ -149,6 +151,7 @@ func (f *devnetFlags) newAddCommand() *cobra.Command {
 			return nil
 		}
 		nodes, err := cluster.Add(ctx, options)
+		printWarnings(command, cluster.ListWarnings())
 		for _, node := range nodes {
 			fmt.Fprintln(command.OutOrStdout(), node.Name)
 		}

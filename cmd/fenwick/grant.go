@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/printable"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
@@ -21,6 +22,12 @@ func addGrantFlags(command *cobra.Command, grant *identity.Grant) *identity.Gran
 		return grant.Validate()
 	})
 	return grant
+}
+
+func printWarnings(command *cobra.Command, warnings []string) {
+	for _, warning := range warnings {
+		command.PrintErrln("Warning:", printable.EscapeControls(warning))
+	}
 }
 
 // allowanceValue is a pflag.Value in which zero is spelled "unlimited", so that nobody takes it for a ban.

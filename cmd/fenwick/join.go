@@ -27,6 +27,7 @@ func addExpiryFlag(command *cobra.Command, lifetime *time.Duration) {
 }
 
 func printInvitation(command *cobra.Command, created api.Invitation) error {
+	printWarnings(command, created.Warnings)
 	command.PrintErrf("Until %s, this code admits one node with \"fenwick join\":\n", created.ExpiresAt.Format(time.RFC3339))
 	_, err := fmt.Fprintln(command.OutOrStdout(), created.Code)
 	return err

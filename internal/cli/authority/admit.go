@@ -12,7 +12,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
 // Applicant is a key to admit.
@@ -75,8 +74,9 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 	}
 	updated := a.ledger
 	updated.Certificates, updated.ReturnDeadlines = slices.Clone(updated.Certificates), a.findReturnDeadlines(time.Now())
-	positions, prefixes := a.listExpectedMembers(updated.ReturnDeadlines)
-	planner := placement.NewPlanner(a.network.GetRingCount(), prefixes)
+	expected := a.listExpectedMembers(updated.ReturnDeadlines)
+	layout, domains := a.network.NewLayout(expected, placement.GapShare{}), map[string]bool{}
+	a.warnings = nil
 	terms := a.chooseFirstTerms(time.Now())
 	var admissions []identity.Admission
 	for _, applicant := range applicants {
@@ -94,15 +94,18 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 				return nil, err
 			}
 		default:
-			if certificate = a.issueCertificate(applicant, positions, planner, terms); isUsed[certificate.Position] {
+			if certificate = a.issueCertificate(applicant, layout, terms); isUsed[certificate.Position] {
 				return nil, fmt.Errorf("position %s is already assigned to another key", certificate.Position)
 			}
 			issued[certificate.PublicKey], isUsed[certificate.Position] = certificate, true
-			positions, updated.Certificates = append(positions, certificate.Position), append(updated.Certificates, certificate)
-			planner.AddMember(certificate.RingPrefixes)
+			expected, updated.Certificates = append(expected, &certificate), append(updated.Certificates, certificate)
+			domains[applicant.Domain] = true
 			terms.Serial++
 		}
 		admissions = append(admissions, identity.Admission{Certificate: certificate, Contacts: a.ledger.Contacts})
+	}
+	for _, domain := range slices.Sorted(maps.Keys(domains)) {
+		a.warnings = append(a.warnings, identity.NewRootIssuer(a.key).ListDomainWarnings(expected, domain)...)
 	}
 	if err := a.saveLedger(updated); err != nil {
 		return nil, err
@@ -122,22 +125,23 @@ func (a *Authority) chooseFirstTerms(now time.Time) identity.TermFields {
 	return terms
 }
 
-// issueCertificate places applicant among the members with positions, which planner has too.
-func (a *Authority) issueCertificate(applicant Applicant, positions []placement.Position, planner *placement.Planner, terms identity.TermFields) identity.Certificate {
-	position := applicant.Position
-	if position == nil {
-		position = new(placement.ChoosePosition(positions).WithOwner(applicant.PublicKey))
+// issueCertificate places applicant in layout, and adds it there.
+func (a *Authority) issueCertificate(applicant Applicant, layout *placement.Layout, terms identity.TermFields) identity.Certificate {
+	resident := layout.PlaceNewcomer(placement.Newcomer{
+		PublicKey: applicant.PublicKey, Domain: applicant.Domain, Position: applicant.Position,
+		RingCount: a.network.CountAffordableRings(applicant.CapacityBytes),
+	})
+	resident.Prefixes = cmp.Or(applicant.Prefixes, resident.Prefixes)
+	if layout.BreaksDomainRule(resident) {
+		a.warnings = append(a.warnings, fmt.Sprintf("Public key %s shares a group with %d or more other members of domain %q.",
+			applicant.PublicKey, placement.MaxDomainMemberCount, applicant.Domain))
 	}
-	ringCount := a.network.CountAffordableRings(applicant.CapacityBytes)
-	prefixes := planner.ChoosePrefixes(*position, ringCount)
-	if applicant.Position != nil {
-		if !prefixes.HasRing(placement.FindRingIndex(record.Key(*position), a.network.GetRingCount())) {
-			prefixes = planner.ChoosePrefixes(*position, ringCount-1) // The ring of the position replaces the last choice.
-		}
-		prefixes = prefixes.WithKey(record.Key(*position))
-	}
-	return identity.NewRootIssuer(a.key).IssueCertificate(applicant.PublicKey, *position, cmp.Or(applicant.Prefixes, prefixes), terms.WithGrant(applicant.Grant))
+	layout.AddResident(resident)
+	return identity.NewRootIssuer(a.key).IssueCertificate(applicant.PublicKey, resident.Position, resident.Prefixes, terms.WithGrant(applicant.Grant))
 }
+
+// ListWarnings returns what the last call of Admit has found about the rule for failure domains.
+func (a *Authority) ListWarnings() []string { return a.warnings }
 
 // findReturnDeadlines returns those that are after now, from the imported table and, for members that it does not list, from the ledger.
 func (a *Authority) findReturnDeadlines(now time.Time) map[placement.Position]time.Time {
@@ -152,7 +156,7 @@ func (a *Authority) findReturnDeadlines(now time.Time) map[placement.Position]ti
 }
 
 // listExpectedMembers returns the members that count for balance: those that are present, are about to start or may soon return.
-func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]time.Time) (positions []placement.Position, prefixes []placement.RingPrefixes) {
+func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]time.Time) (expected []*identity.Certificate) {
 	isExpected, isRevoked := make(map[placement.Position]bool, len(a.members)), a.findRevoked()
 	for _, member := range a.members {
 		isExpected[member.Position] = member.State == identity.StateActive || member.State == identity.StateJoining
@@ -163,8 +167,8 @@ func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]t
 			counts = a.members == nil || index >= len(a.ledger.Certificates)-pendingCertificateCount
 		}
 		if _, mayReturn := returnDeadlines[certificate.Position]; (counts || mayReturn) && !isRevoked[certificate.Position] {
-			positions, prefixes = append(positions, certificate.Position), append(prefixes, certificate.RingPrefixes)
+			expected = append(expected, &a.ledger.Certificates[index])
 		}
 	}
-	return positions, prefixes
+	return expected
 }

@@ -34,6 +34,8 @@ type Settings struct {
 	// RingCount zero selects placement.DefaultRingCount.
 	RingCount                               int
 	StandardCapacityBytes, RepairDelayBytes int64
+	// FounderDomains has the failure domain of each founder, or is empty.
+	FounderDomains []string
 }
 
 // Authority is an authority directory that this process has locked. It is not safe for concurrent use.
@@ -54,6 +56,8 @@ type Authority struct {
 	survey func() (api.NetworkStatus, error)
 	// isForced is from SetForced.
 	isForced bool
+	// warnings is from Admit.
+	warnings []string
 }
 
 // Create starts a new network in the empty directory, with founders at evenly spaced positions in the given order.
@@ -70,10 +74,11 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 	if err := network.Validate(); err != nil {
 		return nil, err
 	}
-	prefixes := placement.SpreadPrefixes(len(founders), ringCount)
+	domains := make([]string, len(founders))
+	copy(domains, settings.FounderDomains)
 	issued := ledger{Version: ledgerFormatVersion}
 	isListed := map[identity.PublicKey]bool{}
-	for index, position := range placement.SpreadPositions(len(founders)) {
+	for index, resident := range placement.SpreadFounders(domains, ringCount) {
 		founder := founders[index]
 		if isListed[founder.PublicKey] {
 			return nil, fmt.Errorf("founder %s is listed twice", founder.PublicKey)
@@ -82,8 +87,8 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 		if len(founder.Addresses) == 0 {
 			return nil, fmt.Errorf("founder %s has no address", founder.PublicKey)
 		}
-		terms := identity.TermFields{Serial: uint64(index + 1), IssuedAt: time.Now().Unix()}
-		certificate := identity.NewRootIssuer(key).IssueCertificate(founder.PublicKey, position, prefixes[index], terms)
+		terms := identity.TermFields{Serial: uint64(index + 1), IssuedAt: time.Now().Unix(), Domain: resident.Domain}
+		certificate := identity.NewRootIssuer(key).IssueCertificate(founder.PublicKey, resident.Position, resident.Prefixes, terms)
 		member := identity.NewFounder(key, certificate, founder.Addresses)
 		if err := errors.Join(datadir.ValidateAddresses("founder "+founder.PublicKey.String(), founder.Addresses), member.Verify(network.Authority)); err != nil {
 			return nil, err

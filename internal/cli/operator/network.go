@@ -26,6 +26,7 @@ func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
 	}
 	table.addVersions(status)
 	table.addRow("Disks", "%s", formatUsage(status.UsedBytes, status.CapacityBytes))
+	table.addDomains(status.Domains)
 	table.addUploads(status.Uploads)
 	table.addRow("Surplus", "%s", formatSurplus(status.SurplusCount, status.SurplusBytes, status.SurplusAgeSeconds))
 	table.addRow("Blocked cells", "%d", status.BlockedCellCount)
@@ -65,6 +66,20 @@ func (t table) addVersions(status api.NetworkStatus) {
 	}
 	t.addRow("Versions", "%s", strings.Join(versions, ", "))
 	t.addRow("Feature level", "%d; members support up to %s", status.FeatureLevel, strings.Join(levels, ", "))
+}
+
+func (t table) addDomains(domains api.Domains) {
+	largest := domains.Largest
+	if largest == nil {
+		return
+	}
+	t.addRow("Domains", "%s; %s of all keys have more than 2 holders in one",
+		humanize.Comma(int64(domains.Count)), health.FormatShare(domains.ViolatingKeyShare))
+	t.addRow("Largest domain", "%s, with %s members and %s of the network",
+		escapeText(largest.Name), humanize.Comma(int64(largest.MemberCount)), health.FormatShare(largest.Share))
+	t.addRow("If it is lost", "%s of all keys are lost, and %s accept no uploads until its members are evicted",
+		health.FormatShare(largest.RemainingCopyShares[0]), health.FormatShare(largest.UnwritableShare))
+	t.addRow("", "live copies: %s", formatCopyShares(largest.RemainingCopyShares))
 }
 
 func (t table) addUploads(uploads api.Uploads) {

@@ -51,6 +51,9 @@ func WriteStatus(output io.Writer, status api.Status) error {
 	table.addRow("Network", "%s active members in the table; this node keeps %s of all keys",
 		humanize.Comma(int64(status.ActiveMemberCount)), health.FormatShare(health.NewSpans(status.Responsibility).GetShare()))
 	table.addRow("Position", "%s", status.Position)
+	if status.Domain != "" {
+		table.addRow("Domain", "%s", escapeText(status.Domain))
+	}
 	table.addRow("Version", "%s", formatVersion(status.Version))
 	table.addRow("Surplus", "%s%s", formatSurplus(status.SurplusCount, status.SurplusBytes, status.SurplusAgeSeconds), describeSurplus(status))
 	table.addLines("", describeBlockedCells(status.BlockedCells))

@@ -114,6 +114,7 @@ type NetworkStatus struct {
 	FeatureLevel          identity.FeatureLevel         `json:"feature_level"`
 	MaxFeatureLevelCounts map[identity.FeatureLevel]int `json:"max_feature_level_counts"`
 	Uploads               Uploads                       `json:"uploads"`
+	Domains               Domains                       `json:"domains"`
 	// Nodes has the members that have a problem of their own, in ascending order of position.
 	Nodes []NodeSummary `json:"nodes"`
 }

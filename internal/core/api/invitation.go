@@ -13,4 +13,6 @@ type Invitation struct {
 	// Code is the secret argument of "fenwick join".
 	Code      string    `json:"code"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// Warnings are about the rule for failure domains.
+	Warnings []string `json:"warnings,omitempty"`
 }

@@ -42,9 +42,9 @@ func (s GapShare) discountOthers(scores []float64, entries []ringEntry) []float6
 	return scores
 }
 
-// sortByPrefix is a radix sort. A comparison sort would take most of an admission's time among 40,000 members.
-func sortByPrefix(entries []ringEntry) {
-	source, target := entries, make([]ringEntry, len(entries))
+// sortByPrefix is a radix sort, with scratch as long as entries. A comparison sort would take most of an admission's time among 40,000 members.
+func sortByPrefix(entries, scratch []ringEntry) {
+	source, target := entries, scratch
 	for shift := 0; shift < 32; shift += 8 { // An even number of passes ends in entries.
 		var offsets [257]int
 		for _, entry := range source {

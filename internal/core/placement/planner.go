@@ -43,8 +43,9 @@ func NewPlanner(ringCount int, members []RingPrefixes) *Planner {
 			}
 		}
 	}
+	scratch := make([]ringEntry, len(members))
 	for _, entries := range planner.rings {
-		sortByPrefix(entries)
+		sortByPrefix(entries, scratch[:len(entries)])
 	}
 	return planner
 }
@@ -66,6 +67,11 @@ func (p *Planner) AddMember(prefixes RingPrefixes) {
 // ChoosePrefixes returns prefixes on the assignedCount rings with the fewest members, or none in a network with one ring.
 // The newcomer's position breaks ties.
 func (p *Planner) ChoosePrefixes(position Position, assignedCount int) RingPrefixes {
+	return p.choosePrefixes(position, assignedCount, domainChoice{})
+}
+
+// choosePrefixes is ChoosePrefixes among members with domains.
+func (p *Planner) choosePrefixes(position Position, assignedCount int, domains domainChoice) RingPrefixes {
 	if len(p.rings) == 1 {
 		return ""
 	}
@@ -74,19 +80,22 @@ func (p *Planner) ChoosePrefixes(position Position, assignedCount int) RingPrefi
 	slices.SortStableFunc(ringIndexes, func(a, b int) int { return len(p.rings[a]) - len(p.rings[b]) })
 	prefixes := make([]uint32, len(p.rings))
 	neighbors := NewNeighborTally[uint32](p.memberCount, assignedCount)
+	buffer := make([]float64, p.memberCount)
 	for _, ringIndex := range ringIndexes[:assignedCount] {
 		entries := p.rings[ringIndex]
 		if len(entries) < 2 {
 			prefixes[ringIndex] = max(random.Uint32(), 1)
 			continue
 		}
-		widths := make([]float64, len(entries))
+		widths := buffer[:len(entries)]
 		for rank, entry := range entries {
 			widths[rank] = float64(entries[wrapRank(rank+1, len(entries))].prefix - entry.prefix)
 		}
-		rank := chooseGap(neighbors, entries, p.Share.discountOthers(scoreGaps(widths), entries), random.IntN(len(entries)))
+		scores := domains.raiseRepairs(p.Share.discountOthers(scoreGaps(widths), entries), entries)
+		rank := chooseGap(neighbors, entries, scores, domains, random.IntN(len(entries)))
+		width := entries[wrapRank(rank+1, len(entries))].prefix - entries[rank].prefix
 		neighbors.AddGap(listGapNeighbors(entries, rank))
-		prefixes[ringIndex] = max(entries[rank].prefix+uint32(widths[rank]/2), 1)
+		prefixes[ringIndex] = max(entries[rank].prefix+width/2, 1)
 	}
 	return NewRingPrefixes(prefixes)
 }
@@ -148,11 +157,18 @@ func listGapNeighbors(entries []ringEntry, rank int) (neighbors GapNeighbors[uin
 }
 
 // chooseGap returns the rank before the gap with the highest discounted score. Of equal gaps it returns the first from firstRank on.
-func chooseGap(tally *NeighborTally[uint32], entries []ringEntry, scores []float64, firstRank int) (bestRank int) {
+func chooseGap(tally *NeighborTally[uint32], entries []ringEntry, scores []float64, domains domainChoice, firstRank int) (bestRank int) {
 	bestScore := -1.0
 	for offset := range entries {
-		if rank := wrapRank(firstRank+offset, len(entries)); scores[rank] > bestScore {
-			if score := tally.DiscountScore(scores[rank], listGapNeighbors(entries, rank)); score > bestScore {
+		rank := firstRank + offset
+		if rank >= len(entries) {
+			rank -= len(entries)
+		}
+		if scores[rank] <= bestScore {
+			continue
+		}
+		if score := scores[rank] * domains.computeFactor(entries, rank); score > bestScore {
+			if score = tally.DiscountScore(score, listGapNeighbors(entries, rank)); score > bestScore {
 				bestRank, bestScore = rank, score
 			}
 		}

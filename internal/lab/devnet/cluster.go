@@ -38,7 +38,10 @@ const (
 )
 
 // Cluster is a handle on a cluster's directory. It is safe for concurrent use.
-type Cluster struct{ directory string }
+type Cluster struct {
+	directory string
+	warnings  []string
+}
 
 // ProcessState is the state of a node's process, as the operating system reports it.
 type ProcessState string
@@ -91,11 +94,13 @@ type manifest struct {
 	// HostFounderCount is the mean number of founders on a host.
 	HostFounderCount int `json:"host_founder_count,omitempty"`
 	// LocalHost is the host whose nodes this copy of the directory controls.
-	LocalHost string      `json:"local_host"`
-	Token     string      `json:"token,omitempty"`
-	Ports     portRange   `json:"ports"`
-	Defaults  NodeOptions `json:"defaults"`
-	Entries   []*entry    `json:"nodes"`
+	LocalHost string `json:"local_host"`
+	Token     string `json:"token,omitempty"`
+	// DomainCount is the number of failure domains that nodes get in turn.
+	DomainCount int         `json:"domain_count,omitempty"`
+	Ports       portRange   `json:"ports"`
+	Defaults    NodeOptions `json:"defaults"`
+	Entries     []*entry    `json:"nodes"`
 }
 
 // entry is a node in the manifest.

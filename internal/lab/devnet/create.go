@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 
@@ -32,13 +33,16 @@ const (
 // Options describe a new cluster. Zero values select the defaults.
 type Options struct {
 	Directory string
-	// NodeCount is the number of founders. They are named node-0, node-1 and so on, in ascending order of position.
+	// NodeCount is the number of founders. They are named node-0, node-1 and so on, in ascending order of position,
+	// unless they have domains on a single ring.
 	NodeCount int
 	// Hour scales the network's policy timers.
 	Hour time.Duration
 	// RingCount and RepairDelayBytes are those of the network file. Its standard capacity is that of the founders.
 	RingCount        int
 	RepairDelayBytes int64
+	// DomainCount is the number of failure domains, which founders and added nodes get in turn.
+	DomainCount int
 	// NodeOptions apply to the founders, and are the defaults of nodes added later.
 	NodeOptions
 }
@@ -88,6 +92,9 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 	if options.NodeCount < quorum.GroupSize {
 		return nil, fmt.Errorf("node count is %d, expected at least %d, the size of a close group", options.NodeCount, quorum.GroupSize)
 	}
+	if state.DomainCount = options.DomainCount; state.DomainCount < 0 {
+		return nil, fmt.Errorf("domain count is %d, expected 0 or more", state.DomainCount)
+	}
 	directory, err := filepath.Abs(options.Directory)
 	if err != nil {
 		return nil, err
@@ -102,6 +109,7 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 	}
 	var drafts []draft
 	var founders []transport.Peer
+	var domains []string
 	for index := range options.NodeCount + distribution.SpareCount {
 		node, err := state.appendEntry(distribution.Hosts[index%len(distribution.Hosts)], state.Defaults)
 		if err != nil {
@@ -109,11 +117,13 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 		}
 		if node.IsSpare = index >= options.NodeCount; !node.IsSpare {
 			founders = append(founders, transport.Peer{PublicKey: node.PublicKey, Addresses: []string{formatMultiaddress(node.Host, node.PeerPort)}})
+			domains = append(domains, node.Domain)
 		}
 		drafts = append(drafts, node)
 	}
 	_, err = authority.Create(cluster.GetAuthorityDirectory(), authority.Settings{
 		Hour: cmp.Or(options.Hour, DefaultHour), RingCount: options.RingCount, StandardCapacityBytes: state.Defaults.CapacityBytes, RepairDelayBytes: options.RepairDelayBytes,
+		FounderDomains: domains,
 	}, founders)
 	if err != nil {
 		return nil, err
@@ -128,6 +138,11 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 	if err := cluster.admitNodes(ctx, state, drafts, nil); err != nil {
 		return nil, err
 	}
+	var certificates []*identity.Certificate
+	for index := range network.Founders {
+		certificates = append(certificates, &network.Founders[index].Certificate)
+	}
+	cluster.warnings = append(cluster.warnings, identity.CountDomains(certificates).ListWarnings()...)
 	return cluster, cluster.writeManifest(state)
 }
 

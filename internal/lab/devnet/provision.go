@@ -32,6 +32,9 @@ type draft struct {
 func (m *manifest) appendEntry(host string, options NodeOptions) (node draft, err error) {
 	node.key = identity.GenerateKey()
 	node.entry = &entry{NodeOptions: options, Name: fmt.Sprintf("node-%d", len(m.Entries)), Host: host, PublicKey: node.key.Public()}
+	if m.DomainCount > 0 {
+		node.Domain = fmt.Sprintf("domain-%d", len(m.Entries)%m.DomainCount)
+	}
 	for _, port := range []*int{&node.PeerPort, &node.GatewayPort, &node.ProfilerPort} {
 		if *port, err = m.allocatePort(); err != nil {
 			return node, err
@@ -60,6 +63,7 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 	if err != nil {
 		return err
 	}
+	c.warnings = issuer.ListWarnings()
 	certificates := map[identity.PublicKey]identity.Certificate{}
 	for index, admission := range issued {
 		drafts[index].Position, drafts[index].RingPrefixes, certificates[admission.PublicKey] = admission.Position, admission.RingPrefixes, admission.Certificate
@@ -79,6 +83,9 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 		return textfile.WriteJSON(c.getPath(node.Name, datadir.CertificateFile), certificates[node.PublicKey], 0o644)
 	})
 }
+
+// ListWarnings returns what the last admission through c has found about the rule for failure domains.
+func (c *Cluster) ListWarnings() []string { return c.warnings }
 
 func (c *Cluster) installNetworkFile(node *entry) error {
 	path := c.getPath(node.Name, datadir.NetworkFile)

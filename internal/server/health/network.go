@@ -68,6 +68,12 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 	status.UnwritableShare = 1 - countCopies(Span{End: pointCount}, refusals).SumBelow(quorum.MaxMissing+1)
 	status.RecentRequests = api.RecentRequests{Uploads: sumOutcomes(uploads), Reads: sumOutcomes(reads)}
 	status.Health, status.Summary = judgeNetwork(&status)
+	status.Domains = evaluateDomains(ring, members, reportByPosition)
+	for _, warning := range status.Domains.Warnings {
+		if status.Summary += " " + warning; status.Health == api.HealthOK {
+			status.Health = api.HealthWarning
+		}
+	}
 	var failures problemList
 	failures.addRequestFailures(status.RecentRequests)
 	for _, problem := range failures {

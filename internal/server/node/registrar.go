@@ -24,5 +24,5 @@ func (n *Node) CreateInvitation(lifetime time.Duration, grant identity.Grant) (a
 	if err != nil {
 		return api.Invitation{}, fmt.Errorf("%w: %w", api.ErrRefused, err)
 	}
-	return api.Invitation{Code: code.Format(), ExpiresAt: expiresAt}, nil
+	return api.Invitation{Code: code.Format(), ExpiresAt: expiresAt, Warnings: n.registrar.ListDomainWarnings(grant.Domain)}, nil
 }

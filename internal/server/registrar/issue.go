@@ -64,31 +64,55 @@ func (s *Service) issueCertificate(applicant identity.PublicKey, capacityBytes i
 	if err != nil {
 		return certificate, err
 	}
-	positions, prefixes := s.listExpectedMembers(next)
-	position, planner := next.share.ChoosePosition(positions).WithOwner(applicant), placement.NewPlanner(network.GetRingCount(), prefixes)
-	planner.Share = next.share
-	issuer := identity.Issuer{Authority: network.Authority, Key: s.config.Key, Delegation: next.delegation}
-	certificate = issuer.IssueCertificate(applicant, position, planner.ChoosePrefixes(position, network.CountAffordableRings(capacityBytes)),
+	layout := network.NewLayout(s.listExpectedMembers(next), next.share)
+	resident := layout.PlaceNewcomer(placement.Newcomer{
+		PublicKey: applicant, Domain: grant.Domain, RingCount: network.CountAffordableRings(capacityBytes),
+	})
+	if layout.BreaksDomainRule(resident) {
+		s.config.Logger.Warn("a new member shares a group with 2 or more others of its domain", "public_key", applicant, "domain", grant.Domain)
+	}
+	certificate = s.newIssuer(next).IssueCertificate(applicant, resident.Position, resident.Prefixes,
 		identity.TermFields{Serial: next.serial, IssuedAt: next.issuedAt.Unix()}.WithGrant(grant))
 	return certificate, network.CheckCapacity(certificate, capacityBytes)
 }
 
+func (s *Service) newIssuer(next *issuance) identity.Issuer {
+	return identity.Issuer{Authority: s.config.Network.Authority, Key: s.config.Key, Delegation: next.delegation}
+}
+
+// ListDomainWarnings returns the warnings for one more member of domain, if the registrar can admit one.
+func (s *Service) ListDomainWarnings(domain string) []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if domain == "" || s.requireLedger() != nil {
+		return nil
+	}
+	next, err := s.prepareIssuance()
+	if err != nil {
+		return nil
+	}
+	issuer, ringCount := s.newIssuer(next), s.config.Network.GetRingCount()
+	// This certificate stands for the invitee, at the standard capacity. It never leaves the process.
+	invitee := issuer.IssueCertificate(identity.PublicKey{}, placement.Position{}, placement.SpreadPrefixes(1, ringCount)[0],
+		identity.TermFields{Serial: next.serial, Domain: domain})
+	return issuer.ListDomainWarnings(append(s.listExpectedMembers(next), &invitee), domain)
+}
+
 // listExpectedMembers returns the members that count for balance: those that stay, are about to start or may soon return.
-func (s *Service) listExpectedMembers(next *issuance) (positions []placement.Position, prefixes []placement.RingPrefixes) {
+func (s *Service) listExpectedMembers(next *issuance) (expected []*identity.Certificate) {
 	returnPeriod := s.config.Network.Scale(placement.ReturnPeriod)
 	for _, member := range next.members {
 		isStaying := member.State == identity.StateActive || member.State == identity.StateJoining
 		if isStaying && (len(member.Evictions) == 0 || s.config.Table.GetRecordAge(member.Position()) < returnPeriod) {
-			positions, prefixes = append(positions, member.Position()), append(prefixes, member.Certificate.RingPrefixes)
+			expected = append(expected, &member.Certificate)
 		}
 	}
 	for _, certificate := range next.latest {
 		fields, _ := certificate.Terms.Parse()
 		isKnown := s.config.Table.FindSender(certificate.PublicKey) != nil || s.config.Table.IsKeyRevoked(certificate.PublicKey)
 		if !isKnown && next.issuedAt.Sub(time.Unix(fields.IssuedAt, 0)) < pendingPeriod {
-			positions, prefixes = append(positions, certificate.Position), append(prefixes, certificate.RingPrefixes)
+			expected = append(expected, &certificate)
 		}
 	}
-	slices.SortFunc(positions, placement.Position.Compare) // ChoosePosition would sort larger elements.
-	return positions, prefixes
+	return expected
 }

@@ -205,13 +205,21 @@ func BenchmarkAdmission(b *testing.B) {
 	for _, size := range []struct{ memberCount, entryCount int }{{100, 100}, {8000, 8000}, {40_000, 1_000_000}} {
 		b.Run(fmt.Sprintf("%d members, %d entries", size.memberCount, size.entryCount), func(b *testing.B) {
 			f := newFixture(b, size.memberCount, 1<<30)
+			f.grant.Domain = "largest"
 			fs, err := vfs.NewOS(b.TempDir())
 			f.requireOutcome(err, "")
 			registrar := f.startRegistrar(0, fs)
-			terms := f.redeem(registrar, 1, f.createRequest(registrar), "").Terms
-			for _, member := range f.members {
+			var terms identity.Terms
+			for index, member := range f.members { // A tenth are in one domain, and the others in domains of 4.
+				domain := fmt.Sprint(index / 4)
+				if index%10 == 0 {
+					domain = f.grant.Domain
+				}
+				issuer := identity.Issuer{Key: deriveRegistrarKey(0), Delegation: f.statements.ListDelegations(identity.RoleRegistrar)[0]}
+				terms = issuer.IssueCertificate(identity.PublicKey{}, placement.Position{}, "", identity.TermFields{Serial: 1, Domain: domain}).Terms
 				member.Certificate.Terms = terms
 			}
+			f.redeem(registrar, 1, f.createRequest(registrar), "")
 			for range min(size.entryCount, maxPendingCount) - 1 {
 				certificate := identity.Certificate{Position: placement.Position(identity.GenerateKey().Public()), Terms: terms}
 				certificate.RingPrefixes = f.members[rand.IntN(len(f.members))].Certificate.RingPrefixes

@@ -280,7 +280,7 @@ paths:
               schema:
                 type: object
                 required: [code, expires_at]
-                properties: {code: {type: string}, expires_at: {type: string, format: date-time}}
+                properties: {code: {type: string}, expires_at: {type: string, format: date-time}, warnings: {type: array, items: {type: string}}}
         default: *error
   /v1/statements:
     get:
@@ -440,6 +440,22 @@ paths:
                   surplus_bytes: *count
                   surplus_age_seconds: *count
                   blocked_cell_count: *count
+                  domains:
+                    type: object
+                    properties:
+                      count: *count
+                      violating_key_share: {type: number, description: The fraction of all keys whose group has more than 2 members of one domain.}
+                      warnings: {type: array, items: {type: string}}
+                      largest:
+                        type: object
+                        nullable: true
+                        description: The largest named domain, and what its loss would leave.
+                        properties:
+                          name: {type: string}
+                          member_count: *count
+                          share: {type: number}
+                          remaining_copy_shares: {type: array, items: {type: number}, description: The fractions of all keys with 0 to 7 live copies outside it.}
+                          unwritable_share: {type: number}
                   uploads:
                     type: object
                     description: The members' own counts of the last 24 scaled hours.
