@@ -12,8 +12,9 @@ import (
 )
 
 func startClusterWithDomains(t *testing.T, nodeCount, domainCount string) *testCluster {
-	cluster := openCluster(t, t.TempDir())
-	return cluster
+	directory := t.TempDir()
+	runCommand(t, "devnet", "up", "--dir", directory, "--nodes", nodeCount, "--domains", domainCount, "--hour", "5m")
+	return openCluster(t, directory)
 }
 
 func TestArchiveOutlastsTheLossOfADomain(t *testing.T) {

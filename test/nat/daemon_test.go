@@ -60,10 +60,12 @@ func runDaemon(dataDirectory string) error {
 			_ = encoder.Encode(request.send())
 		}
 	}()
-	return daemon.Run(ctx, daemon.Options{
-		DataDirectory: dataDirectory, CertificatePath: dataDirectory + ".json", LogOutput: logFile,
-		NetworkPath: filepath.Join(filepath.Dir(dataDirectory), "authority", "network.json"),
-	})
+	options := daemon.Options{DataDirectory: dataDirectory, LogOutput: logFile}
+	if _, err := os.Stat(dataDirectory + ".json"); err == nil { // An invited node has no such file.
+		options.CertificatePath = dataDirectory + ".json"
+		options.NetworkPath = filepath.Join(filepath.Dir(dataDirectory), "authority", "network.json")
+	}
+	return daemon.Run(ctx, options)
 }
 
 func (r gatewayRequest) send() gatewayReply {
@@ -88,6 +90,27 @@ type wholeNode struct {
 	index         int
 	initFlags     []string
 	dataDirectory string
+}
+
+func (n *wholeNode) printLogOnFailure(t *topology) {
+	t.Cleanup(func() {
+		if content, _ := os.ReadFile(n.dataDirectory + ".log"); t.Failed() {
+			t.Logf("log of node %d:\n%s", n.index, content[max(0, len(content)-2000):])
+		}
+	})
+}
+
+// runCommand returns the output of the binary that foundNetwork has built for n, on host.
+func (n *wholeNode) runCommand(t *topology, host namespace, arguments ...string) string {
+	t.Helper()
+	var errorOutput bytes.Buffer
+	command := host.buildCommand(append([]string{filepath.Join(filepath.Dir(n.dataDirectory), "fenwick")}, arguments...)...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("fenwick %s: %v: %s", arguments[0], err, &errorOutput)
+	}
+	return strings.TrimSpace(string(output))
 }
 
 // foundNetwork creates a network whose founders are nodes, each at the default port of getPublicIP(index), and starts them.
@@ -121,11 +144,7 @@ func foundNetwork(t *topology, nodes []*wholeNode, joiners ...*wholeNode) {
 		if err := os.WriteFile(node.dataDirectory+".json", []byte(certificate), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(func() {
-			if content, _ := os.ReadFile(node.dataDirectory + ".log"); t.Failed() {
-				t.Logf("log of node %d:\n%s", node.index, content[max(0, len(content)-2000):])
-			}
-		})
+		node.printLogOnFailure(t)
 		if index < founderCount {
 			node.start()
 		}
