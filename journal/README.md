@@ -17,6 +17,8 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 - [Placement](decisions/placement.md)
 - [Invitations and registrars](decisions/invitations.md)
+- [Upload allowances](decisions/upload-allowances.md)
+- [Failure domains](decisions/failure-domains.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Many rings per node](decisions/rings.md)
 - [Starting a whole network on many rings](decisions/ring-catch-up.md)

@@ -25,6 +25,9 @@ list of ranges, which only the CBOR library accepts. `TestUpgradeFromRelease` fa
 The larger records changed which seeds show a false alarm after leaves, which was then an open bug: 17 of the
 seeds 1 to 100 before, and 24 after, including one that a regression test uses.
 
+A golden file has one line for each constant and field, from the type checker, so an addition only adds lines. Golden
+encodings would need a sample of each message, and would miss a new message that nobody listed.
+
 ## Statements
 
 The feature level, delegations and revocations of delegations are one type, ordered per kind and subject, so merging is

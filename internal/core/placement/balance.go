@@ -43,7 +43,7 @@ func scoreGaps(widths []float64) []float64 {
 	for index := range wrapped {
 		wrapped[index] = widths[wrapRank(index-radius, len(widths))]
 	}
-	for rank, width := range widths { // Unrolled, which makes it three times as fast.
+	for rank, width := range widths { // Unrolled, so that each sum stays in a register.
 		w := (*[2*radius + 1]float64)(wrapped[rank:])
 		widths[rank] = width*w[0] + width*w[1]*2 + width*w[2]*3 + width*w[3]*4 + width*w[4]*5 + width*w[5]*6 + width*w[6]*7 +
 			width*w[7]*6 + width*w[8]*5 + width*w[9]*4 + width*w[10]*3 + width*w[11]*2 + width*w[12]

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -142,11 +143,14 @@ func TestNewcomersKeepDomainsApartWithAMargin(t *testing.T) {
 }
 
 func TestNewcomersRepairBrokenSpans(t *testing.T) {
-	for _, ringCount := range []int{1, 4} {
-		random := rand.New(rand.NewPCG(1, 1))
-		survivors, _ := drawSurvivors(random, SpreadFounders(dealDomains(200, 5), ringCount), 0.3)
-		before, _ := measureDomains(survivors)
-		after, _ := measureDomains(admitResidents(random, ringCount, survivors, dealDomains(100, 100)[60:]))
+	for _, ringCount := range []int{1, 2} {
+		founders := SpreadFounders(dealDomains(200, 200), ringCount)
+		slices.SortStableFunc(founders, func(a, b Resident) int { return cmp.Compare(a.Prefixes, b.Prefixes) }) // By the first ring.
+		for _, rank := range []int{198, 1, 3} {
+			founders[rank].Domain = "broken"
+		}
+		before, _ := measureDomains(founders)
+		after, _ := measureDomains(admitResidents(rand.New(rand.NewPCG(1, 1)), ringCount, founders, []string{"new", "newer"}))
 		if sumShares(before[3:]) == 0 || sumShares(after[3:]) > 0 {
 			t.Errorf("%d rings: shares are %v and then %v, expected some above 2 and then none", ringCount, before, after)
 		}

@@ -44,20 +44,25 @@ func (s GapShare) discountOthers(scores []float64, entries []ringEntry) []float6
 
 // sortByPrefix is a radix sort, with scratch as long as entries. A comparison sort would take most of an admission's time among 40,000 members.
 func sortByPrefix(entries, scratch []ringEntry) {
+	const digitBitCount, digitMask = 11, 1<<11 - 1
+	var offsets [3][digitMask + 1]uint32
+	for _, entry := range entries {
+		offsets[0][entry.prefix&digitMask]++
+		offsets[1][entry.prefix>>digitBitCount&digitMask]++
+		offsets[2][entry.prefix>>(2*digitBitCount)]++
+	}
 	source, target := entries, scratch
-	for shift := 0; shift < 32; shift += 8 { // An even number of passes ends in entries.
-		var offsets [257]int
-		for _, entry := range source {
-			offsets[entry.prefix>>shift&0xff+1]++
-		}
-		for digit := range 256 {
-			offsets[digit+1] += offsets[digit]
+	for passIndex := range offsets {
+		passOffsets, total := &offsets[passIndex], uint32(0)
+		for digit, count := range passOffsets {
+			passOffsets[digit], total = total, total+count
 		}
 		for _, entry := range source {
-			digit := entry.prefix >> shift & 0xff
-			target[offsets[digit]] = entry
-			offsets[digit]++
+			digit := entry.prefix >> (passIndex * digitBitCount & 31) & digitMask
+			target[passOffsets[digit]] = entry
+			passOffsets[digit]++
 		}
 		source, target = target, source
 	}
+	copy(entries, source)
 }

@@ -37,9 +37,9 @@ func NewPlanner(ringCount int, members []RingPrefixes) *Planner {
 		planner.rings[ringIndex] = make([]ringEntry, 0, len(members))
 	}
 	for slot, prefixes := range members { // As the outer loop, so that each member's prefixes miss the cache once.
-		for ringIndex := range planner.rings {
-			if prefixes != "" && prefixes.HasRing(ringIndex) {
-				planner.rings[ringIndex] = append(planner.rings[ringIndex], ringEntry{prefixes.getPrefix(ringIndex), uint32(slot)})
+		for ringIndex := range min(len(prefixes)/prefixSize, ringCount) {
+			if prefix := prefixes.getPrefix(ringIndex); prefix != 0 {
+				planner.rings[ringIndex] = append(planner.rings[ringIndex], ringEntry{prefix, uint32(slot)})
 			}
 		}
 	}

@@ -1,0 +1,63 @@
+# Upload allowances
+
+## Problem
+
+A member that gave 50 MB filled 11 nodes in 4 s, and nothing recorded who did (K102).
+
+## The entry node
+
+| Option | Verdict |
+| --- | --- |
+| A token bucket | It allows twice the allowance in the first day. |
+| 24 slots, each expiring with its latest charge | Chosen. No 24 hours exceed the allowance, and the state fits one sector. |
+
+"New" needs the holders' knowledge. A flag in the replies would have changed three write paths. Instead a limited node
+asks the member that it would forward to, so the connection is reused. An unlimited node asks nothing.
+
+The count is written before the upload, and synced after each 1/16 of the allowance.
+
+## Samples
+
+| Option | Verdict |
+| --- | --- |
+| Sample by a hash of the key | The uploader avoids those keys. |
+| Count copies, and allow 7 or 8 for each record | A node that sends one copy, and lets repair make the rest, gets 7 times the margin. |
+| Private draws, divided by the members that have the record from this uploader | Chosen. |
+
+The i-th holder to finish sees at least i copies, so an honest record weighs from 1 to 1 + 1/2 + ... + 1/7 = 2.6 times its
+size, with no waiting. With 64 samples for each allowance, the limit of 3.5 is 6 standard deviations above that worst case.
+The same query exempts hand-offs and repeated uploads: some nearby member has had those records for longer.
+
+A forwarder's writes look like its own, and a modified node could call all of its writes forwarded. So the uploader signs
+the key if it or a member of the group has an allowance. That is the one cost to an unlimited uploader: a signature and
+101 bytes for each forwarded record. Holders verify it only for a sampled record, and once for each forwarder.
+
+## Announcements
+
+Each holder that misses an announcement takes 1/64 of an allowance before its sample's reply tells it. A fan-out of 4
+would miss 2% of 40,000, which is 12 allowances, so it is 12. Newcomers and restarted members would leak as much, so a
+process asks 3 members at its first write from a limited member. That needs no file, and costs an idle node nothing.
+
+**Wrong guess:** that a write with the origin of an unlimited member need not wait for that fetch. Forged origins then
+stored 0.30 allowances on 40 restarted members of 400.
+
+## Results
+
+40,000 members, 10 GB at 10 Gbit/s, one-way delays of 100 to 200 ms, 5% of the members down, and one seed. After 10% had
+restarted, no method stored any more.
+
+| The modified node | Allowances stored |
+| --- | --- |
+| Writes to whole groups | 3.27 |
+| Writes one copy; pushes one copy | 3.23; 4.18 |
+| Writes to only 3 holders; to 8 | 4.48; 3.39 |
+| Writes through forwarders | 3.90 |
+| Forges the origin of an unlimited member; of limited ones | 4.18; 3.44 |
+
+An announcement takes 480,000 requests, 12 for each member. An honest allowance of 10 GB causes 42,000 in the whole network.
+
+## Open
+
+A member can list records in its own ranges, which its neighbours then fetch. A fetch could be sampled like a push, but
+refusing one would leave a comparison unfinished, and the record may be the last copy of a saved one.
+`TestKnownBugRepairSpreadsAModifiedNodesRecords` shows it. Sampling without refusing would at least name the member.
