@@ -25,6 +25,15 @@ const (
 	repairFactor = 4
 )
 
+var factorsBySpan = func() (factors [preferredSpan + 1]float64) {
+	for span := range factors {
+		if factors[span] = math.Pow(marginFactor, float64(preferredSpan-span)); span <= quorum.GroupSize {
+			factors[span] = math.Pow(violationFactor, float64(quorum.GroupSize+1-span))
+		}
+	}
+	return factors
+}()
+
 // measureSpan returns the shortest span, up to preferredSpan, of a member whose neighbor at each offset isSameDomain or not.
 // It looks at no more than neighborCount others on each side.
 func measureSpan(neighborCount int, isSameDomain func(offset int) bool) int {
@@ -76,11 +85,7 @@ func (c domainChoice) computeFactor(entries []ringEntry, rank int) float64 {
 	if c.newcomer == 0 {
 		return 1
 	}
-	span := c.measureGap(entries, rank)
-	if span <= quorum.GroupSize {
-		return math.Pow(violationFactor, float64(quorum.GroupSize+1-span))
-	}
-	return math.Pow(marginFactor, float64(preferredSpan-span))
+	return factorsBySpan[c.measureGap(entries, rank)]
 }
 
 // raiseRepairs raises the score of each gap in which the newcomer would lengthen a span of another domain that is too short.

@@ -145,7 +145,9 @@ func TestNewcomersKeepDomainsApartWithAMargin(t *testing.T) {
 func TestNewcomersRepairBrokenSpans(t *testing.T) {
 	for _, ringCount := range []int{1, 2} {
 		founders := SpreadFounders(dealDomains(200, 200), ringCount)
-		slices.SortStableFunc(founders, func(a, b Resident) int { return cmp.Compare(a.Prefixes, b.Prefixes) }) // By the first ring.
+		slices.SortFunc(founders, func(a, b Resident) int { // By the first ring.
+			return cmp.Or(cmp.Compare(a.Prefixes, b.Prefixes), a.Position.Compare(b.Position))
+		})
 		for _, rank := range []int{198, 1, 3} {
 			founders[rank].Domain = "broken"
 		}

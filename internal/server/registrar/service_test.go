@@ -202,19 +202,18 @@ func TestAdmissionSurvivesACrashAtEveryStep(t *testing.T) {
 
 // BenchmarkAdmission measures the first admission of a process, on the filesystem of TMPDIR.
 func BenchmarkAdmission(b *testing.B) {
-	for _, size := range []struct{ memberCount, entryCount int }{{100, 100}, {8000, 8000}, {40_000, 1_000_000}} {
-		b.Run(fmt.Sprintf("%d members, %d entries", size.memberCount, size.entryCount), func(b *testing.B) {
+	for _, size := range []struct{ memberCount, entryCount, domainCount int }{
+		{100, 100, 10}, {8000, 8000, 10}, {40_000, 1_000_000, 10_000}, {40_000, 1_000_000, 10}, {40_000, 1_000_000, 4},
+	} {
+		b.Run(fmt.Sprintf("%d members, %d entries, %d domains", size.memberCount, size.entryCount, size.domainCount), func(b *testing.B) {
 			f := newFixture(b, size.memberCount, 1<<30)
-			f.grant.Domain = "largest"
+			f.grant.Domain = "0"
 			fs, err := vfs.NewOS(b.TempDir())
 			f.requireOutcome(err, "")
 			registrar := f.startRegistrar(0, fs)
 			var terms identity.Terms
-			for index, member := range f.members { // A tenth are in one domain, and the others in domains of 4.
-				domain := fmt.Sprint(index / 4)
-				if index%10 == 0 {
-					domain = f.grant.Domain
-				}
+			for index, member := range f.members {
+				domain := fmt.Sprint(index % size.domainCount)
 				issuer := identity.Issuer{Key: deriveRegistrarKey(0), Delegation: f.statements.ListDelegations(identity.RoleRegistrar)[0]}
 				terms = issuer.IssueCertificate(identity.PublicKey{}, placement.Position{}, "", identity.TermFields{Serial: 1, Domain: domain}).Terms
 				member.Certificate.Terms = terms
