@@ -36,4 +36,12 @@ A second issuer for a domain gives a warning and not a refusal, because a regist
 
 ## Speed
 
-@SPEED@
+`BenchmarkAdmission`, with 40,000 members on 32 rings and a ledger of a million entries, on 2 cores of a busy AMD EPYC.
+It took 88 ms before domains. The runs vary by 15 ms, so the single changes could not be told apart: a span is measured
+only for a gap that could still win, the scores and the radix sort reuse their buffers, and the sort has 3 passes.
+
+| Equal domains | Time |
+| --- | --- |
+| 10,000 | 69-80 ms |
+| 10 | 64-79 ms |
+| 4, where most gaps are measured | 87-93 ms |
