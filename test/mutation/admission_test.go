@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("admission", []mutation{
 		{"position without the public key", detectByTest("cli/authority", "TestOldBackupIssuesDistinctPositions"), []edit{
-			{"cli/authority/admit.go", ".WithOwner(applicant.PublicKey)", ""},
+			{"core/placement/layout.go", ".WithOwner(newcomer.PublicKey)", ""},
 		}},
 		{"revocation restored without its signature", detectByTest("cli/authority", "TestLedgerIsRebuiltFromMembers"), []edit{
 			{"cli/authority/revoke.go", "revocation.Signature == signature", "true"},

@@ -36,7 +36,7 @@ func init() {
 			{"protocol/membership/ledger.go", "withLeavers = departure.unseenRing", ""},
 		}},
 		{"fixed position adds a ring", detectByTest("cli/authority", "TestFixedPositionAddsNoRing"), []edit{
-			{"cli/authority/admit.go", "ringCount-1)", "ringCount)"},
+			{"core/placement/layout.go", "newcomer.RingCount-1,", "newcomer.RingCount,"},
 		}},
 		{"restart forgets the acknowledged revocations", detectByTest("protocol/membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
 			{"protocol/membership/persist.go", "s.leases.revocations.restore(latest.Acknowledgements)", ""},
