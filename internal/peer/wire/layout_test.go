@@ -108,7 +108,7 @@ func TestMessagesChangeOnlyByAddition(t *testing.T) {
 	}
 	expected := strings.FieldsFunc(string(content), func(character rune) bool { return character == '\n' })
 	switch removed, added := subtractLines(expected, actual), subtractLines(actual, expected); {
-	case len(removed) > 0 && !(*shouldUpdate && *isUnreleased):
+	case len(removed) > 0 && (!*shouldUpdate || !*isUnreleased):
 		t.Errorf("these parts of the protocol have changed; if no release has them, run this test with -update -unreleased:\n%s",
 			strings.Join(removed, "\n"))
 	case *shouldUpdate:

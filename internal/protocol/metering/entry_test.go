@@ -47,7 +47,7 @@ func TestEntryChargesOnlyNewRecordsAcrossRestarts(t *testing.T) {
 				t.Errorf("upload returned %v, expected %v", err, writeErr)
 			}
 		}
-		f.useAllowance(runtime, n, 9)
+		_, _ = f.useAllowance(runtime, n, 9) // The next count covers these.
 		sched.Sleep(runtime, 10*time.Hour)
 		n.fs.Kill()
 		f.startNode(n)
