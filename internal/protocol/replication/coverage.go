@@ -104,10 +104,11 @@ func (s *Service) CompareCompleteCells(keys record.RangeSet) {
 // maxAlarmRangeCount bounds the ranges that an alarm names.
 const maxAlarmRangeCount = 32
 
-// describeMissingHolders names the evicted members of keys, or else every alarmed range, for the retired ones.
+// describeMissingHolders names the evicted members of keys, and for retired ones every alarmed range.
 func (s *Service) describeMissingHolders(keys record.Range, evicted []voting.Tenure) string {
 	isRetired := func(tenure voting.Tenure) bool { return s.Membership.ResolveTenure(tenure).IsMarker() }
-	if named := slices.DeleteFunc(slices.Clone(evicted), isRetired); len(named) > 0 {
+	named := slices.DeleteFunc(slices.Clone(evicted), isRetired)
+	if len(named) == len(evicted) {
 		return describePossibleLoss(keys, named)
 	}
 	s.mutex.Lock()
@@ -117,6 +118,10 @@ func (s *Service) describeMissingHolders(keys record.Range, evicted []voting.Ten
 	for _, part := range alarmed[:min(len(alarmed), maxAlarmRangeCount)] {
 		arguments = append(arguments, fmt.Sprintf("%s-%s", part.First, part.Last))
 	}
-	return fmt.Sprintf("possible data loss: some groups have lost their checkpoints, so retired members may have the only copies of records; "+
-		"a read that finds no copy there is unavailable until the authority runs \"fenwick network accept-loss %s\"", strings.Join(arguments, " "))
+	command := fmt.Sprintf("%q", "fenwick network accept-loss "+strings.Join(arguments, " "))
+	if len(named) > 0 {
+		return describePossibleLoss(keys, named) + "; retired members may have copies too, so it must also run " + command
+	}
+	return "possible data loss: some groups have lost their checkpoints, so retired members may have the only copies of records; " +
+		"a read that finds no copy there is unavailable until the authority runs " + command
 }
