@@ -41,6 +41,9 @@ func init() {
 		{"a retired member stays active without a lease", byMembership("TestRetiredMemberReturnsThroughJoining"), []edit{
 			{task, "if !s.hasLease() {\n\t\treturn true", "if false {\n\t\treturn true"},
 		}},
+		{"a tombstone blocks a return below the floor", byMembership("TestEvictedMemberWithAnEmptyDiskReturnsAfterTwoSnapshots"), []edit{
+			{"protocol/membership/tablereplies.go", " || !known.IsPresent() && known.Incarnation < tenure.Incarnation", ""},
+		}},
 		{"a return ignores the floor", byMembership("TestOmissionRemovesNoPresentMember"), []edit{
 			{"protocol/membership/self.go", "max(next.Incarnation, s.table.retirement.mark.Floor)", "min(next.Incarnation, 2*identity.EraLength-1)"},
 		}},

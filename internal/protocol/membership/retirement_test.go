@@ -151,6 +151,26 @@ func TestRetiredMemberReturnsThroughJoining(t *testing.T) {
 	}
 }
 
+// The member learns of its eviction before it has the snapshot, and so first returns below the floor.
+func TestEvictedMemberWithAnEmptyDiskReturnsAfterTwoSnapshots(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	n.publishSnapshot(1, n.listAllIndexes()...)
+	n.publishSnapshot(1, n.listAllIndexes()...)
+	n.processes[0].Crash()
+	n.scheduler.RunFor(evictionDuration)
+	n.statements[0] = nil
+	n.restartFrom(0, memfs.New(1))
+	n.statements[0].isIsolated = true
+	n.scheduler.RunFor(time.Second)
+	if self := n.services[0].GetStanding().Self; self.Incarnation != 1 || n.getState(11, 0) != identity.StateDeparted {
+		t.Fatalf("the member has incarnation %d and is %s, expected a refused return with 1", self.Incarnation, n.getState(11, 0))
+	}
+	n.statements[0].isIsolated = false
+	n.scheduler.RunFor(10 * time.Second)
+	n.expectState("with the snapshot", 0, identity.StateJoining)
+	n.expectLeases("with the snapshot", 0, 1, true)
+}
+
 func TestOmissionRemovesNoPresentMember(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	n.processes[0].Pause()

@@ -44,7 +44,10 @@ func (t *table) compareTombstones(prefix wire.Version, depth uint8) wire.Compare
 func (t *table) confirmRetirement(request *wire.ConfirmRetirement, hasLease bool) transport.Message {
 	reply := wire.ConfirmRetirementReply{HasLease: hasLease}
 	for _, tenure := range request.Tenures {
-		reply.IsForgotten = append(reply.IsForgotten, t.isForgotten(tenure))
+		// A member that returns without the latest floor supersedes its tombstone by a record that the table refuses.
+		known := t.findMember(tenure.Position)
+		isUnknown := known == nil || !known.IsPresent() && known.Incarnation < tenure.Incarnation
+		reply.IsForgotten = append(reply.IsForgotten, isUnknown && t.retirement.snapshot.Retires(tenure))
 	}
 	return wire.Encode(wire.StatusOK, &reply)
 }

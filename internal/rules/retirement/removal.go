@@ -9,7 +9,7 @@ type RemovalTally struct {
 }
 
 // AddAnswer counts a member that has an established table. isForgotten reports that its snapshot retires the tenure too,
-// and that it has no record of that member. A member without a lease may have an old table itself, so it cannot object.
+// and that it has no record of that member but an earlier tombstone. A member without a lease may have an old table itself, so it cannot object.
 func (t *RemovalTally) AddAnswer(isForgotten, hasLease bool) {
 	if isForgotten {
 		t.agreeingCount++
