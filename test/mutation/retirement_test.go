@@ -44,6 +44,9 @@ func init() {
 		{"a tombstone blocks a return below the floor", byMembership("TestEvictedMemberWithAnEmptyDiskReturnsAfterTwoSnapshots"), []edit{
 			{"protocol/membership/tablereplies.go", " || !known.IsPresent() && known.Incarnation < tenure.Incarnation", ""},
 		}},
+		{"a newcomer vouches for a retired tenure", byMembership("TestNewcomerAndEmptyDiskDropRetiredFounders"), []edit{
+			{task, "s.changeLedger((*voting.Ledger).DoubtEarlierTenures)", "_ = voting.DiskIntact"},
+		}},
 		{"a return ignores the floor", byMembership("TestOmissionRemovesNoPresentMember"), []edit{
 			{"protocol/membership/self.go", "max(next.Incarnation, s.table.retirement.mark.Floor)", "min(next.Incarnation, 2*identity.EraLength-1)"},
 		}},

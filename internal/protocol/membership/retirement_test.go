@@ -129,6 +129,12 @@ func TestNewcomerAndEmptyDiskDropRetiredFounders(t *testing.T) {
 		n.expectForgotten("after the starts", index, 12)
 	}
 	n.expectLeases("after the starts", 3, 15, true)
+	for index, expected := range map[int]voting.Disk{3: voting.DiskSuspect, 14: voting.DiskUnverified} {
+		standing := n.services[index].GetStanding()
+		if actual := standing.Ledger.BuildReport(standing.Retained[0], true).Disk; actual != expected {
+			t.Errorf("member %d reports disk state %d, expected %d", index, actual, expected)
+		}
+	}
 	if state := n.getState(13, 3); state != identity.StateActive {
 		t.Errorf("the member with an empty disk is %s, expected active", state)
 	}

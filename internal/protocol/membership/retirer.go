@@ -10,7 +10,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 // retirer is the task that brings the table into line with the latest snapshot. It starts with the first snapshot.
@@ -54,7 +56,7 @@ func (r *retirer) runPass() (isFinished bool) {
 	retired := r.listRetiredMembers()
 	confirmed := r.confirmRemovals(retired)
 	if len(confirmed) > 0 {
-		r.service.storeMembers(confirmed, originHistory)
+		r.service.storeMembers(slices.DeleteFunc(slices.Clone(confirmed), r.tryRenewNewcomer), originHistory)
 		r.applyStatements()
 	}
 	return !isOmitted && len(confirmed) == len(retired)
@@ -100,6 +102,24 @@ func (r *retirer) renewOwnTenure() (isOmitted bool) {
 	}
 	s.raiseIncarnation()
 	return false
+}
+
+// tryRenewNewcomer reports whether evicted is the node's first record, and raises its incarnation in place of that eviction.
+// Every newcomer starts below the floor. As returners, 5 newcomers in one group would need rule 3.
+func (r *retirer) tryRenewNewcomer(evicted *identity.Member) bool {
+	s := r.service
+	if evicted.Position() != s.position {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	self := s.getSelf()
+	if s.tableState != lifecycle.TableInitial || self.Signature != evicted.Signature || self.GetState() != identity.StateJoining {
+		return false
+	}
+	s.changeLedger((*voting.Ledger).DoubtEarlierTenures)
+	s.raiseIncarnation()
+	return true
 }
 
 // listRetiredMembers returns the present members that the snapshot retires.
