@@ -33,14 +33,33 @@ func (m *model) setSurplus(keys *keyRange, current *replica, isSurplus bool) {
 	current.isSurplus = isSurplus
 }
 
-// startAudits starts audits of pruner's oldest provable surplus ranges.
+// startAudits starts audits of pruner's oldest provable surplus ranges. Like the daemon, it joins no long queue,
+// but looks again later, so that a paused member which resumes meanwhile can replace a busy disk.
 func (m *model) startAudits(pruner *node) {
 	for index := 0; index < len(pruner.surplus) && pruner.auditCount < m.costs.maxAuditCount; index++ {
-		if audited := &pruner.surplus[index]; !audited.isAudited && audited.keys.isProvable() {
-			keys := audited.keys
-			audited.isAudited, pruner.auditCount = true, pruner.auditCount+1
-			m.schedule(m.reserveDisks(keys, pruner)+m.costs.auditLatency, pruner, func() { m.finishAudit(keys, pruner) })
+		audited := &pruner.surplus[index]
+		if audited.isAudited || !audited.keys.isProvable() {
+			continue
 		}
+		keys, readers := audited.keys, m.selectReaders(audited.keys, pruner)
+		if slices.ContainsFunc(readers, func(reader *node) bool { return reader.diskFreeAt > m.now+queue }) {
+			m.scheduleAuditRetry(pruner)
+			continue
+		}
+		end := m.now
+		for _, reader := range readers {
+			reader.diskFreeAt = m.computeReadEnd(reader)
+			end = max(end, reader.diskFreeAt)
+		}
+		audited.isAudited, pruner.auditCount = true, pruner.auditCount+1
+		m.schedule(end+m.costs.auditLatency, pruner, func() { m.finishAudit(keys, pruner) })
+	}
+}
+
+func (m *model) scheduleAuditRetry(pruner *node) {
+	if pruner.auditRetryAt <= m.now {
+		pruner.auditRetryAt = m.now + queue
+		m.schedule(pruner.auditRetryAt, nil, func() { m.wake(pruner) })
 	}
 }
 
@@ -60,21 +79,18 @@ func (m *model) finishAudit(keys *keyRange, pruner *node) {
 	m.refreshRange(keys)
 }
 
-// reserveDisks queues a read of keys on pruner and on the six provers that finish soonest, and returns when all have finished.
-func (m *model) reserveDisks(keys *keyRange, pruner *node) (end seconds) {
-	computeEnd := func(reader *node) seconds {
-		return max(reader.diskFreeAt, m.now) + m.costs.rangeBytes/m.costs.computeProofRate(reader, m.now)
-	}
-	provers := make([]*node, 0, quorum.GroupSize)
+// selectReaders returns pruner and the six provers of keys that would finish reading it soonest.
+func (m *model) selectReaders(keys *keyRange, pruner *node) []*node {
+	provers := m.readers[:0]
 	for index := range keys.replicas {
 		if current := &keys.replicas[index]; current.isInGroup && current.isCurrent() && current.node.isRunning {
 			provers = append(provers, current.node)
 		}
 	}
-	slices.SortFunc(provers, func(a, b *node) int { return cmp.Compare(computeEnd(a), computeEnd(b)) })
-	for _, reader := range append(provers[:quorum.Proof], pruner) {
-		reader.diskFreeAt = computeEnd(reader)
-		end = max(end, reader.diskFreeAt)
-	}
-	return end
+	slices.SortFunc(provers, func(a, b *node) int { return cmp.Compare(m.computeReadEnd(a), m.computeReadEnd(b)) })
+	return append(provers[:quorum.Proof], pruner)
+}
+
+func (m *model) computeReadEnd(reader *node) seconds {
+	return max(reader.diskFreeAt, m.now) + m.costs.rangeBytes/m.costs.computeProofRate(reader, m.now)
 }

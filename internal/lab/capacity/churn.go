@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 )
 
 const (
@@ -73,6 +74,8 @@ func (m *model) drawRunningIndex() int {
 // setRunning cancels the work and the timers of n.
 func (n *node) setRunning(isRunning bool) {
 	n.epoch++
+	n.refund = 0
+	for i := range n.missing { n.missing[i].isCanceled = false }
 	n.isRunning, n.fetching, n.auditCount, n.reviewAt, n.isPollScheduled, n.resumeAt = isRunning, nil, 0, math.Inf(1), false, 0
 	for index := range n.surplus {
 		n.surplus[index].isAudited = false
@@ -97,6 +100,7 @@ func (m *model) pauseNode() {
 		m.refreshNode(member)
 		m.schedule(m.now+duration+m.costs.comparisonLatency, nil, func() {
 			member.setRunning(true)
+			m.endSilence(member, false)
 			m.refreshNode(member)
 			m.resumeWork(member)
 		})
@@ -136,6 +140,7 @@ func (m *model) addToRings(member *node) {
 func (m *model) evictNode(member *node) {
 	m.activeCount -= countIf(member.isActive)
 	member.isMember, member.isActive = false, false
+	m.endSilence(member, true)
 	m.countMemberRecord(m.costs.memberRecordBytes + evictionBytes)
 	m.rankAround(member)
 	member.missing = nil
@@ -161,7 +166,9 @@ func (m *model) returnNode(member *node) {
 	member.setRunning(true)
 	member.isOnline, member.uplinkFreeAt, member.diskFreeAt = true, 0, 0
 	m.online = append(m.online, member)
+	member.silences = repairpolicy.SilenceHistory{}
 	if member.isMember {
+		m.endSilence(member, false)
 		m.refreshNode(member)
 		m.resumeWork(member)
 		return

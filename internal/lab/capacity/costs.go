@@ -82,6 +82,7 @@ func newCosts(config Config) costs {
 	var repairDelay time.Duration
 	if config.RepairDelayBytes > 0 {
 		repairDelay = voting.ComputeRepairDelay(nodeBytes, config.RepairDelayBytes)
+		if delay > 0 { repairDelay = time.Duration(delay*float64(time.Hour)) }
 	}
 	rangeBytes := config.computeArchiveBytes() / config.computeRangeCount()
 	return costs{

@@ -27,6 +27,8 @@ type keyRange struct {
 	inlineReplicas [12]replica
 }
 
+func (k *keyRange) isUnderReplicated() bool { return k.liveCount < quorum.Write }
+
 // replica is the relation between one node and one key range.
 type replica struct {
 	node *node
@@ -113,6 +115,8 @@ type groupState struct {
 	isPushed bool
 	// copierCount is the running members without a current copy that have not deferred it.
 	copierCount int
+	// silentCount is the members that do not run.
+	silentCount int
 }
 
 // refreshGroup derives the close group of k and its counts.
@@ -145,7 +149,7 @@ func (k *keyRange) refreshGroup() (group groupState) {
 		}
 	}
 	k.liveCount, k.sourceCount, k.voterCount, k.proverCount = int16(liveCount), int16(sourceCount), int16(voterCount), int16(proverCount)
-	k.isLost = heldCount == 0
+	k.isLost, group.silentCount = heldCount == 0, groupCount-voterCount
 	group.isPushed = prunerCount > 0 && proverCount < quorum.Proof && voterCount-staleCount >= quorum.Proof
 	return group
 }
@@ -153,7 +157,9 @@ func (k *keyRange) refreshGroup() (group groupState) {
 // refreshRange derives the close group of keys, and who lacks it or has it as surplus. It follows every change to its replicas or their nodes.
 func (m *model) refreshRange(keys *keyRange) {
 	wasProvable, wasLost := keys.isProvable(), keys.isLost
+	wasUnderReplicated := keys.isUnderReplicated()
 	group := keys.refreshGroup()
+	m.countUnderReplicated(countIf(keys.isUnderReplicated()) - countIf(wasUnderReplicated))
 	m.metrics.lostRangeCount += countIf(keys.isLost && !wasLost)
 	for index := 0; index < len(keys.replicas); index++ {
 		current, isRetained := &keys.replicas[index], index < group.retainedCount

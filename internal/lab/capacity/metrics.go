@@ -24,6 +24,9 @@ type metrics struct {
 	lastWorkAt                                     seconds
 	finalReclaimTimes, returnedByteTimes           histogram
 	returns                                        []*nodeReturn
+	// underReplicatedCount is the ranges with fewer than 5 live copies, and underReplicatedSeconds its integral to the end of churn.
+	underReplicatedCount   int
+	underReplicatedSeconds float64
 }
 
 // nodeReturn follows the surplus that the return of an evicted node causes.
@@ -37,6 +40,12 @@ func newMetrics() metrics { return metrics{fewestLiveCount: quorum.GroupSize} }
 // isMeasuring is true for the second half of churn, when the evenly spaced start is forgotten, and throughout a run without churn.
 func (m *model) isMeasuring() bool {
 	return m.churnEnd == 0 || m.now >= m.churnEnd/2 && m.now < m.churnEnd
+}
+
+// countUnderReplicated adds change to the ranges with fewer than 5 live copies. Hourly samples would miss most of those.
+func (m *model) countUnderReplicated(change int) {
+	m.metrics.underReplicatedCount += change
+	m.metrics.underReplicatedSeconds += float64(change) * max(m.churnEnd-max(m.now, m.churnEnd/2), 0)
 }
 
 func (m *model) countMemberRecord(bytes float64) {
@@ -79,7 +88,7 @@ func (m *model) measureNetwork() Sample {
 	for _, current := range m.rings {
 		for index := range current.ranges {
 			keys := &current.ranges[index]
-			sample.UnderReplicatedShare += float64(countIf(keys.liveCount < quorum.Write)) / float64(m.rangeCount)
+			sample.UnderReplicatedShare += float64(countIf(keys.isUnderReplicated())) / float64(m.rangeCount)
 			sample.UnwritableShare += float64(countIf(keys.voterCount < quorum.Write)) / float64(m.rangeCount)
 		}
 	}
@@ -124,6 +133,8 @@ func (m *model) buildResult() Result {
 	}
 	result.ReturnTime = returnTimes.summarize()
 	if measured := min(m.now, m.churnEnd) - m.churnEnd/2; measured > 0 {
+		remainingSeconds := float64(metrics.underReplicatedCount) * max(m.churnEnd-m.now, 0)
+		result.Mean.UnderReplicatedShare = (metrics.underReplicatedSeconds - remainingSeconds) / measured / float64(m.rangeCount)
 		result.TransferMegabits = metrics.transferredBytes * 8 / 1e6 / measured / result.Mean.OnlineCount
 		result.MemberRecordsPerSecond = metrics.memberRecordCount / measured
 		result.GossipKilobits = metrics.memberRecordBytes * 8 / 1e3 / measured

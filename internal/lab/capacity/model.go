@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 )
 
 // seconds is a simulated time or duration.
@@ -48,6 +49,12 @@ type node struct {
 	held                     []*keyRange
 	positions                []*position // one for each ring
 	departedAt               seconds
+	// watchers has the nodes that have noticed the present silence of this one, and silences what this one has seen of others.
+	watchers []watcher
+	silences repairpolicy.SilenceHistory
+	// auditRetryAt is when the node next looks for disks that can take an audit.
+	auditRetryAt seconds
+	fetchAt, refund float64
 	join
 }
 
@@ -67,6 +74,8 @@ type model struct {
 	prefetchSum need
 	// arc is a buffer of rankAround.
 	arc         arc
+	// readers backs the result of selectReaders.
+	readers [quorum.GroupSize]*node
 	rangeCount  int
 	online      []*node
 	activeCount int
@@ -99,6 +108,7 @@ func newModel(config Config) *model {
 		churnEnd: config.ChurnDuration.Seconds(), rings: make([]ring, config.RingCount), rangeCount: int(config.computeRangeCount()),
 		activeCount: config.NodeCount, metrics: newMetrics(), events: eventQueue{later: map[int][]event{}},
 	}
+	m.countUnderReplicated(m.rangeCount) // No range has a copy yet.
 	for range config.NodeCount {
 		m.online = append(m.online, &node{isOnline: true, isRunning: true, isMember: true, isActive: true, hash: m.random.Uint32(), reviewAt: math.Inf(1)})
 	}

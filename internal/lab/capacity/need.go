@@ -29,12 +29,14 @@ const (
 	needDeferred
 	// needPoll is for a deferred range whose next poll would start the copy.
 	needPoll
+	// needWatch is for a deferred range that has 6 holders only with the silent members of its group.
+	needWatch
 	// needSource is for a range that no running node has.
 	needSource
 )
 
 func (n need) isRepair() bool   { return n >= needPush && n < needUpdate || n == needRepair }
-func (n need) isDeferred() bool { return n == needDeferred || n == needPoll }
+func (n need) isDeferred() bool { return n >= needDeferred && n <= needWatch }
 
 // missingRange is a range that a node lacks. It repeats what choosing a fetch needs, so that no range has to be read for that.
 type missingRange struct {
@@ -43,6 +45,8 @@ type missingRange struct {
 	deadline  seconds
 	cellOrder uint32
 	need      need
+	isSpeculative, isCanceled bool
+	copied float64
 }
 
 func (n *node) findMissing(keys *keyRange) int {
@@ -76,10 +80,24 @@ func (m *model) findNeed(keys *keyRange, rank int, group *groupState) need {
 	default:
 		return needCopy
 	}
+	if suspend > 0 && current.need.isRepair() && int(keys.proverCount)+group.copierCount-countIf(current.node.isRunning) >= quorum.Proof {
+		if l := &current.node.missing[current.node.findMissing(keys)]; l.deadline > m.now && (l.isSpeculative || suspend > 1) && (suspend < 3 || !slices.Contains(current.node.fetching, keys)) {
+			group.copierCount -= countIf(current.node.isRunning)
+			if slices.Contains(current.node.fetching, keys) && !l.isCanceled {
+				b := min((m.now-current.node.fetchAt)*current.node.fetchRate, m.costs.rangeBytes-l.copied)
+				l.copied += b
+				l.isCanceled = true
+				current.node.refund += m.costs.rangeBytes - l.copied
+			}
+			return needDeferred
+		}
+	}
 	if m.costs.repairDelay > 0 && !current.need.isRepair() {
 		// Of two members that have deferred a range, the nearer one copies.
-		if int(keys.proverCount)+group.copierCount >= quorum.Proof {
+		if holderCount := int(keys.proverCount) + group.copierCount; holderCount >= quorum.Proof {
 			return needDeferred
+		} else if holderCount+group.silentCount >= quorum.Proof {
+			return needWatch
 		} else if group.copierCount += countIf(current.node.isRunning); !group.hasChanged {
 			return needPoll
 		}
@@ -106,13 +124,13 @@ func (m *model) setNeed(keys *keyRange, current *replica, next need) {
 		index = member.findMissing(keys)
 	}
 	lacked := &member.missing[index]
-	if lacked.need = next; next.isDeferred() && !previous.isDeferred() && previous != needInherited {
+	if lacked.need = next; next.isDeferred() && !previous.isDeferred() && previous != needInherited && !previous.isRepair() {
 		lacked.deadline = m.now + m.costs.repairDelay
 	}
 	switch next {
 	case needNone:
 		member.missing = removeItem(member.missing, index)
-	case needDeferred, needPoll:
+	case needDeferred, needPoll, needWatch:
 		m.scheduleReview(member, m.findReviewTime(member, lacked))
 	}
 	if len(member.fetching) == 0 && (next != needNone && next <= needCopy || !member.isActive) {
@@ -125,9 +143,9 @@ func (m *model) findReviewTime(member *node, lacked *missingRange) seconds {
 	if lacked.need == needDeferred {
 		return lacked.deadline
 	}
-	lease := m.costs.leaseSeconds
-	_, phase := math.Modf((m.now + float64(member.hash)) / lease)
-	return min(lacked.deadline, m.now+lease*(1-phase+1.0/pollConfirmationDivisor))
+	lease := m.costs.leaseSeconds / polls
+	_, phase := math.Modf((m.now + 1e-3 + float64(member.hash)) / lease)
+	return min(lacked.deadline, m.now+1e-3+lease*(1-phase))
 }
 
 func (m *model) scheduleReview(member *node, time seconds) {
@@ -147,11 +165,20 @@ func (m *model) reviewDeferrals(member *node) {
 	next := member.reviewAt
 	// Ending a deferral changes no group, so it neither adds nor removes a missing range.
 	for index := range member.missing {
-		if lacked := &member.missing[index]; lacked.need == needPoll || lacked.need == needDeferred && lacked.deadline <= m.now {
+		lacked := &member.missing[index]
+		if !lacked.need.isDeferred() {
+			continue
+		}
+		repairAt := lacked.deadline
+		if lacked.need == needWatch {
+			repairAt = min(repairAt, m.now+m.watchSilentMembers(member, lacked.keys))
+		}
+		if lacked.need == needPoll || repairAt <= m.now+1e-3 {
+			lacked.isSpeculative = lacked.need == needWatch
 			m.setNeed(lacked.keys, lacked.keys.findReplica(member), needRepair)
 			m.refreshRange(lacked.keys)
-		} else if lacked.need == needDeferred {
-			next = min(next, lacked.deadline)
+		} else {
+			next = min(next, repairAt, m.findReviewTime(member, lacked))
 		}
 	}
 	m.scheduleReview(member, next)

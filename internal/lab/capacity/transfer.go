@@ -30,6 +30,8 @@ func (m *model) startFetch(member *node) {
 	bytes, end := 0.0, m.now
 	addRange := func(keys *keyRange) {
 		lackingBytes := m.costs.rangeBytes * float64(keys.findReplica(member).lackingShare)
+		lackingBytes = max(lackingBytes-member.missing[member.findMissing(keys)].copied, 1)
+		member.fetchAt = m.now
 		member.fetching, bytes, end = append(member.fetching, keys), bytes+lackingBytes, max(end, m.reserveUplinks(keys, member, lackingBytes))
 	}
 	addRange(keys)
@@ -46,11 +48,16 @@ func (m *model) startFetch(member *node) {
 // finishFetch stores the downloaded ranges that member still needs.
 func (m *model) finishFetch(member *node, bytes float64) {
 	if m.wake(member); m.isMeasuring() {
-		m.metrics.transferredBytes += bytes
+		m.metrics.transferredBytes += bytes - member.refund
 	}
+	member.refund = 0
 	for _, keys := range member.fetching {
 		fetched := keys.findReplica(member)
 		if fetched == nil || fetched.need == needNone || fetched.need == needSource {
+			continue
+		}
+		if l := &member.missing[member.findMissing(keys)]; l.isCanceled {
+			l.isCanceled = false
 			continue
 		}
 		previous := *fetched
