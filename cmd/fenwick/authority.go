@@ -65,11 +65,12 @@ func addRingsFlag(command *cobra.Command, ringCount *int) {
 	command.PreRunE = func(*cobra.Command, []string) error { return placement.CheckRingCount(*ringCount) }
 }
 
-// addPlacementFlags adds --rings and --repair-delay-bytes to a command that creates a network.
-func addPlacementFlags(command *cobra.Command, ringCount *int, repairDelayBytes *int64) {
+// addPlacementFlags adds --rings, --repair-delay-bytes and --spare-bytes to a command that creates a network.
+func addPlacementFlags(command *cobra.Command, ringCount *int, repairDelayBytes, spareBytes *int64) {
 	addRingsFlag(command, ringCount)
 	*repairDelayBytes = identity.DefaultRepairDelayBytes
 	command.Flags().Var((*datadir.Size)(repairDelayBytes), "repair-delay-bytes", "data of a standard node for which the repair of a seventh copy waits one hour")
+	command.Flags().Var((*datadir.Size)(spareBytes), "spare-bytes", "displaced copies that a standard node keeps for the next departure, to save repair traffic (default: none)")
 }
 
 // importMembers brings issuer up to date with members, and reports what its directory lacked.
@@ -91,7 +92,7 @@ func newNetworkCommand() *cobra.Command {
 	}
 	flags := addAuthorityFlags(command)
 	var settings authority.Settings
-	addPlacementFlags(command, &settings.RingCount, &settings.RepairDelayBytes)
+	addPlacementFlags(command, &settings.RingCount, &settings.RepairDelayBytes, &settings.SpareBytes)
 	command.Flags().Var((*datadir.Size)(&settings.StandardCapacityBytes), "capacity", "standard capacity: that of the founders, and of any node that is on every ring (default: 2TB, and not enforced)")
 	command.Flags().DurationVar(&settings.Hour, "hour", time.Hour, "length of the network's hour, which scales its policy timers; shorten it only for tests")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -83,7 +83,7 @@ func addClusterOptionFlags(command *cobra.Command, options *devnet.Options) {
 	command.Flags().IntVar(&options.NodeCount, "nodes", 12, "number of founders")
 	command.Flags().DurationVar(&options.Hour, "hour", devnet.DefaultHour, "length of the network's hour, which scales its policy timers")
 	command.Flags().IntVar(&options.DomainCount, "domains", 0, "`count` of failure domains, which founders and added nodes get in turn")
-	addPlacementFlags(command, &options.RingCount, &options.RepairDelayBytes)
+	addPlacementFlags(command, &options.RingCount, &options.RepairDelayBytes, &options.SpareBytes)
 	addNodeOptionFlags(command, &options.NodeOptions)
 }
 

@@ -32,8 +32,8 @@ const (
 type Settings struct {
 	Hour time.Duration
 	// RingCount zero selects placement.DefaultRingCount.
-	RingCount                               int
-	StandardCapacityBytes, RepairDelayBytes int64
+	RingCount                                           int
+	StandardCapacityBytes, RepairDelayBytes, SpareBytes int64
 	// FounderDomains has the failure domain of each founder, or is empty.
 	FounderDomains []string
 }
@@ -70,6 +70,7 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 	network := &identity.Network{
 		Version: identity.CurrentNetworkVersion, Authority: key.Public(), Hour: identity.Duration(settings.Hour), RingCount: ringCount,
 		StandardCapacityBytes: settings.StandardCapacityBytes, RepairDelayBytes: cmp.Or(settings.RepairDelayBytes, identity.DefaultRepairDelayBytes),
+		SpareBytes: settings.SpareBytes,
 	}
 	if err := network.Validate(); err != nil {
 		return nil, err

@@ -46,6 +46,10 @@ type Network struct {
 	StandardCapacityBytes int64 `json:"standard_capacity_bytes,omitempty"`
 	// RepairDelayBytes is the data of a standard node for which a repair of the seventh copy waits one scaled hour. Zero means the default.
 	RepairDelayBytes int64    `json:"repair_delay_bytes,omitempty"`
+	// SpareBytes is the most that a node on every ring keeps of the copies from whose groups it was displaced, for the next departure.
+	// In the capacity model, a tenth of the capacity saves SAVING of the repair traffic. It is zero by default, because spare copies are
+	// not freed within 30 minutes after churn stops. Set it if uplinks are scarcer than disks. See journal/decisions/spare-copies.md.
+	SpareBytes int64 `json:"spare_bytes,omitempty"`
 	Founders         []Member `json:"founders"`
 	Revocations      []Member `json:"revocations,omitempty"`
 	// Statements has the latest that the authority had signed when it wrote the file. Nodes learn of later ones from their peers.
@@ -87,6 +91,8 @@ func (n *Network) Validate() error {
 		return fmt.Errorf("network file has format version %d, expected %d with ring_count %d", n.Version, SelectNetworkVersion(n.GetRingCount()), n.GetRingCount())
 	case n.StandardCapacityBytes < 0 || n.RepairDelayBytes < 0:
 		return fmt.Errorf("network file has standard_capacity_bytes %d and repair_delay_bytes %d, expected no negative value", n.StandardCapacityBytes, n.RepairDelayBytes)
+	case n.SpareBytes < 0:
+		return fmt.Errorf("network file has spare_bytes %d, expected no negative value", n.SpareBytes)
 	}
 	for index := range n.Founders {
 		if err := n.CheckRingCount(n.Founders[index].Certificate); err != nil {

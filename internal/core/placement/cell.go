@@ -190,11 +190,25 @@ func (r *Ring) FindResponsibility(position Position) record.RangeSet {
 	return slices.Clip(keys)
 }
 
+// FindKeysWithinRank returns the keys for which position is one of the rank nearest holders, whatever their reach.
+func (r *Ring) FindKeysWithinRank(position Position, rank int) (keys record.RangeSet) {
+	index, found := slices.BinarySearchFunc(r.index.positions, position, Position.Compare)
+	if !found || !r.isHolder(uint32(index)) {
+		return nil
+	}
+	for ringIndex := range r.index.rings {
+		for _, part := range r.findArc(uint32(index), ringIndex, rank, r.isHolder) {
+			keys = record.AppendRange(keys, part)
+		}
+	}
+	return keys
+}
+
 // findRingResponsibility returns the responsibility of the holder at slot on ring ringIndex.
 // It examines only the cells for which the limited reach of another holder decides.
 func (r *Ring) findRingResponsibility(slot uint32, ringIndex int) record.RangeSet {
 	ringRange, hasLimitedHolder := GetRingRange(ringIndex, r.GetRingCount()), false
-	upperBound := r.findArc(slot, ringIndex, func(other uint32) bool {
+	upperBound := r.findArc(slot, ringIndex, quorum.GroupSize, func(other uint32) bool {
 		hasLimitedHolder = hasLimitedHolder || r.getReach(other).Overlaps(ringRange)
 		return r.reachIndexes[other] == unlimitedReach
 	})
@@ -204,7 +218,7 @@ func (r *Ring) findRingResponsibility(slot uint32, ringIndex int) record.RangeSe
 	if !hasLimitedHolder {
 		return upperBound
 	}
-	lowerBound := upperBound.Intersect(r.findArc(slot, ringIndex, func(other uint32) bool {
+	lowerBound := upperBound.Intersect(r.findArc(slot, ringIndex, quorum.GroupSize, func(other uint32) bool {
 		return r.reachIndexes[other] == unlimitedReach || r.getReach(other).Overlaps(ringRange)
 	}))
 	var examined []record.Range
@@ -221,8 +235,8 @@ func (r *Ring) findRingResponsibility(slot uint32, ringIndex int) record.RangeSe
 }
 
 // findArc returns the responsibility on ring ringIndex that the holder at slot would have, if it and those for which isCounted is true
-// were the only holders, and had an unlimited reach. That ends halfway to the GroupSize-th of them on either side.
-func (r *Ring) findArc(slot uint32, ringIndex int, isCounted func(slot uint32) bool) record.RangeSet {
+// were the only holders, and had an unlimited reach. That ends halfway to the groupSize-th of them on either side.
+func (r *Ring) findArc(slot uint32, ringIndex, groupSize int, isCounted func(slot uint32) bool) record.RangeSet {
 	order, ringCount := &r.index.rings[ringIndex], r.GetRingCount()
 	point := order.suffixes[slot]
 	if prefixes := r.index.prefixes[slot]; ringCount > 1 {
@@ -234,7 +248,7 @@ func (r *Ring) findArc(slot uint32, ringIndex int, isCounted func(slot uint32) b
 	rank, ringRange := order.findSuccessor(point), GetRingRange(ringIndex, ringCount)
 	findEnd := func(step int) (end int, found bool) {
 		end = rank
-		for count := 0; count < quorum.GroupSize; {
+		for count := 0; count < groupSize; {
 			if end += step; order.getSlot(end) == slot {
 				return end, false
 			} else if isCounted(order.getSlot(end)) {

@@ -38,9 +38,9 @@ type Options struct {
 	NodeCount int
 	// Hour scales the network's policy timers.
 	Hour time.Duration
-	// RingCount and RepairDelayBytes are those of the network file. Its standard capacity is that of the founders.
-	RingCount        int
-	RepairDelayBytes int64
+	// RingCount, RepairDelayBytes and SpareBytes are those of the network file. Its standard capacity is that of the founders.
+	RingCount                    int
+	RepairDelayBytes, SpareBytes int64
 	// DomainCount is the number of failure domains, which founders and added nodes get in turn.
 	DomainCount int
 	// NodeOptions apply to the founders, and are the defaults of nodes added later.
@@ -123,7 +123,7 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 	}
 	_, err = authority.Create(cluster.GetAuthorityDirectory(), authority.Settings{
 		Hour: cmp.Or(options.Hour, DefaultHour), RingCount: options.RingCount, StandardCapacityBytes: state.Defaults.CapacityBytes, RepairDelayBytes: options.RepairDelayBytes,
-		FounderDomains: domains,
+		FounderDomains: domains, SpareBytes: options.SpareBytes,
 	}, founders)
 	if err != nil {
 		return nil, err

@@ -117,11 +117,11 @@ func (s *scheduler) isHeld() bool {
 	return slices.Contains(names, s.service.Options.HoldFile)
 }
 
-// findCells lists the cells that have stored records outside the retained range, and keeps the state of known ones.
+// findCells lists the cells that have surplus, and keeps the state of known ones.
 func (s *scheduler) findCells(view *membership.View) {
 	known := s.cells
 	s.cells = nil
-	for _, remainder := range view.Retained.Complement() {
+	for _, remainder := range view.Retained.Complement().Subtract(s.service.SelectSpareKeys(view)) {
 		for ok := true; ok; {
 			first := s.service.Store.AppendEntries(nil, remainder, 1)
 			if len(first) == 0 {

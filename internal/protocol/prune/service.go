@@ -76,6 +76,8 @@ type Config struct {
 	Governor   *qos.Governor
 	Guard      *Guard
 	Options    Options
+	// CapacityBytes is that of Account.
+	CapacityBytes int64
 	// NoteRefusedChallenge is told of the keys in which a blocked pruner needs a proof that this node cannot give. It must not block.
 	NoteRefusedChallenge func(record.Range)
 	// ReadRecord reads a record from the network.
@@ -96,6 +98,8 @@ type Service struct {
 	prepared    preparedAudits
 	sharedReads sharedReads
 	pruners     prunerList
+
+	spareCandidates spareCandidates
 
 	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
 

@@ -65,7 +65,7 @@ func (s *Service) measureInbound(snapshot *Snapshot) health.Work {
 	}
 	_, storedBytes := s.countRecords(snapshot.Pending)
 	expectedBytes := max(storedBytes, int64(state.archiveBytes*health.NewSpans(snapshot.Pending).GetShare()))
-	switch keptBytes := status.RecordBytes - status.SurplusBytes; state.arrival {
+	switch keptBytes := status.RecordBytes - status.SurplusBytes - status.SpareBytes; state.arrival {
 	case api.ActivityJoin:
 		return health.Work{Activity: api.ActivityJoin, DoneBytes: keptBytes, RemainingBytes: expectedBytes - storedBytes}
 	case api.ActivityReturn: // The node has most of its records already, so a stored one counts only once it is compared or if it was just fetched.
@@ -85,10 +85,11 @@ func (s *Service) measureSurplusAge(snapshot *Snapshot, now sched.Instant) time.
 		state.surplus = nil
 		return 0
 	}
-	known := snapshot.View.Retained
+	kept := snapshot.View.Retained.Add(snapshot.Status.SpareKeys...)
+	known := kept
 	for index := range state.surplus {
 		older := &state.surplus[index]
-		older.keys = older.keys.Subtract(snapshot.View.Retained)
+		older.keys = older.keys.Subtract(kept)
 		known = known.Add(older.keys...)
 	}
 	state.surplus = slices.DeleteFunc(append(state.surplus, surplusKeys{known.Complement(), now}), func(surplus surplusKeys) bool {

@@ -170,7 +170,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
 		Store: n.store, Account: n.account, Log: n.log, Governor: governor, Guard: guard, NoteRefusedChallenge: n.replication.NoteRefusedChallenge, Options: config.Tuning.Prune,
-		ReadRecord: n.replication.ReadForCheck, ListNotaryCheckpoints: notaryCache.ListCheckpoints,
+		ReadRecord: n.replication.ReadForCheck, ListNotaryCheckpoints: notaryCache.ListCheckpoints, CapacityBytes: config.CapacityBytes,
 	})
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs, notaryCache)

@@ -19,7 +19,9 @@ func (n *Node) runRangeUpdates() {
 		if !slices.Equal(view.Retained, previous.Retained) {
 			n.store.SetRanges(view.Retained)
 		}
-		n.store.SetFutureRanges(func() record.RangeSet { return view.GetFutureRing().FindResponsibility(view.Self.Position()) })
+		n.store.SetFutureRanges(func() record.RangeSet {
+			return view.GetFutureRing().FindResponsibility(view.Self.Position()).Add(n.prune.ListSpareCandidates(view)...)
+		})
 		previous = view
 	}
 }

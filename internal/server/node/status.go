@@ -27,7 +27,12 @@ func (n *Node) collectStatus() api.Status {
 	status.Voting = status.NotVotingReason == ""
 	status.Synchronized = status.Voting && standing.IsConfirmed() && len(standing.Ledger.ListDueKeys(n.runtime.Now())) == 0
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
-	for _, surplus := range standing.Retained.Complement() {
+	status.SpareKeys = n.prune.SelectSpareKeys(standing.View)
+	for _, spare := range status.SpareKeys {
+		count, bytes := n.store.CountRange(spare)
+		status.SpareCount, status.SpareBytes = status.SpareCount+count, status.SpareBytes+bytes
+	}
+	for _, surplus := range standing.Retained.Complement().Subtract(status.SpareKeys) {
 		count, bytes := n.store.CountRange(surplus)
 		status.SurplusCount, status.SurplusBytes = status.SurplusCount+count, status.SurplusBytes+bytes
 	}

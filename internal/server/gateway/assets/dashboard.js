@@ -89,7 +89,8 @@ function renderCopies({ status }) {
 
 function renderDisk({ status }) {
   const parts = [
-    ["kept", "Records in range", status.record_bytes - status.surplus_bytes, formatCount(status.record_count - status.surplus_count)],
+    ["kept", "Records in range", status.record_bytes - status.surplus_bytes - status.spare_bytes, formatCount(status.record_count - status.surplus_count - status.spare_count)],
+    ...(status.spare_count ? [["ok", "Spare copies", status.spare_bytes, formatCount(status.spare_count)]] : []),
     ["surplus", "Surplus records", status.surplus_bytes, formatCount(status.surplus_count)],
     ["blocking", "Deleted, not yet freed", status.unreclaimed_bytes, ""],
     ["muted", "Index, logs and reserve", Math.max(0, status.used_bytes - status.record_bytes - status.unreclaimed_bytes), ""],

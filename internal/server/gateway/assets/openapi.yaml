@@ -664,6 +664,8 @@ components:
         record_bytes: *count
         surplus_count: *count
         surplus_bytes: *count
+        spare_count: *count
+        spare_bytes: *count
         pruned_count: *count
         unreclaimed_bytes: *count
         used_bytes: *count
